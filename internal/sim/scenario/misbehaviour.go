@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Misbehaviour is one kind of trouble, done Count times. Each time it strikes another account or host.
+type Misbehaviour struct {
+	Kind string `yaml:"kind"`
+	// Variant picks one of the kind's Variants. Empty takes each in turn.
+	Variant string `yaml:"variant"`
+	// Count is the number of accounts or hosts struck. Zero means one.
+	Count int `yaml:"count"`
+	// At is the time of the first strike, from the start of the load. The others are spread evenly Over the time after it.
+	At   time.Duration `yaml:"at"`
+	Over time.Duration `yaml:"over"`
+	// For is how long each strike lasts. Zero means two seconds.
+	For time.Duration `yaml:"for"`
+	// Rate is in events a second for a flood, an import or a huge repository, and in requests a second for a directory that limits.
+	Rate float64 `yaml:"rate"`
+	// Delay is how slow or how far behind the directory is.
+	Delay time.Duration `yaml:"delay"`
+	// Records is the number of records in an import.
+	Records int `yaml:"records"`
+	// Size is the size of a huge repository.
+	Size Bytes `yaml:"size"`
+}
+
+// Variants lists every kind of misbehaviour with its variants.
+var Variants = map[string][]string{
+	"migrate":   {"announced", "account_first", "early", "same_key", "unannounced", "unannounced_same_key", "old_host_writes", "move_back"},
+	"identity":  {"rotate", "rotate_unannounced", "tombstone", "signup"},
+	"directory": {"slow", "lagging", "rate_limit", "down"},
+	"chain":     {"gap", "rewind", "out_of_order", "lost_last_commit", "sync"},
+	"status":    {"deactivate", "lost_activation", "write_while_inactive"},
+	"export":    {"missing_blocks", "trickle", "break_off", "rate_limit"},
+	"host":      {"join_late", "vanish", "flap", "half_open", "html", "restart_seq", "backup", "replay", "resend_cursor", "huge_seq", "relay"},
+	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "counter_rev"},
+	"forgery":   {"wrong_key", "high_s", "wrong_host", "altered_record", "hidden_op"},
+	"flood":     {"forgeries", "unknown_dids"},
+	"import":    {"records"},
+	"huge_repo": {"gap"},
+}
+
+func (m Misbehaviour) validate(s *Scenario) error {
+	variants, known := Variants[m.Kind]
+	if !known {
+		return fmt.Errorf("unknown kind; the kinds are %s", strings.Join(slices.Sorted(maps.Keys(Variants)), ", "))
+	}
+	if m.Variant != "" && !slices.Contains(variants, m.Variant) {
+		return fmt.Errorf("unknown variant %q; the variants are %s", m.Variant, strings.Join(variants, ", "))
+	}
+	return errors.Join(
+		within("count", m.Count, 0, s.Network.Accounts),
+		within("at", m.At, 0, s.Load.Length()),
+		within("over", m.Over, 0, max(0, s.Load.Length()-m.At)),
+		within("for", m.For, 0, maxDuration),
+		within("rate", m.Rate, 0, MaxRate),
+		within("delay", m.Delay, 0, time.Hour),
+		within("records", m.Records, 0, 10_000_000),
+		within("size", m.Size, 0, 64<<30),
+	)
+}
