@@ -1,0 +1,41 @@
+// Package consensus replicates a state machine with etcd's raft library. It
+// knows nothing of what the entries mean.
+package consensus
+
+import "io"
+
+// Entry is a committed log entry. Data is nil for an entry that raft made for
+// itself; the machine only notes its index.
+type Entry struct {
+	Index uint64
+	Data  []byte
+	// Local is what was passed to Propose, if this process proposed the entry.
+	// It saves decoding, and carries results back.
+	Local any
+}
+
+// Machine is a replicated state. It keeps its own data on disk, and after a
+// crash it is at some index no lower than the last that Sync returned.
+//
+// Applied, Apply and Restore are called from one goroutine. Sync and Snapshot
+// may run beside Apply.
+type Machine interface {
+	// Applied is the index of the last entry that the state includes.
+	Applied() uint64
+	// Apply applies consecutive entries. An error stops the node.
+	Apply(entries []Entry) error
+	// Sync makes the state durable at least up to the index that it returns.
+	Sync() (uint64, error)
+	// Snapshot captures the state as it is now.
+	Snapshot() (Snapshot, error)
+	// Restore replaces the state, atomically and durably, with a snapshot's. The
+	// reader must give io.EOF only at the true end.
+	Restore(r io.Reader) error
+}
+
+// Snapshot is a machine's state at one index.
+type Snapshot interface {
+	Index() uint64
+	io.WriterTo
+	io.Closer
+}

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// searchInterval replaces HeartbeatInterval while no leader answers.
+	searchInterval = 25 * time.Millisecond
+	beatTimeout    = time.Second
+)
+
+// Run sends heartbeats until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var busy sync.Map // one call at a time to each address
+	for {
+		beat := c.heartbeat()
+		beat.Clock, beat.ViewVersion = time.Now(), c.View().Version
+		addrs, pause := c.targets()
+		for _, addr := range addrs {
+			if _, taken := busy.LoadOrStore(addr, true); taken {
+				continue
+			}
+			calls.Go(func() {
+				defer busy.Delete(addr)
+				attempt, cancel := context.WithTimeout(ctx, beatTimeout)
+				defer cancel()
+				if pulse, err := Beat.Call(attempt, c.net, addr, &beat); err == nil {
+					c.absorb(addr, *pulse)
+				}
+			})
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// targets returns whom to call, and how long to wait before calling again.
+func (c *Client) targets() ([]string, time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var addrs []string
+	for _, n := range c.view.Nodes {
+		if n.Voter {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	if c.leader != nil {
+		addrs = append(addrs, c.leader.addr)
+	}
+	pause := HeartbeatInterval
+	switch silence := time.Since(c.heard); {
+	case silence > cutOffAfter || len(addrs) == 0:
+		addrs = append(addrs, c.seeds...)
+	case silence > 2*HeartbeatInterval:
+		pause = searchInterval
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs), pause
+}
+
+func (c *Client) absorb(addr string, pulse Pulse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed := pulse.Removed && !c.removed
+	c.removed = c.removed || pulse.Removed
+	if pulse.View != nil && pulse.View.Version > c.view.Version {
+		c.view, changed = pulse.View, true
+	}
+	if pulse.Leading && (c.leader == nil || pulse.Term >= c.leader.term) {
+		if c.leader == nil || pulse.Term > c.leader.term {
+			if c.leader != nil {
+				c.leader.end()
+			}
+			office, end := context.WithCancel(context.Background())
+			c.leader, changed = &leader{addr: addr, term: pulse.Term, office: office, end: end}, true
+		}
+		c.pulse, c.heard = pulse, time.Now()
+	}
+	if changed {
+		close(c.changed)
+		c.changed = make(chan struct{})
+	}
+}

@@ -1,0 +1,114 @@
+package model
+
+import (
+	"strings"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
+)
+
+// Identity is what the directory says of an account. The zero value is a DID
+// that is unknown or tombstoned, or whose document names no usable host and key.
+type Identity struct {
+	_    struct{} `cbor:",toarray"`
+	Host string   // normalised, like Host.Name
+	Key  sig.Key
+}
+
+// Exists reports whether any host may speak for the account.
+func (id Identity) Exists() bool { return id.Host != "" }
+
+// IdentityLifetime is how long an identity is used before it is looked up again.
+func IdentityLifetime(did string) time.Duration {
+	if strings.HasPrefix(did, "did:web:") {
+		return time.Minute // it has no change feed
+	}
+	return 30 * 24 * time.Hour
+}
+
+// Head is an account's newest accepted commit. The zero value is none.
+type Head struct {
+	_      struct{} `cbor:",toarray"`
+	Rev    tid.TID
+	Commit cid.CID
+	Root   cid.CID
+}
+
+// Status is whether an account's content may be passed on. The zero value is active.
+type Status struct {
+	_        struct{} `cbor:",toarray"`
+	Inactive bool
+	Reason   string // deactivated, takendown, ...; an open set
+}
+
+// Account is the sequencer's record of a DID.
+type Account struct {
+	DID      string
+	Identity Identity
+	Resolved time.Time // when the directory last stated Identity
+	Head     Head
+	// HostStatus is what the host last said, and StatusSeq is the seq of the
+	// last #account that was relayed.
+	HostStatus Status
+	StatusSeq  Seq
+	TakenDown  bool
+	// Rewound is set while the host's head is older than ours.
+	Rewound bool
+	// Mark is nonzero while the account awaits a check, and changes with each
+	// new cause for one.
+	Mark uint64
+	// Parked counts the valid commits that wait for the ones before them.
+	// ParkedRev is the highest rev among them.
+	Parked    uint32
+	ParkedRev tid.TID
+	// Trouble is the last cause of a mark. It outlives the mark.
+	Trouble   string
+	TroubleAt time.Time
+}
+
+// Status is the account's status at this relay.
+func (a *Account) Status() Status {
+	switch {
+	case a.TakenDown:
+		return Status{Inactive: true, Reason: "takendown"}
+	case !a.Identity.Exists():
+		return Status{Inactive: true, Reason: "deleted"}
+	case a.Rewound && !a.HostStatus.Inactive:
+		return Status{Reason: "desynchronized"}
+	}
+	return a.HostStatus
+}
+
+// Finding is the outcome of checking a marked account against its host. It
+// applies only if what it was based on still holds.
+type Finding struct {
+	Kind FindingKind
+	// Basis is the account as it was read before the host was asked.
+	Basis Account
+	// Status is set for StatusDiffers.
+	Status Status
+	// Head and Frame are set for Resynced: the verified head, and a payload
+	// that holds its #sync.
+	Head  Head
+	Frame Payload
+}
+
+// FindingKind says what a check found.
+type FindingKind uint8
+
+const (
+	// InStep: we have everything that the host has, or both agree that the
+	// account is inactive. It clears Basis.Mark, but no later mark.
+	InStep FindingKind = iota + 1
+	// StatusDiffers: the host's stream never told us its present status. The
+	// relay announces it, unless an #account was relayed since Basis. The mark stays.
+	StatusDiffers
+	// HostRewound: the host's rev is not above ours, and its commit differs. It
+	// sets Account.Rewound and clears the mark; the next commit marks it again.
+	HostRewound
+	// Resynced: the repository was fetched and verified. If identity and head are
+	// still those of Basis, a #sync goes out, then the parked commits that chain.
+	Resynced
+)

@@ -1,0 +1,104 @@
+package model
+
+import (
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
+)
+
+// Session is one incarnation of a node's ingest. It ends when the node begins
+// another, or is declared down.
+type Session uint64
+
+// Batch asks for seqs for the events of one durable payload.
+//
+// A session's batches are numbered from 1 and apply strictly in that order. A
+// batch also seals the session's extents below Location.Extent. One with no
+// events has a Location of length 0, and only moves cursors and seals.
+type Batch struct {
+	Node     NodeID
+	Session  Session
+	Number   uint64
+	Location Location
+	// Claims stand in the order of the payload's events. A ClaimRefusal has no
+	// event in the payload; every other claim has exactly one.
+	Claims   []Claim
+	Progress []HostProgress
+}
+
+// HostProgress moves a host's cursor, after the claims of the same batch.
+type HostProgress struct {
+	_          struct{} `cbor:",toarray"`
+	Host       HostID
+	Assignment uint32
+	Position   StreamPosition
+}
+
+// ClaimKind is the kind of event that a claim describes.
+type ClaimKind uint8
+
+const (
+	ClaimCommit ClaimKind = iota + 1
+	ClaimSync
+	ClaimIdentity
+	ClaimAccount
+	// ClaimRefusal reports an event that ingest refused, for Reason. If it came
+	// from the account's current host, the account is marked.
+	ClaimRefusal
+)
+
+// Claim is what the sequencer needs to know of an event that has passed every
+// check that needs no history.
+type Claim struct {
+	_          struct{} `cbor:",toarray"`
+	Kind       ClaimKind
+	DID        string
+	Host       HostID
+	Assignment uint32
+	Epoch      uint32
+	HostSeq    int64
+
+	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone.
+	Key      sig.Key // the key that verified it
+	Head     Head
+	Since    tid.TID
+	PrevData cid.CID
+
+	// For ClaimIdentity and ClaimAccount: the event's own time in Unix
+	// microseconds, or 0. It tells a replay from news across epochs.
+	Time int64
+	// For ClaimAccount.
+	Status Status
+	// For ClaimRefusal.
+	Reason string
+}
+
+// Receipt confirms that a batch is committed.
+type Receipt struct {
+	Number uint64
+	// Refused lists the claims that were neither sequenced, parked nor replays.
+	// It is advice, and is empty in the receipt for a repeated batch.
+	Refused []RefusedClaim
+}
+
+// RefusedClaim names a claim by its index in the batch.
+type RefusedClaim struct {
+	Index   int
+	Verdict Verdict
+}
+
+// Verdict is the sequencer's decision on a claim. Its text is a metric label.
+type Verdict string
+
+const (
+	Sequenced Verdict = "sequenced"
+	Replayed  Verdict = "replay"
+	Parked    Verdict = "parked"
+	// WrongHost and WrongKey also mean that the identity which ingest used is stale.
+	WrongHost       Verdict = "wrong_host"
+	WrongKey        Verdict = "wrong_key"
+	StaleAssignment Verdict = "stale_assignment"
+	TakenDown       Verdict = "taken_down"
+	// Noted is the verdict on a ClaimRefusal.
+	Noted Verdict = "noted"
+)

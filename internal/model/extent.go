@@ -1,0 +1,30 @@
+package model
+
+// ExtentID is issued by the sequencer in rising order, from 1, and never twice.
+type ExtentID uint64
+
+// Copies is how many stores hold each extent, if the cluster has that many.
+const Copies = 3
+
+// Extent is an append-only run of checksummed records with one writer.
+type Extent struct {
+	ID     ExtentID
+	Stores []NodeID // where copies belong
+	Whole  []NodeID // the stores known to hold all of a sealed extent
+	Sealed bool
+	// Length is the end of the last record that the sequencer has accepted.
+	// Once the extent is sealed it is final, and bytes beyond it mean nothing.
+	Length uint32
+}
+
+// Location names one record in an extent.
+type Location struct {
+	_        struct{} `cbor:",toarray"`
+	Extent   ExtentID
+	Offset   uint32
+	Length   uint32 // with the record's header, so the next record starts at End
+	Checksum uint32
+}
+
+// End is the offset just past the record.
+func (l Location) End() uint32 { return l.Offset + l.Length }

@@ -1,0 +1,89 @@
+// Package model names the things that the roles exchange: nodes, hosts,
+// accounts, extents, batches and order records. It does no I/O.
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// NodeID is drawn at random when a data folder is created, so a machine that
+// returns with an empty disk is a new node.
+type NodeID uint64
+
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Roles is a set of roles.
+type Roles uint8
+
+const (
+	Ingest Roles = 1 << iota
+	Store
+	Sequencer
+	Edge
+	AllRoles = Ingest | Store | Sequencer | Edge
+)
+
+var roleNames = []string{"ingest", "store", "sequencer", "edge"}
+
+// ParseRoles reads a comma-separated list of role names.
+func ParseRoles(list string) (Roles, error) {
+	var roles Roles
+	for name := range strings.SplitSeq(list, ",") {
+		i := slices.Index(roleNames, strings.ToLower(strings.TrimSpace(name)))
+		if i < 0 {
+			return 0, fmt.Errorf("unknown role %q: choose from %s", name, AllRoles)
+		}
+		roles |= 1 << i
+	}
+	return roles, nil
+}
+
+// Has reports whether r includes role.
+func (r Roles) Has(role Roles) bool { return r&role != 0 }
+
+func (r Roles) String() string {
+	var names []string
+	for i, name := range roleNames {
+		if r.Has(1 << i) {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID        NodeID
+	Addr      string // where other nodes reach it
+	Roles     Roles
+	Retention time.Duration // what the node was started with
+	Down      bool          // not heard from lately
+	Resting   bool          // up, but takes no work: it is stopping, or its clock is wrong
+	Full      bool          // its store takes no more data
+	Draining  bool          // an operator is emptying it
+	Voter     bool
+}
+
+// Takes reports whether the node should be given new work of a role.
+func (n Node) Takes(role Roles) bool {
+	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining
+}
+
+// View is the cluster's membership at one moment. It is never modified.
+type View struct {
+	Version    uint64
+	Nodes      []Node // sorted by ID
+	SyncCopies int    // how many stores must sync a batch before it is claimed
+}
+
+// Node finds a member.
+func (v *View) Node(id NodeID) (Node, bool) {
+	i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.ID == id })
+	if i < 0 {
+		return Node{}, false
+	}
+	return v.Nodes[i], true
+}

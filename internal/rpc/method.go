@@ -1,0 +1,48 @@
+package rpc
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+)
+
+// Method is a call with one request and one reply.
+type Method[Q, A any] struct {
+	Name string
+	Lane Lane
+}
+
+// Handle serves the method. Calls run concurrently.
+func (m Method[Q, A]) Handle(n *Network, serve func(context.Context, *Q) (*A, error)) {
+	n.handlers.Store(m.Name, handler{local: serve, remote: func(stream grpc.ServerStream) error {
+		request := new(Q)
+		if err := stream.RecvMsg(request); err != nil {
+			return err
+		}
+		reply, err := serve(stream.Context(), request)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(reply)
+	}})
+}
+
+// Call makes one attempt. It fails at once if addr is known to be unreachable.
+func (m Method[Q, A]) Call(ctx context.Context, n *Network, addr string, request *Q) (*A, error) {
+	if addr == n.self {
+		h, err := n.handler(m.Name)
+		if err != nil {
+			return nil, err
+		}
+		return h.local.(func(context.Context, *Q) (*A, error))(ctx, request)
+	}
+	conn, err := n.conn(addr, m.Lane)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(A)
+	if err := conn.Invoke(ctx, service+m.Name, request, reply); err != nil {
+		return nil, fromStatus(err)
+	}
+	return reply, nil
+}
