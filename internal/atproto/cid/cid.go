@@ -16,10 +16,10 @@ import (
 type CID [sha256.Size]byte
 
 // BinarySize is the length of a CID's binary form.
-const BinarySize = len(cborPrefix) + sha256.Size
+const BinarySize = len(Prefix) + sha256.Size
 
-// cborPrefix says version 1, CBOR, SHA-256, 32 bytes.
-const cborPrefix = "\x01\x71\x12\x20"
+// Prefix comes before the digest in the binary form: version 1, CBOR, SHA-256, 32 bytes.
+const Prefix = "\x01\x71\x12\x20"
 
 var base32Lower = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
@@ -40,7 +40,7 @@ func Parse(s string) (CID, error) {
 func (c CID) IsZero() bool { return c == CID{} }
 
 // Append appends the binary form to dst.
-func (c CID) Append(dst []byte) []byte { return append(append(dst, cborPrefix...), c[:]...) }
+func (c CID) Append(dst []byte) []byte { return append(append(dst, Prefix...), c[:]...) }
 
 // Link returns the binary form.
 func (c CID) Link() Link { return c.Append(make([]byte, 0, BinarySize)) }

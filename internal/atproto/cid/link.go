@@ -17,7 +17,7 @@ const sha256Prefix = "\x12\x20"
 // Cut splits b after the binary CID that it starts with.
 func Cut(b []byte) (link Link, rest []byte, ok bool) {
 	size := BinarySize
-	if len(b) < size || string(b[:len(cborPrefix)]) != cborPrefix {
+	if len(b) < size || string(b[:len(Prefix)]) != Prefix {
 		if _, size, ok = layout(b); !ok {
 			return nil, nil, false
 		}
@@ -49,10 +49,10 @@ func layout(b []byte) (hashStart, end int, ok bool) {
 
 // CID returns the link as a CID if it names a CBOR block by its SHA-256.
 func (l Link) CID() (CID, bool) {
-	if len(l) != BinarySize || string(l[:len(cborPrefix)]) != cborPrefix {
+	if len(l) != BinarySize || string(l[:len(Prefix)]) != Prefix {
 		return CID{}, false
 	}
-	return CID(l[len(cborPrefix):]), true
+	return CID(l[len(Prefix):]), true
 }
 
 // Digest returns the SHA-256 that the link holds, whatever its codec. It

@@ -93,6 +93,9 @@ const (
 
 var actionNames = [...]string{Create: "create", Update: "update", Delete: "delete"}
 
+// String returns the action as the protocol spells it.
+func (a Action) String() string { return actionNames[a] }
+
 // Op is one change that a commit claims to make.
 type Op struct {
 	Action Action

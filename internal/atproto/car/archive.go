@@ -1,0 +1,88 @@
+package car
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+// Archive is a CAR held in memory, with its blocks indexed. It points into the
+// bytes that it was loaded from, and can be loaded again to reuse its memory.
+type Archive struct {
+	Root cid.CID
+
+	blocks []Block // sorted by compareLinks
+	// lastBytes tells which values a link's last byte takes. Most look-ups are
+	// for absent tree nodes, and end here.
+	lastBytes [256]bool
+}
+
+// Load replaces the contents with those of a CAR, and hashes every block.
+func (a *Archive) Load(data []byte) error {
+	a.Reset()
+	section, data, err := cutSection(data)
+	if err != nil {
+		return err
+	}
+	if a.Root, err = parseHeader(section); err != nil {
+		return err
+	}
+	for len(data) > 0 {
+		if section, data, err = cutSection(data); err != nil {
+			return err
+		}
+		block, err := parseBlock(section)
+		if err != nil {
+			return err
+		}
+		a.blocks = append(a.blocks, block)
+		a.lastBytes[block.Link[len(block.Link)-1]] = true
+	}
+	slices.SortFunc(a.blocks, func(x, y Block) int { return compareLinks(x, y.Link) })
+	return nil
+}
+
+// Reset empties the archive and lets go of the bytes that it points into.
+func (a *Archive) Reset() {
+	clear(a.blocks)
+	*a = Archive{blocks: a.blocks[:0]}
+}
+
+// Len returns the number of blocks, duplicates included.
+func (a *Archive) Len() int { return len(a.blocks) }
+
+// Find returns the block that a link of any kind names.
+func (a *Archive) Find(link cid.Link) ([]byte, bool) {
+	i, ok := slices.BinarySearchFunc(a.blocks, link, compareLinks)
+	if !ok {
+		return nil, false
+	}
+	return a.blocks[i].Data, true
+}
+
+// Get returns a CBOR block.
+func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
+	if !a.lastBytes[c[len(c)-1]] {
+		return nil, false
+	}
+	return a.Find(c.Append(make([]byte, 0, cid.BinarySize)))
+}
+
+// compareLinks looks at the last byte first, since links share their first ones.
+func compareLinks(block Block, link cid.Link) int {
+	if order := cmp.Compare(block.Link[len(block.Link)-1], link[len(link)-1]); order != 0 {
+		return order
+	}
+	return bytes.Compare(block.Link, link)
+}
+
+func cutSection(data []byte) (section, rest []byte, err error) {
+	size, width := sectionSize(data)
+	if data = data[width:]; width == 0 || size > uint64(len(data)) {
+		return nil, nil, fmt.Errorf("%w: a section is cut short or has a bad length", ErrMalformed)
+	}
+	return data[:size:size], data[size:], nil
+}

@@ -1,0 +1,92 @@
+// Package car reads and writes CAR files, the archives that carry blocks.
+// No block leaves this package before its hash has matched its name.
+package car
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+var (
+	// ErrMalformed means that the bytes are not a CAR of version 1 with a commit
+	// as its first root.
+	ErrMalformed = errors.New("malformed CAR")
+	// ErrHash means that a block is not what its CID says, or that the CID uses a
+	// hash other than SHA-256.
+	ErrHash = errors.New("block does not match its CID")
+)
+
+// Block is a block whose hash has been checked.
+type Block struct {
+	Link cid.Link
+	Data []byte
+}
+
+// Single returns a CAR that holds one CBOR block, which is also its root.
+func Single(block []byte) []byte {
+	root := cid.Sum(block)
+	header := cbor.AppendText(cbor.AppendMap(nil, 2), "roots")
+	header = cbor.AppendCID(cbor.AppendArray(header, 1), &root)
+	header = cbor.AppendInt(cbor.AppendText(header, "version"), 1)
+
+	out := append(binary.AppendUvarint(nil, uint64(len(header))), header...)
+	out = binary.AppendUvarint(out, uint64(cid.BinarySize+len(block)))
+	return append(root.Append(out), block...)
+}
+
+// sectionSize reads the length that precedes the header and each block. The
+// width is 0 if b ends first or the length is not in its shortest form.
+func sectionSize(b []byte) (size uint64, width int) {
+	size, width = binary.Uvarint(b)
+	if width <= 0 || b[width-1] == 0 {
+		return 0, 0
+	}
+	return size, width
+}
+
+// parseHeader returns the first root.
+func parseHeader(section []byte) (cid.CID, error) {
+	header, rest, err := cbor.Cut(section)
+	if err != nil || len(rest) > 0 {
+		return cid.CID{}, fmt.Errorf("%w: the header is not CBOR", ErrMalformed)
+	}
+	var roots, version cbor.Value
+	for name, value := range header.Fields() {
+		switch {
+		case string(name) == "roots" && roots == nil:
+			roots = value
+		case string(name) == "version" && version == nil:
+			version = value
+		case string(name) == "roots" || string(name) == "version":
+			return cid.CID{}, fmt.Errorf("%w: the header repeats %s", ErrMalformed, name)
+		}
+	}
+	if number, _ := version.Int(); number != 1 {
+		return cid.CID{}, fmt.Errorf("%w: the version is not 1", ErrMalformed)
+	}
+	var first cid.Link
+	for root := range roots.Items() {
+		first, _ = root.Link()
+		break
+	}
+	root, ok := first.CID()
+	if !ok {
+		return cid.CID{}, fmt.Errorf("%w: the first root is not a link to a CBOR block", ErrMalformed)
+	}
+	return root, nil
+}
+
+func parseBlock(section []byte) (Block, error) {
+	link, data, ok := cid.Cut(section)
+	if !ok {
+		return Block{}, fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
+	}
+	if digest, ok := link.Digest(); !ok || digest != cid.Sum(data) {
+		return Block{}, fmt.Errorf("%w: %s", ErrHash, link)
+	}
+	return Block{Link: link, Data: data}, nil
+}

@@ -1,0 +1,111 @@
+package cbor
+
+import (
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+// Scanner matches a block against a fixed layout in canonical encoding. After
+// the first mismatch every method returns zero, so callers check once, at the end.
+type Scanner struct {
+	block []byte
+	// next is the offset of the next item; past the end after a mismatch.
+	next int
+}
+
+// NewScanner starts at the beginning of a block.
+func NewScanner(block []byte) Scanner { return Scanner{block: block} }
+
+// Offset returns how many bytes have matched.
+func (s *Scanner) Offset() int { return s.next }
+
+// Failed reports whether there has been a mismatch.
+func (s *Scanner) Failed() bool { return s.next > len(s.block) }
+
+// Done reports whether the whole block has matched.
+func (s *Scanner) Done() bool { return s.next == len(s.block) }
+
+func (s *Scanner) fail() { s.next = len(s.block) + 1 }
+
+// Accept consumes the given encoding if it comes next.
+func (s *Scanner) Accept(encoded string) bool {
+	end := s.next + len(encoded)
+	if end > len(s.block) || string(s.block[s.next:end]) != encoded {
+		return false
+	}
+	s.next = end
+	return true
+}
+
+// Expect consumes the given encoding, which must come next.
+func (s *Scanner) Expect(encoded string) {
+	if !s.Accept(encoded) {
+		s.fail()
+	}
+}
+
+// argument reads a head whose argument is at most the block's size or 65,535:
+// no length or small integer in a block can be more.
+func (s *Scanner) argument(want byte) int {
+	if s.Failed() {
+		return 0
+	}
+	major, argument, size := head(s.block[s.next:])
+	if major != want || size != headSize(argument) || argument > uint64(max(len(s.block), 1<<16-1)) {
+		s.fail()
+		return 0
+	}
+	s.next += size
+	return int(argument)
+}
+
+func (s *Scanner) take(size int) []byte {
+	start := s.next
+	if s.next += size; s.Failed() {
+		s.fail()
+		return nil
+	}
+	return s.block[start:s.next:s.next]
+}
+
+// Uint reads a small integer that is not negative.
+func (s *Scanner) Uint() int { return s.argument(majorUint) }
+
+// Array reads the head of an array and returns its length.
+func (s *Scanner) Array() int { return s.argument(majorArray) }
+
+// Bytes reads a byte string.
+func (s *Scanner) Bytes() []byte { return s.take(s.argument(majorBytes)) }
+
+// Text reads a text string, which may not be valid UTF-8.
+func (s *Scanner) Text() []byte { return s.take(s.argument(majorText)) }
+
+// Link reads a link of any kind.
+func (s *Scanner) Link() cid.Link {
+	if s.Accept(cidHead) {
+		s.next -= cidPrefixSize
+		return s.take(cid.BinarySize)
+	}
+	s.Expect(linkHead)
+	link, ok := linkIn(s.Bytes())
+	if !ok {
+		s.fail()
+	}
+	return link
+}
+
+// CID reads a link to a CBOR block. The result points into the block.
+func (s *Scanner) CID() *cid.CID {
+	s.Expect(cidHead)
+	if digest := s.take(len(cid.CID{})); digest != nil {
+		return (*cid.CID)(digest)
+	}
+	return nil
+}
+
+// NullableCID reads a link to a CBOR block, or null as nil.
+func (s *Scanner) NullableCID() *cid.CID {
+	if s.Accept(Null) {
+		return nil
+	}
+	return s.CID()
+}

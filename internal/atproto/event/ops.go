@@ -1,0 +1,122 @@
+package event
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+// readOps takes a missing list as empty: inversion shows whether that is true.
+func readOps(list cbor.Value) ([]Op, error) {
+	count, ok := list.Len()
+	if !ok && list != nil {
+		return nil, invalid("ops")
+	}
+	if count > MaxOps {
+		return nil, tooLarge("ops", count, MaxOps)
+	}
+	ops := make([]Op, 0, count)
+	for item := range list.Items() {
+		op, err := readOp(item)
+		if err != nil {
+			return nil, fmt.Errorf("%w: op %d: %w", ErrInvalid, len(ops), err)
+		}
+		ops = append(ops, op)
+	}
+	return ops, nil
+}
+
+func readOp(item cbor.Value) (Op, error) {
+	var op Op
+	cidOK, prevOK := true, true
+	for name, value := range item.Fields() {
+		switch string(name) {
+		case "action":
+			op.Action = actionOf(value)
+		case "path":
+			op.Path, _ = value.Text()
+		case "cid":
+			op.CID, cidOK = readNullableLink(value)
+		case "prev":
+			op.Prev, prevOK = readNullableLink(value)
+		}
+	}
+	switch {
+	case op.Action == 0:
+		return op, errors.New("unknown action")
+	case !validPath(op.Path):
+		return op, fmt.Errorf("%.100q is not a collection and a record key", op.Path)
+	case !cidOK || (op.CID == nil) != (op.Action == Delete):
+		return op, fmt.Errorf("cid does not fit a %s", op.Action)
+	case !prevOK || (op.Prev == nil) != (op.Action == Create):
+		return op, fmt.Errorf("prev does not fit a %s, so it cannot be undone", op.Action)
+	}
+	return op, nil
+}
+
+func readNullableLink(v cbor.Value) (cid.Link, bool) {
+	link, ok := v.Link()
+	return link, ok || v.IsNull()
+}
+
+func actionOf(v cbor.Value) Action {
+	name, _ := v.Text()
+	for action := Create; action <= Delete; action++ {
+		if string(name) == action.String() {
+			return action
+		}
+	}
+	return 0
+}
+
+const (
+	maxNSIDSize      = 317
+	maxSegmentSize   = 63
+	maxRecordKeySize = 512
+)
+
+// validPath is syntax.ParseRepoPath without its regular expressions, which take
+// longer than all the rest of Parse.
+func validPath(path []byte) bool {
+	collection, key, _ := bytes.Cut(path, []byte("/"))
+	return validNSID(collection) && validRecordKey(key)
+}
+
+func validNSID(nsid []byte) bool {
+	if len(nsid) > maxNSIDSize {
+		return false
+	}
+	for count := 1; ; count++ {
+		segment, rest, more := bytes.Cut(nsid, []byte("."))
+		if len(segment) == 0 || len(segment) > maxSegmentSize {
+			return false
+		}
+		if !more {
+			return count >= 3 && isLetter(segment[0]) && consistsOf(segment, "")
+		}
+		if (count == 1 && !isLetter(segment[0])) || segment[0] == '-' || segment[len(segment)-1] == '-' || !consistsOf(segment, "-") {
+			return false
+		}
+		nsid = rest
+	}
+}
+
+func validRecordKey(key []byte) bool {
+	return len(key) > 0 && len(key) <= maxRecordKeySize && string(key) != "." && string(key) != ".." && consistsOf(key, "._:~-")
+}
+
+func isLetter(c byte) bool { return 'a' <= c|0x20 && c|0x20 <= 'z' }
+
+// consistsOf reports whether text holds only letters, digits and the given marks.
+func consistsOf(text []byte, marks string) bool {
+	for _, c := range text {
+		if !isLetter(c) && (c < '0' || c > '9') && strings.IndexByte(marks, c) < 0 {
+			return false
+		}
+	}
+	return true
+}

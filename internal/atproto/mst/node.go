@@ -1,0 +1,260 @@
+// Package mst checks and edits Merkle Search Trees, which map a repository's
+// paths to its records.
+//
+// Work on a hostile tree is bounded by its structure. The root's height comes
+// from a key's hash and each child is one lower, which bounds the depth. A
+// child's keys lie between its neighbours in the parent, so no node that holds a
+// key can be reached twice. MaxEntries and MaxKeySize bound the rest.
+package mst
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+const (
+	// MaxEntries bounds a node's width. Unless keys are mined, a node is this wide
+	// with a probability of 1e-64.
+	MaxEntries = 512
+	// MaxKeySize bounds a key, in bytes.
+	MaxKeySize = 1024
+)
+
+var (
+	// ErrInvalid means that a tree breaks a rule of its structure, or a limit.
+	ErrInvalid = errors.New("invalid tree")
+	// ErrMissingNode means that an edit needs a node that was not supplied.
+	ErrMissingNode = errors.New("a tree node is missing")
+)
+
+// The fixed parts of a node's encoding: {e: [{k, p, t, v}...], l}.
+const (
+	encodedEntries = "\xa2\x61e"
+	encodedKey     = "\xa4\x61k"
+	encodedPrefix  = "\x61p"
+	encodedRight   = "\x61t"
+	encodedValue   = "\x61v"
+	encodedLeft    = "\x61l"
+)
+
+// Subtree is the place of a child in its parent. The zero value is empty.
+type Subtree struct {
+	// CID is nil once the subtree has been edited.
+	CID *cid.CID
+	// node is nil unless a Tree has loaded or made it.
+	node *Node
+}
+
+func (s Subtree) isEmpty() bool { return s == Subtree{} }
+
+// Entry is a key, its record, and the subtree of the keys that follow it.
+type Entry struct {
+	Key   []byte
+	Value cid.Link
+	Right Subtree
+}
+
+// Node is one decoded block of a tree.
+type Node struct {
+	Height  int
+	Left    Subtree
+	Entries []Entry
+}
+
+// Child returns the subtree before entry i, or after the last entry.
+func (n *Node) Child(i int) *Subtree {
+	if i == 0 {
+		return &n.Left
+	}
+	return &n.Entries[i-1].Right
+}
+
+// Position is what a node's ancestors demand of it.
+type Position struct {
+	height        int
+	after, before []byte // exclusive bounds; nil is open
+}
+
+// RootPosition is the position of a tree's root.
+var RootPosition = Position{height: anyHeight}
+
+const anyHeight = -1
+
+// Below returns the position of child i of the node n, which is at p.
+func (p Position) Below(n *Node, i int) Position {
+	p.height = n.Height - 1
+	if i > 0 {
+		p.after = n.Entries[i-1].Key
+	}
+	if i < len(n.Entries) {
+		p.before = n.Entries[i].Key
+	}
+	return p
+}
+
+// KeyHeight returns the level of the tree at which a key lives.
+func KeyHeight(key []byte) int {
+	zeros := 0
+	for _, b := range sha256.Sum256(key) {
+		if zeros += bits.LeadingZeros8(b); b != 0 {
+			break
+		}
+	}
+	return zeros / 2
+}
+
+// Decoder decodes nodes into memory that it reuses after Reset.
+type Decoder struct {
+	entries []Entry
+	keys    []byte
+}
+
+// Reset invalidates the nodes decoded so far, and lets go of their blocks.
+func (d *Decoder) Reset() {
+	clear(d.entries)
+	d.entries, d.keys = d.entries[:0], d.keys[:0]
+}
+
+// Decode reads a node and checks every rule that holds for it at its position.
+// The node points into the block.
+func (d *Decoder) Decode(block []byte, at Position) (Node, error) {
+	node, err := d.parse(block)
+	if err == nil {
+		err = node.place(at)
+	}
+	if err != nil {
+		return Node{}, fmt.Errorf("%w: node %s: %w", ErrInvalid, cid.Sum(block), err)
+	}
+	return node, nil
+}
+
+var (
+	errEncoding    = errors.New("not a node in canonical encoding")
+	errWidth       = fmt.Errorf("over %d entries", MaxEntries)
+	errKeySize     = fmt.Errorf("a key is over %d bytes", MaxKeySize)
+	errPrefix      = errors.New("a prefix length is not that of the longest shared prefix")
+	errOrder       = errors.New("keys are empty, repeated or out of order")
+	errRange       = errors.New("a key lies outside the range that its parent allows")
+	errHeight      = errors.New("a key is at the wrong height")
+	errBelowLeaf   = errors.New("a node of height 0 has a child")
+	errSuperfluous = errors.New("a node without entries is a leaf or the root")
+)
+
+func (d *Decoder) parse(block []byte) (Node, error) {
+	s := cbor.NewScanner(block)
+	s.Expect(encodedEntries)
+	count := s.Array()
+	if count > MaxEntries {
+		return Node{}, errWidth
+	}
+	first := len(d.entries)
+	var key []byte
+	for range count {
+		s.Expect(encodedKey)
+		suffix := s.Bytes()
+		s.Expect(encodedPrefix)
+		shared := s.Uint()
+		s.Expect(encodedRight)
+		right := s.NullableCID()
+		s.Expect(encodedValue)
+		value := s.Link()
+		if s.Failed() {
+			return Node{}, errEncoding
+		}
+		if err := checkKey(key, shared, suffix); err != nil {
+			return Node{}, err
+		}
+		start := len(d.keys)
+		d.keys = append(append(d.keys, key[:shared]...), suffix...)
+		key = d.keys[start:]
+		d.entries = append(d.entries, Entry{Key: key, Value: value, Right: Subtree{CID: right}})
+	}
+	s.Expect(encodedLeft)
+	left := s.NullableCID()
+	if !s.Done() {
+		return Node{}, errEncoding
+	}
+	// One spare entry lets an insertion stay in place without touching the next node.
+	d.entries = append(d.entries, Entry{})
+	return Node{Left: Subtree{CID: left}, Entries: d.entries[first : first+count : first+count+1]}, nil
+}
+
+// checkKey judges a key given as a prefix of the one before it and a suffix.
+func checkKey(previous []byte, shared int, suffix []byte) error {
+	switch {
+	case shared > len(previous):
+		return errPrefix
+	case shared+len(suffix) > MaxKeySize:
+		return errKeySize
+	case len(suffix) == 0:
+		return errOrder
+	case shared == len(previous):
+		return nil
+	case suffix[0] == previous[shared]:
+		return errPrefix
+	case suffix[0] < previous[shared]:
+		return errOrder
+	}
+	return nil
+}
+
+// place sets the node's height and checks it against its position.
+func (n *Node) place(at Position) error {
+	n.Height = at.height
+	hasChild := !n.Left.isEmpty()
+	for i := range n.Entries {
+		height := KeyHeight(n.Entries[i].Key)
+		if n.Height == anyHeight {
+			n.Height = height
+		} else if height != n.Height {
+			return errHeight
+		}
+		hasChild = hasChild || !n.Entries[i].Right.isEmpty()
+	}
+	switch {
+	case hasChild && n.Height == 0:
+		return errBelowLeaf
+	case len(n.Entries) == 0:
+		// Only the root of the empty tree and a pass-through level have no entries.
+		if isRoot := at.height == anyHeight; isRoot == hasChild {
+			return errSuperfluous
+		}
+		n.Height = max(n.Height, 0)
+	case bytes.Compare(n.Entries[0].Key, at.after) <= 0,
+		at.before != nil && bytes.Compare(n.Entries[len(n.Entries)-1].Key, at.before) >= 0:
+		return errRange
+	}
+	return nil
+}
+
+// appendTo appends the node's encoding. Every child must have its CID.
+func (n *Node) appendTo(dst []byte) []byte {
+	dst = cbor.AppendArray(append(dst, encodedEntries...), len(n.Entries))
+	var previous []byte
+	for i := range n.Entries {
+		entry := &n.Entries[i]
+		shared := sharedPrefix(previous, entry.Key)
+		dst = cbor.AppendBytes(append(dst, encodedKey...), entry.Key[shared:])
+		dst = cbor.AppendInt(append(dst, encodedPrefix...), int64(shared))
+		dst = cbor.AppendCID(append(dst, encodedRight...), entry.Right.CID)
+		dst = cbor.AppendLink(append(dst, encodedValue...), entry.Value)
+		previous = entry.Key
+	}
+	return cbor.AppendCID(append(dst, encodedLeft...), n.Left.CID)
+}
+
+func sharedPrefix(a, b []byte) int {
+	size := min(len(a), len(b))
+	for i := range size {
+		if a[i] != b[i] {
+			return i
+		}
+	}
+	return size
+}

@@ -1,0 +1,223 @@
+package mst
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+)
+
+// EmptyRoot is the CID of the tree without keys.
+var EmptyRoot = cid.Sum(new(Node).appendTo(nil))
+
+// Blocks supplies the nodes of a partial tree, with their hashes checked.
+type Blocks interface {
+	Get(*cid.CID) ([]byte, bool)
+	Len() int
+}
+
+// Tree is a partial tree in memory: an absent subtree is known by its CID alone.
+// The zero value is the empty tree. It points into its blocks and into the keys
+// and values given to it. After an error it must be loaded again.
+//
+// Edits may leave levels without entries on top. Root drops them, so that an
+// edit never needs a node only to learn how tall the tree is.
+type Tree struct {
+	root   Subtree
+	height int
+
+	decoder Decoder
+	nodes   []Node
+	cids    []cid.CID
+	encoded []byte
+}
+
+// Reset makes the tree empty and lets go of its blocks, but keeps its memory.
+func (t *Tree) Reset() {
+	t.decoder.Reset()
+	clear(t.nodes)
+	t.root, t.height, t.nodes, t.cids = Subtree{}, 0, t.nodes[:0], t.cids[:0]
+}
+
+// Load replaces the tree with the one under root. It checks every node that can
+// be reached in blocks, whether an edit will need it or not.
+func (t *Tree) Load(root cid.CID, blocks Blocks) error {
+	t.Reset()
+	if root == EmptyRoot {
+		return nil
+	}
+	t.root.CID = t.keepCID(root)
+	block, ok := blocks.Get(t.root.CID)
+	if !ok {
+		return nil
+	}
+	if err := t.load(&t.root, block, RootPosition, blocks); err != nil {
+		return err
+	}
+	t.height = t.root.node.Height
+	return nil
+}
+
+func (t *Tree) load(s *Subtree, block []byte, at Position, blocks Blocks) error {
+	if len(t.nodes) == blocks.Len() {
+		return fmt.Errorf("%w: a node is linked twice", ErrInvalid)
+	}
+	node, err := t.decoder.Decode(block, at)
+	if err != nil {
+		return err
+	}
+	s.node = t.keepNode(node)
+	for i := range len(node.Entries) + 1 {
+		child := s.node.Child(i)
+		if child.CID == nil {
+			continue
+		}
+		if block, ok := blocks.Get(child.CID); ok {
+			if err := t.load(child, block, at.Below(s.node, i), blocks); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Tree) keepNode(n Node) *Node {
+	t.nodes = append(t.nodes, n)
+	return &t.nodes[len(t.nodes)-1]
+}
+
+func (t *Tree) keepCID(c cid.CID) *cid.CID {
+	t.cids = append(t.cids, c)
+	return &t.cids[len(t.cids)-1]
+}
+
+// Set makes a key hold a value, or removes the key if the value is nil. It
+// returns the value that the key held, or nil if it was absent.
+func (t *Tree) Set(key []byte, value cid.Link) (cid.Link, error) {
+	height := KeyHeight(key)
+	for ; t.height < height; t.height++ {
+		t.root = t.subtree(t.root, nil)
+	}
+	return t.set(&t.root, t.height-height, key, value)
+}
+
+// set edits the node that is the given number of levels below s.
+func (t *Tree) set(s *Subtree, levels int, key []byte, value cid.Link) (old cid.Link, err error) {
+	n, err := t.open(*s)
+	if err != nil {
+		return nil, err
+	}
+	i, found := n.search(key)
+	if found {
+		old = n.Entries[i].Value
+	}
+	switch {
+	case levels > 0:
+		old, err = t.set(n.Child(i), levels-1, key, value)
+	case found && value != nil:
+		n.Entries[i].Value = value
+	case found:
+		*n.Child(i), err = t.merge(*n.Child(i), n.Entries[i].Right)
+		n.Entries = slices.Delete(n.Entries, i, i+1)
+	case value != nil:
+		var right Subtree
+		*n.Child(i), right, err = t.split(*n.Child(i), key)
+		n.Entries = slices.Insert(n.Entries, i, Entry{Key: key, Value: value, Right: right})
+	}
+	*s = edited(n)
+	return old, err
+}
+
+// split divides a subtree into the keys before and after a key of a higher level.
+func (t *Tree) split(s Subtree, key []byte) (left, right Subtree, err error) {
+	if s.isEmpty() {
+		return s, s, nil
+	}
+	n, err := t.open(s)
+	if err != nil {
+		return left, right, err
+	}
+	i, _ := n.search(key)
+	*n.Child(i), right, err = t.split(*n.Child(i), key)
+	right = t.subtree(right, n.Entries[i:])
+	n.Entries = n.Entries[:i:i]
+	return edited(n), right, err
+}
+
+// merge joins two neighbouring subtrees of one level.
+func (t *Tree) merge(left, right Subtree) (Subtree, error) {
+	if left.isEmpty() {
+		return right, nil
+	}
+	if right.isEmpty() {
+		return left, nil
+	}
+	l, err := t.open(left)
+	if err != nil {
+		return Subtree{}, err
+	}
+	r, err := t.open(right)
+	if err != nil {
+		return Subtree{}, err
+	}
+	seam := l.Child(len(l.Entries))
+	*seam, err = t.merge(*seam, r.Left)
+	l.Entries = append(l.Entries, r.Entries...)
+	return edited(l), err
+}
+
+// open returns the top node of a subtree, which is a new one if it is empty.
+func (t *Tree) open(s Subtree) (*Node, error) {
+	switch {
+	case s.node != nil:
+		return s.node, nil
+	case s.CID != nil:
+		return nil, fmt.Errorf("%w: %s", ErrMissingNode, s.CID)
+	}
+	return t.keepNode(Node{}), nil
+}
+
+func (t *Tree) subtree(left Subtree, entries []Entry) Subtree {
+	return edited(t.keepNode(Node{Left: left, Entries: entries}))
+}
+
+// edited returns the subtree of a changed node, pruned if nothing is left in it.
+func edited(n *Node) Subtree {
+	if len(n.Entries) == 0 && n.Left.isEmpty() {
+		return Subtree{}
+	}
+	return Subtree{node: n}
+}
+
+func (n *Node) search(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(n.Entries, key, func(e Entry, key []byte) int { return bytes.Compare(e.Key, key) })
+}
+
+// Root returns the CID of the tree as it is now.
+//
+// If the edits have left only an absent subtree, that is taken as the root. It
+// holds the right keys, so a caller that compares it with a known root is safe.
+func (t *Tree) Root() cid.CID {
+	top := t.root
+	for top.node != nil && len(top.node.Entries) == 0 {
+		top = top.node.Left
+	}
+	if top.isEmpty() {
+		return EmptyRoot
+	}
+	t.hash(&top)
+	return *top.CID
+}
+
+// hash gives an edited subtree its CID.
+func (t *Tree) hash(s *Subtree) {
+	if s.CID != nil || s.node == nil {
+		return
+	}
+	for i := range len(s.node.Entries) + 1 {
+		t.hash(s.node.Child(i))
+	}
+	t.encoded = s.node.appendTo(t.encoded[:0])
+	s.CID = t.keepCID(cid.Sum(t.encoded))
+}

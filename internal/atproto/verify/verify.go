@@ -1,0 +1,107 @@
+// Package verify makes every check of a #commit or #sync that needs no history.
+//
+// It does not know whether the key is the account's current one, whether the
+// sender is its host, or whether the event follows the last one accepted.
+// Records are hashed, never interpreted.
+package verify
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/internal/atproto/sig"
+)
+
+const (
+	// MaxRevAhead is how far a rev may be ahead of the clock.
+	MaxRevAhead = 5 * time.Minute
+	// MaxRecordSize bounds a record in a #commit, in bytes.
+	MaxRecordSize = 1_000_000
+)
+
+// Verifier checks events. It is safe for concurrent use, and one should be
+// shared, since it caches keys.
+type Verifier struct {
+	signatures *sig.Verifier
+}
+
+// New returns a Verifier.
+func New() *Verifier { return &Verifier{signatures: sig.NewVerifier()} }
+
+// Event checks a #commit or #sync that event.Parse accepted, and returns the
+// head that it proves. It fills in the PrevData of a #commit that has a Since
+// but lacks it. After an error the event is unchanged, and may be tried again.
+func (v *Verifier) Event(ev *event.Event, key sig.Key, now time.Time) (Head, error) {
+	w := workspaces.Get().(*workspace)
+	defer w.release(ev)
+	commit, err := w.open(ev)
+	if err != nil {
+		return Head{}, err
+	}
+	if commit.Head.Rev != ev.Rev {
+		return Head{}, fmt.Errorf("%w: rev %s, but %s was signed", ErrMismatch, ev.Rev, commit.Head.Rev)
+	}
+	// The signature comes first, so that only an account can make us walk its tree.
+	if err := v.Commit(&commit, ev.DID, key, now); err != nil {
+		return Head{}, err
+	}
+	if ev.Kind == event.Commit {
+		if err := w.checkOps(ev, commit.Head.Root); err != nil {
+			return Head{}, err
+		}
+	}
+	return commit.Head, nil
+}
+
+// Peek returns the head that a #commit or #sync holds, whatever rev its envelope
+// gives. Nothing about it is proved: use it only to recognise a known head.
+func Peek(ev *event.Event) (Head, error) {
+	w := workspaces.Get().(*workspace)
+	defer w.release(ev)
+	commit, err := w.open(ev)
+	if err == nil {
+		err = commit.checkDID(ev.DID)
+	}
+	if err != nil {
+		return Head{}, err
+	}
+	return commit.Head, nil
+}
+
+// workspace is the memory for checking one event.
+type workspace struct {
+	blocks car.Archive
+	tree   mst.Tree
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// maxPooledBlocks keeps the memory of a rare large event out of the pool.
+const maxPooledBlocks = 256 << 10
+
+func (w *workspace) release(ev *event.Event) {
+	if len(ev.Blocks) <= maxPooledBlocks {
+		w.blocks.Reset()
+		w.tree.Reset()
+		workspaces.Put(w)
+	}
+}
+
+// open hashes the event's blocks and reads its commit.
+func (w *workspace) open(ev *event.Event) (Commit, error) {
+	if err := w.blocks.Load(ev.Blocks); err != nil {
+		return Commit{}, err
+	}
+	if ev.Kind == event.Commit && ev.Commit != w.blocks.Root {
+		return Commit{}, fmt.Errorf("%w: commit %s, but the CAR's root is %s", ErrMismatch, ev.Commit, w.blocks.Root)
+	}
+	block, ok := w.blocks.Get(&w.blocks.Root)
+	if !ok {
+		return Commit{}, fmt.Errorf("%w: %s is not in the CAR", ErrCommit, w.blocks.Root)
+	}
+	return ParseCommit(block)
+}
