@@ -1,0 +1,128 @@
+// Package outbound makes every request to a server that a stranger may have
+// named. It keeps such requests off local and internal addresses, and bounds
+// what an answer may cost. It does not retry or pace: callers do.
+package outbound
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// callTimeout bounds a whole call, or the wait for a download to begin.
+	callTimeout    = 30 * time.Second
+	maxHeaderBytes = 64 << 10
+	maxRedirects   = 5
+	maxIdleConns   = 512
+)
+
+// Config describes a Client.
+type Config struct {
+	// AllowPrivate admits loopback and private addresses, and any port.
+	// Link-local and cloud metadata addresses stay refused.
+	AllowPrivate bool
+	UserAgent    string
+	// IdlePerHost is how many connections to one server are kept for reuse; 16 if 0.
+	IdlePerHost int
+	// Dial, if set, stands in for DNS and the network. Literal addresses are
+	// still checked before it is called.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// TLS, if set, replaces the default settings, such as the trusted roots.
+	TLS *tls.Config
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	userAgent string
+	dial      dialFunc
+	tls       *tls.Config
+	http      *http.Client
+}
+
+// New returns a client. It never uses a proxy, which would hide the real
+// target from the address check.
+func New(config Config) *Client {
+	c := &Client{
+		userAgent: cmp.Or(config.UserAgent, "driftwood"),
+		dial:      guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
+		tls:       cmp.Or(config.TLS, &tls.Config{}),
+	}
+	c.http = &http.Client{
+		CheckRedirect: checkRedirect,
+		Transport: &http.Transport{
+			DialContext:            c.dial,
+			TLSClientConfig:        c.tls.Clone(),
+			TLSHandshakeTimeout:    dialTimeout,
+			ResponseHeaderTimeout:  callTimeout,
+			MaxResponseHeaderBytes: maxHeaderBytes,
+			MaxIdleConns:           maxIdleConns,
+			MaxIdleConnsPerHost:    cmp.Or(config.IdlePerHost, 16),
+			IdleConnTimeout:        30 * time.Second,
+		},
+	}
+	return c
+}
+
+// CloseIdle closes the connections that are kept for reuse.
+func (c *Client) CloseIdle() { c.http.CloseIdleConnections() }
+
+func checkRedirect(next *http.Request, via []*http.Request) error {
+	if len(via) > maxRedirects {
+		return fmt.Errorf("more than %d redirects", maxRedirects)
+	}
+	if via[0].URL.Scheme == "https" && next.URL.Scheme != "https" {
+		return errors.New("refused a redirect from HTTPS to plain HTTP")
+	}
+	return nil
+}
+
+// Get returns the body of a 200 answer. Any other status is a *StatusError,
+// and a body of more than limit bytes is ErrTooLarge.
+func (c *Client) Get(ctx context.Context, address string, limit int64) ([]byte, error) {
+	body, _, err := c.get(ctx, address, limit)
+	return body, err
+}
+
+func (c *Client) get(ctx context.Context, address string, limit int64) ([]byte, http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := c.open(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
+	if int64(len(body)) > limit {
+		return nil, nil, fmt.Errorf("%w: over %d bytes", ErrTooLarge, limit)
+	}
+	return body, response.Header, err
+}
+
+func (c *Client) open(ctx context.Context, address string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("User-Agent", c.userAgent)
+	response, err := c.http.Do(request)
+	if wrapped, ok := errors.AsType[*url.Error](err); ok {
+		err = wrapped.Err // a redirect's URL is a stranger's text, of any length
+	}
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, refusal(response)
+	}
+	return response, nil
+}

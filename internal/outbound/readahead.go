@@ -1,0 +1,122 @@
+package outbound
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	readAheadSize = 32 << 10
+	// maxReadAheads bounds what paused streams can hold, to 64 MiB in all.
+	// Beyond it, streams read no more than they are asked for.
+	maxReadAheads = 2048
+)
+
+var (
+	readAheads     = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
+	readAheadSlots = semaphore.NewWeighted(maxReadAheads)
+)
+
+// readAheadConn takes many frames from the kernel with one system call, but
+// holds a buffer only while that has unread bytes, and none while it waits.
+type readAheadConn struct {
+	net.Conn
+	raw   syscall.RawConn // nil if Conn is not a socket
+	heard atomic.Int64    // as time since born, which keeps it monotonic
+	born  time.Time
+
+	mu     sync.Mutex
+	buffer *[readAheadSize]byte
+	unread []byte
+}
+
+func newReadAheadConn(conn net.Conn) *readAheadConn {
+	c := &readAheadConn{Conn: conn, born: time.Now()}
+	if socket, ok := conn.(syscall.Conn); ok {
+		c.raw, _ = socket.SyscallConn() // fails only if closed, which Read then reports
+	}
+	return c
+}
+
+func (c *readAheadConn) Read(p []byte) (n int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case len(c.unread) > 0:
+		n = c.take(p)
+	case c.raw == nil || len(p) == 0:
+		n, err = c.Conn.Read(p)
+	default:
+		n, err = c.await(p)
+	}
+	if n > 0 {
+		c.heard.Store(int64(time.Since(c.born)))
+	}
+	return n, err
+}
+
+func (c *readAheadConn) await(p []byte) (int, error) {
+	var (
+		n     int
+		errno error
+	)
+	err := c.raw.Read(func(fd uintptr) bool {
+		for n, errno = c.poll(int(fd), p); errno == syscall.EINTR; {
+			n, errno = c.poll(int(fd), p)
+		}
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != nil:
+		return 0, os.NewSyscallError("read", errno)
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// poll reads without waiting.
+func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
+	if len(p) >= readAheadSize || !readAheadSlots.TryAcquire(1) {
+		return syscall.Read(fd, p)
+	}
+	c.buffer = readAheads.Get().(*[readAheadSize]byte)
+	n, err := syscall.Read(fd, c.buffer[:])
+	c.unread = c.buffer[:max(n, 0)]
+	return c.take(p), err
+}
+
+func (c *readAheadConn) take(p []byte) int {
+	n := copy(p, c.unread)
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		c.release()
+	}
+	return n
+}
+
+func (c *readAheadConn) release() {
+	if c.buffer != nil {
+		readAheads.Put(c.buffer)
+		readAheadSlots.Release(1)
+		c.buffer, c.unread = nil, nil
+	}
+}
+
+func (c *readAheadConn) lastHeard() time.Time { return c.born.Add(time.Duration(c.heard.Load())) }
+
+func (c *readAheadConn) Close() error {
+	err := c.Conn.Close() // ends a waiting Read, which frees the lock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.release()
+	return err
+}
