@@ -95,6 +95,9 @@ func (t *Tree) keepCID(c cid.CID) *cid.CID {
 // Set makes a key hold a value, or removes the key if the value is nil. It
 // returns the value that the key held, or nil if it was absent.
 func (t *Tree) Set(key []byte, value cid.Link) (cid.Link, error) {
+	if t.root.node == nil && t.root.CID != nil {
+		return nil, missing(t.root)
+	}
 	height := KeyHeight(key)
 	for ; t.height < height; t.height++ {
 		t.root = t.subtree(t.root, nil)
@@ -173,10 +176,12 @@ func (t *Tree) open(s Subtree) (*Node, error) {
 	case s.node != nil:
 		return s.node, nil
 	case s.CID != nil:
-		return nil, fmt.Errorf("%w: %s", ErrMissingNode, s.CID)
+		return nil, missing(s)
 	}
 	return t.keepNode(Node{}), nil
 }
+
+func missing(s Subtree) error { return fmt.Errorf("%w: %s", ErrMissingNode, s.CID) }
 
 func (t *Tree) subtree(left Subtree, entries []Entry) Subtree {
 	return edited(t.keepNode(Node{Left: left, Entries: entries}))

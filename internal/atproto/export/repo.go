@@ -1,0 +1,165 @@
+// Package export verifies a whole repository from the replies of getRepo.
+//
+// A reply is not a snapshot: its blocks come in any order, and some may be
+// missing because the account kept writing. So replies are added one after
+// another until one signed root is complete.
+//
+// Tree nodes go to disk behind a small index. Records are hashed, and only a
+// fingerprint of each is kept, also on disk. Nothing is synced, since the files
+// are of no use after a crash.
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/verify"
+)
+
+var (
+	// ErrIncomplete means that blocks are missing. Add another reply and try again.
+	ErrIncomplete = errors.New("the export is incomplete")
+	// ErrTooLarge means that the replies hold more than the limits allow.
+	ErrTooLarge = errors.New("the export is too large")
+)
+
+// limits bound the memory and disk of one Repo, over all its replies.
+type limits struct {
+	blocks    int // duplicates included
+	nodes     int // distinct ones
+	nodeBytes int64
+}
+
+// defaultLimits fit a repository of about 25 million records.
+var defaultLimits = limits{blocks: 100_000_000, nodes: 7_000_000, nodeBytes: 4 << 30}
+
+// cancelInterval is how many blocks are handled between looks at the context.
+const cancelInterval = 256
+
+// Repo collects the blocks of one repository. It is not safe for concurrent use.
+type Repo struct {
+	dir    string
+	limits limits
+
+	nodes   *nodeStore
+	present *fingerprints
+	blocks  int
+
+	commit      verify.Commit
+	commitBlock []byte
+}
+
+// Create returns an empty Repo that keeps its files in dir, which may be
+// shared. The files have no names, so a crash leaves none behind.
+func Create(dir string) (*Repo, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	nodeFile, err := createScratch(dir)
+	if err != nil {
+		return nil, err
+	}
+	presentFile, err := createScratch(dir)
+	if err != nil {
+		return nil, errors.Join(err, nodeFile.close())
+	}
+	return &Repo{dir: dir, limits: defaultLimits, nodes: newNodeStore(nodeFile), present: newFingerprints(presentFile)}, nil
+}
+
+// Close frees the Repo's disk space.
+func (r *Repo) Close() error { return errors.Join(r.nodes.file.close(), r.present.file.close()) }
+
+// Add reads one CAR to its end. After an error, the blocks before it are kept.
+// Cancelling ctx does not interrupt a blocked read.
+func (r *Repo) Add(ctx context.Context, in io.Reader) error {
+	reader, err := car.NewReader(in)
+	if err != nil {
+		return fmt.Errorf("reading the export's header: %w", err)
+	}
+	return errors.Join(r.addBlocks(ctx, reader), r.adopt(reader.Root))
+}
+
+func (r *Repo) addBlocks(ctx context.Context, reader *car.Reader) error {
+	for count := 0; ; count++ {
+		if count%cancelInterval == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		block, err := reader.Next()
+		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
+			return nil
+		}
+		if err == nil {
+			err = r.addBlock(block, reader.Root)
+		}
+		if err != nil {
+			return fmt.Errorf("block %d of the export: %w", count+1, err)
+		}
+	}
+}
+
+func (r *Repo) addBlock(block car.Block, root cid.CID) error {
+	if r.blocks++; r.blocks > r.limits.blocks {
+		return fmt.Errorf("%w: over %d blocks", ErrTooLarge, r.limits.blocks)
+	}
+	if c, ok := block.Link.CID(); ok && (c == root || mayBeStructure(block.Data)) {
+		if err := r.nodes.put(c, block.Data, r.limits); err != nil {
+			return err
+		}
+	}
+	// Any block may be a record, even one that looks like a node.
+	return r.present.add(block.Link)
+}
+
+// mayBeStructure reports whether a block starts like a commit or like a node: a
+// map of one or two fields, the first named by one letter. It is loose, so that a
+// malformed node is reported as such, and not as missing.
+func mayBeStructure(block []byte) bool {
+	return bytes.HasPrefix(block, []byte("\xa2\x61")) || bytes.HasPrefix(block, []byte("\xa1\x61")) ||
+		bytes.HasPrefix(block, []byte(verify.CommitPrefix))
+}
+
+// adopt makes a CAR's root the head, if its block has arrived.
+func (r *Repo) adopt(root cid.CID) error {
+	var buffer []byte
+	_, block, err := r.nodes.get(root, &buffer)
+	if err != nil || block == nil {
+		return err
+	}
+	commit, err := verify.ParseCommit(block)
+	if err != nil {
+		return err
+	}
+	r.commit, r.commitBlock = commit, block
+	return nil
+}
+
+// Head returns the root of the last CAR whose commit block has arrived. Nothing
+// about it is proved until Verify succeeds.
+func (r *Repo) Head() (verify.Head, bool) { return r.commit.Head, r.commitBlock != nil }
+
+// Verify proves that Head is the account's, signed with the key, and that a
+// well-formed tree and all its records are here. It returns the head and its
+// block. Subtrees that an earlier call proved are not walked again.
+//
+// The error is ErrIncomplete if blocks are missing and nothing else is wrong, and
+// verify.ErrSignature if a fresh key may help.
+func (r *Repo) Verify(ctx context.Context, did string, key sig.Key, verifier *verify.Verifier, now time.Time) (verify.Head, []byte, error) {
+	if r.commitBlock == nil {
+		return verify.Head{}, nil, fmt.Errorf("%w: it has no commit", ErrIncomplete)
+	}
+	if err := verifier.Commit(&r.commit, did, key, now); err != nil {
+		return verify.Head{}, nil, err
+	}
+	if err := r.prove(ctx, r.commit.Head.Root); err != nil {
+		return verify.Head{}, nil, err
+	}
+	return r.commit.Head, r.commitBlock, nil
+}
