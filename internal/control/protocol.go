@@ -148,7 +148,8 @@ type OrderRequest struct {
 	Wait  time.Duration
 }
 
-// OrderReply has no records if After is below Bounds.Trimmed.
+// OrderReply has no records if After is below Bounds.Trimmed. Otherwise a reply
+// with none means that no event lies between After and Bounds.Head: the seq may jump.
 type OrderReply struct {
 	Bounds  Bounds
 	Records []model.OrderRecord

@@ -61,7 +61,8 @@ type Node struct {
 	Roles     Roles
 	Retention time.Duration // what the node was started with
 	Down      bool          // not heard from lately
-	Resting   bool          // up, but takes no work: it is stopping, or its clock is wrong
+	Resting   bool          // it is handing its work over before it stops
+	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
 	Full      bool          // its store takes no more data
 	Draining  bool          // an operator is emptying it
 	Voter     bool
@@ -69,7 +70,7 @@ type Node struct {
 
 // Takes reports whether the node should be given new work of a role.
 func (n Node) Takes(role Roles) bool {
-	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining
+	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock)
 }
 
 // View is the cluster's membership at one moment. It is never modified.

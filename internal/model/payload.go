@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
 )
 
 // Payload is the stored form of a batch's events. Each is a header of three
@@ -26,6 +29,16 @@ type StoredEvent struct {
 func ShardKey(did string) uint32 {
 	sum := sha256.Sum256([]byte(did))
 	return binary.BigEndian.Uint32(sum[:])
+}
+
+// Append adds an event. Now stands in for a missing or malformed time.
+func (p Payload) Append(ev *event.Event, now time.Time) Payload {
+	start := len(p)
+	p, slot := ev.AppendCanonical(append(p, make([]byte, payloadHeader)...), now)
+	binary.LittleEndian.PutUint32(p[start:], uint32(len(p)-start-payloadHeader))
+	binary.LittleEndian.PutUint32(p[start+4:], uint32(slot))
+	binary.LittleEndian.PutUint32(p[start+8:], ShardKey(ev.DID))
+	return p
 }
 
 // Next splits off the first event, without copying.
