@@ -1,0 +1,66 @@
+package extent
+
+import (
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+var (
+	// ErrFull means that a store has no room for more records.
+	ErrFull = rpc.NewError("the store's disk is full")
+	// ErrWrongStore means that another node now has the store's address.
+	ErrWrongStore = rpc.NewError("another store has this address")
+	// ErrNotHeld means that a store has no sound record at the place asked for.
+	ErrNotHeld = rpc.NewError("the store does not hold the record")
+)
+
+// Cluster tells who the stores are. A *control.Client is one.
+type Cluster interface {
+	View() *model.View
+	Changed() <-chan struct{}
+}
+
+// Calls that a store serves.
+var (
+	// AppendCall carries one writer's records. Extents come in rising order, and
+	// each from its first record on, without a gap. A stream cannot take up an
+	// extent that another one began.
+	AppendCall = rpc.Stream[AppendRequest, Synced]{Name: "store.Append", Lane: rpc.Live}
+	// LiveRead is answered at once. BulkRead yields to appends.
+	LiveRead = rpc.Method[ReadRequest, ReadReply]{Name: "store.LiveRead", Lane: rpc.Live}
+	BulkRead = rpc.Method[ReadRequest, ReadReply]{Name: "store.BulkRead", Lane: rpc.Bulk}
+)
+
+// AppendRequest is one record. A stream starts with one that has no payload, to
+// which a store that can take records answers with an empty Synced.
+type AppendRequest struct {
+	Store   model.NodeID
+	At      model.Location
+	Payload []byte `cbor:"-"`
+}
+
+// Attachments implements rpc.Attached.
+func (r *AppendRequest) Attachments() []*[]byte { return []*[]byte{&r.Payload} }
+
+// Synced says that an extent is durable up to End.
+type Synced struct {
+	Extent model.ExtentID
+	End    uint32
+}
+
+// ReadRequest asks for the records from the one at Offset on, up to Limit bytes.
+type ReadRequest struct {
+	Store  model.NodeID
+	Extent model.ExtentID
+	Offset uint32
+	Limit  uint32
+}
+
+// ReadReply holds whole records with their headers: at least one, whatever the
+// limit. They end early where the store's copy ends or is damaged.
+type ReadReply struct {
+	Records []byte `cbor:"-"`
+}
+
+// Attachments implements rpc.Attached.
+func (r *ReadReply) Attachments() []*[]byte { return []*[]byte{&r.Records} }

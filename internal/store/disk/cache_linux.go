@@ -1,0 +1,18 @@
+package disk
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// evict drops a range's clean pages from the page cache. A length of 0 reaches to the end.
+func evict(file vfs.File, offset, length uint32) { advise(file, offset, length, unix.FADV_DONTNEED) }
+
+// readOnce keeps reads through file from making its pages look popular.
+func readOnce(file vfs.File) { advise(file, 0, 0, unix.FADV_NOREUSE) }
+
+func advise(file vfs.File, offset, length uint32, advice int) {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), int64(offset), int64(length), advice) // only a hint
+	}
+}

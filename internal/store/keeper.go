@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+const (
+	minPlanInterval = 500 * time.Millisecond
+	// planTimePerExtent keeps the leader's work for a store level as it fills.
+	planTimePerExtent = time.Second / 5000
+	planTimeout       = 30 * time.Second
+)
+
+// followPlan reports to the sequencer and acts on its plans.
+func (s *Store) followPlan(ctx context.Context) {
+	plan := &control.StorePlan{}
+	var unwanted []model.ExtentID
+	for {
+		report := Review(s.self, plan, s.disk.Copies()).Report
+		next, err := s.exchange(ctx, report)
+		if err == nil {
+			plan = next
+			findings := Review(s.self, plan, s.disk.Copies())
+			s.chores.set(findings)
+			s.remove(ctx, unwanted, findings.Unwanted)
+			unwanted = findings.Unwanted
+		} else if ctx.Err() == nil {
+			s.log.Warn("the store got no plan", "error", err)
+		}
+		if !sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents))*planTimePerExtent)) {
+			return
+		}
+	}
+}
+
+func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*control.StorePlan, error) {
+	ctx, cancel := context.WithTimeout(ctx, planTimeout)
+	defer cancel()
+	plan, err := control.Call(ctx, s.control, control.PlanStore, &report)
+	if err == nil && len(report.Lost) > 0 {
+		s.metrics.lost.Add(float64(len(report.Lost)))
+		s.log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
+	}
+	return plan, err
+}
+
+// remove deletes the copies that two plans in a row did not name. The wait lets
+// reads finish that were sent here just before a copy moved.
+func (s *Store) remove(ctx context.Context, before, now []model.ExtentID) {
+	for _, id := range now {
+		if _, twice := slices.BinarySearch(before, id); !twice || s.chores.mending(id) || ctx.Err() != nil {
+			continue
+		}
+		if err := s.disk.Remove(id); err != nil {
+			s.log.Error("cannot delete an extent", "extent", id, "error", err)
+		}
+	}
+}

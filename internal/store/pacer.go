@@ -1,0 +1,115 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/extent"
+)
+
+const (
+	// The floor, in bytes a second, is above the feed's peak, so that a consumer
+	// can catch up from a single store.
+	bulkFloor   = 48 << 20
+	bulkCeiling = 4 << 30
+	bulkReaders = 8
+
+	// A sync is slow if it takes this long, and twice what it does without bulk work.
+	slowSync = 15 * time.Millisecond
+	// The rate changes at most once in a period.
+	pacePeriod = 100 * time.Millisecond
+	paceGrowth = 1.1
+)
+
+// pace decides how fast history and repair may use the disk. It halves what they
+// get while live syncs are slow, and otherwise lets it grow.
+type pace struct {
+	rate     float64       // bytes a second
+	baseline time.Duration // moving average of syncs without bulk work
+	since    time.Time     // the start of the period
+	bytes    int           // bulk work in the period
+	hurt     bool          // a sync was slow in the period
+	lastBulk time.Time
+}
+
+func (p *pace) synced(took time.Duration, now time.Time) {
+	if now.Sub(p.lastBulk) > took+pacePeriod {
+		p.baseline += (took - p.baseline) / 16
+	} else if took > max(slowSync, 2*p.baseline) {
+		p.hurt = true
+	}
+}
+
+func (p *pace) worked(bytes int, now time.Time) {
+	p.bytes, p.lastBulk = p.bytes+bytes, now
+	elapsed := now.Sub(p.since)
+	if elapsed < pacePeriod {
+		return
+	}
+	if p.hurt {
+		p.rate = min(p.rate, float64(p.bytes)/elapsed.Seconds()) / 2
+	} else {
+		p.rate *= paceGrowth
+	}
+	p.rate = min(max(p.rate, bulkFloor), bulkCeiling)
+	p.since, p.bytes, p.hurt = now, 0, false
+}
+
+// pacer holds bulk work to the pace. It is safe for concurrent use.
+type pacer struct {
+	readers *semaphore.Weighted
+	limiter *rate.Limiter
+
+	mu   sync.Mutex
+	pace pace
+}
+
+func newPacer() *pacer {
+	return &pacer{
+		readers: semaphore.NewWeighted(bulkReaders),
+		limiter: rate.NewLimiter(bulkCeiling, extent.ReadSize),
+		pace:    pace{rate: bulkCeiling},
+	}
+}
+
+func (p *pacer) observeSync(took time.Duration, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pace.synced(took, now)
+}
+
+// do runs a read in its turn, and charges for the bytes that it reports.
+func (p *pacer) do(ctx context.Context, read func() (int, error)) error {
+	if err := p.readers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.readers.Release(1)
+	n, err := read()
+	if err != nil {
+		return err
+	}
+	return p.charge(ctx, n)
+}
+
+// charge waits until n bytes of work are paid for.
+func (p *pacer) charge(ctx context.Context, n int) error {
+	p.mu.Lock()
+	p.pace.worked(n, time.Now())
+	p.limiter.SetLimit(rate.Limit(p.pace.rate))
+	p.mu.Unlock()
+	return waitBytes(ctx, p.limiter, n)
+}
+
+// waitBytes is WaitN for amounts that may exceed the burst.
+func waitBytes(ctx context.Context, limiter *rate.Limiter, n int) error {
+	for ; n > 0; n -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(n, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"context"
+
+	"driftwood.example/driftwood/internal/extent"
+	"driftwood.example/driftwood/internal/store/disk"
+)
+
+func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	return s.read(request, disk.Cached, "live")
+}
+
+func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	var reply *extent.ReadReply
+	err := s.pacer.do(ctx, func() (n int, err error) {
+		if reply, err = s.read(request, disk.Once, "bulk"); err != nil {
+			return 0, err
+		}
+		return len(reply.Records), nil
+	})
+	return reply, err
+}
+
+func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {
+	if err := s.accept(request.Store); err != nil {
+		return nil, err
+	}
+	records, err := s.disk.Read(request.Extent, request.Offset, request.Limit, caching)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.read.WithLabelValues(lane).Add(float64(len(records)))
+	return &extent.ReadReply{Records: records}, nil
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/store/disk"
+)
+
+// Findings is how a store's copies differ from its plan.
+type Findings struct {
+	Report   control.StoreReport
+	Mend     []model.Extent   // to check or complete, those with the fewest whole copies first
+	Scrub    []model.Extent   // believed whole
+	Unwanted []model.ExtentID // in rising order
+}
+
+// Review compares a store's copies with its plan. It does no I/O.
+func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentID]disk.Copy) Findings {
+	f := Findings{Report: control.StoreReport{Node: self}}
+	named := make(map[model.ExtentID]bool, len(plan.Extents))
+	for _, e := range plan.Extents {
+		named[e.ID] = true
+		if e.Sealed {
+			f.review(self, e, copies[e.ID])
+		}
+	}
+	for id := range copies {
+		if id < plan.Issued && !named[id] {
+			f.Unwanted = append(f.Unwanted, id)
+		}
+	}
+	slices.Sort(f.Unwanted)
+	slices.SortStableFunc(f.Mend, func(a, b model.Extent) int { return cmp.Compare(len(a.Whole), len(b.Whole)) })
+	return f
+}
+
+func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
+	listed, belongs := slices.Contains(e.Whole, self), slices.Contains(e.Stores, self)
+	intact := held.Size >= e.Length && !held.Damaged
+	switch {
+	case intact && listed: // it was proven before, perhaps by an earlier process
+		f.Scrub = append(f.Scrub, e)
+	case intact && held.Sound >= e.Length:
+		f.Report.Whole = append(f.Report.Whole, e.ID)
+	case !listed:
+		f.Mend = append(f.Mend, e)
+	case belongs:
+		f.Report.Lost = append(f.Report.Lost, e.ID)
+		f.Mend = append(f.Mend, e)
+	case held.Size == 0 || len(e.Whole) > 1:
+		f.Report.Lost = append(f.Report.Lost, e.ID)
+	default:
+		// Reporting it would take it out of the plan, and its good records may be the last.
+		f.Mend = append(f.Mend, e)
+	}
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/store/disk"
+)
+
+const (
+	scrubRate = 16 << 20 // bytes a second
+	scrubStep = 1 << 20
+	// scrubMinCharge accounts for the seek that even a tiny read costs.
+	scrubMinCharge = 64 << 10
+	scrubPause     = 15 * time.Second
+)
+
+// scrub reads every whole copy from the disk, over and over. The disk notes any
+// damage, and the next review acts on it.
+func (s *Store) scrub(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubRate, scrubStep)
+	for sleep(ctx, scrubPause) {
+		extents := s.chores.toScrub()
+		// In a fixed order, a store that restarts often would never reach the last ones.
+		rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
+		for _, e := range extents {
+			s.scrubCopy(ctx, e, limiter)
+		}
+	}
+}
+
+func (s *Store) scrubCopy(ctx context.Context, e model.Extent, limiter *rate.Limiter) {
+	for offset := uint32(0); offset < e.Length && ctx.Err() == nil; {
+		records, err := s.disk.Read(e.ID, offset, min(scrubStep, e.Length-offset), disk.Uncached)
+		if err != nil || waitBytes(ctx, limiter, max(len(records), scrubMinCharge)) != nil {
+			return
+		}
+		s.metrics.scrubbed.Add(float64(len(records)))
+		offset += uint32(len(records))
+	}
+}
