@@ -1,0 +1,92 @@
+package assemble
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/edge/block"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+const (
+	// parallelExtents bounds the reads of one plan that are under way at once.
+	parallelExtents = 64
+	buildTimeout    = 10 * time.Second
+)
+
+// ErrTrimmed means that the next events have expired.
+var ErrTrimmed = rpc.NewError("the events have expired")
+
+// Payloads reads records of one extent, given in rising order.
+type Payloads interface {
+	Read(ctx context.Context, stores []model.NodeID, locations []model.Location, lane rpc.Lane) ([][]byte, error)
+}
+
+// Assembler reads the order log and the stores. It is safe for concurrent use.
+type Assembler struct {
+	Control  *control.Client
+	Payloads Payloads
+}
+
+// Order reads the order log. It returns ErrTrimmed rather than skip an event.
+func (a *Assembler) Order(ctx context.Context, request control.OrderRequest) (*control.OrderReply, error) {
+	reply, err := control.Call(ctx, a.Control, control.ReadOrder, &request)
+	if err != nil {
+		return nil, fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
+	}
+	if request.After < reply.Bounds.Trimmed {
+		return nil, ErrTrimmed
+	}
+	return reply, nil
+}
+
+// Build reads a plan's payloads, from all their extents at once, and frames them.
+func (a *Assembler) Build(ctx context.Context, plan Plan, lane rpc.Lane) (*block.Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+	defer cancel()
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelExtents)
+	var mu sync.Mutex
+	payloads := make(map[model.Location]model.Payload, len(plan.Records))
+	for extent, locations := range byExtent(plan) {
+		reads.Go(func() error {
+			read, err := a.Payloads.Read(ctx, plan.Stores[extent], locations, lane)
+			if err != nil {
+				return fmt.Errorf("reading extent %d: %w", extent, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for i, payload := range read {
+				payloads[locations[i]] = payload
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return frame(plan, payloads)
+}
+
+// byExtent lists each location that a plan needs once, in rising order.
+func byExtent(plan Plan) map[model.ExtentID][]model.Location {
+	extents := map[model.ExtentID][]model.Location{}
+	for _, record := range plan.Records {
+		if len(record.Inline) == 0 && record.First <= plan.Last {
+			extents[record.Location.Extent] = append(extents[record.Location.Extent], record.Location)
+		}
+	}
+	for extent, locations := range extents {
+		slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Compare(a.Offset, b.Offset) })
+		extents[extent] = slices.Compact(locations)
+	}
+	return extents
+}

@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/edge/assemble"
+	"driftwood.example/driftwood/internal/edge/block"
+	"driftwood.example/driftwood/internal/edge/tree"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+// Relay carries the feed from a parent edge to a child, which sends one seq:
+// the last that it has.
+var Relay = rpc.Stream[model.Seq, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
+
+const (
+	updateBytes = 512 << 10
+	signOfLife  = tree.Silence / 4
+)
+
+// Serve sends the feed to a child until the stream fails or ctx ends.
+func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, model.Seq]) error {
+	request, err := child.Recv()
+	if err != nil {
+		return err
+	}
+	after := *request
+	reader := f.Join(after)
+	defer reader.Close()
+	ticker := time.NewTicker(signOfLife)
+	defer ticker.Stop()
+	for {
+		update, size := &assemble.Update{}, 0
+		reached := reader.run.reachedHead() // before the read, so that no block below it is still to come
+		found, err := reader.Read(ctx, after, func(b *block.Block) bool {
+			update.Blocks, after, size = append(update.Blocks, b), b.Last, size+len(b.Data)
+			return size < updateBytes
+		})
+		if err != nil {
+			return err
+		}
+		if found.Later != nil {
+			select {
+			case <-found.Later:
+				continue
+			case <-ticker.C:
+				update.Reached = reached
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err := child.Send(update); err != nil {
+			return err
+		}
+	}
+}
+
+func followParent(ctx context.Context, net *rpc.Network, addr string, after model.Seq, deliver func(*assemble.Update) error) error {
+	parent, err := Relay.Open(ctx, net, addr)
+	if err != nil {
+		return err
+	}
+	_ = parent.Send(&after) // Recv tells why it failed
+	for {
+		update, err := parent.Recv()
+		if err != nil {
+			return err
+		}
+		for _, b := range update.Blocks {
+			b.Seen = time.Now()
+		}
+		if err := deliver(update); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/edge/assemble"
+	"driftwood.example/driftwood/internal/edge/block"
+	"driftwood.example/driftwood/internal/edge/pace"
+	"driftwood.example/driftwood/internal/edge/tree"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// watchInterval is also the pause after a source has failed.
+const watchInterval = 25 * time.Millisecond
+
+var errRerouted = errors.New("another source was chosen")
+
+// run is the feed from one start to the next stop.
+type run struct {
+	Config
+	ring *block.Ring
+	stop context.CancelFunc
+
+	// Only follow's goroutine uses these.
+	route tree.Route
+	view  *model.View
+	lag   pace.Lag
+
+	mu      sync.Mutex
+	state   Status
+	heard   time.Time
+	reached model.Seq
+}
+
+func (r *run) status() Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	status := r.state
+	status.Running, status.Span = true, r.ring.Span()
+	return status
+}
+
+// follow fills the ring from one source after another, until ctx ends.
+func (r *run) follow(ctx context.Context) {
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	warnings := rate.Sometimes{Interval: 5 * time.Second}
+	for ctx.Err() == nil {
+		r.watch()
+		source := r.route.Source()
+		err := r.followOne(ctx, source, ticker.C)
+		if errors.Is(err, errRerouted) || ctx.Err() != nil {
+			r.Log.Debug("the live feed left its source", "parent", source, "next", r.route.Source())
+			continue
+		}
+		warnings.Do(func() { r.Log.Warn("the live feed was interrupted", "parent", source, "error", err) })
+		r.route.Fail(time.Now())
+		<-ticker.C
+	}
+}
+
+// followOne returns once the source has failed or been replaced, and has
+// stopped writing to the ring.
+func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		if after := r.ring.Span().Last; source == tree.Stores {
+			ended <- r.Assembler.Follow(ctx, after, r.apply)
+		} else {
+			ended <- followParent(ctx, r.Net, string(source), after, r.apply)
+		}
+	}()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-ticks:
+			if r.watch() {
+				cancel()
+				<-ended
+				return errRerouted
+			}
+		}
+	}
+}
+
+// watch measures the lag, and reports whether the source should change.
+func (r *run) watch() (rerouted bool) {
+	now := time.Now()
+	if view := r.Assembler.Control.View(); view != r.view {
+		r.view, rerouted = view, r.route.Move(tree.PlaceOf(r.Self, view), now)
+	}
+	pulse, _ := r.Assembler.Control.Pulse()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state.Behind, r.state.Stuck = r.lag.Observe(now, pulse.Bounds.Head, max(r.reached, r.ring.Span().Last))
+	rerouted = r.route.Observe(now, r.heard, r.state.Behind) || rerouted
+	r.state.Source = r.route.Source()
+	return rerouted
+}
+
+func (r *run) apply(update *assemble.Update) error {
+	for _, b := range update.Blocks {
+		if !r.ring.Append(b) {
+			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, r.ring.Span().Last)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard, r.reached = time.Now(), max(r.reached, update.Reached)
+	return nil
+}
+
+func (r *run) reachedHead() model.Seq {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reached
+}

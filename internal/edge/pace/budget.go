@@ -1,0 +1,61 @@
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// tolerance is how much later than usual live events may go out.
+	tolerance = 8 * time.Millisecond
+	// Laggards always get catchUp times the live feed each, so that they gain on
+	// it, and minRate between them.
+	catchUp = 1.5
+	minRate = 32 << 20
+	// openingRate is what history may jump to before its effect has been seen.
+	openingRate  = 256 << 20
+	growth, cut  = 1.15, 0.7
+	smoothing    = 0.1
+	busyLearning = 0.002
+)
+
+// Load is what an edge saw in the last period, of about 100 ms.
+type Load struct {
+	Live, Laggards        int           // live includes child edges
+	Delay                 time.Duration // with which live events went out; 0 if none did
+	FeedRate, HistoryRate float64       // bytes a second
+}
+
+// Budget sets how fast history may flow: as fast as it can without delaying
+// live consumers, but always fast enough for laggards to catch up.
+type Budget struct {
+	rate, feedRate float64
+	usual          float64 // Load.Delay, when history is not the cause
+}
+
+// Observe returns the bytes a second that all laggards together may read.
+func (b *Budget) Observe(load Load) float64 {
+	b.feedRate += smoothing * (load.FeedRate - b.feedRate)
+	if load.Live == 0 {
+		b.rate = openingRate
+		return math.MaxFloat64
+	}
+	delay := float64(load.Delay)
+	switch {
+	case delay == 0:
+	case load.Laggards == 0 || delay < b.usual:
+		b.usual += smoothing * (delay - b.usual)
+	default:
+		b.usual += busyLearning * (delay - b.usual)
+	}
+	switch {
+	case load.Laggards == 0:
+		b.rate = openingRate
+	case delay > b.usual+float64(tolerance):
+		b.rate *= cut
+	default:
+		b.rate = min(b.rate*growth, max(2*load.HistoryRate, openingRate))
+	}
+	b.rate = max(b.rate, minRate, catchUp*b.feedRate*float64(load.Laggards))
+	return b.rate
+}

@@ -1,0 +1,36 @@
+// Package pace holds the edge's decisions about time: when to write, who is too
+// slow, how far the feed lags and how much history may flow. It does no I/O and
+// reads no clock.
+package pace
+
+import "time"
+
+const (
+	pausePerConsumer = 70 * time.Microsecond
+	minPause         = time.Millisecond
+	maxPause         = 40 * time.Millisecond
+)
+
+// Pause is the least time between writes to a consumer that is at the head. A
+// write costs about as much as copying 100 KB, so this holds an edge to some
+// 15,000 writes a second. A few consumers are never delayed.
+func Pause(consumers int) time.Duration {
+	if pause := time.Duration(consumers) * pausePerConsumer; pause >= minPause {
+		return min(pause, maxPause)
+	}
+	return 0
+}
+
+// Patience says when a consumer is too slow.
+type Patience struct {
+	Stall time.Duration // for which it may take no bytes
+	Slip  time.Duration // by which it may fall back from its best lag
+}
+
+// Slip is how far a consumer has fallen back from its best lag through its own
+// fault. Time spent waiting for the edge does not count.
+type Slip time.Duration
+
+// After accounts for a write that waited on the consumer's socket and took it
+// through a stretch of log time.
+func (s Slip) After(waited, passed time.Duration) Slip { return max(0, s+Slip(waited-passed)) }

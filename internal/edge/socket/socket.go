@@ -1,0 +1,152 @@
+// Package socket is the server's end of a one-way WebSocket. It writes messages
+// that are already framed, and lets its caller avoid holding shared memory
+// while it waits for the peer.
+package socket
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	stageBytes  = 64 << 10
+	directBytes = 1 << 20
+	// unsentBytes bounds what the kernel queues for a peer that is not reading.
+	// Without it each would hold megabytes, and a pong would wait behind them.
+	unsentBytes = 256 << 10
+	// abandonAfter is how long a stalled peer has to come back for its error.
+	abandonAfter = 10 * time.Minute
+)
+
+var stages = sync.Pool{New: func() any { return new([stageBytes]byte) }}
+
+// Socket is one connection. Hold its lock from the first byte of a message to
+// the last, across Offer, Stage, Flush and Write: control frames take it too.
+type Socket struct {
+	sync.Mutex
+	conn      net.Conn
+	transport net.Conn        // conn, without TLS
+	direct    syscall.RawConn // nil if bytes cannot go straight to the kernel
+	input     *bufio.Reader
+	stage     *[stageBytes]byte
+	staged    int
+	waits     Waits
+	closing   bool // a close frame has been sent
+}
+
+// Waits is the time spent waiting for the peer.
+type Waits struct {
+	Total   time.Duration
+	Longest time.Duration // without the peer taking anything
+}
+
+// New takes over an upgraded connection, of which input is the reading side.
+func New(conn net.Conn, input *bufio.Reader) *Socket {
+	s := &Socket{conn: conn, transport: conn, input: input}
+	if secure, ok := conn.(*tls.Conn); ok {
+		s.transport = secure.NetConn()
+	}
+	if kernel, ok := s.transport.(syscall.Conn); ok {
+		if raw, err := kernel.SyscallConn(); err == nil {
+			// Not every kind of socket has the option, and all work without it.
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+			})
+			if s.transport == conn {
+				s.direct = raw
+			}
+		}
+	}
+	return s
+}
+
+// Appetite is the most bytes worth offering at once.
+func (s *Socket) Appetite() int {
+	if s.direct == nil {
+		return stageBytes
+	}
+	return directBytes
+}
+
+// Offer takes as many bytes as it can without waiting. Flush must follow.
+func (s *Socket) Offer(buffers [][]byte) (n int, err error) {
+	if s.closing {
+		return 0, net.ErrClosed
+	}
+	if s.direct == nil || len(buffers) == 0 {
+		for _, buffer := range buffers {
+			n += s.Stage(buffer)
+		}
+		return n, nil
+	}
+	failure := s.direct.Write(func(fd uintptr) bool {
+		n, err = unix.Writev(int(fd), buffers)
+		return true
+	})
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return n, errors.Join(err, failure)
+}
+
+// Stage copies as much of p as fits into the socket's own small buffer.
+func (s *Socket) Stage(p []byte) int {
+	if len(p) == 0 {
+		return 0
+	}
+	if s.stage == nil {
+		s.stage = stages.Get().(*[stageBytes]byte)
+	}
+	n := copy(s.stage[s.staged:], p)
+	s.staged += n
+	return n
+}
+
+// Flush waits until the staged bytes are written.
+func (s *Socket) Flush() error {
+	if s.stage == nil {
+		return nil
+	}
+	err := s.Write(s.stage[:s.staged])
+	stages.Put(s.stage)
+	s.stage, s.staged = nil, 0
+	return err
+}
+
+// Write waits until p is written.
+func (s *Socket) Write(p []byte) error {
+	if s.closing {
+		return net.ErrClosed
+	}
+	defer func() { _ = s.conn.SetWriteDeadline(time.Time{}) }() // fails only once closed
+	for len(p) > 0 {
+		start := time.Now()
+		_ = s.conn.SetWriteDeadline(start.Add(abandonAfter)) // likewise, and then so does the write
+		n, err := s.conn.Write(p[:min(len(p), stageBytes)])
+		waited := time.Since(start)
+		s.waits = Waits{Total: s.waits.Total + waited, Longest: max(s.waits.Longest, waited)}
+		if err != nil {
+			s.Abort()
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+// TakeWaits returns the waits since it was last called. It needs the lock.
+func (s *Socket) TakeWaits() Waits {
+	waits := s.waits
+	s.waits = Waits{}
+	return waits
+}
+
+// Abort cuts the connection, and so ends every read and write. It needs no lock.
+func (s *Socket) Abort() { s.transport.Close() }

@@ -1,0 +1,95 @@
+package edge
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A consumer whose write has waited stalledAfter is not reading. It says
+	// nothing about the edge's load.
+	stalledAfter = 2 * time.Second
+	// A live consumer is late once it has been owed an event for lateAfter, and
+	// is no longer live after notLiveAfter.
+	lateAfter    = 500 * time.Millisecond
+	notLiveAfter = 30 * time.Second
+)
+
+// timing is how promptly a consumer is being served. It is safe for concurrent use.
+type timing struct {
+	mu        sync.Mutex
+	wasLive   bool
+	inHistory bool
+	owedSince time.Time // zero at the head
+	busySince time.Time // zero between writes
+	delay     time.Duration
+}
+
+func (t *timing) atHead() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.wasLive, t.inHistory, t.owedSince = true, false, time.Time{}
+}
+
+// writing takes when the edge learnt of the first event, or zero for history.
+func (t *timing) writing(now, seen time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.busySince, t.inHistory = now, seen.IsZero()
+	if !t.inHistory {
+		t.owedSince = seen
+	} else if t.owedSince.IsZero() {
+		t.owedSince = now
+	}
+}
+
+func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.busySince = time.Time{}
+	if t.wasLive && !seen.IsZero() {
+		t.delay = max(t.delay, now.Sub(seen)-pause, time.Microsecond)
+	}
+}
+
+// census sums up the consumers over one period.
+type census struct {
+	live, late, laggards, stalled int
+	delays                        []time.Duration // the worst of each prompt consumer
+}
+
+// count adds a consumer, and starts its next period.
+func (c *census) count(t *timing, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delay := t.delay
+	t.delay = 0
+	older := func(since time.Time, age time.Duration) bool { return !since.IsZero() && now.Sub(since) > age }
+	if older(t.busySince, stalledAfter) {
+		c.stalled++
+		return
+	}
+	if t.inHistory {
+		c.laggards++
+	}
+	if !t.wasLive || older(t.owedSince, notLiveAfter) {
+		return
+	}
+	c.live++
+	if older(t.owedSince, lateAfter) {
+		c.late++
+	} else if delay > 0 {
+		c.delays = append(c.delays, delay)
+	}
+}
+
+// delay is what three in four prompt consumers stayed within, so that a few
+// with poor links do not speak for the edge.
+func (c *census) delay() time.Duration {
+	if len(c.delays) == 0 {
+		return 0
+	}
+	slices.Sort(c.delays)
+	return c.delays[(len(c.delays)-1)*3/4]
+}

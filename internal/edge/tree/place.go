@@ -1,0 +1,63 @@
+// Package tree decides where each edge gets the live feed. It does no I/O and
+// reads no clock.
+package tree
+
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/model"
+)
+
+const (
+	// Roots is how many edges assemble the feed from the stores.
+	Roots = 3
+	// FanOut is small because each child costs its parent's link a whole feed.
+	FanOut = 3
+)
+
+// Source is an edge's cluster address, or Stores.
+type Source string
+
+// Stores, as a source, means that the edge assembles the feed itself.
+const Stores Source = ""
+
+// Place is an edge's position in the tree.
+type Place struct {
+	Depth   int      // 0 for a root
+	Sources []Source // best first; never empty
+}
+
+// PlaceOf lays the edges out level by level, in the order of their ids. Every
+// source has a lower id than its follower, so edges whose views differ still
+// form no cycle.
+func PlaceOf(self model.NodeID, view *model.View) Place {
+	var before []Source
+	for _, n := range view.Nodes {
+		if n.ID < self && n.Takes(model.Edge) {
+			before = append(before, Source(n.Addr))
+		}
+	}
+	var above []Source // the level above ours
+	depth, rest := 0, before
+	for width := Roots; len(rest) >= width; width *= FanOut {
+		depth, above, rest = depth+1, rest[:width], rest[width:]
+	}
+	if depth == 0 {
+		return Place{Sources: []Source{Stores}}
+	}
+	// Neighbours in a level descend from different roots, so a root's trouble
+	// never reaches all three choices. Siblings scatter when their parent fails.
+	parent, sibling := len(rest)%len(above), len(rest)/len(above)
+	sources := []Source{above[parent]}
+	for step := 1; step < Roots; step++ {
+		sources = append(sources, above[(parent+step+Roots*sibling)%len(above)])
+	}
+	if depth == 1 {
+		if sibling%2 == 1 {
+			slices.Reverse(sources[1:])
+		}
+		// Deeper edges never turn to the stores: trouble there would bring them all.
+		sources = append(sources, Stores)
+	}
+	return Place{Depth: depth, Sources: sources}
+}

@@ -1,0 +1,97 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/edge/feed"
+	"driftwood.example/driftwood/internal/edge/pace"
+)
+
+const (
+	healthInterval  = 25 * time.Millisecond
+	balanceInterval = 100 * time.Millisecond
+	// A feed is cut off once it has not moved towards the head for maxStuck,
+	// which outlasts an election or a change of parent, or is maxBehind behind.
+	maxStuck, maxBehind = 1200 * time.Millisecond, 30 * time.Second
+	// Consumers are closed after this many failed checks in a row. Counting checks
+	// lets a process that was paused hear from the leader first. A lone node waits
+	// far longer, since its consumers have nowhere else to go.
+	failedChecks, loneFailedChecks = 3, 400
+	feedLagging                    = 250 * time.Millisecond
+	// historyBurst is above the size of any one write.
+	historyBurst = 10 << 20
+)
+
+// These texts are sent in close frames, which hold 123 bytes.
+var (
+	errStarting = errors.New("the edge is starting")
+	errStopping = errors.New("the node is stopping")
+	errNoLeader = errors.New("the node is cut off from the cluster's leader")
+	errCutOff   = errors.New("the node cannot keep up with the head of the feed")
+)
+
+// watcher is the state of Run's goroutine.
+type watcher struct {
+	*Edge
+	failures int
+	budget   pace.Budget
+	balanced time.Time
+	appended int64
+}
+
+// check updates the edge's health, and closes its consumers if that stays bad.
+func (w *watcher) check(now time.Time) {
+	status := w.feed.Check(now)
+	pulse, recent := w.config.Control.Pulse()
+	w.trimmed.Store(max(w.trimmed.Load(), pulse.Bounds.Trimmed))
+	var problem error
+	switch {
+	case !recent:
+		problem = errNoLeader
+	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
+		problem = errCutOff
+	}
+	if w.failures++; problem == nil {
+		w.failures = 0
+	}
+	limit := failedChecks
+	if len(w.config.Control.View().Nodes) == 1 {
+		limit = loneFailedChecks
+	}
+	w.setHealth(problem, w.failures >= limit)
+	if now.Sub(w.balanced) >= balanceInterval {
+		w.balance(now, status)
+	}
+}
+
+// balance divides the edge between live consumers and laggards.
+func (w *watcher) balance(now time.Time, status feed.Status) {
+	var all census
+	for _, c := range w.roster.streaming() {
+		all.count(&c.timing, now)
+	}
+	seconds, children := now.Sub(w.balanced).Seconds(), int(w.children.Load())
+	load := pace.Load{
+		Live:        all.live + children,
+		Laggards:    all.laggards,
+		Delay:       max(all.delay(), status.Behind),
+		FeedRate:    float64(max(0, status.Span.Appended-w.appended)) / seconds,
+		HistoryRate: float64(w.historyRead.Swap(0)) / seconds,
+	}
+	w.balanced, w.appended = now, status.Span.Appended
+	allowed := w.budget.Observe(load)
+	w.historyRate.SetLimit(rate.Limit(allowed))
+	w.lagging.Store(status.Behind > feedLagging || 2*all.late > all.live)
+	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
+}
+
+// payForHistory waits until the budget covers bytes that have been read.
+func (e *Edge) payForHistory(ctx context.Context, bytes int) error {
+	e.historyRead.Add(int64(bytes))
+	e.metrics.historyBytes.Add(float64(bytes))
+	return e.historyRate.WaitN(ctx, min(bytes, historyBurst))
+}
