@@ -18,7 +18,9 @@ var (
 	// ErrForbiddenAddress reports a name or redirect that leads where no request may go.
 	ErrForbiddenAddress = errors.New("refused to connect")
 	// ErrTooLarge reports an answer or a message over its limit.
-	ErrTooLarge = errors.New("the answer is too large")
+	ErrTooLarge = errors.New("too large")
+	// ErrUnreadable reports a message that was passed over. The stream can still be read.
+	ErrUnreadable = errors.New("unreadable message")
 )
 
 const (

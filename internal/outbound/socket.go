@@ -33,6 +33,9 @@ type Socket struct {
 	// kind and pieces hold a message that has arrived only in part.
 	kind   ws.OpCode
 	pieces bytes.Buffer
+	// skipping is set until a refused message ends; skip is what is left of its current frame.
+	skipping bool
+	skip     int64
 
 	writing sync.Mutex
 }
@@ -106,7 +109,8 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 // Read returns the next text message, binary message or pong, and answers
 // pings. It calls alloc once for a message, when that begins to arrive, and
 // returns what alloc gave cut to length. An error may follow the call to alloc.
-// The other side's close is a *CloseError. After any error, close the socket.
+// The other side's close is a *CloseError. After ErrUnreadable the next call goes
+// on with the next message; after any other error, close the socket.
 func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
 	for {
 		header, err := s.readHeader()
@@ -118,6 +122,10 @@ func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
 			payload, err := s.control(header)
 			if err != nil || header.OpCode == ws.OpPong {
 				return header.OpCode, payload, err
+			}
+		case s.skipping || header.Length > int64(MaxMessage-s.pieces.Len()):
+			if s.discard(header) {
+				return 0, nil, fmt.Errorf("%w: %w: over %d bytes", ErrUnreadable, ErrTooLarge, MaxMessage)
 			}
 		case header.Fin && s.kind == ws.OpContinuation:
 			message := alloc(int(header.Length))[:header.Length]
@@ -139,7 +147,24 @@ func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
 	}
 }
 
+// discard makes the next read pass over a frame, and reports whether that frame
+// is the first of its message to be passed over.
+func (s *Socket) discard(header ws.Header) bool {
+	first := !s.skipping
+	s.skipping, s.skip, s.pieces = !header.Fin, header.Length, bytes.Buffer{}
+	if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
+		s.kind = ws.OpContinuation
+	}
+	return first
+}
+
 func (s *Socket) readHeader() (ws.Header, error) {
+	if s.skip > 0 {
+		if _, err := io.CopyN(io.Discard, s.reader, s.skip); err != nil {
+			return ws.Header{}, lost(err)
+		}
+		s.skip = 0
+	}
 	header, err := ws.ReadHeaderBuffer(s.reader, s.header[:])
 	if err != nil {
 		return header, lost(err)
@@ -150,9 +175,6 @@ func (s *Socket) readHeader() (ws.Header, error) {
 	}
 	if err := ws.CheckHeader(header, state); err != nil {
 		return header, fmt.Errorf("broken WebSocket framing: %w", err)
-	}
-	if !header.OpCode.IsControl() && header.Length > int64(MaxMessage-s.pieces.Len()) {
-		return header, fmt.Errorf("%w: a message is over %d bytes", ErrTooLarge, MaxMessage)
 	}
 	return header, nil
 }

@@ -2,7 +2,7 @@ package outbound
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net/url"
 	"strconv"
 	"time"
@@ -40,7 +40,7 @@ func (s *Stream) Next(alloc func(n int) []byte) ([]byte, error) {
 		case kind == ws.OpBinary:
 			return message, nil
 		case kind == ws.OpText:
-			return nil, errors.New("the host sent a text message, but events are binary")
+			return nil, fmt.Errorf("%w: it is text, but events are binary", ErrUnreadable)
 		}
 	}
 }
