@@ -1,0 +1,174 @@
+package core
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"driftwood.example/driftwood/internal/model"
+)
+
+// peer is what another node last said of itself.
+type peer struct {
+	addr  string
+	heard int
+	fit   bool
+}
+
+// Receive takes a message from another node.
+func (c *Core) Receive(e Envelope) {
+	if e.From.ID == c.Self.ID || c.foreign(e.Group) || (e.To.ID != c.Self.ID && e.To.ID != 0) {
+		c.meetStranger(e)
+		return
+	}
+	c.peers[e.From.ID] = peer{addr: e.From.Addr, heard: c.now, fit: e.Fit}
+	switch {
+	case e.Probe != nil:
+		c.answerProbe(e.From, *e.Probe)
+	case e.Answer != nil:
+		c.takeAnswer(e.From, *e.Answer)
+	case e.Raft != nil:
+		c.receiveRaft(e.Raft)
+	}
+}
+
+func (c *Core) foreign(group uint64) bool {
+	own := c.history.newest().Group
+	return group != 0 && own != 0 && group != own
+}
+
+func (c *Core) receiveRaft(m *pb.Message) {
+	if !c.recovery.admits(m) {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		// A heartbeat's commit index rests on the leader's memory of this log, which
+		// may be of a newer disk. A log that ends in the leader's term needs no such trust.
+		if c.last.Term != m.GetTerm() || c.last.Index < m.GetCommit() {
+			m = proto.CloneOf(m)
+			m.Commit = nil
+		}
+	case pb.MsgAppResp:
+		if c.lostEntries(m) {
+			c.Log.Warn("a member has lost log entries; starting a new term to send them again", "member", model.NodeID(m.GetFrom()))
+			c.renewTerm()
+			return
+		}
+	case pb.MsgTimeoutNow:
+		if !c.fit() {
+			return
+		}
+	}
+	c.step(m)
+	c.noteActivity(m)
+}
+
+// lostEntries reports whether a follower denies an entry that it has confirmed.
+// Raft lowers its record of a follower only with a new term.
+func (c *Core) lostEntries(m *pb.Message) bool {
+	return m.GetReject() && m.GetTerm() == c.office.term &&
+		m.GetIndex() <= c.progress()[model.NodeID(m.GetFrom())].Match
+}
+
+func (c *Core) progress() map[model.NodeID]tracker.Progress {
+	all := map[model.NodeID]tracker.Progress{}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { all[model.NodeID(id)] = p })
+	return all
+}
+
+// Unreachable reports that messages to a node were lost.
+func (c *Core) Unreachable(id model.NodeID) {
+	if id != c.Self.ID {
+		c.raft.ReportUnreachable(uint64(id))
+	}
+}
+
+func (c *Core) send(m *pb.Message) {
+	to := model.NodeID(m.GetTo())
+	switch {
+	case to == c.Self.ID:
+		c.step(m)
+	case m.GetType() == pb.MsgSnap:
+		c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+	default:
+		// Nothing is applied anywhere before it is on the leader's disk, so recovery
+		// is sure to find it with a voter.
+		if m.Commit != nil {
+			m.Commit = new(min(m.GetCommit(), c.durableIndex()))
+		}
+		c.post(Envelope{To: c.locate(to), Raft: m})
+	}
+}
+
+// durableIndex is the last index up to which the disk agrees with raft's log.
+func (c *Core) durableIndex() uint64 {
+	index := c.log.lastIndex()
+	for _, w := range c.writes {
+		if len(w.Entries) > 0 {
+			index = min(index, w.Entries[0].GetIndex()-1)
+			if w.Entries[0].GetTerm() == c.state.Term {
+				break // entries of the present term are never replaced
+			}
+		}
+	}
+	return index
+}
+
+func (c *Core) post(e Envelope) {
+	if e.To.Addr != "" {
+		e.From, e.Group, e.Fit = c.Self, c.history.newest().Group, c.fit()
+		c.out.Send = append(c.out.Send, e)
+	}
+}
+
+// locate prefers the address that a node gave itself to the one in the log.
+func (c *Core) locate(id model.NodeID) Member {
+	return c.located([]Member{c.listed(id)})[0]
+}
+
+func (c *Core) listed(id model.NodeID) Member {
+	for _, membership := range slices.Backward(c.history) {
+		for _, m := range membership.all() {
+			if m.ID == id {
+				return m
+			}
+		}
+	}
+	return Member{ID: id}
+}
+
+func (c *Core) located(members []Member) []Member {
+	members = slices.Clone(members)
+	for i, m := range members {
+		if p, ok := c.peers[m.ID]; ok {
+			members[i].Addr = p.addr
+		} else if m.ID == c.Self.ID {
+			members[i] = c.Self
+		}
+	}
+	return members
+}
+
+func (c *Core) forgetPeers() {
+	maps.DeleteFunc(c.peers, func(id model.NodeID, p peer) bool {
+		return c.now-p.heard > forgetTicks && !has(c.membership.all(), id)
+	})
+}
+
+// healthy reports whether a node can be counted on just now.
+func (c *Core) healthy(id model.NodeID) bool {
+	if id == c.Self.ID {
+		return c.fit()
+	}
+	return c.peers[id].fit && c.reachable(id)
+}
+
+func (c *Core) reachable(id model.NodeID) bool {
+	p, ok := c.peers[id]
+	return ok && c.now-p.heard < quorumTicks
+}

@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/consensus/core"
+	"driftwood.example/driftwood/internal/consensus/wal"
+)
+
+const fullDiskPause = 100 * time.Millisecond
+
+// withRoom repeats an operation for as long as it finds the disk full. An error
+// that comes once ctx has ended does not count, so check ctx before going on.
+func (n *Node) withRoom(ctx context.Context, operation func() error) error {
+	err := operation()
+	if wal.IsFull(err) {
+		n.log.Error("the sequencer's disk is full; waiting for room", "error", err)
+	}
+	for wal.IsFull(err) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(fullDiskPause):
+		}
+		err = operation()
+	}
+	return err
+}
+
+// writeLog lets all changes that gather during one sync share the next.
+func (n *Node) writeLog(ctx context.Context) error {
+	for changes := n.writes.wait(ctx); changes != nil; changes = n.writes.wait(ctx) {
+		if err := n.withRoom(ctx, func() error { return n.replica.Log.Write(changes) }); err != nil {
+			return fmt.Errorf("writing the sequencer's log: %w", err)
+		}
+		if ctx.Err() == nil {
+			n.events.put(func() { n.core.Written(len(changes)) })
+		}
+	}
+	return nil
+}
+
+func (n *Node) performTasks(ctx context.Context) error {
+	for tasks := n.tasks.wait(ctx); tasks != nil; tasks = n.tasks.wait(ctx) {
+		for _, task := range core.Merge(tasks) {
+			if err := n.perform(ctx, task); err != nil || ctx.Err() != nil {
+				return err
+			}
+			n.events.put(func() { n.core.Applied(task) })
+		}
+	}
+	return nil
+}
+
+func (n *Node) perform(ctx context.Context, task core.Task) error {
+	if task.Restore == 0 {
+		return n.replica.Perform(task)
+	}
+	n.restoring.Lock()
+	defer n.restoring.Unlock()
+	n.log.Info("restoring a snapshot from the leader", "index", task.Restore)
+	err := n.withRoom(ctx, func() error { return n.replica.Perform(task) })
+	if err == nil && ctx.Err() == nil {
+		n.snapshots.inboxBusy.Store(false)
+	}
+	return err
+}
+
+func (n *Node) syncMachine(ctx context.Context) error {
+	for n.syncs.wait(ctx) != nil {
+		var index uint64
+		err := n.withRoom(ctx, func() (err error) {
+			n.restoring.RLock()
+			defer n.restoring.RUnlock()
+			index, err = n.replica.machine.Sync()
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("syncing the sequencer's state: %w", err)
+		}
+		if ctx.Err() == nil {
+			n.events.put(func() { n.core.Synced(index) })
+		}
+	}
+	return nil
+}
