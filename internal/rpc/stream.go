@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,7 @@ func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[
 	ctx, end := context.WithCancelCause(ctx)
 	go func() {
 		err := h.local.(func(context.Context, *Pipe[A, Q]) error)(ctx, localPipe(ctx, replies, requests))
-		if err == nil {
-			err = io.EOF
-		}
-		end(err)
+		end(cmp.Or(fromStatus(toStatus(err)), io.EOF)) // just as another node would see it
 	}()
 	return localPipe(ctx, requests, replies), nil
 }

@@ -16,20 +16,29 @@ const (
 	scrubStep = 1 << 20
 	// scrubMinCharge accounts for the seek that even a tiny read costs.
 	scrubMinCharge = 64 << 10
-	scrubPause     = 15 * time.Second
+	// A store that is soon read through rests between passes, for ten times as long.
+	scrubRestFactor = 10
+	minScrubRest    = time.Second
+	maxScrubRest    = 30 * time.Second
 )
 
 // scrub reads every whole copy from the disk, over and over. The disk notes any
 // damage, and the next review acts on it.
 func (s *Store) scrub(ctx context.Context) {
 	limiter := rate.NewLimiter(scrubRate, scrubStep)
-	for sleep(ctx, scrubPause) {
+	for rest := minScrubRest; ; {
+		// Listing before the rest spares the newest extents, which edges read from the page cache.
 		extents := s.chores.toScrub()
+		if !sleep(ctx, rest) {
+			return
+		}
+		start := time.Now()
 		// In a fixed order, a store that restarts often would never reach the last ones.
 		rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
 		for _, e := range extents {
 			s.scrubCopy(ctx, e, limiter)
 		}
+		rest = min(max(scrubRestFactor*time.Since(start), minScrubRest), maxScrubRest)
 	}
 }
 
