@@ -1,12 +1,25 @@
 // Package network runs one part of a simulated network: its hosts, their accounts' load and, in part 0, the directory.
+//
+// The layout package decides who writes when, accounts turns that into frames (with repo, mst, keys and frame)
+// and into the ledger, pds and plc serve them, and trouble scripts the misbehaviour. None of it shares code with the relay.
 package network
 
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/sim/network/accounts"
+	"driftwood.example/driftwood/internal/sim/network/layout"
+	"driftwood.example/driftwood/internal/sim/network/plc"
+	"driftwood.example/driftwood/internal/sim/network/repo"
+	"driftwood.example/driftwood/internal/sim/network/spool"
+	"driftwood.example/driftwood/internal/sim/network/trouble"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -24,40 +37,158 @@ type Options struct {
 	Dir string
 	// Control, if set, serves the paths under /control/ on the part's own port.
 	Control http.Handler
+	// RequestCrawl offers the relay a host that Hosts left out, when its time comes. Set it in one part: it covers the hosts of all.
+	RequestCrawl func(ctx context.Context, host string) error
 }
 
 // Network is one running part. It is safe for concurrent use.
-type Network struct{}
+type Network struct {
+	scenario *scenario.Scenario
+	opts     Options
+	parts    []address
 
-var errNotBuilt = errors.New("the simulated network is not built yet")
+	frames            *spool.Spool
+	store             *accounts.Store
+	directory         *plc.Directory
+	stage             *trouble.Stage
+	activity          *layout.Activity
+	shape             repo.Shape
+	directoryTroubled func(time.Duration) bool
+	lag               lagHistogram
+
+	listeners []listener
+	servers   []*http.Server
+	serving   sync.WaitGroup
+	stop      context.CancelFunc
+	close     func() error
+}
 
 // Start listens on every port and writes the scenario's backlog. No load flows until Run.
 func Start(ctx context.Context, s *scenario.Scenario, opts Options) (*Network, error) {
-	return nil, errNotBuilt
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	parts, err := parseParts(opts)
+	if err != nil {
+		return nil, err
+	}
+	frames, err := spool.Open(opts.Dir, int64(s.Network.ReplayMemory), int64(s.Network.ReplayDisk))
+	if err != nil {
+		return nil, err
+	}
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	n := &Network{scenario: s, opts: opts, parts: parts, frames: frames, stop: stop}
+	n.close = sync.OnceValue(n.shutDown)
+	if err := n.build(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	n.serve(lifetime)
+	return n, nil
+}
+
+func (n *Network) build(ctx context.Context) error {
+	plan, err := layout.NewPlan(n.scenario, len(n.parts), trouble.Target)
+	if err != nil {
+		return err
+	}
+	var anyFree bool
+	if n.activity, anyFree = layout.NewActivity(plan.Layout, n.scenario, plan.Free); !anyFree {
+		return errors.New("the misbehaviour leaves no account for the load: raise network.accounts")
+	}
+	hosts, err := hostAddresses(plan, n.parts)
+	if err != nil {
+		return err
+	}
+	if err := n.listen(ctx, hosts); err != nil {
+		return err
+	}
+	names := make([]string, len(hosts))
+	for i, host := range hosts {
+		names[i] = host.String()
+	}
+	n.store = accounts.NewStore(n.scenario, plan, names, n.opts.Part, n.frames)
+	n.shape, n.directoryTroubled = n.store.Shape(), plan.DirectoryTroubled()
+	if n.opts.Part == 0 {
+		n.directory = plc.New(n.store.Shared.Ring, plan.Accounts(), n.store.Genesis)
+	}
+	n.stage = &trouble.Stage{
+		Store: n.store, Shape: n.shape, Directory: n.directory, DirectoryTroubled: n.directoryTroubled,
+		Publish: n.publish, RequestCrawl: n.opts.RequestCrawl,
+	}
+	n.stage.Prepare()
+	return errors.Join(n.play(ctx, n.activity.Backlog(), time.Time{}), n.frames.Err())
+}
+
+func (n *Network) serve(lifetime context.Context) {
+	for _, l := range n.listeners {
+		server := &http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Second}
+		server.BaseContext = func(net.Listener) context.Context { return lifetime }
+		if l.host < 0 {
+			server.Handler, server.IdleTimeout = n.ownHandler(), 5*time.Minute
+		} else {
+			server.Handler = n.store.Hosts[l.host]
+		}
+		n.servers = append(n.servers, server)
+		n.serving.Go(func() { _ = server.Serve(l) }) // It retries a failed accept, and returns when closed.
+	}
 }
 
 // DirectoryURL is the URL to give a relay as its directory.
-func (n *Network) DirectoryURL() string { return "" }
+func (n *Network) DirectoryURL() string { return "http://" + n.parts[0].String() }
 
-// Hosts returns the names of the hosts of all parts, largest first.
-func (n *Network) Hosts() []string { return nil }
+// Hosts returns the names of the hosts of all parts, largest first, except those that are offered to the relay later.
+func (n *Network) Hosts() []string {
+	var names []string
+	for host, name := range n.store.Names {
+		if !trouble.JoinsLate(n.store.Plan.HostFault(uint32(host))) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
-// Run sends the load and the misbehaviour, with time zero at start, and returns when both have ended. Hosts serve until Close.
-func (n *Network) Run(ctx context.Context, start time.Time) error { return errNotBuilt }
+// Run sends the load and the misbehaviour, with time zero at start, and returns when both have ended.
+// Call it once. Hosts serve until Close.
+func (n *Network) Run(ctx context.Context, start time.Time) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.play(ctx, n.activity.Live(), start) })
+	group.Go(func() error { return n.stage.Run(ctx, start) })
+	group.Go(func() error { return trouble.SleepUntil(ctx, start.Add(n.scenario.Load.Length())) })
+	return errors.Join(group.Wait(), n.frames.Err())
+}
 
 // Stats returns this part's totals so far.
-func (n *Network) Stats() record.Stats { return record.Stats{} }
+func (n *Network) Stats() record.Stats {
+	stats := n.store.Stats()
+	stats.LagP99, stats.LagMax = n.lag.quantile(0.99), n.lag.quantile(1)
+	if n.directory != nil {
+		stats.Lookups, stats.Repeats = n.directory.Totals()
+	}
+	return stats
+}
 
 // Ledger returns this part's truth so far.
-func (n *Network) Ledger() *record.Ledger { return nil }
+func (n *Network) Ledger() *record.Ledger {
+	ledger := n.store.Ledger()
+	ledger.Stats = n.Stats()
+	if n.directory != nil {
+		ledger.Lookups = n.directory.Lookups()
+	}
+	return ledger
+}
 
-// Close stops every listener and connection.
-func (n *Network) Close() error { return nil }
+// Close stops every listener and connection. Run must have returned.
+func (n *Network) Close() error { return n.close() }
 
-// FetchLedger gets the ledger of the part at NAME:PORT.
-func FetchLedger(ctx context.Context, part string) (*record.Ledger, error) { return nil, errNotBuilt }
-
-// FetchStats gets the totals of the part at NAME:PORT. It fails until that part has started.
-func FetchStats(ctx context.Context, part string) (record.Stats, error) {
-	return record.Stats{}, errNotBuilt
+func (n *Network) shutDown() error {
+	n.stop()
+	// Closing a listener or a server can fail only because the other has closed the port already.
+	for _, server := range n.servers {
+		_ = server.Close()
+	}
+	for _, l := range n.listeners {
+		_ = l.Close()
+	}
+	n.serving.Wait()
+	return n.frames.Close()
 }

@@ -25,7 +25,7 @@ type Misbehaviour struct {
 	Rate float64 `yaml:"rate"`
 	// Delay is how slow or how far behind the directory is.
 	Delay time.Duration `yaml:"delay"`
-	// Records is the number of records in an import.
+	// Records is the number of records in an import or a huge repository.
 	Records int `yaml:"records"`
 	// Size is the size of a huge repository.
 	Size Bytes `yaml:"size"`
@@ -40,10 +40,10 @@ var Variants = map[string][]string{
 	"status":    {"deactivate", "lost_activation", "write_while_inactive"},
 	"export":    {"missing_blocks", "trickle", "break_off", "rate_limit"},
 	"host":      {"join_late", "vanish", "flap", "half_open", "html", "restart_seq", "backup", "replay", "resend_cursor", "huge_seq", "relay"},
-	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "counter_rev"},
+	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "clock_jump", "counter_rev"},
 	"forgery":   {"wrong_key", "high_s", "wrong_host", "altered_record", "hidden_op"},
 	"flood":     {"forgeries", "unknown_dids"},
-	"import":    {"records"},
+	"import":    {"records", "batches"},
 	"huge_repo": {"gap"},
 }
 

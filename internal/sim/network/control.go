@@ -1,0 +1,89 @@
+package network
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"driftwood.example/driftwood/internal/sim/network/plc"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+const maxPublishBytes = 4096
+
+// partClient keeps enough idle connections for a burst of migrations, and takes no proxy from the environment.
+var partClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+
+// ownHandler serves the part's own port. The directory's misbehaviour does not affect the paths under /sim/.
+func (n *Network) ownHandler() http.Handler {
+	mux := http.NewServeMux()
+	// A failed write means that the client has left, or will see the answer cut short.
+	mux.HandleFunc("GET /sim/ledger", func(w http.ResponseWriter, _ *http.Request) { _ = n.Ledger().Write(w) })
+	mux.HandleFunc("GET /sim/stats", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(n.Stats()) })
+	if n.opts.Control != nil {
+		mux.Handle("/control/", n.opts.Control)
+	}
+	if n.directory != nil {
+		mux.HandleFunc("POST /sim/publish", n.servePublish)
+		mux.Handle("/", n.directory)
+	}
+	return mux
+}
+
+func (n *Network) servePublish(w http.ResponseWriter, r *http.Request) {
+	var id plc.Identity
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPublishBytes)).Decode(&id); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if err := n.directory.Publish(r.Context(), id); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// publish returns once the directory, in whichever part, has published the identity.
+func (n *Network) publish(ctx context.Context, id plc.Identity) error {
+	if n.directory != nil {
+		return n.directory.Publish(ctx, id)
+	}
+	body, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	_, err = call(ctx, http.MethodPost, n.parts[0].String(), "/sim/publish", body, io.ReadAll)
+	return err
+}
+
+// FetchLedger gets the ledger of the part at NAME:PORT.
+func FetchLedger(ctx context.Context, part string) (*record.Ledger, error) {
+	return call(ctx, http.MethodGet, part, "/sim/ledger", nil, record.Read)
+}
+
+// FetchStats gets the totals of the part at NAME:PORT. It fails until that part has started.
+func FetchStats(ctx context.Context, part string) (record.Stats, error) {
+	return call(ctx, http.MethodGet, part, "/sim/stats", nil, func(r io.Reader) (stats record.Stats, err error) {
+		err = json.NewDecoder(r).Decode(&stats)
+		return stats, err
+	})
+}
+
+func call[T any](ctx context.Context, method, part, path string, body []byte, decode func(io.Reader) (T, error)) (none T, err error) {
+	at, err := parseAddress(part)
+	if err != nil {
+		return none, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+at.String()+path, bytes.NewReader(body))
+	if err != nil {
+		return none, err
+	}
+	response, err := partClient.Do(request)
+	if err != nil {
+		return none, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return none, fmt.Errorf("%s %s: %s", method, request.URL, response.Status)
+	}
+	return decode(response.Body)
+}

@@ -1,0 +1,166 @@
+// Package plc is the simulated identity directory: DID documents and the feed of changes to them.
+// An account's first operation is computed when asked for, so only later changes take memory.
+package plc
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/sim/network/keys"
+	"driftwood.example/driftwood/internal/sim/network/socket"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+// Trouble is how the directory misbehaves. The zero value is none.
+type Trouble struct {
+	// Slow delays every answer and pong.
+	Slow time.Duration
+	// Lag delays the publishing of changes.
+	Lag time.Duration
+	// Limit, if set, turns requests beyond it away with a 429.
+	Limit *rate.Limiter
+	// Down turns every request away with a 503, and ends the streams.
+	Down bool
+}
+
+type change struct {
+	Identity
+	at time.Time
+}
+
+// Directory serves the identities of all parts. It is safe for concurrent use.
+// Account n's first operation has seq n+1, and changes follow the last of those.
+type Directory struct {
+	ring     *keys.Ring
+	accounts uint64
+	genesis  func(account uint32) (Identity, bool)
+	mux      *http.ServeMux
+
+	mu      sync.Mutex
+	changes []change
+	changed map[uint32]Identity
+	trouble Trouble
+	wakers  socket.Wakers
+	lookups map[uint32]uint32
+	// answered counts all lookups, and repeats those of an account that was asked about before.
+	answered, repeats int64
+}
+
+// New returns a directory of accounts numbered from zero. Genesis fails for one that starts without a did:plc.
+func New(ring *keys.Ring, accounts int, genesis func(account uint32) (Identity, bool)) *Directory {
+	d := &Directory{
+		ring: ring, accounts: uint64(accounts), genesis: genesis, mux: http.NewServeMux(),
+		changed: map[uint32]Identity{}, lookups: map[uint32]uint32{},
+	}
+	d.mux.HandleFunc("GET /export", d.export)
+	d.mux.HandleFunc("GET /export/stream", d.stream)
+	d.mux.HandleFunc("GET /_health", func(http.ResponseWriter, *http.Request) {})
+	d.mux.HandleFunc("GET /{did}", d.resolve)
+	return d
+}
+
+// ChangeTrouble changes the directory's misbehaviour.
+func (d *Directory) ChangeTrouble(change func(*Trouble)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change(&d.trouble)
+	d.wakers.Wake()
+}
+
+func (d *Directory) currentTrouble() Trouble {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.trouble
+}
+
+// Publish changes an identity. Once it returns nil, every lookup, poll and pong reflects the change.
+func (d *Directory) Publish(ctx context.Context, id Identity) error {
+	if err := pause(ctx, d.currentTrouble().Lag); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.changes = append(d.changes, change{id, time.Now()})
+	d.changed[id.Key.Account] = id
+	d.wakers.Wake()
+	return nil
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Totals returns the number of lookups, and of those that repeated an earlier one.
+func (d *Directory) Totals() (lookups, repeats int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.answered, d.repeats
+}
+
+// Lookups returns the number of lookups of each account that had any.
+func (d *Directory) Lookups() map[uint32]uint32 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return maps.Clone(d.lookups)
+}
+
+func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	trouble := d.currentTrouble()
+	switch {
+	case trouble.Down:
+		http.Error(w, "the directory is down", http.StatusServiceUnavailable)
+	case trouble.Limit != nil && !trouble.Limit.Allow():
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, "too many requests", http.StatusTooManyRequests)
+	case pause(r.Context(), trouble.Slow) == nil:
+		d.mux.ServeHTTP(w, r)
+	default:
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (d *Directory) resolve(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/did+ld+json")
+	var body any = map[string]string{"message": "DID not registered"}
+	if id, ok := d.lookUp(r.PathValue("did")); ok {
+		body = id.Document(d.ring)
+	} else {
+		w.WriteHeader(http.StatusNotFound)
+	}
+	_ = json.NewEncoder(w).Encode(body) // It fails only if the client has left.
+}
+
+func (d *Directory) lookUp(did string) (Identity, bool) {
+	account, known := record.PLCAccount(did)
+	var id Identity
+	if known = known && uint64(account) < d.accounts; known {
+		id, _ = d.genesis(account)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.answered++
+	if newer, ok := d.changed[account]; ok {
+		id = newer
+	}
+	if !known || id.DID != did {
+		return Identity{}, false
+	}
+	if d.lookups[account]++; d.lookups[account] > 1 {
+		d.repeats++
+	}
+	return id, id.Host != ""
+}

@@ -1,0 +1,85 @@
+package plc
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/network/dagcbor"
+	"driftwood.example/driftwood/internal/sim/network/keys"
+)
+
+// legacyEvery is how rare the older form of key is among documents.
+const legacyEvery = 16
+
+// Identity is what the directory says about an account.
+type Identity struct {
+	DID string
+	Key keys.Key
+	// Host is NAME:PORT, and empty for a tombstone.
+	Host string
+}
+
+// Handle returns an account's handle. Nothing resolves it.
+func Handle(account uint32) string {
+	return "user" + strconv.FormatUint(uint64(account), 10) + ".sim.test"
+}
+
+// Document returns the DID document, ready to encode as JSON.
+func (id Identity) Document(ring *keys.Ring) any {
+	method := map[string]string{"id": id.DID + "#atproto", "controller": id.DID}
+	if id.Key.Account%legacyEvery == legacyEvery-1 {
+		method["id"] = "#atproto"
+		method["type"], method["publicKeyMultibase"] = ring.Legacy(id.Key)
+	} else {
+		method["type"], method["publicKeyMultibase"] = "Multikey", ring.Multikey(id.Key)
+	}
+	return map[string]any{
+		"@context":           []string{"https://www.w3.org/ns/did/v1", "https://w3id.org/security/multikey/v1"},
+		"id":                 id.DID,
+		"alsoKnownAs":        []string{"at://" + Handle(id.Key.Account)},
+		"verificationMethod": []any{method},
+		"service":            []any{map[string]string{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": "http://" + id.Host}},
+	}
+}
+
+// operation has the fields of a real one, but is neither signed nor linked to the one before: a relay trusts its directory.
+type operation struct {
+	Type         string   `json:"type"`
+	RotationKeys []string `json:"rotationKeys,omitempty"`
+	Methods      struct {
+		Atproto string `json:"atproto"`
+	} `json:"verificationMethods,omitzero"`
+	AlsoKnownAs []string `json:"alsoKnownAs,omitempty"`
+	Services    struct {
+		PDS struct {
+			Type     string `json:"type"`
+			Endpoint string `json:"endpoint"`
+		} `json:"atproto_pds"`
+	} `json:"services,omitzero"`
+	Prev *string `json:"prev"`
+	Sig  string  `json:"sig"`
+}
+
+// exportLine returns the identity as one entry of the change feed.
+func (id Identity) exportLine(ring *keys.Ring, seq uint64, at time.Time) []byte {
+	op := operation{Type: "plc_tombstone"}
+	if id.Host != "" {
+		op.Type, op.Methods.Atproto = "plc_operation", "did:key:"+ring.Multikey(id.Key)
+		op.RotationKeys, op.AlsoKnownAs = []string{op.Methods.Atproto}, []string{"at://" + Handle(id.Key.Account)}
+		op.Services.PDS.Type, op.Services.PDS.Endpoint = "AtprotoPersonalDataServer", "http://"+id.Host
+	}
+	line, err := json.Marshal(struct {
+		Type      string    `json:"type"`
+		DID       string    `json:"did"`
+		Operation operation `json:"operation"`
+		CID       string    `json:"cid"`
+		CreatedAt string    `json:"createdAt"`
+		Seq       uint64    `json:"seq"`
+	}{"sequenced_op", id.DID, op, dagcbor.Sum(strconv.AppendUint([]byte(id.DID), seq, 10)).String(), at.UTC().Format("2006-01-02T15:04:05.000Z"), seq})
+	if err != nil {
+		panic(fmt.Sprintf("plc: strings and numbers did not encode: %v", err))
+	}
+	return line
+}

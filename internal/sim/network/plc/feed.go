@@ -1,0 +1,110 @@
+package plc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/sim/network/socket"
+)
+
+const (
+	maxPage = 1000
+	// linesPerWorker spreads a page's public keys over several cores.
+	linesPerWorker = 125
+)
+
+// genesisTime is the createdAt of the first operation. Each later account's is a millisecond on.
+var genesisTime = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// page returns up to count entries after a seq, and the seq of the last one looked at.
+func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) {
+	d.mu.Lock()
+	changes := d.changes
+	d.mu.Unlock()
+	type entry struct {
+		change
+		seq uint64
+		to  int
+	}
+	var entries []entry
+	for last = after; len(entries) < count && last < d.accounts+uint64(len(changes)); last++ {
+		if last >= d.accounts {
+			entries = append(entries, entry{changes[last-d.accounts], last + 1, len(entries)})
+		} else if id, ok := d.genesis(uint32(last)); ok {
+			entries = append(entries, entry{change{id, genesisTime.Add(time.Duration(last) * time.Millisecond)}, last + 1, len(entries)})
+		}
+	}
+	lines = make([][]byte, len(entries))
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(entries, linesPerWorker) {
+		workers.Go(func() {
+			for _, e := range chunk {
+				lines[e.to] = e.exportLine(d.ring, e.seq, e.at)
+			}
+		})
+	}
+	workers.Wait()
+	return lines, last
+}
+
+func (d *Directory) export(w http.ResponseWriter, r *http.Request) {
+	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 63)
+	if err != nil {
+		http.Error(w, "after must be a seq: this directory does not serve the older export by time", http.StatusBadRequest)
+		return
+	}
+	count, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("count"), "10"))
+	if err != nil || count < 1 {
+		http.Error(w, "count must be a positive number", http.StatusBadRequest)
+		return
+	}
+	lines, _ := d.page(after, min(count, maxPage))
+	w.Header().Set("Content-Type", "application/jsonlines")
+	_, _ = w.Write(bytes.Join(lines, []byte("\n"))) // It fails only if the client has left.
+}
+
+func (d *Directory) stream(w http.ResponseWriter, r *http.Request) {
+	text := r.URL.Query().Get("cursor")
+	cursor, err := strconv.ParseUint(text, 10, 63)
+	if text != "" && err != nil {
+		http.Error(w, "the cursor must be a seq", http.StatusBadRequest)
+		return
+	}
+	d.mu.Lock()
+	newest, wake := d.accounts+uint64(len(d.changes)), d.wakers.Add()
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.wakers, wake)
+	}()
+	if text == "" {
+		cursor = newest
+	}
+	future := cursor > newest
+	fill := func(batch *socket.Batch) socket.Step {
+		if future {
+			batch.Add(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "FutureCursor"))
+			return socket.End
+		}
+		if d.currentTrouble().Down {
+			return socket.End
+		}
+		var lines [][]byte
+		lines, cursor = d.page(cursor, maxPage)
+		for _, line := range lines {
+			batch.Add(ws.OpText, line)
+		}
+		return socket.Continue
+	}
+	slow := func(ctx context.Context) { _ = pause(ctx, d.currentTrouble().Slow) } // The stream sees the context end too.
+	socket.Stream{Fill: fill, Wake: wake, Fenced: true, BeforePong: slow}.Serve(w, r)
+}

@@ -1,0 +1,99 @@
+package repo
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"driftwood.example/driftwood/internal/sim/network/dagcbor"
+	"driftwood.example/driftwood/internal/sim/network/keys"
+	"driftwood.example/driftwood/internal/sim/network/mst"
+)
+
+// Op is one change in a commit. A create has no Prev, and a delete has no CID.
+type Op struct {
+	mst.Record
+	Prev dagcbor.CID
+}
+
+// Commit is a head with the diff that leads to it. A caller may spoil any field before it asks for the CAR.
+type Commit struct {
+	Head
+	// Since and PrevData are zero in an account's first commit.
+	Since    mst.TID
+	PrevData dagcbor.CID
+	Ops      []Op
+	Proof    []*mst.Node
+}
+
+// Shape says what a commit holds. The zero value gives the usual mix, with the smallest records.
+type Shape struct {
+	// Ops is the exact number of ops, all of them creates. Zero gives the usual mix.
+	Ops int
+	// RecordBytes is the size of each new record.
+	RecordBytes int
+	Flavour     Flavour
+	// PathTwice makes the commit create a record and then update it.
+	PathTwice bool
+}
+
+// Write makes the commit with the given rev. The ten low bits of rev must be below 800, since new keys count up from it.
+func (r *Repo) Write(ring *keys.Ring, rev mst.TID, shape Shape) *Commit {
+	tree := r.tree()
+	c := &Commit{Since: r.Rev, PrevData: *tree.Root().CID(), Ops: r.chooseOps(tree, rev, shape)}
+	changes := make([]mst.Record, len(c.Ops))
+	for i, op := range c.Ops {
+		changes[i] = op.Record
+		apply(&tree, op.Record)
+	}
+	tree.Seal(rev)
+	c.Proof = append(make([]*mst.Node, 0, 16), tree.Root())
+	for _, op := range c.Ops {
+		c.Proof = tree.Prove(c.Proof, op.Key)
+	}
+	r.Rev = rev
+	r.keep(tree, changes)
+	c.Head = r.sign(ring, tree)
+	return c
+}
+
+// First makes the first commit of a new account, which holds no records.
+func (r *Repo) First(ring *keys.Ring, rev mst.TID) *Commit {
+	*r = Repo{DID: r.DID, Key: r.Key, Rev: rev}
+	tree := r.tree()
+	return &Commit{Head: r.sign(ring, tree), Proof: []*mst.Node{tree.Root()}}
+}
+
+// chooseOps draws the usual mix: 98% of commits have one op, and of the ops 93% create, 6% delete and 1% update.
+func (r *Repo) chooseOps(tree mst.Tree, rev mst.TID, shape Shape) []Op {
+	random := rand.New(rand.NewPCG(uint64(rev), uint64(r.Key.Account)))
+	record := func(key mst.Key) mst.Record {
+		return newRecord(key, rev, r.Key.Account, shape.RecordBytes, shape.Flavour)
+	}
+	if shape.PathTwice {
+		first := record(mst.NewKey(0, rev))
+		shape.RecordBytes = max(shape.RecordBytes, minText+recordOverhead) + 1
+		return []Op{{Record: first}, {Record: record(first.Key), Prev: first.CID}}
+	}
+	count := max(1, shape.Ops)
+	if shape.Ops == 0 && random.IntN(100) < 2 {
+		count = 2 + random.IntN(3)
+		shape.RecordBytes /= count
+	}
+	ops := make([]Op, 0, count)
+	for i := range count {
+		if draw := random.IntN(100); shape.Ops == 0 && draw < 7 {
+			old, ok := tree.Pick(random.Uint64())
+			if ok && !slices.ContainsFunc(ops, func(op Op) bool { return op.Key == old.Key }) {
+				op := Op{Record: mst.Record{Key: old.Key}, Prev: old.CID}
+				if draw == 0 {
+					op.Record = record(old.Key)
+				}
+				ops = append(ops, op)
+				continue
+			}
+		}
+		collection := collectionMix[random.IntN(len(collectionMix))]
+		ops = append(ops, Op{Record: record(mst.NewKey(collection, rev+mst.TID(i)))})
+	}
+	return ops
+}

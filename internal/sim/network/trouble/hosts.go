@@ -1,0 +1,107 @@
+package trouble
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/network/accounts"
+	"driftwood.example/driftwood/internal/sim/network/layout"
+	"driftwood.example/driftwood/internal/sim/network/pds"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+var hostScripts = map[string]script{
+	"host/vanish":    outage(pds.Down),
+	"host/half_open": outage(pds.Silent),
+	"host/html":      outage(pds.Proxy),
+	"host/replay":    outage(pds.IgnoresCursor),
+	"host/flap":      {target: layout.Host, play: struck(flap)},
+	"host/join_late": {target: layout.Host, prepare: setMode(pds.Down), play: struck(setMode(pds.Healthy))},
+	// Setting the mode again drops the stream, so that the relay comes back with a cursor.
+	"host/resend_cursor": {target: layout.Host, prepare: setMode(pds.ResendsCursor), play: struck(setMode(pds.ResendsCursor))},
+	"host/huge_seq": {
+		target:  layout.Host,
+		prepare: func(a *actor) { a.host().Restart(1<<53 + 1) },
+		play:    struck(func(a *actor) { a.down(func() {}) }),
+	},
+
+	"host/relay":             {target: layout.WholeHost, prepare: setMode(pds.Relay), play: poseAsHost},
+	"host/restart_seq":       {target: layout.WholeHost, resync: true, play: struck(restartSeq)},
+	"host/backup":            {target: layout.WholeHost, resync: true, play: struck(restoreBackup)},
+	"chain/lost_last_commit": {target: layout.WholeHost, resync: true, play: loseLastCommit},
+}
+
+func setMode(mode pds.Mode) func(*actor) { return func(a *actor) { a.host().SetMode(mode) } }
+
+func outage(mode pds.Mode) script {
+	return script{target: layout.Host, play: struck(func(a *actor) {
+		a.host().SetMode(mode)
+		a.keepWriting(a.For)
+		a.host().SetMode(pds.Healthy)
+	})}
+}
+
+func flap(a *actor) {
+	const down, up = 2 * beat, 5 * beat
+	for end := time.Now().Add(a.For); a.err == nil && time.Now().Before(end); {
+		a.host().SetMode(pds.Down)
+		a.keepWriting(down)
+		a.host().SetMode(pds.Healthy)
+		a.keepWriting(up)
+	}
+}
+
+// down takes the host away for the length of the strike, and runs meanwhile at its start.
+func (a *actor) down(meanwhile func()) {
+	a.host().SetMode(pds.Down)
+	meanwhile()
+	a.sleep(a.For)
+	a.host().SetMode(pds.Healthy)
+}
+
+// writeAfterReset leaves the new seq below the relay's cursor in even rounds, which gives FutureCursor.
+// In odd rounds the new seq overtakes the cursor, and nothing but the events themselves shows the reset.
+func (a *actor) writeAfterReset(lost int) { a.commits(1+a.Round%2*2*lost, record.Must) }
+
+func restartSeq(a *actor) {
+	const before = 8
+	a.commits(before, record.Must)
+	a.sleep(lead)
+	a.down(func() {
+		a.host().Restart(1)
+		a.writeAfterReset(before)
+	})
+}
+
+func restoreBackup(a *actor) {
+	const sinceBackup = 8
+	backup, seq := a.snapshot(), a.host().NextSeq()
+	a.commits(sinceBackup, record.Must)
+	a.sleep(lead)
+	a.down(func() {
+		a.host().Restart(seq)
+		a.restore(backup)
+		a.writeAfterReset(sinceBackup)
+	})
+}
+
+// loseLastCommit lets an account's last commit leave the replay window unread. No later commit shows the gap.
+func loseLastCommit(a *actor) {
+	// A relay can miss only what follows a commit that it has read, so wait a while for one to be there.
+	const patience = 30 * time.Second
+	for end := time.Now().Add(patience); a.err == nil && time.Now().Before(end); a.sleep(beat) {
+		if connected, _, _ := a.host().Connections(); connected {
+			break
+		}
+	}
+	a.warmUp()
+	a.down(func() {
+		a.commits(1, record.Must)
+		a.host().Trim()
+	})
+}
+
+func poseAsHost(a *actor) {
+	a.edit(func(s *accounts.Session) { s.Unreachable = true })
+	a.awaitStrike()
+	a.repeat(steadyRate, a.For, func() { a.commits(1, record.WrongHost) })
+}
