@@ -1,0 +1,118 @@
+// Package k256 checks ECDSA signatures on secp256k1 with precomputed multiples of
+// the key. Field and point arithmetic are gnark-crypto's; this package only
+// chooses which points to add.
+//
+// It runs in variable time, so it is for public data only, and it does not check
+// for low S.
+package k256
+
+import (
+	"math/big"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+)
+
+const (
+	// scalarDigits is one more than a scalar's bits, for the last carry.
+	scalarDigits = fr.Bits + 1
+	// halfDigits bounds the digits of each half of a split scalar.
+	halfDigits = 130
+)
+
+var (
+	// Once is the Shape for a key that checks one signature.
+	Once = Shape{RowBits: halfDigits, Window: 5}
+	// Often is the Shape for a key that is kept. Its table takes 2 KB, and spares
+	// three quarters of the doublings.
+	Often = Shape{RowBits: 33, Window: 5}
+	// generatorShape takes 256 KB, and needs no more doublings than Often.
+	generatorShape = Shape{RowBits: 33, Window: 11}
+)
+
+// The curve's endomorphism is lambda * (x, y) = (beta * x, y). It splits a scalar
+// into two of half the length.
+var (
+	lambda, _ = new(big.Int).SetString("5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72", 16)
+	beta      = func() (beta fp.Element) {
+		value, _ := new(big.Int).SetString("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee", 16)
+		return *beta.SetBigInt(value)
+	}()
+	lattice = func() (lattice ecc.Lattice) {
+		ecc.PrecomputeLattice(fr.Modulus(), lambda, &lattice)
+		return lattice
+	}()
+	// order is the group's order n, as a coordinate.
+	order = *new(fp.Element).SetBigInt(fr.Modulus())
+)
+
+var generator = sync.OnceValue(func() *table {
+	_, g := secp256k1.Generators()
+	return new(newTable(&g, generatorShape, scalarDigits))
+})
+
+// PublicKey is a key with its table. It is safe for concurrent use.
+type PublicKey struct{ table table }
+
+// Parse reads a compressed point. It reports false if that is not on the curve.
+func Parse(compressed *[33]byte, shape Shape) (*PublicKey, bool) {
+	var p secp256k1.G1Affine
+	if compressed[0]&^1 != 2 || p.X.SetBytesCanonical(compressed[1:]) != nil {
+		return nil, false
+	}
+	_, b := secp256k1.CurveCoefficients()
+	var square fp.Element
+	square.Square(&p.X).Mul(&square, &p.X).Add(&square, &b)
+	if p.Y.Sqrt(&square) == nil {
+		return nil, false
+	}
+	if p.Y.Bits()[0]&1 != uint64(compressed[0]&1) {
+		p.Y.Neg(&p.Y)
+	}
+	return &PublicKey{newTable(&p, shape, halfDigits)}, true
+}
+
+// Verify checks a signature, r then s, of a digest.
+func (k *PublicKey) Verify(digest *[32]byte, signature *[64]byte) bool {
+	var r, s, u1, u2 fr.Element
+	if r.SetBytesCanonical(signature[:32]) != nil || s.SetBytesCanonical(signature[32:]) != nil || r.IsZero() || s.IsZero() {
+		return false
+	}
+	s.Inverse(&s)
+	u1.SetBytes(digest[:]).Mul(&u1, &s)
+	u2.Mul(&r, &s)
+	point := k.combine(&u1, &u2)
+	return hasX(&point, signature[:32])
+}
+
+// combine returns u1 * G + u2 * the key.
+func (k *PublicKey) combine(u1, u2 *fr.Element) secp256k1.G1Jac {
+	terms := [...]term{{table: &k.table}, {table: &k.table, timesLambda: true}, {table: generator()}}
+	halves := ecc.SplitScalar(u2.BigInt(new(big.Int)), &lattice)
+	for i := range halves {
+		negative := halves[i].Sign() < 0
+		var size fr.Element
+		terms[i].setScalar(size.SetBigInt(halves[i].Abs(&halves[i])), negative)
+	}
+	terms[2].setScalar(u1, false)
+	return sumOf(terms[:])
+}
+
+// hasX reports whether a point's x is r modulo n. It compares X with x * Z^2,
+// which spares an inversion.
+func hasX(point *secp256k1.G1Jac, r []byte) bool {
+	if point.Z.IsZero() {
+		return false
+	}
+	var x, wrapped, zz, scaled fp.Element
+	x.SetBytes(r)
+	zz.Square(&point.Z)
+	if scaled.Mul(&x, &zz).Equal(&point.X) {
+		return true
+	}
+	// r + n is a second candidate, if it is still below the field's modulus.
+	return wrapped.Add(&x, &order).Cmp(&x) > 0 && scaled.Mul(&wrapped, &zz).Equal(&point.X)
+}

@@ -1,0 +1,15 @@
+//go:build !libsecp256k1
+
+package sig
+
+import "driftwood.example/driftwood/internal/atproto/sig/k256"
+
+// Backend names the code that checks k256 signatures in this build.
+const Backend = "go"
+
+func prepareK256(point *[33]byte, keep bool) (publicKey, bool) {
+	if keep {
+		return k256.Parse(point, k256.Often)
+	}
+	return k256.Parse(point, k256.Once)
+}

@@ -1,0 +1,42 @@
+//go:build libsecp256k1
+
+package sig
+
+/*
+#cgo linux LDFLAGS: -l:libsecp256k1.a
+#cgo !linux LDFLAGS: -lsecp256k1
+#cgo noescape parse_key
+#cgo nocallback parse_key
+#cgo noescape verify_compact
+#cgo nocallback verify_compact
+
+#include <secp256k1.h>
+
+static int parse_key(secp256k1_pubkey *key, const unsigned char *point) {
+	return secp256k1_ec_pubkey_parse(secp256k1_context_static, key, point, 33);
+}
+
+static int verify_compact(const secp256k1_pubkey *key, const unsigned char *digest, const unsigned char *compact) {
+	secp256k1_ecdsa_signature signature;
+	return secp256k1_ecdsa_signature_parse_compact(secp256k1_context_static, &signature, compact)
+		&& secp256k1_ecdsa_verify(secp256k1_context_static, &signature, digest, key);
+}
+*/
+import "C"
+
+// Backend names the code that checks k256 signatures in this build.
+const Backend = "libsecp256k1"
+
+// The library asks for this before its static context is used.
+func init() { C.secp256k1_selftest() }
+
+type libsecpKey struct{ parsed C.secp256k1_pubkey }
+
+func prepareK256(point *[33]byte, _ bool) (publicKey, bool) {
+	key := new(libsecpKey)
+	return key, C.parse_key(&key.parsed, (*C.uchar)(&point[0])) == 1
+}
+
+func (k *libsecpKey) Verify(digest *[32]byte, signature *[signatureSize]byte) bool {
+	return C.verify_compact(&k.parsed, (*C.uchar)(&digest[0]), (*C.uchar)(&signature[0])) == 1
+}
