@@ -240,7 +240,7 @@ func TestDirectoryPongFollowsEveryEarlierOperation(t *testing.T) {
 	s := dial(t, url+"0")
 	require.NoError(t, wsutil.WriteClientMessage(s, ws.OpPing, []byte("fence")))
 	for before := 0; ; before++ {
-		f, err := ws.ReadFrame(s)
+		f, err := readFrame(s)
 		require.NoError(t, err)
 		if f.Header.OpCode == ws.OpPong {
 			assert.Equal(t, "fence", string(f.Payload))
@@ -248,7 +248,7 @@ func TestDirectoryPongFollowsEveryEarlierOperation(t *testing.T) {
 			break
 		}
 	}
-	f, err := ws.ReadFrame(dial(t, url+"3501"))
+	f, err := readFrame(dial(t, url+"3501"))
 	require.NoError(t, err)
 	_, reason := ws.ParseCloseFrameData(f.Payload)
 	assert.Equal(t, "FutureCursor", reason)
@@ -258,7 +258,7 @@ func TestDirectoryPongFollowsEveryEarlierOperation(t *testing.T) {
 func startParts(t *testing.T, yaml string) (parts []string, networks []*network.Network) {
 	for attempt := 0; len(networks) < 2; attempt++ {
 		base := 20_000 + rand.IntN(10_000)
-		parts, networks = []string{fmt.Sprint("localhost:", base), fmt.Sprint("HTTP://127.0.0.1:", base+20, "/")}, nil
+		parts, networks = []string{fmt.Sprint("localhost:", base), fmt.Sprint("HTTP://127.0.0.1:", base+50, "/")}, nil
 		for part := range parts {
 			n, err := network.Start(t.Context(), parse(t, yaml), network.Options{Parts: parts, Part: part, Dir: t.TempDir()})
 			if err != nil {

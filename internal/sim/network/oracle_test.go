@@ -91,6 +91,13 @@ func subscribe(t testing.TB, host string, cursor uint64) stream {
 	return dial(t, fmt.Sprintf("ws://%s%ssubscribeRepos?cursor=%d", host, syncPath, cursor))
 }
 
+func readFrame(r io.Reader) (f ws.Frame, err error) {
+	if f.Header, err = ws.ReadHeader(r); err == nil {
+		f.Payload, err = io.ReadAll(io.LimitReader(r, f.Header.Length))
+	}
+	return f, err
+}
+
 type message struct {
 	kind string
 	body []byte
@@ -119,7 +126,7 @@ func replay(t testing.TB, host string) (messages []message) {
 	for fresh := true; fresh; {
 		require.NoError(t, wsutil.WriteClientMessage(s, ws.OpPing, nil))
 		for fresh = false; ; fresh = true {
-			f, err := ws.ReadFrame(s)
+			f, err := readFrame(s)
 			require.NoError(t, err)
 			if f.Header.OpCode == ws.OpPong {
 				break

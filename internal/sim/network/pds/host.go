@@ -75,7 +75,9 @@ type Host struct {
 	firstSeq    uint64
 	// Events below expiredBelow left the spool. Those below trimmedBelow were dropped on purpose.
 	expiredBelow, trimmedBelow uint64
-	wakers                     socket.Wakers
+	// Every event below sentBelow has been written to some subscriber.
+	sentBelow uint64
+	wakers    socket.Wakers
 	// fate is shared by the streams opened since the last interruption.
 	fate                          *socket.Step
 	firstConnected, lastConnected int64

@@ -109,7 +109,10 @@ func (s *subscriber) seek(cursor uint64) {
 	case cursor >= h.nextSeq():
 		s.greeting, s.refused = frame.Error("FutureCursor"), true
 	case cursor+1 < h.expiredBelow:
-		h.shared.Outdated.Add(1)
+		// A subscriber that only asks for its own last event again has missed nothing.
+		if cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow {
+			h.shared.Outdated.Add(1)
+		}
 		fallthrough
 	case cursor+1 < h.trimmedBelow:
 		s.greeting = frame.Info("OutdatedCursor")
@@ -161,5 +164,6 @@ func (s *subscriber) pending() ([]stored, socket.Step) {
 	if s.next < h.firstSeq {
 		return nil, socket.End
 	}
+	h.sentBelow = max(h.sentBelow, s.next)
 	return h.events[s.next-h.firstSeq:], socket.Continue
 }

@@ -15,7 +15,12 @@ var hostScripts = map[string]script{
 	"host/html":      outage(pds.Proxy),
 	"host/replay":    outage(pds.IgnoresCursor),
 	"host/flap":      {target: layout.Host, play: struck(flap)},
-	"host/join_late": {target: layout.Host, prepare: setMode(pds.Down), play: struck(setMode(pds.Healthy))},
+	"host/join_late": {target: layout.Host, prepare: setMode(pds.Down), play: func(a *actor) {
+		a.commits(2, record.Must)
+		a.awaitStrike()
+		a.host().SetMode(pds.Healthy)
+		a.carryOn()
+	}},
 	// Setting the mode again drops the stream, so that the relay comes back with a cursor.
 	"host/resend_cursor": {target: layout.Host, prepare: setMode(pds.ResendsCursor), play: struck(setMode(pds.ResendsCursor))},
 	"host/huge_seq": {
@@ -86,9 +91,8 @@ func restoreBackup(a *actor) {
 
 // loseLastCommit lets an account's last commit leave the replay window unread. No later commit shows the gap.
 func loseLastCommit(a *actor) {
-	// A relay can miss only what follows a commit that it has read, so wait a while for one to be there.
-	const patience = 30 * time.Second
-	for end := time.Now().Add(patience); a.err == nil && time.Now().Before(end); a.sleep(beat) {
+	// A relay can miss only what follows a commit that it has read, so wait for one to be there, until the load ends.
+	for end := a.start.Add(a.stage.Length); a.err == nil && time.Now().Before(end); a.sleep(beat) {
 		if connected, _, _ := a.host().Connections(); connected {
 			break
 		}

@@ -45,7 +45,9 @@ func JoinsLate(name string) bool { return name == "host/join_late" || name == "h
 // Stage is the part in which strikes are played.
 type Stage struct {
 	Store *accounts.Store
-	Shape repo.Shape
+	// Shape and Length are the load's.
+	Shape  repo.Shape
+	Length time.Duration
 	// Directory is nil in all parts but the first.
 	Directory         *plc.Directory
 	DirectoryTroubled func(time.Duration) bool
@@ -104,8 +106,8 @@ func (s *Stage) Run(ctx context.Context, start time.Time) error {
 func (s *Stage) offer(ctx context.Context, strike layout.Strike, start time.Time) error {
 	const attempts = 30
 	var err error
-	for attempt := range time.Duration(attempts) {
-		if err := SleepUntil(ctx, start.Add(strike.At+beat+attempt*time.Second)); err != nil {
+	for attempt := range attempts {
+		if err := SleepUntil(ctx, start.Add(strike.At+beat+time.Duration(attempt)*time.Second)); err != nil {
 			return err
 		}
 		// A relay that is offered as a host should be refused.
