@@ -55,11 +55,14 @@ func head(b []byte) (major byte, argument uint64, size int) {
 		return major, uint64(info), 1
 	}
 	size = 1 + 1<<(info-firstSized)
-	if size > 9 || size > len(b) {
+	if size > MaxHeadSize || size > len(b) {
 		return 0, 0, 0
 	}
 	for _, c := range b[1:size] {
 		argument = argument<<8 | uint64(c)
+	}
+	if major == majorSimple && size == 2 && argument < 32 {
+		return 0, 0, 0 // these simple values have a short form only
 	}
 	return major, argument, size
 }

@@ -1,0 +1,269 @@
+package verify_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/repo"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"driftwood.example/driftwood/internal/atproto/atptest"
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/internal/atproto/verify"
+)
+
+var verifier = verify.New()
+
+func parse(t require.TestingT, frame []byte) *event.Event {
+	ev, err := event.Parse(frame)
+	require.NoError(t, err)
+	return ev
+}
+
+func check(account *atptest.Account, ev *event.Event) error {
+	_, err := verifier.Event(ev, account.Key, time.Now())
+	return err
+}
+
+// accountWith returns an account and the writes that made its records.
+func accountWith(records int) (*atptest.Account, []atptest.Write) {
+	account := atptest.NewAccount("verify")
+	writes := account.NewPosts(records)
+	account.Commit(writes...)
+	return account, writes
+}
+
+func blocksOf(ev *event.Event) (blocks [][]byte) {
+	reader, _ := car.NewReader(bytes.NewReader(ev.Blocks))
+	for block, err := reader.Next(); err == nil; block, err = reader.Next() {
+		blocks = append(blocks, bytes.Clone(block.Data))
+	}
+	return blocks
+}
+
+func dropBlock(ev *event.Event, c cid.CID) {
+	ev.Blocks = atptest.CAR(ev.Commit, slices.DeleteFunc(blocksOf(ev), func(block []byte) bool { return cid.Sum(block) == c })...)
+}
+
+// drawWrites returns creates, updates and deletes on distinct paths.
+func drawWrites(t *rapid.T, live map[int]bool, span, round int) (writes []atptest.Write) {
+	for _, key := range rapid.SliceOfNDistinct(rapid.IntRange(0, span), 0, 40, rapid.ID).Draw(t, "keys") {
+		write := atptest.Write{Path: fmt.Sprint("a.b.c/", key)}
+		if live[key] = !live[key] || rapid.IntRange(0, 3).Draw(t, "update") == 0; live[key] {
+			write.Record = atptest.Record(fmt.Sprint(key, round))
+		}
+		writes = append(writes, write)
+	}
+	return writes
+}
+
+// Commits come from indigo, with the small proofs that it writes.
+func TestRandomHistories(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		account, live := atptest.NewAccount("history"), map[int]bool{}
+		account.Commit()
+		span := rapid.IntRange(0, 300).Draw(t, "span")
+		for round := range 10 {
+			before := account.Head
+			commit := account.Commit(drawWrites(t, live, span, round)...)
+			ev := parse(t, commit.Frame(1))
+			ev.PrevData = cid.CID{}
+			head, err := verifier.Event(ev, account.Key, time.Now())
+			if errors.Is(err, mst.ErrMissingNode) {
+				_, indigoErr := repo.VerifyCommitMessage(t.Context(), commit.Message)
+				require.Error(t, indigoErr, "indigo can undo what we cannot")
+				ev.Blocks = account.Export(0)
+				head, err = verifier.Event(ev, account.Key, time.Now())
+			}
+			require.NoError(t, err)
+			require.Equal(t, commit.Head, head)
+			require.Equal(t, before.Root, ev.PrevData)
+
+			if len(ev.Ops) > 0 {
+				i := rapid.IntRange(0, len(ev.Ops)-1).Draw(t, "hidden op")
+				ev.Ops = slices.Delete(ev.Ops, i, i+1)
+				require.Error(t, check(account, ev))
+			}
+		}
+	})
+}
+
+func TestRefusals(t *testing.T) {
+	account, records := accountWith(100)
+	created := account.NewPosts(1)[0]
+	frame := account.Commit(created, atptest.Write{Path: records[3].Path, Record: atptest.Record("new")}, atptest.Write{Path: records[70].Path}).Frame(1)
+	require.NoError(t, check(account, parse(t, frame)))
+	other := cid.Sum(atptest.Leaf)
+
+	for name, c := range map[string]struct {
+		change func(*event.Event)
+		reason string
+	}{
+		"another DID":        {func(ev *event.Event) { ev.DID = "did:web:other.test" }, "mismatch"},
+		"another rev":        {func(ev *event.Event) { ev.Rev++ }, "mismatch"},
+		"another commit":     {func(ev *event.Event) { ev.Commit = other }, "mismatch"},
+		"another prevData":   {func(ev *event.Event) { ev.PrevData = other }, "ops"},
+		"no ops":             {func(ev *event.Event) { ev.Ops = nil }, "ops"},
+		"an op twice":        {func(ev *event.Event) { ev.Ops = append(ev.Ops, ev.Ops[0]) }, "ops"},
+		"another record":     {func(ev *event.Event) { ev.Ops[0].CID = other.Link() }, "ops"},
+		"another old record": {func(ev *event.Event) { ev.Ops[1].Prev = other.Link() }, "ops"},
+		"update as create":   {func(ev *event.Event) { ev.Ops[1].Action, ev.Ops[1].Prev = event.Create, nil }, "ops"},
+		"update as delete":   {func(ev *event.Event) { ev.Ops[1].Action, ev.Ops[1].CID = event.Delete, nil }, "ops"},
+		"no commit block":    {func(ev *event.Event) { dropBlock(ev, ev.Commit) }, "commit"},
+		"no root node":       {func(ev *event.Event) { dropBlock(ev, account.Head.Root) }, "missing_node"},
+		"no record":          {func(ev *event.Event) { dropBlock(ev, cid.Sum(created.Record)) }, "missing_record"},
+		"a changed record":   {func(ev *event.Event) { ev.Blocks = bytes.Replace(ev.Blocks, []byte("post 101"), []byte("post 102"), 1) }, "block_hash"},
+		"a cut CAR":          {func(ev *event.Event) { ev.Blocks = ev.Blocks[:len(ev.Blocks)-1] }, "car"},
+	} {
+		ev := parse(t, frame)
+		c.change(ev)
+		require.Equal(t, c.reason, verify.Reason(check(account, ev)), name)
+	}
+}
+
+func TestKeysAndCurves(t *testing.T) {
+	account, _ := accountWith(3)
+	old := account.Fork()
+	account.RotateKeyP256()
+	for _, frame := range [][]byte{account.Post().Frame(1), account.SyncFrame(2)} {
+		ev := parse(t, frame)
+		require.ErrorIs(t, check(old, ev), verify.ErrSignature)
+		require.NoError(t, check(account, ev))
+	}
+}
+
+func TestRevMayBeFiveMinutesAhead(t *testing.T) {
+	account, _ := accountWith(1)
+	ev := parse(t, account.SyncFrame(1))
+	limit := ev.Rev.Time().Add(-5 * time.Minute)
+	_, err := verifier.Event(ev, account.Key, limit)
+	require.NoError(t, err)
+	_, err = verifier.Event(ev, account.Key, limit.Add(-time.Microsecond))
+	require.ErrorIs(t, err, verify.ErrFutureRev)
+}
+
+func TestFirstCommitGetsNoPrevData(t *testing.T) {
+	account := atptest.NewAccount("first")
+	ev := parse(t, account.Post().Frame(1))
+	require.NoError(t, check(account, ev))
+	require.Zero(t, ev.PrevData)
+
+	ev.Ops[0].CID = cid.Sum(atptest.Leaf).Link()
+	require.ErrorIs(t, check(account, ev), verify.ErrOps)
+}
+
+func TestTreeThatPassesThroughEmpty(t *testing.T) {
+	for from := range 3 {
+		for to := range 3 {
+			account, only := atptest.NewAccount("replace"), atptest.KeyAt("a.b.c/old", from)
+			account.Commit(atptest.Write{Path: only, Record: atptest.Leaf})
+			commit := account.Commit(atptest.Write{Path: only}, atptest.Write{Path: atptest.KeyAt("a.b.c/new", to), Record: atptest.Leaf})
+			require.NoError(t, check(account, parse(t, commit.Frame(1))))
+		}
+	}
+}
+
+func TestRecordThatTheOldTreeHeldMayBeLeftOut(t *testing.T) {
+	account, records := accountWith(20)
+	old := records[5]
+	for name, writes := range map[string][]atptest.Write{
+		"moved":     {{Path: old.Path}, {Path: "a.b.c/moved", Record: old.Record}},
+		"unchanged": {old},
+	} {
+		fork := account.Fork()
+		ev := parse(t, fork.Commit(writes...).Frame(1))
+		ev.Blocks = fork.Export(0)
+		dropBlock(ev, cid.Sum(old.Record))
+		require.NoError(t, check(fork, ev), name)
+	}
+}
+
+func TestOnePathTwice(t *testing.T) {
+	account, records := accountWith(20)
+	held, fresh := records[5].Path, "a.b.c/fresh"
+	first, second := atptest.Record("first"), atptest.Record("second")
+	for name, c := range map[string]struct {
+		writes []atptest.Write
+		want   error
+	}{
+		"delete, create": {[]atptest.Write{{Path: held}, {Path: held, Record: first}}, nil},
+		"create, update": {[]atptest.Write{{Path: fresh, Record: first}, {Path: fresh, Record: second}}, verify.ErrOps},
+		"create, delete": {[]atptest.Write{{Path: fresh, Record: first}, {Path: fresh}}, verify.ErrOps},
+	} {
+		fork := account.Fork()
+		require.ErrorIs(t, check(fork, parse(t, fork.Commit(c.writes...).Frame(1))), c.want, name)
+	}
+}
+
+func TestRecordsAreOnlyMeasured(t *testing.T) {
+	account, _ := accountWith(1)
+	for record, want := range map[string]error{
+		"\xa2\x61f\xfb12345678\x61t\x61\xff": nil,
+		strings.Repeat("x", 1_000_000):       nil,
+		strings.Repeat("x", 1_000_001):       event.ErrTooLarge,
+	} {
+		commit := account.Commit(atptest.Write{Path: "a.b.c/d", Record: []byte(record)})
+		require.ErrorIs(t, check(account, parse(t, commit.Frame(1))), want)
+	}
+}
+
+func TestHostileTreesAreNotWalkedUnlessSigned(t *testing.T) {
+	account, forger := atptest.NewAccount("hostile"), atptest.NewAccount("forger")
+	for name, tree := range atptest.HostileTrees() {
+		commit := account.Sign(1, tree.Root)
+		ev := &event.Event{Kind: event.Commit, DID: account.DID, Rev: 1, Commit: cid.Sum(commit)}
+		ev.Blocks = atptest.CAR(ev.Commit, append(tree.Blocks, commit)...)
+		require.ErrorIs(t, check(account, ev), mst.ErrInvalid, name)
+		require.ErrorIs(t, check(forger, ev), verify.ErrSignature, name)
+	}
+}
+
+func FuzzParseCommitAgreesWithIndigo(f *testing.F) {
+	account, _ := accountWith(1)
+	f.Add(account.CommitBlock)
+	f.Add(bytes.Replace(account.CommitBlock, []byte("version\x03"), []byte("version\x02"), 1))
+	f.Fuzz(func(t *testing.T, block []byte) {
+		got, err := verify.ParseCommit(block)
+		if err != nil {
+			require.ErrorIs(t, err, verify.ErrCommit)
+			return
+		}
+		var want repo.Commit
+		require.NoError(t, want.UnmarshalCBOR(bytes.NewReader(block)))
+		require.Equal(t, []any{want.Rev, want.Data.String(), want.Version}, []any{got.Head.Rev.String(), got.Head.Root.String(), int64(3)})
+	})
+}
+
+func FuzzNoChangeToAFrameProvesAnotherCommit(f *testing.F) {
+	account := atptest.NewAccount("fuzz")
+	account.Now = func() time.Time { return time.Unix(1_800_000_000, 0) }
+	records := account.NewPosts(30)
+	account.Commit(records...)
+	frame := account.Commit(append(account.NewPosts(1), atptest.Write{Path: records[9].Path})...).Frame(1)
+	original := parse(f, frame)
+	f.Add(frame)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		ev, err := event.Parse(data)
+		if err != nil || ev.Kind != event.Commit {
+			return
+		}
+		head, err := verifier.Event(ev, account.Key, account.Now())
+		if err != nil {
+			require.NotEqual(t, "other", verify.Reason(err))
+			return
+		}
+		require.Equal(t, account.Head, head)
+		if ev.PrevData == original.PrevData {
+			require.ElementsMatch(t, original.Ops, ev.Ops)
+		}
+	})
+}
