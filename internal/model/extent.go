@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // ExtentID is issued by the sequencer in rising order, from 1, and never twice.
 type ExtentID uint64
 
@@ -15,6 +17,22 @@ type Extent struct {
 	// Length is the end of the last record that the sequencer has accepted.
 	// Once the extent is sealed it is final, and bytes beyond it mean nothing.
 	Length uint32
+}
+
+// HeldBy reports whether a store has a copy, or should have one.
+func (e *Extent) HeldBy(store NodeID) bool {
+	return slices.Contains(e.Stores, store) || slices.Contains(e.Whole, store)
+}
+
+// Holders lists the stores that have a copy or should have one, whole copies first.
+func (e *Extent) Holders() []NodeID {
+	holders := slices.Clone(e.Whole)
+	for _, store := range e.Stores {
+		if !slices.Contains(holders, store) {
+			holders = append(holders, store)
+		}
+	}
+	return holders
 }
 
 // Location names one record in an extent.

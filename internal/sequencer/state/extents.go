@@ -1,0 +1,117 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// An extent's lists of stores are replaced, never edited, because queries hand them out.
+
+func (m *Machine) openExtent(o *OpenExtent) (model.Extent, error) {
+	owned := &m.totals.OrderExtents
+	if o.Session != 0 {
+		n := m.inSession(o.Node, o.Session)
+		if n == nil {
+			return model.Extent{}, control.ErrSessionOver
+		}
+		owned, m.dirty.nodes[n.ID] = &n.Open, true
+	}
+	m.totals.LastExtent++
+	e := &extentRow{Extent: model.Extent{ID: m.totals.LastExtent, Stores: o.Stores}}
+	m.extents[e.ID], m.dirty.extents[e.ID] = e, true
+	*owned = append(*owned, e.ID)
+	return e.Extent, nil
+}
+
+// extend makes a durable record part of its open extent.
+func (m *Machine) extend(at model.Location) *extentRow {
+	e := m.extents[at.Extent]
+	e.Length, e.Used = max(e.Length, at.End()), m.totals.Now
+	m.dirty.extents[e.ID] = true
+	return e
+}
+
+// sealBelow seals those of the open extents that are below limit, and returns the rest.
+func (m *Machine) sealBelow(open []model.ExtentID, limit model.ExtentID) []model.ExtentID {
+	for len(open) > 0 && open[0] < limit {
+		e := m.extents[open[0]]
+		e.Sealed, m.dirty.extents[e.ID] = true, true
+		if e.Length == 0 {
+			m.deleteExtent(e.ID)
+		}
+		open = open[1:]
+	}
+	return open
+}
+
+func (m *Machine) deleteExtent(id model.ExtentID) {
+	delete(m.extents, id)
+	m.dirty.extents[id] = true
+}
+
+func (m *Machine) noteCopies(report *control.StoreReport) {
+	for _, id := range report.Lost {
+		if e := m.extents[id]; e != nil {
+			// The rest of a damaged copy may be needed, so the store keeps it.
+			if slices.Contains(e.Whole, report.Node) && !slices.Contains(e.Stores, report.Node) {
+				e.Stores = append(slices.Clip(e.Stores), report.Node)
+			}
+			e.Whole, m.dirty.extents[id] = without(e.Whole, report.Node), true
+		}
+	}
+	for _, id := range report.Whole {
+		if e := m.extents[id]; e != nil && e.Sealed && slices.Contains(e.Stores, report.Node) {
+			e.Whole = append(without(e.Whole, report.Node), report.Node)
+			m.dropSurplus(e)
+		}
+	}
+}
+
+func (m *Machine) place(placements []Placement) {
+	for _, p := range placements {
+		if e := m.extents[p.Extent]; e != nil && e.Sealed {
+			e.Stores = p.Stores
+			m.dropSurplus(e)
+		}
+	}
+}
+
+// dropSurplus lets other copies go once every store that should have one does.
+func (m *Machine) dropSurplus(e *extentRow) {
+	m.dirty.extents[e.ID] = true
+	if !slices.ContainsFunc(e.Stores, func(id model.NodeID) bool { return !slices.Contains(e.Whole, id) }) {
+		e.Whole = e.Stores
+	}
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
+}
+
+// Extents lists the extents that match, by id, and the next id to be issued.
+func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model.ExtentID) {
+	var extents []model.Extent
+	m.mu.RLock()
+	for _, e := range m.extents {
+		if match(&e.Extent) {
+			extents = append(extents, e.Extent)
+		}
+	}
+	next := m.totals.LastExtent + 1
+	m.mu.RUnlock()
+	slices.SortFunc(extents, func(a, b model.Extent) int { return cmp.Compare(a.ID, b.ID) })
+	return extents, next
+}
+
+// StoresOf returns where to look for an extent, whole copies first.
+func (m *Machine) StoresOf(id model.ExtentID) []model.NodeID {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if e := m.extents[id]; e != nil {
+		return e.Holders()
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"driftwood.example/driftwood/internal/codec"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/sequencer/kv"
+)
+
+// load reads the tables that are kept in memory. Accounts and order records
+// stay on disk, so it takes no longer with 15 M accounts than with none.
+func (m *Machine) load() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var version int
+	if err := m.db.Get(versionTable.key(), into(&version)); err != nil {
+		return err
+	}
+	if version > formatVersion {
+		return newerFormat(version)
+	}
+	m.totals, m.policy, m.hosts, m.tail, m.accounts = totals{}, policy{}, nil, nil, newAccountCache()
+	m.nodes, m.extents, m.byName = map[model.NodeID]*nodeRow{}, map[model.ExtentID]*extentRow{}, map[string]*hostRow{}
+	err := errors.Join(
+		m.db.Get(totalsTable.key(), into(&m.totals)),
+		m.db.Get(policyTable.key(), into(&m.policy)),
+		eachRow(m.db.Reader, nodeTable.key(), nil, func(_ []byte, n *nodeRow) bool { m.nodes[n.ID] = n; return true }),
+		eachRow(m.db.Reader, extentTable.key(), nil, func(_ []byte, e *extentRow) bool { m.extents[e.ID] = e; return true }),
+		eachRow(m.db.Reader, hostTable.key(), nil, func(_ []byte, s *hostSettings) bool {
+			m.indexHost(&hostRow{hostSettings: *s})
+			return true
+		}),
+	)
+	if err != nil {
+		return err
+	}
+	err = eachRow(m.db.Reader, progressTable.key(), nil, func(id []byte, p *hostProgress) bool {
+		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
+		return true
+	})
+	m.news = newHostNews(m.totals.Applied)
+	m.publish()
+	return err
+}
+
+// eachRow decodes rows in key order until visit returns false.
+func eachRow[Row any](r kv.Reader, prefix, from []byte, visit func(rest []byte, row *Row) bool) error {
+	return r.Scan(prefix, from, func(rest, value []byte) (bool, error) {
+		row := new(Row)
+		if err := codec.Unmarshal(value, row); err != nil {
+			return false, err
+		}
+		return visit(rest, row), nil
+	})
+}

@@ -1,0 +1,205 @@
+// Package state is the sequencer's replicated state machine: accounts, hosts,
+// nodes, extents and the order log.
+//
+// It is deterministic. The same entries give the same state however they are
+// grouped, and it reads no clock and no network. An event's seq, its account's
+// head and its host's cursor change in one entry, and entries reach the disk whole.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/codec"
+	"driftwood.example/driftwood/internal/consensus"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/sequencer/kv"
+)
+
+// Machine implements consensus.Machine. Its queries are safe for concurrent use.
+type Machine struct {
+	db      *kv.DB
+	summary atomic.Pointer[Summary]
+
+	mu       sync.RWMutex
+	totals   totals
+	policy   policy
+	nodes    map[model.NodeID]*nodeRow
+	extents  map[model.ExtentID]*extentRow
+	hosts    []*hostRow // by ID - 1
+	byName   map[string]*hostRow
+	news     hostNews
+	tail     []model.OrderRecord // the newest records, for live readers
+	verdicts map[model.Verdict]uint64
+
+	// The rest belongs to the goroutine that applies.
+	accounts accountCache
+	at       time.Time // of the command being applied
+	write    *kv.Write
+	growing  model.OrderRecord
+	dirty    dirtyRows
+	failure  error // the first read that failed; it stops the node
+}
+
+// dirtyRows names what the current write must store when it ends.
+type dirtyRows struct {
+	accounts           map[string]*account
+	settings, progress map[*hostRow]bool
+	extents            map[model.ExtentID]bool
+	nodes              map[model.NodeID]bool
+	policy             bool
+}
+
+// Open opens or creates the state in dir.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
+	db, err := kv.Open(fs, dir, log)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{db: db, verdicts: map[model.Verdict]uint64{}}
+	m.dirty = dirtyRows{
+		accounts: map[string]*account{}, settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
+		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},
+	}
+	if err := m.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), db.Close())
+	}
+	return m, nil
+}
+
+// Close makes the state durable and releases it.
+func (m *Machine) Close() error { return m.db.Close() }
+
+// Applied is the index of the last entry applied.
+func (m *Machine) Applied() uint64 { return m.Summary().Applied }
+
+// Apply applies entries. An entry's Local, if set, is its *Command, and receives the Result.
+func (m *Machine) Apply(entries []consensus.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	commands, err := decodeAll(entries)
+	if err != nil {
+		return err
+	}
+	if err := m.accounts.prefetch(m.db.Reader, commands); err != nil {
+		return err
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.write = m.db.Begin()
+	if m.totals.Applied == 0 {
+		m.write.Blind.Set(versionTable.key(), codec.Marshal(formatVersion))
+	}
+	for i, c := range commands {
+		m.totals.Applied = entries[i].Index
+		if c != nil {
+			c.Result = m.execute(c)
+			m.endRecord()
+		}
+	}
+	if m.failure != nil {
+		return m.failure
+	}
+	m.storeDirty()
+	if err := m.write.Commit(); err != nil {
+		return err
+	}
+	m.publish()
+	return nil
+}
+
+func decodeAll(entries []consensus.Entry) ([]*Command, error) {
+	commands := make([]*Command, len(entries))
+	return commands, inParallel(len(entries), 2, func(i int) (err error) {
+		if local, ok := entries[i].Local.(*Command); ok {
+			commands[i] = local
+		} else if len(entries[i].Data) > 0 {
+			commands[i], err = decodeCommand(entries[i].Data)
+		}
+		return err
+	})
+}
+
+func (m *Machine) storeDirty() {
+	w, dirty := m.write.Blind, &m.dirty
+	w.Set(totalsTable.key(), codec.Marshal(&m.totals))
+	if dirty.policy {
+		w.Set(policyTable.key(), codec.Marshal(&m.policy))
+	}
+	for did, a := range dirty.accounts {
+		w.Set(accountTable.byName(did), codec.Marshal(a))
+	}
+	for h := range dirty.settings {
+		w.Set(hostTable.byNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
+	}
+	for h := range dirty.progress {
+		w.Set(progressTable.byNumber(uint64(h.ID)), codec.Marshal(&h.hostProgress))
+	}
+	storeRows(w, extentTable, m.extents, dirty.extents)
+	storeRows(w, nodeTable, m.nodes, dirty.nodes)
+	dirty.policy = false
+	clear(dirty.accounts)
+	clear(dirty.settings)
+	clear(dirty.progress)
+}
+
+func storeRows[ID ~uint64, Row any](w kv.Changes, t table, rows map[ID]*Row, dirty map[ID]bool) {
+	for id := range dirty {
+		if row := rows[id]; row != nil {
+			w.Set(t.byNumber(uint64(id)), codec.Marshal(row))
+		} else {
+			w.Delete(t.byNumber(uint64(id)))
+		}
+	}
+	clear(dirty)
+}
+
+// check keeps the rules free of error paths: after a failed read the write is thrown away.
+func (m *Machine) check(err error) {
+	if m.failure == nil {
+		m.failure = err
+	}
+}
+
+// Sync makes the state durable up to the index that it returns.
+func (m *Machine) Sync() (uint64, error) {
+	applied := m.Applied()
+	return applied, m.db.Sync()
+}
+
+type snapshot struct {
+	*kv.Image
+	index uint64
+}
+
+func (s snapshot) Index() uint64 { return s.index }
+
+// Snapshot captures the state.
+func (m *Machine) Snapshot() (consensus.Snapshot, error) {
+	image, err := m.db.Image()
+	if err != nil {
+		return nil, err
+	}
+	var t totals
+	if err := image.Get(totalsTable.key(), into(&t)); err != nil {
+		return nil, errors.Join(err, image.Close())
+	}
+	return snapshot{image, t.Applied}, nil
+}
+
+// Restore replaces the state with a snapshot's.
+func (m *Machine) Restore(r io.Reader) error {
+	if err := m.db.Restore(r); err != nil {
+		return err
+	}
+	return m.load()
+}

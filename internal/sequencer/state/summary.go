@@ -1,0 +1,63 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// Summary is the state in brief, as of one entry. It is never modified, and
+// reading it never waits for Apply.
+type Summary struct {
+	Applied         uint64
+	Now             time.Duration // log time
+	Bounds          control.Bounds
+	SealedThrough   model.Seq
+	View            *model.View
+	Removed         []model.NodeID
+	HostsVersion    uint64 // rises when a host's settings change
+	DirectoryCursor string
+	Formed          bool
+	// Outdated is closed when there is a newer summary.
+	Outdated chan struct{}
+}
+
+// Summary returns the newest summary.
+func (m *Machine) Summary() *Summary { return m.summary.Load() }
+
+func (m *Machine) publish() {
+	t, old := &m.totals, m.Summary()
+	s := &Summary{
+		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough,
+		Removed: m.policy.Removed, HostsVersion: m.news.version, DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
+		Outdated: make(chan struct{}),
+	}
+	if old != nil && old.View.Version == t.ViewVersion {
+		s.View = old.View
+	} else {
+		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies}
+		for _, n := range m.nodes {
+			s.View.Nodes = append(s.View.Nodes, n.Node)
+		}
+		slices.SortFunc(s.View.Nodes, func(a, b model.Node) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	m.summary.Store(s)
+	if old != nil {
+		close(old.Outdated)
+	}
+}
+
+func (m *Machine) bounds() control.Bounds {
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head}
+}
+
+// Verdicts counts the claims that this process has applied.
+func (m *Machine) Verdicts() map[model.Verdict]uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return maps.Clone(m.verdicts)
+}
