@@ -1,0 +1,164 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/repair/policy"
+)
+
+const (
+	// maxListPages ends a listing that never does, at ten million accounts.
+	maxListPages = 10_000
+	// listLookups of a host's unknown accounts are in flight, and each then rests for a tick.
+	listLookups       = 16
+	mostComparePause  = 10 * time.Minute
+	suspicionOfListed = "the host reset its stream, and its list of accounts differs from ours"
+)
+
+// sawEpoch starts a comparison if the host has reset its stream since the last one.
+func (h *host) sawEpoch(epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.state.Position.Epoch = max(h.state.Position.Epoch, epoch)
+	if h.state.Position.Epoch > h.state.Compared && !h.comparing {
+		h.comparing = true
+		h.tasks.Go(h.compareEpochs)
+	}
+}
+
+// compareEpochs pauses ever longer for a host that keeps resetting.
+func (h *host) compareEpochs() {
+	var resets policy.Spell
+	for state, due := h.uncompared(0); due; state, due = h.uncompared(state.Position.Epoch) {
+		began := time.Now()
+		if !h.compare(state) || !sleep(h.ctx, max(time.Since(began), resets.Again(time.Now(), mostComparePause))) {
+			return
+		}
+	}
+}
+
+// uncompared notes a finished epoch, and reports whether there is a newer one.
+func (h *host) uncompared(finished uint32) (model.Host, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.state.Compared = max(h.state.Compared, finished)
+	h.comparing = h.state.Position.Epoch > h.state.Compared
+	return h.state, h.comparing
+}
+
+// compare marks the accounts whose last events the host's stream has lost. It
+// fails only if the host is forgotten.
+func (h *host) compare(state model.Host) bool {
+	ok := h.persist(h.awaitCaughtUp)
+	for cursor, page := "", 0; ok && page < maxListPages && (page == 0 || cursor != ""); page++ {
+		ok = h.persist(func() (err error) {
+			cursor, err = h.comparePage(state, cursor)
+			return err
+		}) && sleep(h.ctx, tick)
+	}
+	return ok && h.persist(func() error {
+		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
+		return err
+	})
+}
+
+// persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
+func (h *host) persist(step func() error) bool {
+	for failing := (policy.Spell{}); ; {
+		pause := mostRest
+		if h.connected() {
+			err := step()
+			if err == nil {
+				return true
+			}
+			h.log.Debug("cannot compare a host's accounts yet", "host", h.name, "error", err)
+			pause = failing.Again(time.Now(), mostComparePause)
+		}
+		if !sleep(h.ctx, pause) {
+			return false
+		}
+	}
+}
+
+// awaitCaughtUp spares a check of every account that the backlog will bring in step.
+func (h *host) awaitCaughtUp() (err error) {
+	now := time.Now()
+	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp; {
+		evidence, err = h.awaitEvidence(h.ctx, now, now, evidence, mostReread)
+	}
+	return err
+}
+
+// comparePage returns the cursor to go on from, which after an error is the same.
+func (h *host) comparePage(state model.Host, cursor string) (string, error) {
+	var (
+		listed []outbound.Repo
+		next   string
+	)
+	err := h.call(h.ctx, func(ctx context.Context) (err error) {
+		listed, next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
+		return err
+	})
+	if isUnimplemented(err) {
+		h.log.Warn("a host reset its stream but cannot list its accounts; a lost commit will show at the account's next one", "host", h.name)
+		return "", nil
+	}
+	if err == nil {
+		err = h.markDiffering(state, listed)
+	}
+	if err != nil {
+		return cursor, err
+	}
+	return next, nil
+}
+
+func (h *host) markDiffering(state model.Host, listed []outbound.Repo) error {
+	listed = slices.DeleteFunc(listed, func(repo outbound.Repo) bool {
+		_, err := syntax.ParseDID(repo.DID)
+		return err != nil
+	})
+	dids := make([]string, len(listed))
+	for i, repo := range listed {
+		dids[i] = repo.DID
+	}
+	accounts, err := h.accounts(h.ctx, dids...)
+	if err != nil {
+		return err
+	}
+	suspicion := control.Suspicion{Host: h.id, Reason: suspicionOfListed}
+	var lookups errgroup.Group
+	lookups.SetLimit(listLookups)
+	for i, repo := range listed {
+		if !policy.Suspect(&accounts[i], policy.Answer{Status: repo.Status, Rev: repo.Rev, Commit: repo.Commit}, state) {
+			continue
+		}
+		suspicion.DIDs = append(suspicion.DIDs, repo.DID)
+		if accounts[i].Identity.Host != h.name {
+			lookups.Go(func() error { return h.introduce(repo.DID) })
+		}
+	}
+	if err := lookups.Wait(); err != nil || len(suspicion.DIDs) == 0 {
+		return err
+	}
+	_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &suspicion)
+	return err
+}
+
+// introduce makes a listed account known to the sequencer. The directory's outage
+// fails the page, to be tried again; a did:web that does not answer is left out.
+func (h *host) introduce(did string) error {
+	_, err := h.lookUp(h.ctx, did)
+	if sleep(h.ctx, tick); strings.HasPrefix(did, "did:web:") {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/atproto/export"
+	"driftwood.example/driftwood/internal/atproto/tid"
+)
+
+const (
+	// smallExport is the most that a fetch reads without one of the few large
+	// slots. That bounds the disk and memory in use.
+	smallExport = 32 << 20
+	maxExport   = 32 << 30
+	exportBurst = 256 << 10
+	// A download may fall this far behind the least rate of its lane, in bytes a second.
+	stallLimit     = 15 * time.Second
+	leastSmallRate = 16 << 10
+	leastLargeRate = 128 << 10
+)
+
+var errTrickle = errors.New("the export arrives too slowly")
+
+// lane is a fetch's hold on a small or a large slot.
+type lane struct {
+	slots *semaphore.Weighted
+	large bool
+}
+
+func (r *Repairer) enterLane(ctx context.Context, large bool) (*lane, error) {
+	l := &lane{slots: r.fetchSlots, large: large}
+	if large {
+		l.slots = r.largeSlots
+	}
+	return l, l.slots.Acquire(ctx, 1)
+}
+
+func (l *lane) leave() { l.slots.Release(1) }
+
+func (j *job) download(ctx context.Context, repo *export.Repo, lane *lane, since tid.TID) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	body, err := j.config.Outbound.GetRepo(ctx, j.name, j.did, since)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
+	defer watchdog.Stop()
+	if err := repo.Add(ctx, &meter{ctx: ctx, job: j, lane: lane, body: body, watchdog: watchdog, credit: stallLimit}); err != nil {
+		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
+	}
+	return nil
+}
+
+// meter keeps a download within its limits of size and speed. Only time spent
+// waiting for the host counts against it.
+type meter struct {
+	ctx      context.Context
+	job      *job
+	lane     *lane
+	body     io.Reader
+	watchdog *time.Timer
+	credit   time.Duration
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	began := time.Now()
+	m.watchdog.Reset(m.credit)
+	n, err := m.body.Read(p[:min(len(p), exportBurst)])
+	m.watchdog.Stop()
+	leastRate := time.Duration(leastSmallRate)
+	if m.lane.large {
+		leastRate = leastLargeRate
+	}
+	m.credit = min(stallLimit, m.credit-time.Since(began)+time.Duration(n)*(time.Second/leastRate))
+	return n, cmp.Or(m.admit(n), err)
+}
+
+func (m *meter) admit(n int) error {
+	j := m.job
+	j.metrics.exportBytes.Add(float64(n))
+	switch total := j.fetched.Add(int64(n)); {
+	case m.credit <= 0:
+		return errTrickle
+	case total > maxExport:
+		return fmt.Errorf("%w: over %d bytes", export.ErrTooLarge, maxExport)
+	case total > smallExport && !m.lane.large:
+		if !j.largeSlots.TryAcquire(1) {
+			return errors.New("the export is large, and waits its turn behind other large ones")
+		}
+		m.lane.leave()
+		*m.lane = lane{slots: j.largeSlots, large: true}
+	}
+	return j.exportRate.WaitN(m.ctx, n)
+}
