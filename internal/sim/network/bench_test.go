@@ -3,6 +3,7 @@ package network_test
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"runtime"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/network"
+	"driftwood.example/driftwood/internal/sim/record"
 )
 
 const fullSize = "network: {hosts: 2000, accounts: 15000000, replay_disk: 0}\n"
@@ -34,6 +36,7 @@ func BenchmarkLoad(b *testing.B) {
 				readers.Go(func() { _, _ = io.Copy(io.Discard, s) })
 			}
 			before := liveHeap()
+			b.ReportAllocs()
 			b.ResetTimer()
 			require.NoError(b, n.Run(b.Context(), time.Now()))
 			b.StopTimer()
@@ -60,4 +63,25 @@ func BenchmarkDirectoryExport(b *testing.B) {
 		_, _, err := get(fmt.Sprintf("%s/export?after=%d&count=1000", n.DirectoryURL(), after%15_000_000))
 		require.NoError(b, err)
 	}
+}
+
+// BenchmarkHugeExport fetches a repository of 2 GB.
+func BenchmarkHugeExport(b *testing.B) {
+	before, begin := liveHeap(), time.Now()
+	n := start(b, `
+network: {hosts: 1, accounts: 2, replay_memory: 16MiB}
+load: {duration: 0s}
+misbehaviour: [{kind: huge_repo, for: 1ms}]`, network.Options{})
+	built := time.Since(begin)
+	require.NoError(b, n.Run(b.Context(), time.Now()))
+	for b.Loop() {
+		response, err := http.Get("http://" + n.Hosts()[0] + syncPath + "getRepo?did=" + record.PLCDID(1, n.Ledger().Faults[0].Account))
+		require.NoError(b, err)
+		size, err := io.Copy(io.Discard, response.Body)
+		require.NoError(b, err)
+		require.NoError(b, response.Body.Close())
+		b.SetBytes(size)
+	}
+	b.ReportMetric(built.Seconds(), "build-s")
+	b.ReportMetric((liveHeap()-before)/(1<<20), "heap-MiB")
 }

@@ -23,7 +23,7 @@ func (n *Node) seal(rev TID) {
 	for i := range len(n.entries) + 1 {
 		(*n.child(i)).seal(rev)
 	}
-	var scratch [2048]byte
+	var scratch [4096]byte
 	n.cid, n.sealedAt = dagcbor.Sum(n.Append(scratch[:0])), rev
 }
 
@@ -44,7 +44,7 @@ func (n *Node) Append(b []byte) []byte {
 		for shared < len(previous) && path[shared] == previous[shared] {
 			shared++
 		}
-		// The keys are written out, since this loop is a third of a commit's cost.
+		// The keys are written out as bytes, since this is the hottest loop.
 		b = dagcbor.Bytes(append(b, "\xa4\x61k"...), path[shared:])
 		b = dagcbor.Uint(append(b, "\x61p"...), uint64(shared))
 		b = e.right.appendLink(append(b, "\x61t"...))

@@ -137,11 +137,12 @@ func (s *subscriber) fill(batch *socket.Batch) socket.Step {
 	}
 	events, step := s.pending()
 	for _, event := range events {
-		bytes, err := s.host.shared.Spool.Read(event.position, int(event.length), &batch.Scratch)
+		bytes, err := s.host.shared.Spool.Read(batch.Scratch, event.position, int(event.length))
 		if err != nil {
 			batch.Add(ws.OpBinary, frame.Error("ConsumerTooSlow"))
 			return socket.End
 		}
+		batch.Scratch = bytes
 		f := frame.Frame{Bytes: bytes, SeqAt: int(event.seqAt)}
 		batch.Begin(ws.OpBinary, f.Len(s.next))
 		batch.Write(f.Append(batch.AvailableBuffer(), s.next))

@@ -3,6 +3,7 @@ package repo
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
 	"driftwood.example/driftwood/internal/sim/network/keys"
@@ -12,27 +13,29 @@ import (
 const exportChunk = 64 << 10
 
 // car builds a CAR file.
-type car struct{ out, scratch []byte }
+type car struct{ out []byte }
 
 func newCAR(buffer []byte, h *Head) car {
 	root := h.CID()
-	header := dagcbor.Array(dagcbor.Text(dagcbor.Map(make([]byte, 0, 2048), 2), "roots"), 1)
+	header := dagcbor.Array(dagcbor.Text(dagcbor.Map(make([]byte, 0, 64), 2), "roots"), 1)
 	header = dagcbor.Uint(dagcbor.Text(dagcbor.Link(header, &root), "version"), 1)
-	return car{out: append(binary.AppendUvarint(buffer, uint64(len(header))), header...), scratch: header}
+	return car{append(binary.AppendUvarint(buffer, uint64(len(header))), header...)}
 }
 
-func (c *car) block(id *dagcbor.CID, block []byte) {
-	c.out = append(id.Append(binary.AppendUvarint(c.out, uint64(dagcbor.CIDLen+len(block)))), block...)
-	c.scratch = block
+// block takes the file with a block appended, and puts the block's length and CID before it.
+func (c *car) block(id *dagcbor.CID, extended []byte) {
+	start := len(c.out)
+	prefix := binary.AppendUvarint(make([]byte, 0, 64), uint64(dagcbor.CIDLen+len(extended)-start))
+	c.out = slices.Insert(extended, start, id.Append(prefix)...)
 }
 
-func (c *car) node(n *mst.Node) { c.block(n.CID(), n.Append(c.scratch[:0])) }
+func (c *car) node(n *mst.Node) { c.block(n.CID(), n.Append(c.out)) }
 
-func (c *car) record(r mst.Record) { c.block(&r.CID, appendRecord(c.scratch[:0], r)) }
+func (c *car) record(r mst.Record) { c.block(&r.CID, appendRecord(c.out, r)) }
 
 func (c *car) head(h *Head) {
 	id := h.CID()
-	c.block(&id, h.append(c.scratch[:0], true))
+	c.block(&id, h.append(c.out, true))
 }
 
 // AppendCAR appends the blocks of a #sync: the commit alone.

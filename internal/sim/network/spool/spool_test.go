@@ -22,7 +22,7 @@ func TestSpoolKeepsTheNewestFramesWithinItsBounds(t *testing.T) {
 		require.NoError(t, s.Err())
 		kept := 0
 		for i, position := range positions {
-			got, err := s.Read(position, frameBytes, new([]byte))
+			got, err := s.Read(nil, position, frameBytes)
 			if err != nil {
 				require.ErrorIs(t, err, spool.ErrExpired)
 				continue
