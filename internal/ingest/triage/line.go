@@ -1,0 +1,181 @@
+package triage
+
+import (
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/verify"
+)
+
+// line holds the unfinished events that one host sent for one account. They are
+// judged and verified in any order, and leave only from the front.
+type line struct {
+	source *Source
+	did    string
+	items  []*Item
+
+	identity identity
+	unsure   int  // items that need an identity
+	querying bool // its stored identity has been asked for
+
+	// The last item that verified, and with which key.
+	provenSerial uint64
+	provenKey    sig.Key
+
+	stall *stall // set while the line has business with the directory
+	held  int    // bytes in the waiting buffer
+}
+
+func (c *Core) line(s *Source, did string) *line {
+	l := c.lines[lineKey{s, did}]
+	if l == nil {
+		l = &line{source: s, did: did}
+		c.lines[lineKey{s, did}] = l
+	}
+	return l
+}
+
+func (c *Core) join(it *Item, now time.Time) {
+	l := it.line
+	if l.stall != nil && l.unsure > 0 {
+		c.buffer.hold(it)
+	}
+	l.items = append(l.items, it)
+	l.unsure++
+	switch id, ok := c.cache.get(l.did, now); {
+	case !ok:
+		c.query(l)
+	case id == l.identity:
+		c.judge(it, now)
+	default:
+		c.learn(l, id, now)
+	}
+	c.advance(l, now)
+}
+
+func (it *Item) enter(next stage) {
+	if it.stage.needsIdentity() {
+		it.line.unsure--
+	}
+	if it.stage = next; next.needsIdentity() {
+		it.line.unsure++
+	}
+}
+
+// learn judges a line's waiting items by a newer identity.
+func (c *Core) learn(l *line, id identity, now time.Time) {
+	l.identity = id
+	for _, it := range l.items {
+		if it.stage.needsIdentity() {
+			c.judge(it, now)
+		}
+	}
+}
+
+// judge holds an item against its line's identity. Even an invalid event waits
+// for one, since a refusal marks the account only if its host is known.
+func (c *Core) judge(it *Item, now time.Time) {
+	switch id := it.line.identity; {
+	case id == identity{}:
+		c.distrust(it, errUnknownDID, now)
+	case id.host != it.Source.name:
+		c.distrust(it, errWrongHost, now)
+	case it.Err != nil || !it.signed():
+		it.enter(ready)
+	case id.key == it.badKey:
+		c.distrust(it, verify.ErrSignature, now)
+	default:
+		it.key = id.key
+		it.enter(verifying)
+		c.checks.add(it, now)
+	}
+}
+
+func (c *Core) distrust(it *Item, why error, now time.Time) {
+	it.doubt = why
+	if it.stage == doubted {
+		return
+	}
+	it.enter(doubted)
+	c.suspend(it.line, now).lastDoubt = now
+	// The sequencer follows the directory's feed, so it often knows better already.
+	c.query(it.line)
+}
+
+// Verified takes back an item from NextChecks.
+func (c *Core) Verified(it *Item, now time.Time) {
+	if it.Source.dropped {
+		return
+	}
+	l := it.line
+	if errors.Is(it.Err, verify.ErrSignature) {
+		it.Err, it.badKey = nil, it.key
+		c.judge(it, now)
+	} else {
+		it.enter(ready)
+		if it.Err == nil && it.serial > l.provenSerial {
+			l.provenSerial, l.provenKey = it.serial, it.key
+		}
+	}
+	c.advance(l, now)
+}
+
+// refuse gives up on an item that needs an identity.
+func (it *Item) refuse(why error) {
+	if it.Err == nil {
+		it.Err = why
+	}
+	it.enter(ready)
+}
+
+// disproved reports whether a later commit verified with the key that the item
+// fails. It is then no sign of a new key, and waiting would only block that commit.
+func (it *Item) disproved() bool {
+	l := it.line
+	return it.stage == doubted && it.serial < l.provenSerial && it.badKey == l.provenKey
+}
+
+// advance moves what it can from the front of a line into the open batch.
+func (c *Core) advance(l *line, now time.Time) {
+	for len(l.items) > 0 {
+		it := l.items[0]
+		if it.disproved() {
+			it.refuse(it.doubt)
+		}
+		if it.stage != ready {
+			break
+		}
+		l.items[0], l.items = nil, l.items[1:]
+		c.emit(it, now)
+	}
+	if l.stall != nil && l.unsure == 0 && l.stall.settled() {
+		c.resume(l)
+	}
+	if len(l.items) == 0 && l.stall == nil {
+		delete(c.lines, lineKey{l.source, l.did})
+	}
+}
+
+func (c *Core) emit(it *Item, now time.Time) {
+	switch {
+	case it.Err != nil:
+		it.Source.reader.Refused(it.line.did, Label(it.Err), Describe(it.Err))
+		it.Source.waste.add(time.Duration(it.Cost)*wastePerByte, now)
+		c.strip(it)
+	case it.Event.Kind == event.Identity:
+		c.owe(it.line, it.Read, now)
+	}
+	c.finish(it)
+	c.batcher.add(it, now)
+}
+
+// strip frees the frame of an item that will be refused.
+func (c *Core) strip(it *Item) {
+	it.Frame, it.Event.Blocks, it.Event.Ops = nil, nil, nil
+	if it.held {
+		c.buffer.charge(it.line, ItemOverhead-it.Cost)
+		it.Cost = ItemOverhead
+	}
+}

@@ -1,0 +1,171 @@
+package triage
+
+import (
+	"slices"
+	"time"
+)
+
+// TickInterval is how often Tick is to be called.
+const TickInterval = 100 * time.Millisecond
+
+// Bounds on what waits for the directory, in bytes.
+const (
+	accountShare = 8 << 20
+	hostShare    = 32 << 20
+	// Beyond sharedBuffer, each host with waiting events gets an equal part of it.
+	sharedBuffer = 128 << 20
+	// Beyond wholeBuffer, events wait at their readers' cost, which stops them all.
+	wholeBuffer = 2 * sharedBuffer
+	stallCost   = 512
+)
+
+// grace is how long events are spared while the buffer is merely crowded. An
+// ordinary lookup, or an ordinary lag of the directory, is over by then.
+const grace = 2 * time.Second
+
+// buffer accounts for the events that wait for the directory. They give their
+// cost back to their reader, so that the host's other accounts flow on.
+type buffer struct {
+	waiting int // the sum of every source's held
+	leaving int // held items that are in batches without a receipt
+	hosts   int // sources that hold anything
+}
+
+func (b *buffer) hold(it *Item) {
+	if !it.held && b.waiting+b.leaving < wholeBuffer {
+		it.held = true
+		b.charge(it.line, it.Cost)
+		it.Source.reader.Release(it.Cost, it.Late)
+	}
+}
+
+func (b *buffer) unhold(it *Item) {
+	if it.held {
+		b.charge(it.line, -it.Cost)
+		b.leaving += it.Cost
+	}
+}
+
+func (b *buffer) charge(l *line, bytes int) {
+	s := l.source
+	if s.held == 0 {
+		b.hosts++
+	}
+	l.held += bytes
+	s.held += bytes
+	b.waiting += bytes
+	if s.held == 0 {
+		b.hosts--
+	}
+	b.regulate(s)
+}
+
+func (b *buffer) share() int {
+	if b.waiting > sharedBuffer {
+		return min(hostShare, sharedBuffer/b.hosts)
+	}
+	return hostShare
+}
+
+func (b *buffer) regulate(s *Source) {
+	if full := s.held > b.share(); full != s.paused {
+		s.paused = full
+		s.reader.Pause(full)
+	}
+}
+
+// open returns a line's stall, and begins one if need be.
+func (c *Core) open(l *line, now time.Time) *stall {
+	if l.stall == nil {
+		l.stall = &stall{since: now, queried: now}
+		c.stalled[l] = struct{}{}
+		c.buffer.charge(l, stallCost)
+	}
+	return l.stall
+}
+
+// suspend moves a line's events to the waiting buffer.
+func (c *Core) suspend(l *line, now time.Time) *stall {
+	for _, it := range slices.Backward(l.items) {
+		if it.held {
+			break
+		}
+		c.buffer.hold(it)
+	}
+	return c.open(l, now)
+}
+
+func (c *Core) resume(l *line) {
+	l.stall = nil
+	delete(c.stalled, l)
+	c.buffer.charge(l, -stallCost)
+}
+
+// Waiting is the number of bytes that wait for the directory.
+func (c *Core) Waiting() int { return c.buffer.waiting }
+
+// Tick repeats the questions that are due, and makes room in the waiting buffer.
+func (c *Core) Tick(now time.Time) {
+	for l := range c.stalled {
+		if l.source.dropped {
+			delete(c.lines, lineKey{l.source, l.did})
+			c.resume(l)
+			continue
+		}
+		if st := l.stall; l.unsure > 0 && !st.lastDoubt.IsZero() && retryDue(st.lastDoubt, st.queried, now) {
+			c.query(l)
+		}
+		c.buffer.regulate(l.source)
+		c.shed(l, now)
+		c.trim(l, now)
+		c.pursue(l, now)
+		c.advance(l, now)
+	}
+}
+
+// shed refuses doubted events early when their host's share is filling up, so
+// that they do not pause its other accounts. Should one be genuine after all, the
+// refusal or the change of host marks its account.
+func (c *Core) shed(l *line, now time.Time) {
+	s, st := l.source, l.stall
+	if s.held <= c.buffer.share()/2 {
+		return
+	}
+	for _, it := range l.items {
+		if it.stage != doubted || !s.paused && now.Sub(it.Read) < grace {
+			continue
+		}
+		switch {
+		case !it.deniedAt.IsZero():
+			it.refuse(it.doubt)
+		case s.failing(now) && !it.Read.After(st.queried):
+			// The host cannot afford its lookups, so the stored identity decides for now.
+			it.refuse(it.doubt)
+			st.owed = it.Read
+		}
+	}
+}
+
+// trim cuts an account that has waited long down to its share. Its newest events
+// go, and one refusal stands for them all: it stays in line until the account's
+// host is known, and then marks the account.
+func (c *Core) trim(l *line, now time.Time) {
+	if l.held <= accountShare || now.Sub(l.stall.since) < grace {
+		return
+	}
+	kept, cut := 0, false
+	l.items = slices.DeleteFunc(l.items, func(it *Item) bool {
+		if kept += it.Cost; kept <= accountShare/2 || !it.stage.needsIdentity() {
+			return false
+		}
+		if !cut {
+			cut, it.Err = true, errOverShare
+			c.strip(it)
+			return false
+		}
+		it.Source.reader.Refused(l.did, errOverShare.label, errOverShare.text)
+		it.enter(ready)
+		c.discard(it)
+		return true
+	})
+}
