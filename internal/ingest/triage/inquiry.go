@@ -39,10 +39,11 @@ type stall struct {
 	// expired is the stored identity, for use if the directory gives no answer.
 	expired model.Identity
 
-	queried time.Time // when the last answered query began
-	looked  time.Time // when the last lookup ended
-	looking bool      // a lookup is queued or running
-	denied  bool      // the last answer left events in doubt
+	queried  time.Time // when the last answered query began
+	answered time.Time // when the last answered lookup began
+	looked   time.Time // when the last lookup ended
+	looking  bool      // a lookup is queued or running
+	denied   bool      // the last answer left events in doubt
 }
 
 func (s *stall) settled() bool { return !s.looking && s.owed.IsZero() }
@@ -107,7 +108,7 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 
 // owe makes sure of a lookup that begins after a moment.
 func (c *Core) owe(l *line, after, now time.Time) {
-	if l.stall != nil && l.stall.looked.After(after) && !l.stall.denied {
+	if l.stall != nil && !l.stall.answered.Before(after) {
 		return // the event has just waited for one
 	}
 	c.open(l, now).owed = after
@@ -188,14 +189,12 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 	if s.running--; s.dropped {
 		return
 	}
-	l.stall.looked = now
+	l.stall.looked, l.stall.looking = now, false
 	if err == nil {
 		c.answered(lookup, id, now)
 	} else {
 		c.unanswered(l, now)
 	}
-	c.advance(l, now) // while it still counts as looking, so that #identity events owe no other
-	l.stall.looking = false
 	c.advance(l, now)
 	c.enrol(s, now)
 }
@@ -210,7 +209,7 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	if !st.owed.After(lookup.began) {
 		st.owed = time.Time{}
 	}
-	st.expired, st.denied = model.Identity{}, l.unsure > 0
+	st.expired, st.answered, st.denied = model.Identity{}, lookup.began, l.unsure > 0
 	for _, it := range l.items {
 		switch {
 		case it.stage != doubted || it.Read.After(lookup.began):

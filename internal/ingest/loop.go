@@ -1,0 +1,196 @@
+package ingest
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/ingest/triage"
+	"driftwood.example/driftwood/internal/model"
+)
+
+const (
+	// Each verifier has one group in hand and one waiting. The rest stay in the
+	// core, where hosts take turns.
+	groupsPerVerifier = 2
+	maxQueries        = 8
+	maxLookups        = 1024
+	arrivalsBuffer    = 4096
+	// batchesBuffer is the room between the stages that a batch passes.
+	batchesBuffer = 256
+)
+
+// loop is the one goroutine that touches the core. Whatever has piled up while
+// it was busy is dealt with in one turn, so its cost per event falls with load.
+type loop struct {
+	*Ingest
+	core      *triage.Core
+	verifiers int
+
+	arrivals         chan *triage.Item
+	checks, verified chan []*triage.Item
+	news             chan func(now time.Time) // anything rarer, to be run by the loop
+	batches          chan *triage.Batch
+
+	groups, queries, lookups int // in flight
+	helpers                  sync.WaitGroup
+}
+
+func newLoop(in *Ingest, verifiers int) *loop {
+	return &loop{
+		Ingest: in, core: triage.NewCore(time.Now()), verifiers: verifiers,
+		arrivals: make(chan *triage.Item, arrivalsBuffer),
+		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
+		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
+		news:     make(chan func(time.Time), maxLookups),
+		batches:  make(chan *triage.Batch, batchesBuffer),
+	}
+}
+
+func (l *loop) run(ctx context.Context) error {
+	defer l.helpers.Wait()
+	defer close(l.checks)
+	for range l.verifiers {
+		l.helpers.Go(l.verify)
+	}
+	ticker := time.NewTicker(triage.TickInterval)
+	defer ticker.Stop()
+	batchDue := time.NewTimer(0)
+	defer batchDue.Stop()
+	for armed := true; ; {
+		select {
+		case it := <-l.arrivals:
+			l.core.Arrive(it, time.Now())
+		case group := <-l.verified:
+			l.takeVerified(group, time.Now())
+		case apply := <-l.news:
+			apply(time.Now())
+		case <-ticker.C:
+			l.core.Tick(time.Now())
+			l.metrics.waiting.Set(float64(l.core.Waiting()))
+		case <-batchDue.C:
+			armed = false
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		l.drain()
+		now := time.Now()
+		l.startChecks(now)
+		l.startQuestions(ctx, now)
+		if wait := l.startBatches(now); wait > 0 && !armed {
+			armed = true
+			batchDue.Reset(wait)
+		}
+	}
+}
+
+func (l *loop) drain() {
+	arrivals, verified, news := len(l.arrivals), len(l.verified), len(l.news)
+	now := time.Now()
+	for range verified {
+		l.takeVerified(<-l.verified, now)
+	}
+	for range news {
+		(<-l.news)(now)
+	}
+	for range arrivals {
+		l.core.Arrive(<-l.arrivals, now)
+	}
+}
+
+func (l *loop) takeVerified(group []*triage.Item, now time.Time) {
+	l.groups--
+	for _, it := range group {
+		l.core.Verified(it, now)
+	}
+}
+
+func (l *loop) startChecks(now time.Time) {
+	for ; l.groups < cap(l.checks); l.groups++ {
+		group := l.core.NextChecks(cap(l.checks), now)
+		if group == nil {
+			return
+		}
+		l.checks <- group
+	}
+}
+
+func (l *loop) verify() {
+	for group := range l.checks {
+		now := time.Now()
+		for _, it := range group {
+			it.Verify(l.config.Verifier.Event, now)
+		}
+		l.verified <- group
+		if len(l.checks) > 0 {
+			// There is a verifier for each core. Unless they give way, everything
+			// else in the process waits 10 ms for each of its turns.
+			runtime.Gosched()
+		}
+	}
+}
+
+func (l *loop) startQuestions(ctx context.Context, now time.Time) {
+	for ; l.queries < maxQueries; l.queries++ {
+		query := l.core.NextQuery(now)
+		if query == nil {
+			break
+		}
+		l.helpers.Go(func() { l.query(ctx, query) })
+	}
+	for ; l.lookups < maxLookups; l.lookups++ {
+		lookup := l.core.NextLookup(now)
+		if lookup == nil {
+			break
+		}
+		l.helpers.Go(func() { l.lookUp(ctx, lookup) })
+	}
+}
+
+func (l *loop) query(ctx context.Context, query *triage.Query) {
+	for {
+		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
+		if err == nil {
+			send(ctx, l.news, func(now time.Time) {
+				l.queries--
+				l.core.Stored(query, *answer, now)
+			})
+			return
+		}
+		if !sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
+	var id model.Identity
+	outcome := "unanswered"
+	answer, err := control.Call(ctx, l.config.Control, control.Lookup, &lookup.DID)
+	if err == nil {
+		id, outcome = *answer, "answered"
+	}
+	l.metrics.lookups.WithLabelValues(outcome).Inc()
+	send(ctx, l.news, func(now time.Time) {
+		l.lookups--
+		l.core.LookedUp(lookup, id, err, now)
+	})
+}
+
+// startBatches returns how soon another batch is due, or 0 if none is.
+func (l *loop) startBatches(now time.Time) time.Duration {
+	for len(l.batches) < cap(l.batches) {
+		batch, wait := l.core.NextBatch(now)
+		if batch == nil {
+			return wait
+		}
+		l.batches <- batch
+	}
+	return 0
+}
+
+func (l *loop) drop(ctx context.Context, source *triage.Source) {
+	send(ctx, l.news, func(time.Time) { l.core.Drop(source) })
+}

@@ -1,0 +1,72 @@
+package ingest
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
+// metrics take no label from a host, so their number is fixed.
+type metrics struct {
+	events                [event.Error + 1]prometheus.Counter
+	refusals, lookups     *prometheus.CounterVec
+	bytes, dials, batches prometheus.Counter
+	connected, waiting    prometheus.Gauge
+	latency               prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "driftwood_ingest_"
+	factory := promauto.With(registerer)
+	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	m := &metrics{
+		refusals:  counters("refusals_total", "Events that were not relayed, by reason.", "reason"),
+		lookups:   counters("lookups_total", "Directory lookups asked for, by outcome.", "outcome"),
+		bytes:     counters("bytes_total", "Bytes of frames read from hosts.").WithLabelValues(),
+		dials:     counters("dials_total", "Attempts to connect to a host.").WithLabelValues(),
+		batches:   counters("batches_total", "Batches that the sequencer has confirmed.").WithLabelValues(),
+		connected: gauge("hosts_connected", "Hosts with an open stream."),
+		waiting:   gauge("waiting_bytes", "Bytes of events that wait for the directory."),
+		latency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "latency_seconds", Help: "Time from reading an event to the sequencer's receipt.",
+			Buckets: []float64{.001, .0025, .005, .01, .02, .035, .05, .1, .25, .5, 1, 2, 5, 10, 30},
+		}),
+	}
+	events := counters("events_total", "Frames read from hosts, by kind.", "kind")
+	for kind := range m.events {
+		m.events[kind] = events.WithLabelValues(event.Kind(kind).String())
+	}
+	return m
+}
+
+// hostLog writes the lines that hosts can cause, at a bounded rate. A host's
+// status always has its latest problem and refusal.
+type hostLog struct {
+	log                *slog.Logger
+	problems, refusals *rate.Limiter
+}
+
+func newHostLog(log *slog.Logger) *hostLog {
+	return &hostLog{log, rate.NewLimiter(1, 20), rate.NewLimiter(0.2, 20)}
+}
+
+func (l *hostLog) problem(host, problem string) {
+	if l.problems.Allow() {
+		l.log.Info("host is not connected", "host", host, "problem", problem)
+	}
+}
+
+func (l *hostLog) refusal(host, did, reason string) {
+	if l.refusals.Allow() {
+		l.log.Info("event refused", "host", host, "did", did, "reason", reason)
+	}
+}
