@@ -117,7 +117,7 @@ func (r *reader) next(ctx context.Context, conn *outbound.Stream, alloc func(int
 	began := time.Now()
 	r.status.begin(listening, began)
 	frame, err := conn.Next(alloc)
-	if err != nil && !errors.Is(err, outbound.ErrTooLarge) {
+	if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 		return err
 	}
 	it := &triage.Item{Source: r.source, Read: time.Now(), Cost: triage.ItemOverhead}
