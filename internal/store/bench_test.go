@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/extent"
 	"driftwood.example/driftwood/internal/model"
@@ -76,7 +77,7 @@ func BenchmarkAppendOneAtATime(b *testing.B) {
 	}
 }
 
-// BenchmarkColdReplay reads from another node, 16 MB at a call, with nothing in the page cache.
+// BenchmarkColdReplay reads from another node, two calls of 16 MB at a time, with nothing in the page cache.
 func BenchmarkColdReplay(b *testing.B) {
 	const size = 160 << 10
 	c, from := realCluster(b, 1)
@@ -92,13 +93,19 @@ func BenchmarkColdReplay(b *testing.B) {
 	}
 	reader := extent.NewReader(c.net, c.client)
 	defer testkit.MeasureBytes(b, size)()
+	var calls errgroup.Group
+	calls.SetLimit(2)
 	for len(locs) > 0 {
 		n := 1
 		for n < min(len(locs), 16<<20/size) && locs[n].Extent == locs[0].Extent {
 			n++
 		}
-		_, err := reader.Read(b.Context(), []model.NodeID{1}, locs[:n], rpc.Bulk)
-		require.NoError(b, err)
+		part := locs[:n]
+		calls.Go(func() error {
+			_, err := reader.Read(b.Context(), []model.NodeID{1}, part, rpc.Bulk)
+			return err
+		})
 		locs = locs[n:]
 	}
+	require.NoError(b, calls.Wait())
 }

@@ -39,13 +39,14 @@ func (s *Store) mend(ctx context.Context, e model.Extent) error {
 		s.metrics.repaired.Add(float64(len(records)))
 		return records, err
 	}
-	for {
-		n, whole, err := s.disk.Mend(e.ID, e.Length, fetch)
-		if err == nil {
-			err = s.pacer.charge(ctx, n)
-		}
-		if whole || err != nil {
+	for whole := false; !whole; {
+		err := s.pacer.do(ctx, func() (n int, err error) {
+			n, whole, err = s.disk.Mend(e.ID, e.Length, fetch)
+			return n, err
+		})
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }

@@ -16,7 +16,8 @@ const (
 	// can catch up from a single store.
 	bulkFloor   = 48 << 20
 	bulkCeiling = 4 << 30
-	bulkReaders = 8
+	// Menders wait for other stores' workers, so they must never be all of them.
+	bulkWorkers = menders + 6
 
 	// A sync is slow if it takes this long, and twice what it does without bulk work.
 	slowSync = 15 * time.Millisecond
@@ -33,18 +34,27 @@ type pace struct {
 	since    time.Time     // the start of the period
 	bytes    int           // bulk work in the period
 	hurt     bool          // a sync was slow in the period
+	active   int           // pieces of bulk work under way
 	lastBulk time.Time
 }
 
 func (p *pace) synced(took time.Duration, now time.Time) {
-	if now.Sub(p.lastBulk) > took+pacePeriod {
+	if p.active == 0 && now.Sub(p.lastBulk) > took+pacePeriod {
 		p.baseline += (took - p.baseline) / 16
 	} else if took > max(slowSync, 2*p.baseline) {
 		p.hurt = true
 	}
 }
 
-func (p *pace) worked(bytes int, now time.Time) {
+func (p *pace) began(now time.Time) {
+	if p.active == 0 && now.Sub(p.lastBulk) > 2*pacePeriod { // the last period ended long ago
+		p.since, p.bytes, p.hurt = now, 0, false
+	}
+	p.active++
+}
+
+func (p *pace) ended(bytes int, now time.Time) {
+	p.active--
 	p.bytes, p.lastBulk = p.bytes+bytes, now
 	elapsed := now.Sub(p.since)
 	if elapsed < pacePeriod {
@@ -61,7 +71,7 @@ func (p *pace) worked(bytes int, now time.Time) {
 
 // pacer holds bulk work to the pace. It is safe for concurrent use.
 type pacer struct {
-	readers *semaphore.Weighted
+	workers *semaphore.Weighted
 	limiter *rate.Limiter
 
 	mu   sync.Mutex
@@ -70,7 +80,7 @@ type pacer struct {
 
 func newPacer() *pacer {
 	return &pacer{
-		readers: semaphore.NewWeighted(bulkReaders),
+		workers: semaphore.NewWeighted(bulkWorkers),
 		limiter: rate.NewLimiter(bulkCeiling, extent.ReadSize),
 		pace:    pace{rate: bulkCeiling},
 	}
@@ -82,25 +92,25 @@ func (p *pacer) observeSync(took time.Duration, now time.Time) {
 	p.pace.synced(took, now)
 }
 
-// do runs a read in its turn, and charges for the bytes that it reports.
-func (p *pacer) do(ctx context.Context, read func() (int, error)) error {
-	if err := p.readers.Acquire(ctx, 1); err != nil {
+// do runs work in its turn, and then waits until the bytes that it reports are paid for.
+func (p *pacer) do(ctx context.Context, work func() (int, error)) error {
+	if err := p.workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer p.readers.Release(1)
-	n, err := read()
+	defer p.workers.Release(1)
+	p.mu.Lock()
+	p.pace.began(time.Now())
+	p.mu.Unlock()
+
+	n, err := work()
+
+	p.mu.Lock()
+	p.pace.ended(n, time.Now())
+	p.limiter.SetLimit(rate.Limit(p.pace.rate))
+	p.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return p.charge(ctx, n)
-}
-
-// charge waits until n bytes of work are paid for.
-func (p *pacer) charge(ctx context.Context, n int) error {
-	p.mu.Lock()
-	p.pace.worked(n, time.Now())
-	p.limiter.SetLimit(rate.Limit(p.pace.rate))
-	p.mu.Unlock()
 	return waitBytes(ctx, p.limiter, n)
 }
 

@@ -28,7 +28,7 @@ type Machine[T any] struct {
 	reported model.ExtentID // the extent of the last confirmation
 
 	patience  time.Duration // how long a store may hold up the queue in silence
-	lastStall time.Time
+	calmSince time.Time
 	out       Output[T]
 }
 
@@ -161,6 +161,9 @@ func (m *Machine[T]) confirm(now time.Time) {
 				return
 			}
 			r.extent.chargeLaggards(r.end(), r.length, now)
+			if now.Sub(r.placedAt) > m.patience/4 {
+				m.calmSince = now
+			}
 		} else if r.offset = 0; r.extent == nil && m.current != nil {
 			return // place is about to give it the current extent
 		}

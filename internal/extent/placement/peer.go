@@ -140,8 +140,8 @@ func (m *Machine[T]) cutSlowStores(now time.Time) {
 // cutStalledStores gives up on the stores that hold up the first record, if
 // there are enough others to turn to.
 func (m *Machine[T]) cutStalledStores(now time.Time) {
-	if m.patience > minPatience && now.Sub(m.lastStall) > calmSpell+m.patience {
-		m.patience, m.lastStall = m.patience/2, now
+	if m.patience > minPatience && now.Sub(m.calmSince) > calmSpell+m.patience {
+		m.patience, m.calmSince = m.patience/2, now
 	}
 	if m.placed == 0 {
 		return
@@ -166,7 +166,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 		m.cut(m.peers.get(id), "it does not answer", now)
 	}
 	if timedOut {
-		m.patience, m.lastStall = 2*m.patience, now
+		m.patience, m.calmSince = 2*m.patience, now
 	}
 }
 
