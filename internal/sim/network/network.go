@@ -37,7 +37,7 @@ type Options struct {
 	Dir string
 	// Control, if set, serves the paths under /control/ on the part's own port.
 	Control http.Handler
-	// RequestCrawl offers the relay a host that Hosts left out, when its time comes. Set it in one part: it covers the hosts of all.
+	// RequestCrawl sends the crawl requests of misbehaviours, such as for a host that Hosts left out. Set it in one part: it covers the hosts of all.
 	RequestCrawl func(ctx context.Context, host string) error
 }
 

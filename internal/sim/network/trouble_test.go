@@ -319,6 +319,26 @@ func TestLateHostIsOfferedWhenItIsUp(t *testing.T) {
 	awaitStatus(t, "http://"+late+"/xrpc/_health", http.StatusOK)
 }
 
+func TestCrawlRequestsOfMisbehaviours(t *testing.T) {
+	t.Parallel()
+	firstThree := func(strike string) (port string, offers []string) {
+		offered := make(chan string)
+		n, run := during(t, strike, network.Options{RequestCrawl: func(ctx context.Context, host string) error {
+			select {
+			case offered <- host:
+			case <-ctx.Done():
+			}
+			return nil
+		}})
+		run()
+		return strings.TrimPrefix(n.Hosts()[1], "localhost"), []string{<-offered, <-offered, <-offered}
+	}
+	port, offers := firstThree("kind: host, variant: aliases")
+	assert.Equal(t, []string{"LOCALHOST" + port, "http://localhost" + port + "/", "127.0.0.1" + port}, offers)
+	port, offers = firstThree("kind: flood, variant: crawl_requests")
+	assert.Equal(t, slices.Repeat([]string{"localhost" + port}, 3), offers)
+}
+
 func TestOldHostWritesOnlyAfterALaggingDirectoryHasPublished(t *testing.T) {
 	t.Parallel()
 	n := start(t, `

@@ -3,6 +3,7 @@ package trouble
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/network/accounts"
@@ -37,8 +38,22 @@ func (s *Stage) actor(ctx context.Context, strike layout.Strike, start time.Time
 	return &actor{Strike: strike, stage: s, script: scripts[strike.Name()], ctx: ctx, start: start}
 }
 
-func (a *actor) fault() {
-	a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync})
+// perform runs one part of a script, at a time from the start of the load.
+func (a *actor) perform(at time.Duration, part func(*actor)) error {
+	if a.sleepUntil(a.start.Add(at)); a.err == nil {
+		part(a)
+	}
+	if a.err != nil {
+		return fmt.Errorf("misbehaviour %s: %w", a.Name(), a.err)
+	}
+	return nil
+}
+
+func (a *actor) strike() {
+	if a.Target != layout.Directory {
+		a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync})
+	}
+	a.script.play(a)
 }
 
 func (a *actor) host() *pds.Host { return a.stage.Store.Hosts[a.Host] }

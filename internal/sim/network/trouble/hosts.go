@@ -1,6 +1,7 @@
 package trouble
 
 import (
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/network/accounts"
@@ -15,12 +16,8 @@ var hostScripts = map[string]script{
 	"host/html":      outage(pds.Proxy),
 	"host/replay":    outage(pds.IgnoresCursor),
 	"host/flap":      {target: layout.Host, play: struck(flap)},
-	"host/join_late": {target: layout.Host, prepare: setMode(pds.Down), play: func(a *actor) {
-		a.commits(2, record.Must)
-		a.awaitStrike()
-		a.host().SetMode(pds.Healthy)
-		a.carryOn()
-	}},
+	"host/join_late": {target: layout.Host, prepare: setMode(pds.Down), play: joinLate, offer: offerUntilAccepted},
+	"host/aliases":   {target: layout.Host, play: struck(func(a *actor) { a.keepWriting(a.For) }), offer: offerAliases},
 	// Setting the mode again drops the stream, so that the relay comes back with a cursor.
 	"host/resend_cursor": {target: layout.Host, prepare: setMode(pds.ResendsCursor), play: struck(setMode(pds.ResendsCursor))},
 	"host/huge_seq": {
@@ -29,7 +26,7 @@ var hostScripts = map[string]script{
 		play:    struck(func(a *actor) { a.down(func() {}) }),
 	},
 
-	"host/relay":             {target: layout.WholeHost, prepare: setMode(pds.Relay), play: poseAsHost},
+	"host/relay":             {target: layout.WholeHost, prepare: setMode(pds.Relay), play: poseAsHost, offer: func(a *actor) { a.offerInVain(a.hostName()) }},
 	"host/restart_seq":       {target: layout.WholeHost, resync: true, play: struck(restartSeq)},
 	"host/backup":            {target: layout.WholeHost, resync: true, play: struck(restoreBackup)},
 	"chain/lost_last_commit": {target: layout.WholeHost, resync: true, play: loseLastCommit},
@@ -108,4 +105,36 @@ func poseAsHost(a *actor) {
 	a.edit(func(s *accounts.Session) { s.Unreachable = true })
 	a.awaitStrike()
 	a.repeat(steadyRate, a.For, func() { a.commits(1, record.WrongHost) })
+}
+
+func joinLate(a *actor) {
+	a.commits(2, record.Must)
+	a.awaitStrike()
+	a.host().SetMode(pds.Healthy)
+	a.carryOn()
+}
+
+// offerUntilAccepted keeps asking for a while, as a host does whenever it writes.
+func offerUntilAccepted(a *actor) {
+	const attempts = 30
+	for attempt := 1; a.err == nil; attempt++ {
+		err := a.stage.RequestCrawl(a.ctx, a.hostName())
+		if err == nil || attempt == attempts {
+			a.err = err
+			return
+		}
+		a.sleep(time.Second)
+	}
+}
+
+// offerInVain makes a crawl request that a relay is free to refuse.
+func (a *actor) offerInVain(name string) { _ = a.stage.RequestCrawl(a.ctx, name) }
+
+// offerAliases offers the host under other spellings and, on localhost, under its other name.
+func offerAliases(a *actor) {
+	name := a.hostName()
+	otherName := strings.NewReplacer("localhost:", "127.0.0.1:", "127.0.0.1:", "localhost:").Replace(name)
+	for _, alias := range []string{strings.ToUpper(name), "http://" + name + "/", otherName} {
+		a.offerInVain(alias)
+	}
 }

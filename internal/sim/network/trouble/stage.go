@@ -4,7 +4,6 @@ package trouble
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"time"
 
@@ -26,6 +25,8 @@ type script struct {
 	// prepare, if set, runs before any host is served.
 	prepare func(*actor)
 	play    func(*actor)
+	// offer, if set, sends the strike's crawl requests. It runs in the part that can reach the relay, which may not be the host's.
+	offer func(*actor)
 }
 
 var scripts = func() map[string]script {
@@ -75,47 +76,15 @@ func (s *Stage) Prepare() {
 func (s *Stage) Run(ctx context.Context, start time.Time) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, strike := range s.Store.Plan.Strikes {
-		if JoinsLate(strike.Name()) && s.RequestCrawl != nil {
-			group.Go(func() error { return s.offer(ctx, strike, start) })
+		script := scripts[strike.Name()]
+		if script.offer != nil && s.RequestCrawl != nil {
+			group.Go(func() error { return s.actor(ctx, strike, start).perform(strike.At+beat, script.offer) })
 		}
-		if !s.owns(strike) {
-			continue
+		if s.owns(strike) {
+			group.Go(func() error { return s.actor(ctx, strike, start).perform(max(0, strike.At-lead), (*actor).strike) })
 		}
-		group.Go(func() error {
-			if err := SleepUntil(ctx, start.Add(strike.At-lead)); err != nil {
-				return err
-			}
-			if err := SleepUntil(ctx, start); err != nil {
-				return err
-			}
-			a := s.actor(ctx, strike, start)
-			if strike.Target != layout.Directory {
-				a.fault()
-			}
-			a.script.play(a)
-			if a.err != nil {
-				return fmt.Errorf("misbehaviour %s: %w", strike.Name(), a.err)
-			}
-			return nil
-		})
 	}
 	return group.Wait()
-}
-
-// offer asks the relay to crawl a late host. It keeps asking for a while, as a host does whenever it writes.
-func (s *Stage) offer(ctx context.Context, strike layout.Strike, start time.Time) error {
-	const attempts = 30
-	var err error
-	for attempt := range attempts {
-		if err := SleepUntil(ctx, start.Add(strike.At+beat+time.Duration(attempt)*time.Second)); err != nil {
-			return err
-		}
-		// A relay that is offered as a host should be refused.
-		if err = s.RequestCrawl(ctx, s.Store.Names[strike.Host]); err == nil || strike.Variant == "relay" {
-			return nil
-		}
-	}
-	return fmt.Errorf("offer the late host %s: %w", s.Store.Names[strike.Host], err)
 }
 
 // SleepUntil waits for a moment, or for the context to end.

@@ -23,11 +23,12 @@ const (
 )
 
 var volumeScripts = map[string]script{
-	"flood/forgeries":    {target: layout.WholeHost, play: floodForgeries},
-	"flood/unknown_dids": {target: layout.WholeHost, play: floodUnknownDIDs},
-	"import/records":     {target: layout.Account, play: struck(func(a *actor) { importRepo(a, 1) })},
-	"import/batches":     {target: layout.Account, play: struck(func(a *actor) { importRepo(a, maxOps) })},
-	"huge_repo/gap":      {target: layout.Account, resync: true, prepare: buildHugeRepo, play: struck(func(a *actor) { gap(a); a.keepWriting(a.For) })},
+	"flood/forgeries":      {target: layout.WholeHost, play: floodForgeries},
+	"flood/unknown_dids":   {target: layout.WholeHost, play: floodUnknownDIDs},
+	"flood/crawl_requests": {target: layout.Host, play: struck(func(a *actor) { a.sleep(a.For) }), offer: floodCrawlRequests},
+	"import/records":       {target: layout.Account, play: struck(func(a *actor) { importRepo(a, 1) })},
+	"import/batches":       {target: layout.Account, play: struck(func(a *actor) { importRepo(a, maxOps) })},
+	"huge_repo/gap":        {target: layout.Account, resync: true, prepare: buildHugeRepo, play: struck(func(a *actor) { gap(a); a.keepWriting(a.For) })},
 }
 
 func floodForgeries(a *actor) {
@@ -43,6 +44,16 @@ func floodUnknownDIDs(a *actor) {
 	a.repeat(cmp.Or(a.Rate, floodRate), a.For, func() {
 		a.edit(func(s *accounts.Session) { s.Stranger(stranger).Commit(a.write(0)) })
 		stranger--
+	})
+}
+
+// floodCrawlRequests offers one host again and again. It waits for each answer, so a slow relay gets fewer.
+func floodCrawlRequests(a *actor) {
+	end := time.Now().Add(a.For)
+	a.repeat(cmp.Or(a.Rate, floodRate), a.For, func() {
+		if time.Now().Before(end) {
+			a.offerInVain(a.hostName())
+		}
 	})
 }
 
