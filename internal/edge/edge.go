@@ -50,15 +50,18 @@ type Config struct {
 
 // tuning holds the values that tests cannot wait for or fill.
 type tuning struct {
-	patience         pace.Patience
-	linger, maxStuck time.Duration
-	pinnedBytes      int64 // of blocks kept by consumers that wait within a large message
+	patience pace.Patience
+	linger   time.Duration
+	// maxStuck is how long the feed may not move towards the head. It outlasts an
+	// election, or a change of parent.
+	maxStuck    time.Duration
+	pinnedBytes int64 // of blocks kept by consumers that wait within a large message
 }
 
 var defaultTuning = tuning{
 	patience:    pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
 	linger:      5 * time.Second,
-	maxStuck:    maxStuck,
+	maxStuck:    1200 * time.Millisecond,
 	pinnedBytes: 128 << 20,
 }
 

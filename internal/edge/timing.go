@@ -84,6 +84,8 @@ func (c *census) count(t *timing, now time.Time) {
 	}
 }
 
+func (c *census) mostlyLate() bool { return 2*c.late > c.live }
+
 // delay is what three in four prompt consumers stayed within, so that a few
 // with poor links do not speak for the edge.
 func (c *census) delay() time.Duration {

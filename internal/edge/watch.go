@@ -14,9 +14,8 @@ import (
 const (
 	healthInterval  = 25 * time.Millisecond
 	balanceInterval = 100 * time.Millisecond
-	// A feed is cut off once it has not moved towards the head for maxStuck,
-	// which outlasts an election or a change of parent, or is maxBehind behind.
-	maxStuck, maxBehind = 1200 * time.Millisecond, 30 * time.Second
+	// A feed that still moves is cut off only once it is this far behind.
+	maxBehind = 30 * time.Second
 	// Consumers are closed after this many failed checks in a row. Counting checks
 	// lets a process that was paused hear from the leader first. A lone node waits
 	// far longer, since its consumers have nowhere else to go.
@@ -85,7 +84,7 @@ func (w *watcher) balance(now time.Time, status feed.Status) {
 	w.balanced, w.appended = now, status.Span.Appended
 	allowed := w.budget.Observe(load)
 	w.historyRate.SetLimit(rate.Limit(allowed))
-	w.lagging.Store(status.Behind > feedLagging || 2*all.late > all.live)
+	w.lagging.Store(status.Behind > feedLagging || all.mostlyLate())
 	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
 }
 

@@ -80,7 +80,7 @@ func (a *Assembler) Build(ctx context.Context, plan Plan, lane rpc.Lane) (*block
 func byExtent(plan Plan) map[model.ExtentID][]model.Location {
 	extents := map[model.ExtentID][]model.Location{}
 	for _, record := range plan.Records {
-		if len(record.Inline) == 0 && record.First <= plan.Last {
+		if len(record.Inline) == 0 {
 			extents[record.Location.Extent] = append(extents[record.Location.Extent], record.Location)
 		}
 	}

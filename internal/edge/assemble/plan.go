@@ -3,17 +3,26 @@
 package assemble
 
 import (
+	"sort"
+
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
 
 // Plan says how to build the block of the events above After, up to Last. Its
-// records may reach beyond either end.
+// first and last records may reach beyond those ends.
 type Plan struct {
 	After, Last model.Seq
 	Records     []model.OrderRecord
 	Stores      map[model.ExtentID][]model.NodeID
 	Bytes       int64 // of the payloads to be read
+}
+
+// Until returns the part of the plan that ends at or before last.
+func (p Plan) Until(last model.Seq) Plan {
+	p.Last = min(p.Last, last)
+	p.Records = p.Records[:sort.Search(len(p.Records), func(i int) bool { return p.Records[i].First > p.Last })]
+	return p
 }
 
 // Split divides the records above after into plans that read about size bytes each.

@@ -13,7 +13,7 @@ import (
 // is never modified once it is shared.
 type Block struct {
 	After, Last model.Seq
-	Data        []byte
+	Data        []byte `cbor:"-"` // travels as an attachment
 	Events      []Event
 	// Seen is when this edge learnt of the events.
 	Seen time.Time `cbor:"-"`

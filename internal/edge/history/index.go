@@ -56,7 +56,7 @@ func (x *index) insert(plans []assemble.Plan, now time.Time) {
 	for _, plan := range plans {
 		i := x.search(plan.After)
 		if i < len(x.pieces) {
-			plan.Last = min(plan.Last, x.pieces[i].plan.After)
+			plan = plan.Until(x.pieces[i].plan.After)
 		}
 		if plan.Last <= plan.After {
 			return

@@ -1,0 +1,77 @@
+package pace
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPauseGrowsWithConsumers(t *testing.T) {
+	require.Zero(t, Pause(10))
+	require.Equal(t, 21*time.Millisecond, Pause(300))
+	require.Equal(t, maxPause, Pause(100_000))
+}
+
+func TestSlipCountsOnlyTheSocket(t *testing.T) {
+	var slip Slip
+	require.Zero(t, slip.After(time.Second, time.Hour), "gains are not saved up")
+	require.Zero(t, slip.After(0, time.Millisecond), "however long the edge took")
+	slip = slip.After(3*time.Second, time.Second).After(3*time.Second, time.Second)
+	require.Equal(t, Slip(4*time.Second), slip)
+	require.Equal(t, Slip(time.Second), slip.After(time.Second, 4*time.Second))
+}
+
+func TestLag(t *testing.T) {
+	var lag Lag
+	for _, step := range []struct{ at, head, position, behind, stuck int64 }{
+		{0, 10, 10, 0, 0},
+		{60, 20, 10, 0, 0}, // a quiet minute is no lag
+		{61, 30, 10, 1, 1},
+		{63, 40, 15, 3, 0},
+		{64, 40, 20, 3, 0},
+		{66, 35, 20, 5, 2}, // a new leader's head can be older
+		{67, 40, 45, 0, 0},
+	} {
+		behind, stuck := lag.Observe(time.Unix(step.at, 0), step.head, step.position)
+		require.Equal(t, [2]int64{step.behind, step.stuck}, [2]int64{int64(behind.Seconds()), int64(stuck.Seconds())}, "at %d", step.at)
+	}
+}
+
+// settle runs a budget on a machine whose live delay rises once history exceeds
+// spare bytes a second, and returns the range of its last rates.
+func settle(load Load, spare float64) (low, high float64) {
+	var budget Budget
+	usual := load.Delay
+	for range 50 {
+		budget.Observe(Load{Live: load.Live, Delay: usual, FeedRate: load.FeedRate})
+	}
+	low = math.MaxFloat64
+	for i := range 150 {
+		load.HistoryRate, load.Delay = budget.Observe(load), usual
+		if load.HistoryRate > spare {
+			load.Delay += 30 * time.Millisecond
+		}
+		if i > 100 {
+			low, high = min(low, load.HistoryRate), max(high, load.HistoryRate)
+		}
+	}
+	return low, high
+}
+
+func TestBudgetFindsWhatIsSpare(t *testing.T) {
+	low, high := settle(Load{Live: 260, Laggards: 40, Delay: 25 * time.Millisecond, FeedRate: 5e6}, 2e9)
+	require.Greater(t, low, 1.3e9)
+	require.Less(t, high, 2.4e9)
+}
+
+func TestBudgetNeverStarvesLaggards(t *testing.T) {
+	low, _ := settle(Load{Live: 260, Laggards: 40, Delay: time.Millisecond, FeedRate: 5e6}, 0)
+	require.InEpsilon(t, 40*5e6*catchUp, low, 0.01)
+}
+
+func TestBudgetIsOpenWithoutLiveConsumers(t *testing.T) {
+	low, _ := settle(Load{Laggards: 1}, 0)
+	require.Equal(t, math.MaxFloat64, low)
+}

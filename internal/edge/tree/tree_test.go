@@ -1,0 +1,89 @@
+package tree
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/model"
+)
+
+func edges(count int) *model.View {
+	view := &model.View{}
+	for id := 1; id <= count; id++ {
+		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(id), Addr: strconv.Itoa(id), Roles: model.Edge})
+	}
+	return view
+}
+
+func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
+	for count, depth := range map[int]int{1: 0, 3: 0, 4: 1, 12: 1, 13: 2, 200: 4, 2000: 6} {
+		view, children, deepest := edges(count), map[Source]int{}, 0
+		for _, n := range view.Nodes {
+			place := PlaceOf(n.ID, view)
+			children[place.Sources[0]]++
+			deepest = max(deepest, place.Depth)
+			require.Equal(t, place.Depth <= 1, slices.Contains(place.Sources, Stores))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(place.Sources))), len(place.Sources))
+			for _, source := range place.Sources {
+				id, _ := strconv.Atoi(string(source))
+				require.Less(t, model.NodeID(id), n.ID)
+			}
+		}
+		require.Equal(t, depth, deepest)
+		require.Equal(t, min(count, Roots), children[Stores])
+		for _, n := range children {
+			require.LessOrEqual(t, n, FanOut)
+		}
+	}
+}
+
+func TestOnlyWorkingEdgesAreParents(t *testing.T) {
+	view := edges(7)
+	view.Nodes[0].Down, view.Nodes[1].Resting, view.Nodes[2].Roles = true, true, model.Store
+	require.Equal(t, []Source{Stores}, PlaceOf(6, view).Sources)
+	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view).Sources)
+}
+
+// switches runs a route that has had a calm minute, and returns when it changed source.
+func switches(length time.Duration, observe func(at time.Duration, source Source) (silence, lag time.Duration)) (times []time.Duration) {
+	var route Route
+	start := time.Unix(1000, 0)
+	route.Move(Place{Depth: 1, Sources: []Source{"a", "b", "c"}}, start.Add(-time.Minute))
+	for at := time.Duration(0); at < length; at += 25 * time.Millisecond {
+		silence, lag := observe(at, route.Source())
+		if route.Observe(start.Add(at), start.Add(at-silence), lag) {
+			times = append(times, at)
+		}
+	}
+	return times
+}
+
+func TestASilentParentIsLeftAndLaterTriedAgain(t *testing.T) {
+	times := switches(time.Minute, func(at time.Duration, source Source) (silence, lag time.Duration) {
+		if source == "a" && at < time.Second {
+			return at, 0
+		}
+		return 0, 0
+	})
+	require.Equal(t, []time.Duration{425 * time.Millisecond, 30450 * time.Millisecond}, times)
+}
+
+func TestASlowParentIsLeftButNotOneThatIsCatchingUp(t *testing.T) {
+	times := switches(20*time.Second, func(at time.Duration, source Source) (silence, lag time.Duration) {
+		if source == "a" {
+			return 0, at
+		}
+		return 0, max(0, time.Second-at/10)
+	})
+	require.Equal(t, []time.Duration{500 * time.Millisecond}, times)
+}
+
+func TestAnEdgeWhoseOwnLinkIsSlowSwitchesEverLessOften(t *testing.T) {
+	times := switches(30*time.Second, func(at time.Duration, _ Source) (silence, lag time.Duration) { return 0, at })
+	require.Less(t, len(times), 10)
+	require.Greater(t, times[len(times)-1]-times[len(times)-2], 4*time.Second)
+}

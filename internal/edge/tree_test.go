@@ -1,0 +1,90 @@
+package edge
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/edge/assemble"
+	"driftwood.example/driftwood/internal/edge/feed"
+	"driftwood.example/driftwood/internal/edge/tree"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+func loopback(tb testing.TB) *rpc.Network {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(tb, err)
+	network, err := rpc.New(listener, listener.Addr().String(), "a secret for tests")
+	require.NoError(tb, err)
+	tb.Cleanup(network.Close)
+	return network
+}
+
+// startTree starts edges, in the order of their places, that all know each other.
+func startTree(tb testing.TB, count int) []*testEdge {
+	leader := loopback(tb)
+	log := newFakeLog(leader)
+	var edges []*testEdge
+	for id := range model.NodeID(count) {
+		network := loopback(tb)
+		log.join(model.Node{ID: id + 1, Addr: network.Addr(), Roles: model.Edge})
+		edges = append(edges, startEdge(tb, log, id+1, network, leader.Addr(), func(s *setup) { s.maxStuck = deadline }))
+	}
+	for _, e := range edges {
+		require.Eventually(tb, func() bool { return len(e.config.Control.View().Nodes) == count }, deadline, poll)
+	}
+	return edges
+}
+
+func (e *testEdge) follows(parent *testEdge) bool {
+	return e.feed.Check(time.Now()).Source == tree.Source(parent.config.Net.Addr())
+}
+
+func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
+	edges := startTree(t, 13)
+	root, middle, leaf := edges[0], edges[3], edges[12]
+	c := leaf.connect(t, "", 0)
+	require.Eventually(t, func() bool { return root.children.Load() == 1 }, deadline, poll)
+	require.True(t, leaf.follows(middle) && middle.follows(root))
+	leaf.log.addUneven(100)
+	c.expectAll()
+	require.Equal(t, root.stores.reads.Load(), leaf.log.payloadReads.Load(), "only the root reads the stores")
+}
+
+// parentFaults break a parent while the leader still lists it as up.
+var parentFaults = map[string]func(parent *testEdge){
+	"dies":                    func(parent *testEdge) { parent.config.Net.Close() },
+	"stops":                   func(parent *testEdge) { parent.stop() },
+	"answers but never moves": func(parent *testEdge) { parent.stores.broken.Store(true) },
+	"hangs": func(parent *testEdge) {
+		feed.Relay.Handle(parent.config.Net, func(ctx context.Context, _ *rpc.Pipe[assemble.Update, model.Seq]) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+	},
+}
+
+func TestTheTreeMendsWhenAParent(t *testing.T) {
+	t.Parallel()
+	for name, fault := range parentFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edges := startTree(t, 4)
+			parent, child := edges[0], edges[3]
+			if name == "hangs" { // a handler cannot be replaced under a stream
+				fault(parent)
+			}
+			c := child.connect(t, "", 0)
+			child.log.add(3, 5, 100)
+			c.expectAll()
+			fault(parent)
+			child.log.add(3, 5, 100)
+			c.expectAll()
+			require.False(t, child.follows(parent))
+		})
+	}
+}
