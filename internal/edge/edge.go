@@ -174,7 +174,7 @@ func (e *Edge) enter() (context.Context, error) {
 
 // serveChild returns when the shift ends, even while a child that hangs blocks
 // a send: only returning ends the stream, and with it the send.
-func (e *Edge) serveChild(ctx context.Context, child *rpc.Pipe[assemble.Update, model.Seq]) error {
+func (e *Edge) serveChild(ctx context.Context, child *rpc.Pipe[assemble.Update, feed.Request]) error {
 	shift, err := e.enter()
 	if err != nil {
 		return err

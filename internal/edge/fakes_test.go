@@ -116,14 +116,19 @@ func (s *fakeStores) Read(_ context.Context, _ []model.NodeID, locations []model
 	return payloads, nil
 }
 
+var noise = sync.OnceValue(func() []byte {
+	data := make([]byte, 2<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+})
+
 // payload makes count events of about size bytes, for a few dozen accounts.
 func (l *fakeLog) payload(count, size int) model.Payload {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var payload model.Payload
 	for range count {
-		content := make([]byte, size/2+l.random.IntN(size+1))
-		_, _ = rand.NewChaCha8([32]byte{byte(l.random.Uint32()), byte(l.random.Uint32())}).Read(content)
+		content := noise()[l.random.IntN(1<<16):][:size/2+l.random.IntN(size+1)]
 		did := fmt.Sprintf("did:web:account%d.test", l.random.IntN(40))
 		payload = payload.Append(event.NewSync(did, 1, content), time.Unix(0, 0))
 	}

@@ -112,7 +112,11 @@ func (e *testEdge) connect(tb testing.TB, query string, cursor model.Seq) *clien
 
 func (c *client) frame() ws.Frame {
 	require.NoError(c.tb, c.conn.SetReadDeadline(time.Now().Add(deadline)))
-	frame, err := ws.ReadFrame(c.input)
+	header, err := ws.ReadHeader(c.input)
+	require.NoError(c.tb, err, "after seq %d", c.cursor)
+	require.Less(c.tb, header.Length, int64(5e6), "after seq %d", c.cursor)
+	frame := ws.Frame{Header: header, Payload: make([]byte, header.Length)}
+	_, err = io.ReadFull(c.input, frame.Payload)
 	require.NoError(c.tb, err, "after seq %d", c.cursor)
 	return frame
 }

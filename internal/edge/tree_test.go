@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/edge/assemble"
+	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/edge/feed"
 	"driftwood.example/driftwood/internal/edge/tree"
 	"driftwood.example/driftwood/internal/model"
@@ -55,13 +56,44 @@ func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
 	require.Equal(t, root.stores.reads.Load(), leaf.log.payloadReads.Load(), "only the root reads the stores")
 }
 
+func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
+	t.Parallel()
+	child := startTree(t, 4)[3]
+	quarter := child.connect(t, "shard=1/4", 0)
+	quarter.shard = block.Shard{Index: 1, Of: 4}
+	child.log.add(20, 20, 1000)
+	quarter.expectAll()
+
+	received, reader := 0, child.feed.Join(0, block.Cover{quarter.shard})
+	defer reader.Close()
+	_, err := reader.Read(t.Context(), 0, func(b *block.Block) bool { received += len(b.Events); return true })
+	require.NoError(t, err)
+	require.InDelta(t, 100, received, 80)
+	require.Zero(t, child.stores.reads.Load())
+
+	half, whole := child.connect(t, "cursor=7&shard=0/2", 7), child.connect(t, "cursor=0", 0)
+	half.shard = block.Shard{Index: 0, Of: 2}
+	for range 5 {
+		child.log.addUneven(20)
+		for _, c := range []*client{quarter, half, whole} {
+			c.expectAll()
+		}
+	}
+	require.Eventually(t, func() bool { // the ring now serves them all
+		reads := child.stores.reads.Load()
+		child.log.add(1, 20, 100)
+		whole.expectAll()
+		return child.stores.reads.Load() == reads
+	}, deadline, poll)
+}
+
 // parentFaults break a parent while the leader still lists it as up.
 var parentFaults = map[string]func(parent *testEdge){
 	"dies":                    func(parent *testEdge) { parent.config.Net.Close() },
 	"stops":                   func(parent *testEdge) { parent.stop() },
 	"answers but never moves": func(parent *testEdge) { parent.stores.broken.Store(true) },
 	"hangs": func(parent *testEdge) {
-		feed.Relay.Handle(parent.config.Net, func(ctx context.Context, _ *rpc.Pipe[assemble.Update, model.Seq]) error {
+		feed.Relay.Handle(parent.config.Net, func(ctx context.Context, _ *rpc.Pipe[assemble.Update, feed.Request]) error {
 			<-ctx.Done()
 			return ctx.Err()
 		})

@@ -9,12 +9,14 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
-// Block is the messages of every event with a seq above After, up to Last. It
-// is never modified once it is shared.
+// Block is the messages of every event in Cover with a seq above After, up to
+// Last. It is never modified once it is shared.
 type Block struct {
 	After, Last model.Seq
 	Data        []byte `cbor:"-"` // travels as an attachment
 	Events      []Event
+	Cover       Cover
+	Omitted     int // bytes of the events outside Cover
 	// Seen is when this edge learnt of the events.
 	Seen time.Time `cbor:"-"`
 }

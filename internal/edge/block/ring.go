@@ -24,7 +24,7 @@ type Ring struct {
 type Span struct {
 	After, Last model.Seq
 	Time        time.Duration // log time of the newest event; 0 before the first
-	Appended    int64         // bytes, ever
+	Appended    int64         // bytes of the whole feed, ever
 }
 
 // NewRing returns an empty ring for the events above after.
@@ -48,7 +48,7 @@ func (r *Ring) Append(b *Block) bool {
 		return false
 	}
 	r.blocks, r.size = append(r.blocks, b), r.size+b.Size()
-	r.span.Last, r.span.Appended = b.Last, r.span.Appended+int64(len(b.Data))
+	r.span.Last, r.span.Appended = b.Last, r.span.Appended+int64(len(b.Data)+b.Omitted)
 	if n := len(b.Events); n > 0 {
 		r.span.Time = b.Events[n-1].Time
 	}

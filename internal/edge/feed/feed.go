@@ -5,6 +5,8 @@ package feed
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +37,7 @@ type Feed struct {
 
 	mu        sync.Mutex
 	run       *run // nil while idle
-	readers   int
+	readers   map[block.Shard]int
 	idleSince time.Time
 }
 
@@ -49,27 +51,45 @@ type Status struct {
 }
 
 // New returns an idle feed.
-func New(config Config) *Feed { return &Feed{config: config} }
+func New(config Config) *Feed { return &Feed{config: config, readers: map[block.Shard]int{}} }
 
-// Join returns a reader, which must be closed. An idle feed starts above head.
-func (f *Feed) Join(head model.Seq) *Reader {
+// Join returns a reader of a cover, which must be closed. An idle feed starts above head.
+func (f *Feed) Join(head model.Seq, cover block.Cover) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop}
+		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, demand: f.demand}
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
 	}
-	f.readers++
-	return &Reader{feed: f, run: f.run}
+	f.count(cover, 1)
+	return &Reader{feed: f, run: f.run, cover: cover}
 }
 
-func (f *Feed) leave() {
+func (f *Feed) leave(cover block.Cover) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.readers--
+	f.count(cover, -1)
 	f.idleSince = time.Now()
+}
+
+func (f *Feed) count(cover block.Cover, change int) {
+	if len(cover) == 0 {
+		cover = block.Cover{{}}
+	}
+	for _, shard := range cover {
+		if f.readers[shard] += change; f.readers[shard] == 0 {
+			delete(f.readers, shard)
+		}
+	}
+}
+
+// demand returns what the readers need between them, if there are any.
+func (f *Feed) demand() (block.Cover, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return block.CoverOf(slices.Collect(maps.Keys(f.readers))...), len(f.readers) > 0
 }
 
 // Check stops a feed that has long had no readers, and returns its status.
@@ -77,7 +97,7 @@ func (f *Feed) leave() {
 func (f *Feed) Check(now time.Time) Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.run != nil && f.readers == 0 && now.Sub(f.idleSince) > f.config.Linger {
+	if f.run != nil && len(f.readers) == 0 && now.Sub(f.idleSince) > f.config.Linger {
 		f.run.stop()
 		f.run = nil
 	}
@@ -101,12 +121,13 @@ func (f *Feed) Close() {
 // Reader is the one way to read the log, at the head or behind it. It holds no
 // position and no block.
 type Reader struct {
-	feed *Feed
-	run  *run
+	feed  *Feed
+	run   *run
+	cover block.Cover
 }
 
 // Close lets the feed go idle.
-func (r *Reader) Close() { r.feed.leave() }
+func (r *Reader) Close() { r.feed.leave(r.cover) }
 
 // Found tells where a read found its blocks.
 type Found struct {
@@ -118,8 +139,15 @@ type Found struct {
 // Read visits one or more blocks that continue from after, until visit returns
 // false. It returns assemble.ErrTrimmed if the next event has expired.
 func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (Found, error) {
-	span, later := r.run.ring.Scan(after, visit)
-	if after >= span.After {
+	visited := false
+	span, later := r.run.ring.Scan(after, func(b *block.Block) bool {
+		if !b.Cover.Includes(r.cover) { // it was fetched before this reader came
+			return false
+		}
+		visited = true
+		return visit(b)
+	})
+	if visited || later != nil {
 		return Found{Later: later}, nil
 	}
 	b, err := r.run.History.Read(ctx, after, span.After)

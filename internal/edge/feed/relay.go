@@ -11,9 +11,15 @@ import (
 	"driftwood.example/driftwood/internal/rpc"
 )
 
-// Relay carries the feed from a parent edge to a child, which sends one seq:
-// the last that it has.
-var Relay = rpc.Stream[model.Seq, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
+// Relay carries the feed from a parent edge to a child, which sends one request.
+var Relay = rpc.Stream[Request, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
+
+// Request asks for the events above After. A child whose readers all use shards
+// asks for those alone.
+type Request struct {
+	After model.Seq
+	Cover block.Cover
+}
 
 const (
 	updateBytes = 512 << 10
@@ -21,13 +27,13 @@ const (
 )
 
 // Serve sends the feed to a child until the stream fails or ctx ends.
-func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, model.Seq]) error {
+func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, Request]) error {
 	request, err := child.Recv()
 	if err != nil {
 		return err
 	}
-	after := *request
-	reader := f.Join(after)
+	after := request.After
+	reader := f.Join(after, request.Cover)
 	defer reader.Close()
 	ticker := time.NewTicker(signOfLife)
 	defer ticker.Stop()
@@ -51,18 +57,21 @@ func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, model
 				return ctx.Err()
 			}
 		}
+		for i, b := range update.Blocks {
+			update.Blocks[i] = b.Narrow(request.Cover)
+		}
 		if err := child.Send(update); err != nil {
 			return err
 		}
 	}
 }
 
-func followParent(ctx context.Context, net *rpc.Network, addr string, after model.Seq, deliver func(*assemble.Update) error) error {
+func followParent(ctx context.Context, net *rpc.Network, addr string, request Request, deliver func(*assemble.Update) error) error {
 	parent, err := Relay.Open(ctx, net, addr)
 	if err != nil {
 		return err
 	}
-	_ = parent.Send(&after) // Recv tells why it failed
+	_ = parent.Send(&request) // Recv tells why it failed
 	for {
 		update, err := parent.Recv()
 		if err != nil {

@@ -24,13 +24,16 @@ var errRerouted = errors.New("another source was chosen")
 // run is the feed from one start to the next stop.
 type run struct {
 	Config
-	ring *block.Ring
-	stop context.CancelFunc
+	ring   *block.Ring
+	stop   context.CancelFunc
+	demand func() (block.Cover, bool)
 
 	// Only follow's goroutine uses these.
-	route tree.Route
-	view  *model.View
-	lag   pace.Lag
+	route  tree.Route
+	view   *model.View
+	lag    pace.Lag
+	cover  block.Cover // what is asked of a parent
+	needed time.Time   // when the readers last needed all of cover
 
 	mu      sync.Mutex
 	state   Status
@@ -71,11 +74,12 @@ func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan ti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended := make(chan error, 1)
+	request := Request{After: r.ring.Span().Last, Cover: r.cover}
 	go func() {
-		if after := r.ring.Span().Last; source == tree.Stores {
-			ended <- r.Assembler.Follow(ctx, after, r.apply)
+		if source == tree.Stores {
+			ended <- r.Assembler.Follow(ctx, request.After, r.apply)
 		} else {
-			ended <- followParent(ctx, r.Net, string(source), after, r.apply)
+			ended <- followParent(ctx, r.Net, string(source), request, r.apply)
 		}
 	}()
 	for {
@@ -85,8 +89,7 @@ func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan ti
 		case <-ticks:
 			if r.watch() {
 				cancel()
-				<-ended
-				return errRerouted
+				return errors.Join(errRerouted, <-ended)
 			}
 		}
 	}
@@ -98,6 +101,7 @@ func (r *run) watch() (rerouted bool) {
 	if view := r.Assembler.Control.View(); view != r.view {
 		r.view, rerouted = view, r.route.Move(tree.PlaceOf(r.Self, view), now)
 	}
+	rerouted = (r.refit(now) && r.route.Source() != tree.Stores) || rerouted
 	pulse, _ := r.Assembler.Control.Pulse()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -105,6 +109,18 @@ func (r *run) watch() (rerouted bool) {
 	rerouted = r.route.Observe(now, r.heard, r.state.Behind) || rerouted
 	r.state.Source = r.route.Source()
 	return rerouted
+}
+
+// refit widens the cover at once and narrows it after a while, and reports
+// whether it changed.
+func (r *run) refit(now time.Time) bool {
+	demand, read := r.demand()
+	enough, spare := r.cover.Includes(demand), !demand.Includes(r.cover)
+	if !read || (enough && spare && now.Sub(r.needed) < r.Linger) {
+		return false
+	}
+	r.cover, r.needed = demand, now
+	return !enough || spare
 }
 
 func (r *run) apply(update *assemble.Update) error {
