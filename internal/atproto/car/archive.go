@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 )
@@ -41,7 +42,7 @@ func (a *Archive) Load(data []byte) error {
 		a.blocks = append(a.blocks, block)
 		a.lastBytes[block.Link[len(block.Link)-1]] = true
 	}
-	slices.SortFunc(a.blocks, func(x, y Block) int { return compareLinks(x, y.Link) })
+	slices.SortFunc(a.blocks, func(x, y Block) int { return compareLinks(x.Link, y.Link) })
 	return nil
 }
 
@@ -56,7 +57,8 @@ func (a *Archive) Len() int { return len(a.blocks) }
 
 // Find returns the block that a link of any kind names.
 func (a *Archive) Find(link cid.Link) ([]byte, bool) {
-	i, ok := slices.BinarySearchFunc(a.blocks, link, compareLinks)
+	// Unlike slices.BinarySearchFunc, this lets the link stay on the caller's stack.
+	i, ok := sort.Find(len(a.blocks), func(i int) int { return compareLinks(link, a.blocks[i].Link) })
 	if !ok {
 		return nil, false
 	}
@@ -72,11 +74,11 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 }
 
 // compareLinks looks at the last byte first, since links share their first ones.
-func compareLinks(block Block, link cid.Link) int {
-	if order := cmp.Compare(block.Link[len(block.Link)-1], link[len(link)-1]); order != 0 {
+func compareLinks(a, b cid.Link) int {
+	if order := cmp.Compare(a[len(a)-1], b[len(b)-1]); order != 0 {
 		return order
 	}
-	return bytes.Compare(block.Link, link)
+	return bytes.Compare(a, b)
 }
 
 func cutSection(data []byte) (section, rest []byte, err error) {

@@ -74,6 +74,10 @@ type Value []byte
 func Cut(b []byte) (v Value, rest []byte, err error) {
 	rest = b
 	for pending := 1; pending > 0; pending-- {
+		if len(rest) > 0 && rest[0]-majorText < firstSized && int(rest[0]-majorText) < len(rest) {
+			rest = rest[1+rest[0]-majorText:] // a short text, as every key is
+			continue
+		}
 		major, argument, size := head(rest)
 		rest = rest[size:]
 		if size == 0 || (majorBytes <= major && major <= majorMap && argument > uint64(len(rest))) {

@@ -10,6 +10,7 @@ package mst
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -100,9 +101,10 @@ func (p Position) Below(n *Node, i int) Position {
 
 // KeyHeight returns the level of the tree at which a key lives.
 func KeyHeight(key []byte) int {
-	zeros := 0
-	for _, b := range sha256.Sum256(key) {
-		if zeros += bits.LeadingZeros8(b); b != 0 {
+	digest, zeros := sha256.Sum256(key), 0
+	for rest := digest[:]; len(rest) > 0; rest = rest[8:] {
+		word := binary.BigEndian.Uint64(rest)
+		if zeros += bits.LeadingZeros64(word); word != 0 {
 			break
 		}
 	}
@@ -250,11 +252,15 @@ func (n *Node) appendTo(dst []byte) []byte {
 }
 
 func sharedPrefix(a, b []byte) int {
-	size := min(len(a), len(b))
-	for i := range size {
-		if a[i] != b[i] {
-			return i
+	const word = 8
+	shared, size := 0, min(len(a), len(b))
+	for ; shared+word <= size; shared += word {
+		if difference := binary.BigEndian.Uint64(a[shared:]) ^ binary.BigEndian.Uint64(b[shared:]); difference != 0 {
+			return shared + bits.LeadingZeros64(difference)/8
 		}
 	}
-	return size
+	for shared < size && a[shared] == b[shared] {
+		shared++
+	}
+	return shared
 }

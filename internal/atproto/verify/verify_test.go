@@ -261,6 +261,7 @@ func FuzzNoChangeToAFrameProvesAnotherCommit(f *testing.F) {
 			require.NotEqual(t, "other", verify.Reason(err))
 			return
 		}
+		head.Commit = account.Head.Commit // each fuzzing process makes its own signature
 		require.Equal(t, account.Head, head)
 		if ev.PrevData == original.PrevData {
 			require.ElementsMatch(t, original.Ops, ev.Ops)
