@@ -1,8 +1,173 @@
 package scenario
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Roles are the parts that a relay node can play.
+var Roles = []string{"ingest", "store", "sequencer", "edge"}
+
 // Run holds the sections about the relay and its consumers.
-type Run struct{}
+type Run struct {
+	Relay        Relay           `yaml:"relay"`
+	Consumers    []ConsumerGroup `yaml:"consumers"`
+	Faults       []Fault         `yaml:"faults"`
+	RandomFaults RandomFaults    `yaml:"random_faults"`
+	Expect       Expect          `yaml:"expect"`
+}
 
-func defaultRun() Run { return Run{} }
+// Relay says how to launch the relay. For one that already runs, only Retention counts.
+type Relay struct {
+	Nodes     []NodeGroup       `yaml:"nodes"`
+	Retention time.Duration     `yaml:"retention"`
+	Flags     []string          `yaml:"flags"`
+	Env       map[string]string `yaml:"env"`
+}
 
-func (s *Scenario) validateRun() error { return nil }
+// NodeGroup is Count relay processes with the same settings.
+type NodeGroup struct {
+	Count int `yaml:"count"`
+	// Roles is a subset of the package's Roles. Empty means all.
+	Roles []string          `yaml:"roles"`
+	Flags []string          `yaml:"flags"`
+	Env   map[string]string `yaml:"env"`
+	// Cores gives each node that many cores of its own, if the machine has them. CPUs names them instead, as taskset does.
+	Cores int    `yaml:"cores"`
+	CPUs  string `yaml:"cpus"`
+}
+
+// Has reports whether the group's nodes play a role.
+func (g NodeGroup) Has(role string) bool { return len(g.Roles) == 0 || slices.Contains(g.Roles, role) }
+
+// EachNode returns one entry for each process, in the order that numbers them.
+func (r Relay) EachNode() []NodeGroup {
+	var nodes []NodeGroup
+	for _, group := range r.Nodes {
+		nodes = append(nodes, slices.Repeat([]NodeGroup{group}, max(1, group.Count))...)
+	}
+	return nodes
+}
+
+// Cores returns the number of cores that the nodes ask for.
+func (r Relay) Cores() (cores int) {
+	for _, node := range r.EachNode() {
+		cores += node.Cores
+	}
+	return cores
+}
+
+// ConsumerGroup is Count consumers with the same habits. With none set they are live.
+type ConsumerGroup struct {
+	Name  string `yaml:"name"`
+	Count int    `yaml:"count"`
+	// Shards makes consumer i read shard i modulo Shards.
+	Shards int `yaml:"shards"`
+	// Join is when the consumers connect, from the start of the load.
+	Join time.Duration `yaml:"join"`
+	// Cursor is where they start. Behind starts them at the event of that long before Join, and Spread spaces them evenly up to it.
+	Cursor *int64        `yaml:"cursor"`
+	Behind time.Duration `yaml:"behind"`
+	Spread bool          `yaml:"spread"`
+	// Stall is how long they take no bytes after connecting.
+	Stall      time.Duration `yaml:"stall"`
+	NeverReads bool          `yaml:"never_reads"`
+	// ReadRate caps the bytes that each takes in a second.
+	ReadRate Bytes `yaml:"read_rate"`
+	// ReconnectAt lists moments at which all of them drop their connections together.
+	ReconnectAt []time.Duration `yaml:"reconnect_at"`
+}
+
+// Live reports whether the group follows the head from the start, and so counts towards latency.
+func (g ConsumerGroup) Live() bool {
+	return g.Join == 0 && g.Cursor == nil && g.Behind == 0 && g.Stall == 0 && !g.NeverReads && g.ReadRate == 0
+}
+
+// Expect holds the limits that a run is judged by. A limit of zero is not judged.
+type Expect struct {
+	// P99 limits the whole run, and WorstP99 every 10 s of it, for all healthy hosts and for the small ones alone.
+	P99      time.Duration `yaml:"p99"`
+	WorstP99 time.Duration `yaml:"worst_p99"`
+	// Settle is how long the feed may make no progress before what is missing counts as lost.
+	Settle time.Duration `yaml:"settle"`
+	// Replays is the most edges that the log is replayed from at the end.
+	Replays int `yaml:"replays"`
+	// Outage says that someone else stops the whole relay once during the run.
+	Outage bool `yaml:"outage"`
+}
+
+func defaultRun() Run {
+	return Run{
+		Relay:        Relay{Nodes: []NodeGroup{{Count: 1}}, Retention: 72 * time.Hour},
+		Consumers:    []ConsumerGroup{{Name: "live", Count: 1}},
+		RandomFaults: RandomFaults{For: 3 * time.Second},
+		Expect:       Expect{P99: 2 * time.Second, Settle: 45 * time.Second, Replays: 3},
+	}
+}
+
+func (s *Scenario) validateRun() error {
+	errs := []error{
+		within("relay.retention", s.Relay.Retention, time.Second, 365*24*time.Hour),
+		within("expect.p99", s.Expect.P99, 0, time.Hour),
+		within("expect.worst_p99", s.Expect.WorstP99, 0, time.Hour),
+		within("expect.settle", s.Expect.Settle, time.Second, maxDuration),
+		within("expect.replays", s.Expect.Replays, 0, 1000),
+	}
+	for i, group := range s.Consumers {
+		errs = append(errs, group.validate(fmt.Sprintf("consumers[%d].", i)))
+	}
+	if !slices.ContainsFunc(s.Consumers, ConsumerGroup.Live) {
+		errs = append(errs, errors.New("consumers needs one live group, whose feed the checker reads"))
+	}
+	if err := s.Relay.validate(); err != nil {
+		return errors.Join(append(errs, err)...)
+	}
+	return errors.Join(append(errs, s.validateFaults())...)
+}
+
+func (r Relay) validate() error {
+	var errs []error
+	for i, group := range r.Nodes {
+		name := fmt.Sprintf("relay.nodes[%d].", i)
+		errs = append(errs, within(name+"count", group.Count, 0, 2000), within(name+"cores", group.Cores, 0, 1024))
+		for _, role := range group.Roles {
+			errs = append(errs, oneOf(name+"roles", role, Roles))
+		}
+	}
+	for _, role := range Roles {
+		if !slices.ContainsFunc(r.Nodes, func(g NodeGroup) bool { return g.Has(role) }) {
+			errs = append(errs, fmt.Errorf("relay.nodes has no node with the role %s", role))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (g ConsumerGroup) validate(name string) error {
+	errs := []error{
+		within(name+"count", g.Count, 0, 100_000),
+		within(name+"shards", g.Shards, 0, max(1, g.Count)),
+		within(name+"join", g.Join, 0, maxDuration),
+		within(name+"behind", g.Behind, 0, maxDuration),
+		within(name+"stall", g.Stall, 0, maxDuration),
+	}
+	if g.Cursor != nil {
+		errs = append(errs, within(name+"cursor", *g.Cursor, 0, 1<<53))
+		if g.Behind != 0 {
+			errs = append(errs, fmt.Errorf("%scursor and %sbehind both say where to start; keep one", name, name))
+		}
+	}
+	if !slices.IsSorted(g.ReconnectAt) {
+		errs = append(errs, fmt.Errorf("%sreconnect_at must be in rising order", name))
+	}
+	return errors.Join(errs...)
+}
+
+// oneOf reports a value that is not among the allowed ones.
+func oneOf[T ~string](name string, value T, allowed []T) error {
+	if slices.Contains(allowed, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, and must be one of %v", name, value, allowed)
+}

@@ -1,0 +1,115 @@
+// Package admin calls a relay node's health, admin and metrics endpoints.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+const (
+	maxAnswer = 16 << 20
+	// lookTimeout is short, because a node that is asked may be paused.
+	lookTimeout  = time.Second
+	crawlTimeout = 20 * time.Second
+)
+
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 2 * time.Second}}
+
+// Node is one node's public address.
+type Node struct{ URL, Password string }
+
+func (n Node) call(ctx context.Context, timeout time.Duration, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, n.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.SetBasicAuth("admin", n.Password)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = &StatusError{URL: n.URL + path, Code: response.StatusCode, Answer: string(bytes.TrimSpace(answer))}
+	}
+	return answer, err
+}
+
+// StatusError is an answer other than 200.
+type StatusError struct {
+	URL, Answer string
+	Code        int
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s answered %d: %.200q", e.URL, e.Code, e.Answer)
+}
+
+// Health returns nil if the node is serving.
+func (n Node) Health(ctx context.Context) error {
+	_, err := n.call(ctx, lookTimeout, http.MethodGet, "/xrpc/_health", nil)
+	return err
+}
+
+// RequestCrawl adds a host.
+func (n Node) RequestCrawl(ctx context.Context, hostname string) error {
+	body, err := json.Marshal(map[string]string{"hostname": hostname})
+	if err == nil {
+		_, err = n.call(ctx, crawlTimeout, http.MethodPost, "/admin/pds/requestCrawl", body)
+	}
+	return err
+}
+
+// Cluster is what a node knows of its cluster.
+type Cluster struct {
+	// Leader is a cluster address.
+	Leader          string `json:"leader"`
+	UnderReplicated int    `json:"underReplicated"`
+}
+
+// Cluster returns the state of the node's cluster.
+func (n Node) Cluster(ctx context.Context) (Cluster, error) {
+	var cluster Cluster
+	answer, err := n.call(ctx, lookTimeout, http.MethodGet, "/admin/cluster", nil)
+	if err == nil {
+		err = json.Unmarshal(answer, &cluster)
+	}
+	return cluster, err
+}
+
+// Usage is what one process has used.
+type Usage struct {
+	// CPU is in seconds since the process began, and Memory is its resident bytes.
+	CPU    float64
+	Memory int64
+}
+
+// Usage reads the node's process metrics.
+func (n Node) Usage(ctx context.Context) (Usage, error) {
+	answer, err := n.call(ctx, lookTimeout, http.MethodGet, "/admin/metrics", nil)
+	if err != nil {
+		return Usage{}, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(answer))
+	if err != nil {
+		return Usage{}, fmt.Errorf("metrics of %s: %w", n.URL, err)
+	}
+	cpu, memory := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
+	if len(cpu) == 0 || len(memory) == 0 {
+		return Usage{}, fmt.Errorf("%s has no process metrics", n.URL)
+	}
+	return Usage{CPU: cpu[0].GetCounter().GetValue(), Memory: int64(memory[0].GetGauge().GetValue())}, nil
+}

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+// caughtUpWithin is the latency, in microseconds, that shows a host to have caught up.
+const caughtUpWithin = 1e6
+
+// inFlight is how long before an outage a commit may have been due and still be caught by it.
+var inFlight = 2 * time.Second.Microseconds()
+
+// Drain describes how the relay worked off one backlog of healthy hosts. Its times are seconds from the relay's start,
+// or from the first requestCrawl for the backlog that a scenario begins with.
+type Drain struct {
+	// At is the time of that start, from the start of the load.
+	At           float64 `json:"at"`
+	Commits      int     `json:"commits"`
+	FirstEvent   float64 `json:"first_event_s"`
+	AllConnected float64 `json:"all_connected_s"`
+	CaughtUp     float64 `json:"caught_up_s"`
+	// Rate is in commits a second from the first event to the last. SteadyRate leaves out the first and last tenth of them.
+	Rate       float64 `json:"per_s"`
+	SteadyRate float64 `json:"steady_per_s"`
+	// MeanwhileP99 is the latency of hosts that had caught up while others had not.
+	MeanwhileP99 Latency `json:"caught_up_hosts_p99_ms"`
+
+	// untimed is the span whose commits are left out of the run's latencies.
+	untimed consumer.Span
+}
+
+func (d Drain) covers(scheduled int64) bool {
+	return scheduled >= d.untimed.From && scheduled < d.untimed.To
+}
+
+func (h *history) measureDrains() []Drain {
+	var drains []Drain
+	if h.Scenario.Load.Backlog > 0 {
+		drains = append(drains, h.measureDrain(h.Crawled, h.Start))
+	}
+	for i, outage := range h.Outages {
+		end := int64(never)
+		if i+1 < len(h.Outages) {
+			end = h.Outages[i+1].From
+		}
+		d := h.measureDrain(outage.To, end)
+		d.untimed = consumer.Span{From: outage.From - inFlight, To: min(end, outage.To+int64(d.CaughtUp*1e6))}
+		drains = append(drains, d)
+	}
+	return drains
+}
+
+// measureDrain looks at the commits that arrived between the relay's start and end.
+func (h *history) measureDrain(start, end int64) Drain {
+	since := func(moment int64) float64 { return float64(moment-start) / 1e6 }
+	d := Drain{At: float64(start-h.Start) / 1e6, AllConnected: since(h.allConnected(start, end))}
+	var arrivals []int64
+	var timely []delivery
+	caughtUp, last := map[uint32]bool{}, start
+	for _, e := range h.events {
+		if e.Kind != record.Commit || e.source == nil || e.arrived < start || e.arrived >= end || !h.hosts[e.source.Host].Healthy() {
+			continue
+		}
+		arrivals = append(arrivals, e.arrived)
+		switch due := h.scheduled(e.source); {
+		case e.source.Untimed && due >= h.Start:
+		case due >= start && (caughtUp[e.source.Host] || e.arrived-due < caughtUpWithin):
+			caughtUp[e.source.Host] = true
+			timely = append(timely, e)
+		default:
+			last = max(last, e.arrived)
+		}
+	}
+	slices.Sort(arrivals)
+	arrivals = arrivals[:sort.Search(len(arrivals), func(i int) bool { return arrivals[i] > last })]
+	if d.Commits = len(arrivals); d.Commits == 0 {
+		return d
+	}
+	d.FirstEvent, d.CaughtUp = since(arrivals[0]), since(last)
+	d.Rate, d.SteadyRate = rateOf(arrivals), rateOf(arrivals[d.Commits/10:d.Commits-d.Commits/10])
+	meanwhile := newHistogram()
+	for _, e := range timely {
+		if due := h.scheduled(e.source); due < last {
+			addLatency(meanwhile, e.arrived-due)
+		}
+	}
+	d.MeanwhileP99 = percentile(meanwhile, 99)
+	return d
+}
+
+// allConnected returns the latest known moment between start and end at which a healthy host got its subscriber.
+func (h *history) allConnected(start, end int64) int64 {
+	latest := start
+	for _, host := range h.hosts {
+		for _, moment := range []int64{host.FirstConnected, host.LastConnected} {
+			if moment -= h.HostClocks[host.Index]; host.Healthy() && moment >= start && moment < end {
+				latest = max(latest, moment)
+				break
+			}
+		}
+	}
+	return latest
+}
+
+func rateOf(arrivals []int64) float64 {
+	return float64(len(arrivals)) * 1e6 / float64(max(1000, arrivals[len(arrivals)-1]-arrivals[0]))
+}

@@ -1,0 +1,211 @@
+package consumer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/pace"
+)
+
+const (
+	// quickPatience applies while there is another edge to go to, and longPatience otherwise.
+	quickPatience = 600 * time.Millisecond
+	longPatience  = 10 * time.Second
+	roundPause    = 50 * time.Millisecond
+)
+
+var errDone = errors.New("the consumer has finished")
+
+// Consumer follows the feed across the edges of one relay. It is safe for concurrent use.
+type Consumer struct {
+	spec Spec
+	urls []string
+	// edge and lostAt belong to the goroutine in Run.
+	edge   int
+	lostAt int64
+
+	mu     sync.Mutex
+	record *Record
+	hangUp context.CancelFunc
+	recent [recentSample]Span
+}
+
+// New returns a consumer of the relay whose edges are at these http or https URLs.
+func New(spec Spec, urls []string) *Consumer {
+	return &Consumer{spec: spec, urls: urls, edge: spec.Edge, record: NewRecord(spec), hangUp: func() {}}
+}
+
+// Status returns the totals so far.
+func (c *Consumer) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.record.Status
+}
+
+// Record returns what was seen so far. The slices that it shares with the consumer only ever grow.
+func (c *Consumer) Record() *Record {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := *c.record
+	r.Digests, r.DIDs = slices.Clone(r.Digests), maps.Clone(r.DIDs)
+	return &r
+}
+
+func (c *Consumer) update(change func(*Record)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(c.record)
+}
+
+// reconnect drops the current connection.
+func (c *Consumer) reconnect() { c.update(func(*Record) { c.hangUp() }) }
+
+// Run reads until ctx ends, the spec's last seq comes or the relay refuses the cursor. The spec's times count from start.
+func (c *Consumer) Run(ctx context.Context, start time.Time) {
+	if c.spec.Behind > 0 {
+		c.findCursor(ctx, start)
+	}
+	if pace.Until(ctx, start.Add(c.spec.Join)) != nil {
+		return
+	}
+	c.update(func(r *Record) { r.Dialled = time.Now().UnixMicro() })
+	c.follow(ctx, c.consume)
+}
+
+// findCursor listens to the live feed for one event, at the moment that the consumer is later to start from.
+func (c *Consumer) findCursor(ctx context.Context, start time.Time) {
+	if c.spec.Behind >= c.spec.Join {
+		c.update(func(r *Record) { r.After = 0 })
+		return
+	}
+	if pace.Until(ctx, start.Add(c.spec.Join-c.spec.Behind)) != nil {
+		return
+	}
+	c.follow(ctx, func(s *socket) error {
+		data, err := newStream(s).next()
+		if err != nil {
+			return err
+		}
+		h, err := frame.ReadHeader(data)
+		if err != nil || h.Kind == 0 {
+			return errors.Join(err, errors.New("the live feed did not begin with an event"))
+		}
+		c.update(func(r *Record) { r.After = h.Seq })
+		return errDone
+	})
+}
+
+// follow connects to one edge after another. It pauses, and grows more patient, only after a whole round without an event.
+func (c *Consumer) follow(ctx context.Context, use func(*socket) error) {
+	for failures := 0; ctx.Err() == nil; c.edge++ {
+		patience := longPatience
+		if len(c.urls) > 1 {
+			patience = quickPatience * time.Duration(min(1+failures/len(c.urls), 2))
+		}
+		before := c.Status().Frames
+		err := c.connect(ctx, patience, use)
+		if errors.Is(err, errDone) || ctx.Err() != nil {
+			return
+		}
+		c.update(func(r *Record) { r.LastFailure = err.Error() })
+		if c.Status().Frames > before {
+			failures, c.lostAt = 0, time.Now().UnixMicro()
+		} else if failures++; failures%len(c.urls) == 0 {
+			_ = pace.Sleep(ctx, roundPause)
+		}
+	}
+}
+
+func (c *Consumer) connect(ctx context.Context, patience time.Duration, use func(*socket) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, early, _, err := ws.Dialer{Timeout: patience}.Dial(ctx, c.address())
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	c.update(func(*Record) { c.hangUp = cancel })
+	return use(&socket{ctx: ctx, conn: conn, early: early, patience: patience})
+}
+
+func (c *Consumer) address() string {
+	query := url.Values{}
+	c.update(func(r *Record) {
+		cursor := r.After
+		if r.Frames > 0 {
+			cursor = r.Last
+		} else if r.Connections > 0 && c.spec.Live() && c.spec.EmptyLog {
+			cursor = 0
+		}
+		if cursor >= 0 {
+			query.Set("cursor", strconv.FormatInt(cursor, 10))
+		}
+	})
+	if shard := c.spec.Shard; shard.Of > 1 {
+		query.Set("shard", fmt.Sprintf("%d/%d", shard.Index, shard.Of))
+	}
+	return "ws" + strings.TrimPrefix(c.urls[c.edge%len(c.urls)], "http") + "/xrpc/com.atproto.sync.subscribeRepos?" + query.Encode()
+}
+
+func (c *Consumer) consume(s *socket) error {
+	c.update(func(r *Record) { r.Connections++ })
+	if c.spec.NeverReads {
+		<-s.ctx.Done()
+	} else if c.Status().Connections == 1 {
+		_ = pace.Sleep(s.ctx, c.spec.Stall)
+	}
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	if c.spec.ReadRate > 0 {
+		s.limiter = rate.NewLimiter(rate.Limit(c.spec.ReadRate), int(c.spec.ReadRate/10+1))
+	}
+	for messages := newStream(s); ; {
+		data, err := messages.next()
+		if err != nil {
+			return err
+		}
+		if err := c.receive(data, s.readAt); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Consumer) receive(data []byte, now int64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.record
+	h, err := r.Add(data, now)
+	switch {
+	case err != nil:
+		return err
+	case h.Error == OutdatedCursor || h.Error == FutureCursor:
+		r.Ended, r.EndedAt = h.Error, now
+		return errDone
+	case h.Error != "":
+		if h.Error == ConsumerTooSlow {
+			r.TooSlow++
+		}
+		return fmt.Errorf("the relay sent the error %s", h.Error)
+	case c.spec.Until > 0 && h.Seq >= c.spec.Until:
+		return errDone
+	}
+	if c.lostAt != 0 && now-c.lostAt > r.LongestGap.To-r.LongestGap.From {
+		r.LongestGap = Span{c.lostAt, now}
+	}
+	c.lostAt = 0
+	c.noteLatency(now)
+	return nil
+}

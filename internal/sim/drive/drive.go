@@ -1,0 +1,123 @@
+// Package drive coordinates one run: it sets up the network, the relay and the consumers, runs the load, and has the record judged.
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/launch"
+	"driftwood.example/driftwood/internal/sim/report"
+	"driftwood.example/driftwood/internal/sim/scenario"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+// fanOut bounds the calls that are under way at once.
+const fanOut = 128
+
+// Options say where the parts of a run are.
+type Options struct {
+	Scenario *scenario.Scenario
+	// RelayBinary is launched, unless Edges names a relay that already runs.
+	RelayBinary string
+	// Edges are the URLs that consumers read. OtherNodes are only measured. Password is that relay's admin password.
+	Edges, OtherNodes []string
+	Password          string
+	// Parts and Consumers hold NAME:PORT of workers that already run. Without them, that work is done on this machine.
+	Parts, Consumers []string
+	// Listen is NAME:PORT for the one part that runs in this process. Empty means free ports.
+	Listen string
+	// PartCommand starts a network part with this scenario, when the hosts are too many for one process.
+	PartCommand []string
+	// Data is where temporary folders go, and Logs is a folder that exists.
+	Data, Logs string
+	// Progress takes lines about the run while it goes on.
+	Progress io.Writer
+	// EndEarly, when closed, ends the load. The run is then judged as usual.
+	EndEarly <-chan struct{}
+}
+
+// run is the state of one run.
+type run struct {
+	Options
+	abort    context.CancelCauseFunc
+	cleanUps []func()
+	findings check.Findings
+
+	parts     []*worker.PartClient
+	consumers []*worker.ConsumersClient
+	cluster   *launch.Cluster
+	nodes     []launch.Member
+	meter     *meter
+
+	crawled, start time.Time
+	// These readings are taken at the edges of the backlog's drain and of the load.
+	beforeCrawl, beforeLoad, afterLoad reading
+
+	mu      sync.Mutex
+	strikes []launch.Strike
+}
+
+// Run carries out a scenario. An error means that there is no verdict; a relay that breaks its promises gives a report.
+func Run(ctx context.Context, opts Options) (*report.Report, error) {
+	if opts.RelayBinary == "" && len(opts.Scenario.PossibleFaults()) > 0 {
+		return nil, errors.New("the scenario has faults, which need a relay that driftsim launches; pass --relay-bin, or --no-faults")
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	r := &run{Options: opts, abort: abort}
+	defer func() {
+		abort(nil)
+		for _, cleanUp := range slices.Backward(r.cleanUps) {
+			cleanUp()
+		}
+	}()
+	result, err := r.run(ctx)
+	if cause := context.Cause(ctx); cause != nil {
+		return nil, cause
+	}
+	return result, err
+}
+
+func (r *run) run(ctx context.Context) (*report.Report, error) {
+	if err := r.setUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.load(ctx); err != nil {
+		return nil, err
+	}
+	return r.judge(ctx)
+}
+
+func (r *run) onExit(cleanUp func()) { r.cleanUps = append(r.cleanUps, cleanUp) }
+
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", args...)
+}
+
+// gather calls get for every item, several at once, and returns the results in order.
+func gather[T, R any](items []T, get func(T) (R, error)) ([]R, error) {
+	results := make([]R, len(items))
+	var group errgroup.Group
+	group.SetLimit(fanOut)
+	for i, item := range items {
+		group.Go(func() (err error) {
+			results[i], err = get(item)
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+func forEach[T any](items []T, do func(T) error) error {
+	_, err := gather(items, func(item T) (struct{}, error) { return struct{}{}, do(item) })
+	return err
+}

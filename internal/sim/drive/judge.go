@@ -1,0 +1,147 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/identity"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/report"
+	"driftwood.example/driftwood/internal/sim/scenario"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+// judge collects the record of the run, and returns the verdict on it.
+func (r *run) judge(ctx context.Context) (*report.Report, error) {
+	in := check.Input{
+		Scenario: r.asRun(), Crawled: r.crawled.UnixMicro(), Start: r.start.UnixMicro(),
+		Disturbed: r.cluster == nil || len(r.strikes) > 0,
+	}
+	if err := r.settle(ctx, &in); err != nil {
+		return nil, err
+	}
+	if err := r.awaitConsumers(ctx, in.Records); err != nil {
+		return nil, err
+	}
+	pools, err := gather(r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Finish(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	if err := r.fetchLedgers(ctx, &in); err != nil {
+		return nil, err
+	}
+	consumers := slices.Concat(pools...)
+	replays, probes := r.replay(ctx, consumers)
+	in.Records, in.Outages = slices.Concat(consumers, replays, probes), r.outages(consumers)
+
+	result := r.describe(in, consumers, replays)
+	result.Measures = check.Judge(in, &r.findings)
+	directory := &identity.BaseDirectory{PLCURL: r.directoryURL(), HTTPClient: http.Client{Timeout: reachLimit}, SkipHandleVerification: true}
+	result.Verified = check.VerifySamples(ctx, in, directory, &r.findings)
+	result.Usage, result.Violations = r.usage(result.Timeline), r.findings.Violations()
+	return result, nil
+}
+
+// asRun returns the scenario, with its load cut to the time that it had if it was ended early.
+func (r *run) asRun() *scenario.Scenario {
+	s := *r.Scenario
+	if r.endedEarly() {
+		s.Load.Phases = []scenario.Phase{{Duration: min(s.Load.Length(), time.Since(r.start).Truncate(time.Second))}}
+	}
+	return &s
+}
+
+// outages returns the times when the whole relay was down. For one that others stop, that is the first consumer's longest wait.
+func (r *run) outages(consumers []*consumer.Record) []consumer.Span {
+	var spans []consumer.Span
+	for _, strike := range r.strikes {
+		if strike.Outage {
+			spans = append(spans, consumer.Span{From: strike.From.UnixMicro(), To: strike.To.UnixMicro()})
+		}
+	}
+	witness := consumers[slices.IndexFunc(consumers, func(c *consumer.Record) bool { return c.Spec.Witness })]
+	if gap := witness.LongestGap; r.Scenario.Expect.Outage && len(spans) == 0 && gap.To > 0 {
+		spans = append(spans, consumer.Span{From: gap.From - witness.Clock, To: gap.To - witness.Clock})
+	}
+	return spans
+}
+
+func (r *run) describe(in check.Input, consumers, replays []*consumer.Record) *report.Report {
+	stats := in.Ledger.Stats
+	result := &report.Report{
+		Scenario: r.Scenario.Name, Seed: r.Scenario.Seed, Setup: r.setup(),
+		LagP99: check.Latency(stats.LagP99), LagMax: check.Latency(stats.LagMax),
+		Network: report.Network{
+			Connections: stats.Connections, Exports: stats.Exports, ExportBytes: stats.ExportBytes, Lookups: stats.Lookups, RepeatLookups: stats.Repeats,
+		},
+	}
+	var frames, bytes int64
+	for _, c := range consumers {
+		sum := &result.Consumers
+		sum.Count++
+		sum.Bytes += c.Bytes
+		sum.Reconnects += max(0, c.Connections-1)
+		sum.TooSlow += c.TooSlow
+		if c.Ended != "" {
+			sum.Refused++
+		}
+		if c.Spec.Witness {
+			frames, bytes = frames+c.Frames, bytes+c.Bytes
+		}
+	}
+	result.MeanFrame = ratio(float64(bytes), frames)
+	for _, c := range replays {
+		result.Replays = append(result.Replays, report.Replay{
+			Edge: c.Spec.Name, Events: c.Frames, Rate: ratio(float64(c.Frames)*1e6, c.LastMark.Time-c.Dialled),
+			FirstByte: check.Latency(time.Duration(max(0, c.FirstAt-c.Dialled)) * time.Microsecond),
+		})
+	}
+	for _, s := range r.strikes {
+		result.Faults = append(result.Faults, report.Fault{What: s.What, From: s.From.Sub(r.start).Seconds(), To: s.To.Sub(r.start).Seconds()})
+	}
+	return result
+}
+
+func (r *run) setup() string {
+	text := fmt.Sprintf("%d hosts, %d accounts, %d nodes", r.Scenario.Network.Hosts, r.Scenario.Network.Accounts, len(r.nodes))
+	switch {
+	case r.cluster == nil:
+		return text + " started by others"
+	case r.cluster.Pinned:
+		return fmt.Sprintf("%s pinned to %d of %d cores", text, r.Scenario.Relay.Cores(), runtime.NumCPU())
+	}
+	return fmt.Sprintf("%s sharing %d cores with the simulator", text, runtime.NumCPU())
+}
+
+func (r *run) usage(timeline []check.Window) *report.Usage {
+	peaks := r.meter.peaks()
+	if slices.Max(peaks) == 0 {
+		return nil
+	}
+	from, to := r.beforeLoad, r.afterLoad
+	usage := &report.Usage{
+		CPUPerCommit: ratio((to.cpu.all-from.cpu.all)*1e6, to.commits-from.commits),
+		CPUPerGB:     ratio((to.cpu.edges-from.cpu.edges)*1e9, to.bytes-from.bytes),
+		PeakMemory:   peaks,
+	}
+	if r.Scenario.Load.Backlog > 0 {
+		usage.DrainCPUPerCommit = ratio((from.cpu.all-r.beforeCrawl.cpu.all)*1e6, from.commits)
+	}
+	for _, w := range timeline {
+		usage.Memory = append(usage.Memory, r.meter.largestBetween(r.start.Unix()+int64(w.From), r.start.Unix()+int64(w.To)))
+	}
+	return usage
+}
+
+func ratio(amount float64, count int64) float64 {
+	if count <= 0 {
+		return 0
+	}
+	return amount / float64(count)
+}

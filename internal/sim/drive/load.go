@@ -1,0 +1,183 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/launch"
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/record"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+const (
+	lookEvery = 200 * time.Millisecond
+	// lead is the time that the workers get to hear of the start.
+	lead = 500 * time.Millisecond
+	// connectPatience is how long the load waits for one more host, since some are meant never to connect.
+	connectPatience = 3 * time.Second
+)
+
+// look is the state of a run at one moment.
+type look struct {
+	at   time.Time
+	sent record.Stats
+	done bool
+	// frames and commits are those of the witnesses, and bytes those of all consumers.
+	frames, commits, bytes int64
+	recent                 []int64
+	specs                  []consumer.Spec
+	statuses               []consumer.Status
+}
+
+func (r *run) look(ctx context.Context) (look, error) {
+	l := look{at: time.Now(), done: true}
+	parts, err := gather(r.parts, func(part *worker.PartClient) (worker.PartStatus, error) { return part.Status(ctx) })
+	for _, part := range parts {
+		l.sent.Add(part.Stats)
+		l.done = l.done && part.Done
+		if part.Failure != "" {
+			return l, fmt.Errorf("the simulated network failed: %s", part.Failure)
+		}
+	}
+	pools, poolErr := gather(r.consumers, func(pool *worker.ConsumersClient) (consumer.Progress, error) { return pool.Progress(ctx) })
+	for p, pool := range pools {
+		l.recent = append(l.recent, pool.Recent...)
+		for i, status := range pool.Consumers {
+			spec := r.consumers[p].Specs[i]
+			l.specs, l.statuses, l.bytes = append(l.specs, spec), append(l.statuses, status), l.bytes+status.Bytes
+			if spec.Witness {
+				l.frames, l.commits = l.frames+status.Frames, l.commits+status.Commits
+			}
+		}
+	}
+	slices.Sort(l.recent)
+	return l, errors.Join(err, poolErr)
+}
+
+// await looks at the run until finished says so, or until progress has stood still for as long as patience.
+func (r *run) await(ctx context.Context, patience time.Duration, progress func(look) int64, finished func(look) bool) error {
+	for best, moved := int64(-1), time.Now(); time.Since(moved) < patience; {
+		l, err := r.look(ctx)
+		if err != nil || finished(l) {
+			return err
+		}
+		if now := progress(l); now > best {
+			best, moved = now, time.Now()
+		}
+		if err := pace.Sleep(ctx, lookEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) takeReading(ctx context.Context) (reading, error) {
+	l, err := r.look(ctx)
+	return reading{cpu: r.meter.read(ctx), commits: l.commits, bytes: l.bytes}, err
+}
+
+// warmUp waits for the hosts to be connected and the backlog to be delivered.
+func (r *run) warmUp(ctx context.Context) (err error) {
+	hosts, backlog := int64(r.Scenario.Network.Hosts), int64(r.Scenario.Load.Backlog)
+	if err := r.await(ctx, connectPatience, func(l look) int64 { return l.sent.Connected }, func(l look) bool { return l.sent.Connected >= hosts }); err != nil {
+		return err
+	}
+	if backlog > 0 {
+		r.say("draining the backlog")
+	}
+	if err := r.await(ctx, r.Scenario.Expect.Settle, func(l look) int64 { return l.commits }, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
+		return err
+	}
+	r.beforeLoad, err = r.takeReading(ctx)
+	return err
+}
+
+// load runs the load and the faults to their end.
+func (r *run) load(ctx context.Context) error {
+	if err := r.warmUp(ctx); err != nil {
+		return err
+	}
+	r.start = time.Now().Add(lead)
+	if err := forEach(r.workers(), func(c *worker.Client) error { return c.Begin(ctx, r.start) }); err != nil {
+		return err
+	}
+	striking, stopStriking := context.WithCancel(ctx)
+	defer stopStriking()
+	faults := make(chan error, 1)
+	go func() { faults <- r.runFaults(striking) }()
+	err := r.watch(ctx)
+	if err == nil {
+		r.afterLoad, err = r.takeReading(ctx)
+	}
+	if err != nil || r.endedEarly() {
+		stopStriking()
+	}
+	return errors.Join(err, <-faults)
+}
+
+func (r *run) runFaults(ctx context.Context) error {
+	if r.cluster == nil {
+		return nil
+	}
+	began := func(s launch.Strike) { r.say("%5.1fs  fault: %s", s.From.Sub(r.start).Seconds(), s.What) }
+	err := r.cluster.RunFaults(ctx, r.Scenario, r.start, began, func(s launch.Strike) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.strikes = append(r.strikes, s)
+	})
+	if errors.Is(err, launch.ErrNoRecovery) {
+		r.findings.Add(check.Recovery, "%v", err)
+		return nil
+	}
+	if err != nil && ctx.Err() == nil {
+		r.abort(err)
+	}
+	return err
+}
+
+func (r *run) endedEarly() bool {
+	select {
+	case <-r.EndEarly:
+		return true
+	default:
+		return false
+	}
+}
+
+// watch prints a line each second until the load has ended.
+func (r *run) watch(ctx context.Context) error {
+	before := look{at: r.start, commits: r.beforeLoad.commits, sent: record.Stats{Commits: r.beforeLoad.commits}}
+	for !before.done {
+		if err := pace.Until(ctx, before.at.Add(time.Second)); err != nil {
+			return err
+		}
+		if r.endedEarly() {
+			if err := forEach(r.parts, func(part *worker.PartClient) error { return part.StopLoad(ctx) }); err != nil {
+				return err
+			}
+		}
+		now, err := r.look(ctx)
+		if err != nil {
+			return err
+		}
+		seconds := now.at.Sub(before.at).Seconds()
+		r.say("%5.0fs  sent %6.0f/s  delivered %6.0f commits/s  p50 %9v  p99 %9v  hosts %d", now.at.Sub(r.start).Seconds(),
+			float64(now.sent.Commits-before.sent.Commits)/seconds, float64(now.commits-before.commits)/seconds,
+			now.latency(50), now.latency(99), now.sent.Connected)
+		before = now
+	}
+	return nil
+}
+
+func (l look) latency(percentile int) string {
+	if len(l.recent) == 0 {
+		return "-"
+	}
+	return check.Latency(time.Duration(l.recent[len(l.recent)*percentile/100]) * time.Microsecond).String()
+}

@@ -1,0 +1,244 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/launch"
+	"driftwood.example/driftwood/internal/sim/network"
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+const (
+	// hostsPerPart keeps a process under 20,000 open files.
+	hostsPerPart = 8000
+	partPort     = 4000
+	// reachLimit is for a worker or a relay to answer at all, and backlogLimit for a part to write its backlog.
+	reachLimit   = time.Minute
+	backlogLimit = 30 * time.Minute
+	exitLimit    = 2 * time.Second
+	shownNodes   = 5
+)
+
+func (r *run) setUp(ctx context.Context) error {
+	data, err := os.MkdirTemp(r.Data, "driftsim-data-")
+	if err != nil {
+		return err
+	}
+	r.Data = data
+	r.onExit(func() { os.RemoveAll(data) })
+	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.startRelay, r.startConsumers, r.crawl} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) startNetwork(ctx context.Context) error {
+	r.say("network: %d hosts, %d accounts, a backlog of %d commits", r.Scenario.Network.Hosts, r.Scenario.Network.Accounts, r.Scenario.Load.Backlog)
+	if len(r.Parts) > 0 {
+		return nil
+	}
+	if r.Scenario.Network.Hosts > hostsPerPart && r.Listen == "" {
+		return r.startParts((r.Scenario.Network.Hosts + hostsPerPart - 1) / hostsPerPart)
+	}
+	part, err := worker.StartPart(ctx, r.Scenario, network.Options{Parts: strings.Fields(r.Listen), Dir: r.Data}, func() {})
+	if err != nil {
+		return err
+	}
+	r.onExit(func() { part.Close() })
+	r.Parts = []string{strings.TrimPrefix(part.DirectoryURL(), "http://")}
+	return nil
+}
+
+// startParts runs each part as a process, on a loopback address of its own.
+func (r *run) startParts(count int) error {
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	for i := range count {
+		r.Parts = append(r.Parts, fmt.Sprintf("%s%d:%d", subnet, i+1, partPort))
+	}
+	for i := range count {
+		name := fmt.Sprint("part", i)
+		args := slices.Concat(r.PartCommand[1:], []string{"--parts", strings.Join(r.Parts, ","), "--part", strconv.Itoa(i), "--data", r.Data, "--stay"})
+		child, err := launch.StartChild("network "+name, exec.Command(r.PartCommand[0], args...), filepath.Join(r.Logs, name+".log"), r.abort)
+		if err != nil {
+			return err
+		}
+		r.onExit(child.Kill)
+	}
+	return nil
+}
+
+func (r *run) reachParts(ctx context.Context) error {
+	for _, address := range r.Parts {
+		r.parts = append(r.parts, &worker.PartClient{Client: worker.Client{Address: address}})
+	}
+	r.onExit(r.dismissWorkers)
+	return forEach(r.parts, func(part *worker.PartClient) error {
+		limit := reachLimit
+		if r.Scenario.Load.Backlog > 0 {
+			limit = backlogLimit
+		}
+		var status worker.PartStatus
+		if err := pace.Retry(ctx, limit, func() (err error) { status, err = part.Status(ctx); return err }); err != nil {
+			return fmt.Errorf("reach the network part at %s: %w", part.Address, err)
+		}
+		if status.Fingerprint != worker.Fingerprint(r.Scenario, slices.Index(r.parts, part), len(r.parts)) {
+			return fmt.Errorf("the part at %s runs another network; give it the same scenario, --rate, --duration, --seed and --parts", part.Address)
+		}
+		return nil
+	})
+}
+
+func (r *run) workers() []*worker.Client {
+	var clients []*worker.Client
+	for _, part := range r.parts {
+		clients = append(clients, &part.Client)
+	}
+	for _, pool := range r.consumers {
+		clients = append(clients, &pool.Client)
+	}
+	return clients
+}
+
+func (r *run) dismissWorkers() {
+	ctx, cancel := context.WithTimeout(context.Background(), exitLimit)
+	defer cancel()
+	_ = forEach(r.workers(), func(c *worker.Client) error { return c.Exit(ctx) }) // a worker may exit before it answers
+}
+
+func (r *run) directoryURL() string { return "http://" + r.Parts[0] }
+
+func (r *run) startRelay(ctx context.Context) error {
+	if r.RelayBinary == "" {
+		return r.reachRelay(ctx)
+	}
+	r.say("relay: launching %d nodes, with logs in %s", len(r.Scenario.Relay.EachNode()), r.Logs)
+	cluster, err := launch.Start(ctx, launch.Options{
+		Binary: r.RelayBinary, Scenario: r.Scenario, Directory: r.directoryURL(), Data: r.Data, Logs: r.Logs, Died: r.abort,
+	})
+	if err != nil {
+		return fmt.Errorf("launch the relay (logs in %s): %w", r.Logs, err)
+	}
+	r.onExit(cluster.Close)
+	r.cluster, r.nodes = cluster, cluster.Members()
+	for i, node := range r.nodes {
+		if node.Edge {
+			r.Edges = append(r.Edges, node.URL)
+		}
+		if i < shownNodes {
+			r.say("dashboard: %s/admin/  user admin, password %s", node.URL, cluster.Password)
+		}
+	}
+	return nil
+}
+
+func (r *run) reachRelay(ctx context.Context) error {
+	r.say("relay: waiting for %s, which must use --plc-url %s", r.Edges[0], r.directoryURL())
+	for i, url := range slices.Concat(r.Edges, r.OtherNodes) {
+		node := admin.Node{URL: url, Password: r.Password}
+		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < len(r.Edges), Measure: node.Usage})
+	}
+	return forEach(r.nodes, func(node launch.Member) error {
+		return pace.Retry(ctx, reachLimit, func() error { return node.Health(ctx) })
+	})
+}
+
+func (r *run) startConsumers(ctx context.Context) error {
+	if len(r.Consumers) == 0 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		r.Consumers = []string{listener.Addr().String()}
+		go func() {
+			if err := worker.ServeConsumers(ctx, listener, r.Edges); err != nil {
+				r.abort(err)
+			}
+		}()
+	}
+	for _, address := range r.Consumers {
+		r.consumers = append(r.consumers, &worker.ConsumersClient{Client: worker.Client{Address: address}})
+	}
+	for i, spec := range consumer.Plan(r.Scenario.Consumers, r.cluster != nil) {
+		pool := r.consumers[i%len(r.consumers)]
+		pool.Specs = append(pool.Specs, spec)
+	}
+	// Clocks are compared now, while the machines are idle.
+	if err := forEach(r.workers(), func(c *worker.Client) error {
+		return pace.Retry(ctx, reachLimit, func() error { return c.SyncClock(ctx) })
+	}); err != nil {
+		return err
+	}
+	return forEach(r.consumers, func(pool *worker.ConsumersClient) error {
+		if err := pool.Open(ctx); err != nil {
+			return err
+		}
+		return pace.Retry(ctx, reachLimit, func() error { return liveConsumersConnected(ctx, pool) })
+	})
+}
+
+func liveConsumersConnected(ctx context.Context, pool *worker.ConsumersClient) error {
+	progress, err := pool.Progress(ctx)
+	for i, status := range progress.Consumers {
+		if pool.Specs[i].Live() && status.Connections == 0 {
+			return fmt.Errorf("the consumer %s at %s cannot connect: %s", pool.Specs[i].Name, pool.Address, status.LastFailure)
+		}
+	}
+	return err
+}
+
+// crawl tells the relay of every host.
+func (r *run) crawl(ctx context.Context) error {
+	hosts, err := r.parts[0].Hosts(ctx)
+	if err != nil {
+		return err
+	}
+	r.meter = startMeter(ctx, r.nodes)
+	r.beforeCrawl, r.crawled = reading{cpu: r.meter.read(ctx)}, time.Now()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	_ = forEach(hosts, func(host string) error { // the first failure is the context's cause
+		if err := r.requestCrawl(ctx, host); err != nil {
+			giveUp(fmt.Errorf("ask the relay to crawl %s: %w", host, err))
+		}
+		return nil
+	})
+	return context.Cause(ctx)
+}
+
+func (r *run) requestCrawl(ctx context.Context, host string) error {
+	var refusal error
+	err := pace.Retry(ctx, reachLimit, func() error {
+		err := r.nodes[rand.IntN(len(r.nodes))].RequestCrawl(ctx, host)
+		status, answered := errors.AsType[*admin.StatusError](err)
+		switch {
+		case !answered || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests:
+			return err
+		case status.Code == http.StatusUnauthorized:
+			refusal = fmt.Errorf("%w; set DRIFTWOOD_ADMIN_PASSWORD to the relay's", err)
+		case status.Code == http.StatusBadRequest && len(r.Scenario.Misbehaviour) > 0:
+			// Some hosts are meant to be refused. If this one is not, the checker finds its commits lost.
+			r.say("refused: %s: %v", host, err)
+		default:
+			refusal = err
+		}
+		return nil
+	})
+	return errors.Join(err, refusal)
+}

@@ -1,0 +1,214 @@
+// Package launch runs a relay as real processes on loopback, and makes them fail. It knows the relay only by its command line and its HTTP API.
+package launch
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/scenario"
+)
+
+const (
+	// startLimit allows for a relay that first imports the whole directory.
+	startLimit = 10 * time.Minute
+	initLimit  = 30 * time.Second
+	// Nodes take ports below those that the system hands out, so that a port stays free while its node is down.
+	firstPort, lastPort = 20000, 32000
+)
+
+// Options say what to launch.
+type Options struct {
+	Binary   string
+	Scenario *scenario.Scenario
+	// Directory is the URL of the simulated directory.
+	Directory string
+	// Data and Logs are folders that exist.
+	Data, Logs string
+	// Died is called when a node ends by itself.
+	Died func(error)
+}
+
+// Cluster is a running relay of one node or more.
+type Cluster struct {
+	Password string
+	// Pinned says that nodes got the cores that they asked for.
+	Pinned bool
+
+	nodes     []*node
+	links     links
+	listeners []net.Listener
+}
+
+// Start launches the nodes, and returns when all are serving.
+func Start(ctx context.Context, opts Options) (*Cluster, error) {
+	c := &Cluster{Password: rand.Text()}
+	if err := c.start(ctx, opts); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context, opts Options) error {
+	if err := c.layOut(opts); err != nil {
+		return err
+	}
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") })
+	env = append(env, "DRIFTWOOD_ADMIN_PASSWORD="+c.Password, "DRIFTWOOD_CLUSTER_SECRET="+rand.Text())
+	var rest []int
+	if rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs()); c.Pinned {
+		if err := pinSelf(rest); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.nodes {
+		n.command = c.commandOf(n, opts)
+		n.env = slices.Concat(env, assignments(opts.Scenario.Relay.Env), assignments(n.group.Env))
+		if err := n.start(); err != nil {
+			return err
+		}
+	}
+	if len(c.nodes) > 1 {
+		if err := c.create(ctx, opts.Binary, env); err != nil {
+			return err
+		}
+	}
+	return c.awaitHealth(ctx, startLimit)
+}
+
+func (c *Cluster) layOut(opts Options) error {
+	proxied := slices.ContainsFunc(opts.Scenario.PossibleFaults(), scenario.FaultKind.Cuts)
+	port := firstPort + mathrand.IntN(lastPort-firstPort)
+	for i, group := range opts.Scenario.Relay.EachNode() {
+		public, err := freeAddress(&port)
+		cluster, clusterErr := freeAddress(&port)
+		if err := errors.Join(err, clusterErr); err != nil {
+			return err
+		}
+		name := fmt.Sprint("node", i)
+		n := &node{
+			Node: admin.Node{URL: "http://" + public, Password: c.Password}, name: name, group: group,
+			listen: cluster, advertise: cluster, cpus: group.CPUs, died: opts.Died,
+			data: filepath.Join(opts.Data, name), log: filepath.Join(opts.Logs, name+".log"),
+		}
+		c.nodes = append(c.nodes, n)
+		if proxied {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return err
+			}
+			c.listeners, n.advertise = append(c.listeners, listener), listener.Addr().String()
+			go c.links.serve(listener, n)
+		}
+	}
+	return nil
+}
+
+// freeAddress returns a loopback address on the first free port after *port, and moves *port there.
+func freeAddress(port *int) (string, error) {
+	for range lastPort - firstPort {
+		*port = firstPort + (*port+1-firstPort)%(lastPort-firstPort)
+		address := fmt.Sprint("127.0.0.1:", *port)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			return address, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("no port from %d to %d is free", firstPort, lastPort)
+}
+
+func (c *Cluster) commandOf(n *node, opts Options) []string {
+	relay := opts.Scenario.Relay
+	command := []string{
+		opts.Binary, "serve", "--data", n.data, "--listen", strings.TrimPrefix(n.URL, "http://"),
+		"--plc-url", opts.Directory, "--retention", relay.Retention.String(), "--allow-private-hosts",
+	}
+	if len(c.nodes) > 1 {
+		var join []string
+		for _, sequencer := range c.withRole("sequencer") {
+			join = append(join, sequencer.advertise)
+		}
+		command = append(command, "--cluster-listen", n.listen, "--advertise", n.advertise, "--join", strings.Join(join, ","))
+	}
+	if len(n.group.Roles) > 0 {
+		command = append(command, "--roles", strings.Join(n.group.Roles, ","))
+	}
+	return slices.Concat(command, relay.Flags, n.group.Flags)
+}
+
+func assignments(env map[string]string) []string {
+	var list []string
+	for name, value := range env {
+		list = append(list, name+"="+value)
+	}
+	return list
+}
+
+func (c *Cluster) create(ctx context.Context, binary string, env []string) error {
+	return pace.Retry(ctx, initLimit, func() error {
+		cmd := exec.CommandContext(ctx, binary, "cluster", "init", "--url", c.withRole("sequencer")[0].URL)
+		cmd.Env = env
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("cluster init: %w: %s", err, output)
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) awaitHealth(ctx context.Context, limit time.Duration) error {
+	return eachNode(c.nodes, func(n *node) error {
+		return pace.Retry(ctx, limit, func() error { return n.Health(ctx) })
+	})
+}
+
+func eachNode(nodes []*node, do func(*node) error) error {
+	var group errgroup.Group
+	for _, n := range nodes {
+		group.Go(func() error { return do(n) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) withRole(role string) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.group.Has(role) })
+}
+
+// Member is a node as the rest of the simulator sees it.
+type Member struct {
+	admin.Node
+	Edge bool
+	// Measure returns what its process has used.
+	Measure func(context.Context) (admin.Usage, error)
+}
+
+// Members returns the nodes in order.
+func (c *Cluster) Members() []Member {
+	var members []Member
+	for _, n := range c.nodes {
+		members = append(members, Member{Node: n.Node, Edge: n.group.Has("edge"), Measure: func(context.Context) (admin.Usage, error) { return n.usage() }})
+	}
+	return members
+}
+
+// Close kills the nodes. No fault may be under way.
+func (c *Cluster) Close() {
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	for _, listener := range c.listeners {
+		listener.Close()
+	}
+}

@@ -1,0 +1,130 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/scenario"
+)
+
+// inflict does a fault and undoes it. The nodes are running again when it returns nil.
+func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*node) error {
+	wait := func() error { return pace.Sleep(ctx, fault.For) }
+	if fault.Kind == scenario.RollingRestart {
+		return s.roll(ctx, victims, fault.For)
+	}
+	return eachNode(victims, func(n *node) error {
+		kill := func() error { n.kill(); return nil }
+		start := func() error { return n.start() }
+		switch fault.Kind {
+		case scenario.Kill:
+			return inTurn(kill, wait, start)
+		case scenario.Stop:
+			return inTurn(n.terminate, wait, start)
+		case scenario.Pause:
+			n.child.Load().signal(syscall.SIGSTOP)
+			defer n.child.Load().signal(syscall.SIGCONT)
+			return wait()
+		case scenario.EmptyDisk:
+			return inTurn(kill, n.eraseDisk, wait, start)
+		case scenario.OldDisk:
+			return inTurn(kill, n.copyDisk, start, wait, kill, n.eraseDisk, n.restoreDisk, start)
+		case scenario.FlipByte:
+			return n.flipByte(s.random)
+		case scenario.FullDisk:
+			return inTurn(n.terminate, n.startFull, wait, n.terminate, start)
+		default:
+			defer s.links.isolate(n, fault.Kind != scenario.PartitionOut, fault.Kind != scenario.PartitionIn)()
+			return wait()
+		}
+	})
+}
+
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// roll restarts one node at a time, as an operator would, and waits between them.
+func (s striker) roll(ctx context.Context, nodes []*node, between time.Duration) error {
+	for _, n := range nodes {
+		err := inTurn(n.terminate,
+			func() error { return n.start() },
+			func() error { return s.awaitRecovery(ctx, false) },
+			func() error { return pace.Sleep(ctx, between) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) eraseDisk() error   { return os.RemoveAll(n.data) }
+func (n *node) restoreDisk() error { return os.Rename(n.data+".old", n.data) }
+
+// copyDisk uses cp, because os.CopyFS does not keep permissions.
+func (n *node) copyDisk() error {
+	if output, err := exec.Command("cp", "-a", n.data, n.data+".old").CombinedOutput(); err != nil {
+		return fmt.Errorf("copy the disk: %w: %s", err, output)
+	}
+	return nil
+}
+
+// extents returns the node's extent files that hold anything, and their total size.
+func (n *node) extents() (paths []string, size int64, err error) {
+	err = filepath.WalkDir(filepath.Join(n.data, "extents"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			paths, size = append(paths, path), size+info.Size()
+		}
+		return nil
+	})
+	return paths, size, err
+}
+
+// startFull starts the node with no more room than its extents already take.
+func (n *node) startFull() error {
+	_, size, err := n.extents()
+	if err != nil {
+		return err
+	}
+	return n.start("--max-disk", strconv.FormatInt(max(size, 1), 10))
+}
+
+func (n *node) flipByte(random *rand.Rand) error {
+	paths, _, err := n.extents()
+	if err != nil || len(paths) == 0 {
+		return errors.Join(err, errors.New("the node has no extent to damage"))
+	}
+	file, err := os.OpenFile(pick(random, paths), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	at, b := random.Int64N(max(1, info.Size())), make([]byte, 1)
+	if _, err := file.ReadAt(b, at); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{^b[0]}, at)
+	return err
+}

@@ -1,0 +1,75 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/procfs"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/scenario"
+)
+
+// node is one relay process and its disk, through any number of restarts.
+type node struct {
+	admin.Node
+	name  string
+	group scenario.NodeGroup
+	// listen is the cluster address that it binds, and advertise the one that its peers dial.
+	listen, advertise string
+	data, log, cpus   string
+	command, env      []string
+	died              func(error)
+
+	// busy is held by the fault that is working on the node.
+	busy  sync.Mutex
+	child atomic.Pointer[Child]
+}
+
+func (n *node) start(extraFlags ...string) error {
+	command := slices.Concat(n.command, extraFlags)
+	if n.cpus != "" {
+		command = append([]string{"taskset", "-c", n.cpus}, command...)
+	}
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env = n.env
+	child, err := StartChild("relay "+n.name, cmd, n.log, n.died)
+	n.child.Store(child)
+	return err
+}
+
+func (n *node) kill() {
+	if child := n.child.Swap(nil); child != nil {
+		child.Kill()
+	}
+}
+
+func (n *node) terminate() error {
+	if child := n.child.Swap(nil); child != nil {
+		if err := child.Terminate(); err != nil {
+			return fmt.Errorf("stop %s: %w", n.name, err)
+		}
+	}
+	return nil
+}
+
+func (n *node) proc() (procfs.Proc, error) {
+	child := n.child.Load()
+	if child == nil {
+		return procfs.Proc{}, errors.New(n.name + " is down")
+	}
+	return procfs.NewProc(child.process.Pid)
+}
+
+func (n *node) usage() (admin.Usage, error) {
+	proc, err := n.proc()
+	if err != nil {
+		return admin.Usage{}, err
+	}
+	stat, err := proc.Stat()
+	return admin.Usage{CPU: stat.CPUTime(), Memory: int64(stat.ResidentMemory())}, err
+}

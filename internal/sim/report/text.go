@@ -1,0 +1,79 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"driftwood.example/driftwood/internal/sim/check"
+)
+
+// WriteText prints the timeline, then one line for each figure, then the verdict.
+func (r *Report) WriteText(w io.Writer) error {
+	var text strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	r.writeTimeline(&text)
+	line("scenario: %s, seed %d: %s", r.Scenario, r.Seed, r.Setup)
+	line("events: %d delivered, %d commits, %d of them untimed, %d resyncs, %d verified by indigo", r.Events, r.Commits, r.Untimed, r.Resyncs, r.Verified)
+	n, c := r.Network, r.Consumers
+	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)
+	line("consumers: %d took %.2f GB, %d reconnects, %d ConsumerTooSlow, %d refused cursors", c.Count, float64(c.Bytes)/1e9, c.Reconnects, c.TooSlow, c.Refused)
+	line("faults: %d", len(r.Faults))
+	line("generator lag: p99 %v, max %v", r.LagP99, r.LagMax)
+	line("mean frame: %.0f bytes", r.MeanFrame)
+	line("offered: %.0f commits/s", r.Offered)
+	line("delivered: %.0f commits/s", r.Delivered)
+	for i, l := range []check.Latencies{r.All, r.Small} {
+		if name := []string{"latency", "small-host latency"}[i]; l.Receipts > 0 {
+			line("%s: p50 %v, p99 %v, worst-10s p99 %v (from %d s)", name, l.P50, l.P99, l.WorstP99, l.WorstAt)
+		}
+	}
+	for _, d := range r.Drains {
+		line("backlog at %.0f s: first event %.2f s, all hosts connected %.2f s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, d.AllConnected, d.CaughtUp, d.MeanwhileP99)
+		line("drain: %d commits, %.0f commits/s overall, %.0f commits/s steady", d.Commits, d.Rate, d.SteadyRate)
+	}
+	for _, replay := range r.Replays {
+		line("replay: %.0f events/s, first byte %v (%d events from %s)", replay.Rate, replay.FirstByte, replay.Events, replay.Edge)
+	}
+	if u := r.Usage; u != nil {
+		if u.DrainCPUPerCommit > 0 {
+			line("drain cpu: %.1f us/commit", u.DrainCPUPerCommit)
+		}
+		line("relay cpu: %.1f us/commit, %.2f s/GB delivered on edges", u.CPUPerCommit, u.CPUPerGB)
+		line("peak memory: %.0f MB in the largest of %d nodes", megabytes(slices.Max(u.PeakMemory)), len(u.PeakMemory))
+	}
+	for _, v := range r.Violations {
+		line("violation: %s: %d\n    %s", v.Rule, v.Count, strings.Join(v.Examples, "\n    "))
+	}
+	if len(r.Violations) == 0 {
+		line("checker: clean")
+	} else {
+		line("checker: FAILED")
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
+func (r *Report) writeTimeline(text *strings.Builder) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\nseconds\toffered/s\tdelivered/s\tp50\tp99\tsmall p99\tmemory\t  faults")
+	for i, w := range r.Timeline {
+		var faults []string
+		for _, f := range r.Faults {
+			if f.From < float64(w.To) && f.To >= float64(w.From) {
+				faults = append(faults, f.What)
+			}
+		}
+		memory := "-"
+		if r.Usage != nil {
+			memory = fmt.Sprintf("%.0f MB", megabytes(r.Usage.Memory[i]))
+		}
+		fmt.Fprintf(table, "%d-%d\t%.0f\t%.0f\t%v\t%v\t%v\t%s\t  %s\n", w.From, w.To, w.Offered, w.Delivered, w.P50, w.P99, w.SmallP99, memory, strings.Join(faults, "; "))
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+}
+
+func megabytes(n int64) float64 { return float64(n) / 1e6 }

@@ -1,0 +1,122 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// FaultKind is something done to a relay process or its disk.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Kill           FaultKind = "kill"
+	Stop           FaultKind = "stop"
+	RollingRestart FaultKind = "rolling_restart"
+	Pause          FaultKind = "pause"
+	Partition      FaultKind = "partition"
+	PartitionIn    FaultKind = "partition_in"
+	PartitionOut   FaultKind = "partition_out"
+	OldDisk        FaultKind = "old_disk"
+	EmptyDisk      FaultKind = "empty_disk"
+	FlipByte       FaultKind = "flip_byte"
+	FullDisk       FaultKind = "full_disk"
+)
+
+// FaultKinds lists every kind of fault.
+var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk}
+
+// Cuts reports whether the fault cuts links between nodes.
+func (k FaultKind) Cuts() bool { return k == Partition || k == PartitionIn || k == PartitionOut }
+
+// Destroys reports whether the fault takes away one copy of some data.
+func (k FaultKind) Destroys() bool { return k == OldDisk || k == EmptyDisk || k == FlipByte }
+
+// Targets of a fault, besides a node's number and a role.
+const (
+	Leader   = "leader"
+	Follower = "follower"
+	AnyNode  = "any"
+	AllNodes = "all"
+)
+
+// Fault is one scheduled fault. Faults may overlap.
+type Fault struct {
+	Kind FaultKind `yaml:"kind"`
+	// Target is leader, follower, any, all, a role or a node's number. Empty means any.
+	Target string        `yaml:"target"`
+	At     time.Duration `yaml:"at"`
+	For    time.Duration `yaml:"for"`
+}
+
+// RandomFaults draws faults from the scenario's seed, one after another, until the load ends.
+type RandomFaults struct {
+	// Gap is the mean time from a recovery to the next fault. Zero draws none.
+	Gap time.Duration `yaml:"gap"`
+	// For is the mean length of a fault.
+	For time.Duration `yaml:"for"`
+	// Kinds to draw from. Empty means all.
+	Kinds []FaultKind `yaml:"kinds"`
+	// KillAll is the share of faults that kill every node at once.
+	KillAll float64 `yaml:"kill_all"`
+	// Second is the share of faults whose recovery is hit by another kill or pause.
+	Second float64 `yaml:"second"`
+}
+
+// Drawable returns the kinds that can be drawn, and none if no faults are drawn.
+func (r RandomFaults) Drawable() []FaultKind {
+	switch {
+	case r.Gap == 0:
+		return nil
+	case len(r.Kinds) == 0:
+		return FaultKinds
+	}
+	return r.Kinds
+}
+
+// PossibleFaults returns the kinds of fault that the run can meet.
+func (r Run) PossibleFaults() []FaultKind {
+	kinds := slices.Clone(r.RandomFaults.Drawable())
+	for _, fault := range r.Faults {
+		kinds = append(kinds, fault.Kind)
+	}
+	return kinds
+}
+
+func (s *Scenario) validateFaults() error {
+	nodes := len(s.Relay.EachNode())
+	errs := []error{
+		within("random_faults.gap", s.RandomFaults.Gap, 0, maxDuration),
+		within("random_faults.for", s.RandomFaults.For, time.Millisecond, maxDuration),
+		within("random_faults.kill_all", s.RandomFaults.KillAll, 0, 1),
+		within("random_faults.second", s.RandomFaults.Second, 0, 1),
+	}
+	for _, kind := range s.RandomFaults.Kinds {
+		errs = append(errs, oneOf("random_faults.kinds", kind, FaultKinds))
+	}
+	for i, fault := range s.Faults {
+		errs = append(errs, fault.validate(fmt.Sprintf("faults[%d].", i), nodes, s.Load.Length()))
+	}
+	for _, kind := range s.PossibleFaults() {
+		if nodes < 3 && (kind.Cuts() || kind.Destroys()) {
+			errs = append(errs, fmt.Errorf("the fault %s needs a cluster of three nodes or more", kind))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (f Fault) validate(name string, nodes int, length time.Duration) error {
+	errs := []error{oneOf(name+"kind", f.Kind, FaultKinds), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	if number, err := strconv.Atoi(f.Target); err == nil {
+		errs = append(errs, within(name+"target", number, 0, nodes-1))
+	} else if f.Target != "" {
+		errs = append(errs, oneOf(name+"target", f.Target, append([]string{Leader, Follower, AnyNode, AllNodes}, Roles...)))
+	}
+	if f.Target == AllNodes && f.Kind.Destroys() {
+		errs = append(errs, fmt.Errorf("%skind %s on all nodes would destroy every copy", name, f.Kind))
+	}
+	return errors.Join(errs...)
+}

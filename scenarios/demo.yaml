@@ -1,0 +1,9 @@
+# Three nodes and a small network, to watch. It runs until Ctrl-C, or for four hours.
+name: demo
+network: {hosts: 200, accounts: 20000, replay_memory: 128MB, replay_disk: 0}
+load: {rate: 500, duration: 4h}
+relay:
+  nodes: [{count: 3}]
+  retention: 2m
+consumers: [{name: live, count: 3}]
+expect: {settle: 5s}

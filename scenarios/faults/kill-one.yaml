@@ -1,0 +1,9 @@
+# A lone node is killed twice and stopped once. Every delivered event must replay, and no commit may be lost.
+name: kill-one
+network: {hosts: 100, accounts: 5000}
+load: {rate: 500, duration: 20s}
+consumers: [{name: live, count: 2}]
+faults:
+  - {kind: kill, at: 4s, for: 1s}
+  - {kind: kill, at: 10s}
+  - {kind: stop, at: 15s, for: 1s}

@@ -1,0 +1,10 @@
+# About a hundred faults at random, one node at a time.
+name: random-faults
+network: {hosts: 2000, accounts: 200000}
+load: {rate: 6000, duration: 15m}
+relay:
+  nodes: [{count: 3}]
+  retention: 2m
+consumers: [{name: live, count: 3}]
+random_faults: {gap: 3s, for: 3s}
+expect: {worst_p99: 2s}
