@@ -36,3 +36,43 @@ func BenchmarkReplay(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkTree sends 50 events at a time to a consumer on each of 200 edges.
+func BenchmarkTree(b *testing.B) {
+	edges := startTree(b, 200)
+	log := edges[0].log
+	var consumers []*client
+	for _, e := range edges {
+		consumers = append(consumers, e.connect(b, "", 0))
+	}
+	orderReads := log.orderReads.Load()
+	sequenced := 0
+	for b.Loop() {
+		sequenced += int(log.sequence(log.payload(50, 100), 0, 50).Location.Length)
+		for _, c := range consumers {
+			c.expectAll()
+		}
+	}
+	b.ReportMetric(float64(log.payloadBytes.Load())/float64(sequenced), "copies-read")
+	b.ReportMetric(float64(log.orderReads.Load()-orderReads)/float64(b.N), "order-reads/op")
+}
+
+// BenchmarkMend times an event that is sequenced just as a child's parent fails.
+func BenchmarkMend(b *testing.B) {
+	for _, name := range []string{"dies", "stops", "answers but never moves"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				edges := startTree(b, 4)
+				parent, child := edges[0], edges[3]
+				c := child.connect(b, "", 0)
+				child.log.add(1, 5, 100)
+				c.expectAll()
+				b.StartTimer()
+				parentFaults[name](parent)
+				child.log.add(1, 5, 100)
+				c.expectAll()
+			}
+		})
+	}
+}
