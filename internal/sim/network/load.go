@@ -61,10 +61,12 @@ func (n *Network) write(turn layout.Turn, start time.Time) {
 	if backlog {
 		label.At = time.Now()
 	}
+	shape := n.shape
+	shape.Luck = uint64(turn.Luck)
 	n.store.Edit(host, turn.Account, func(s *accounts.Session) {
 		s.Known = s.Known || directoryUp
 		label.Untimed = backlog || !healthy || !s.Known
-		s.Commit(accounts.Write{Label: label, Shape: n.shape})
+		s.Commit(accounts.Write{Label: label, Shape: shape})
 		if !healthy || !directoryUp || float64(turn.Luck) >= n.scenario.Load.OtherEvents*math.MaxUint32 {
 			return
 		}

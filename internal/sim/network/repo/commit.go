@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -34,6 +35,8 @@ type Shape struct {
 	Flavour     Flavour
 	// PathTwice makes the commit create a record and then update it.
 	PathTwice bool
+	// Luck seeds the draw of the usual mix. Zero leaves that to the rev.
+	Luck uint64
 }
 
 // Write makes the commit with the given rev. The ten low bits of rev must be below 800, since new keys count up from it.
@@ -65,7 +68,7 @@ func (r *Repo) First(ring *keys.Ring, rev mst.TID) *Commit {
 
 // chooseOps draws the usual mix: 98% of commits have one op, and of the ops 93% create, 6% delete and 1% update.
 func (r *Repo) chooseOps(tree mst.Tree, rev mst.TID, shape Shape) []Op {
-	random := rand.New(rand.NewPCG(uint64(rev), uint64(r.Key.Account)))
+	random := rand.New(rand.NewPCG(cmp.Or(shape.Luck, uint64(rev)), uint64(r.Key.Account)))
 	record := func(key mst.Key) mst.Record {
 		return newRecord(key, rev, r.Key.Account, shape.RecordBytes, shape.Flavour)
 	}

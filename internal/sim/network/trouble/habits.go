@@ -16,7 +16,7 @@ var habitScripts = map[string]script{
 	"habit/float":              harmless(func(w *accounts.Write) { w.Ops, w.Flavour = 1, repo.WithFloat }),
 	"habit/invalid_utf8":       harmless(func(w *accounts.Write) { w.Ops, w.Flavour = 1, repo.WithInvalidUTF8 }),
 	"habit/path_twice":         broken(habit(func(w *accounts.Write) { w.PathTwice, w.RecordBytes = true, 0 })),
-	"habit/incomplete_proof":   broken(habit(func(w *accounts.Write) { w.Spoil = func(c *repo.Commit) { c.Proof = c.Proof[:len(c.Proof)-1] } })),
+	"habit/incomplete_proof":   broken(habit(cutProof)),
 	"habit/clock_behind":       wrongClock(-24 * time.Hour),
 	"habit/clock_ahead":        wrongClock(2 * time.Minute),
 	// With a clock before 1970, each rev is the last one plus one.
@@ -44,6 +44,12 @@ func habit(alter func(*accounts.Write)) func(*actor) {
 // harmless is a habit whose commits a relay must deliver like any others.
 func harmless(alter func(*accounts.Write)) script {
 	return script{target: layout.Account, timed: true, play: struck(habit(alter))}
+}
+
+// cutProof keeps only the root, which is too little for eight new keys. Dropping one node is not enough: a proof has some to spare.
+func cutProof(w *accounts.Write) {
+	w.Shape = repo.Shape{Ops: 8}
+	w.Spoil = func(c *repo.Commit) { c.Proof = c.Proof[:1] }
 }
 
 func wrongClock(skew time.Duration) script {
