@@ -16,7 +16,7 @@ type Core struct {
 	queries fifo[*line]   // lines that want their stored identity
 	looking fifo[*Source] // hosts that want a lookup and can afford one
 
-	stalled map[*line]struct{}
+	stalled map[*Source]struct{}
 	buffer  buffer
 	batcher batcher
 }
@@ -28,7 +28,7 @@ type lineKey struct {
 
 // NewCore returns a core that knows no host and no identity.
 func NewCore(now time.Time) *Core {
-	return &Core{cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*line]struct{}{}}
+	return &Core{cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*Source]struct{}{}}
 }
 
 // NewSource introduces a host. Unlike the other methods it is safe to call from any goroutine.

@@ -85,7 +85,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 // Stored takes the answer to a query, which has an entry for each DID.
 func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) {
 	for i, l := range q.lines {
-		if l.source.dropped || l.unsure == 0 {
+		if l.source.dropped || l.unsure() == 0 {
 			l.querying = false
 			continue
 		}
@@ -115,14 +115,14 @@ func (c *Core) owe(l *line, after, now time.Time) {
 	c.pursue(l, now)
 }
 
-func (l *line) wantsLookup() bool { return l.unsure > 0 || !l.stall.owed.IsZero() }
+func (l *line) wantsLookup() bool { return l.unsure() > 0 || !l.stall.owed.IsZero() }
 
 // pursue queues a stalled line's next lookup, if it is due.
 func (c *Core) pursue(l *line, now time.Time) {
 	st, s := l.stall, l.source
 	if !st.looking && l.wantsLookup() && retryDue(st.since, st.looked, now) {
 		st.looking = true
-		if st.denied || l.unsure == 0 {
+		if st.denied || l.unsure() == 0 {
 			s.retries.push(l)
 		} else {
 			s.lookups.push(l)
@@ -201,15 +201,15 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 
 func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	l, st := lookup.line, lookup.line.stall
-	before, unsure := l.identity, l.unsure
+	before, unsure := l.identity, l.unsure()
 	c.learn(l, c.cache.put(l.did, id, lookup.began.Add(model.IdentityLifetime(l.did))), now)
-	if l.identity.host == l.source.name && (l.identity != before || l.unsure < unsure) {
+	if l.identity.host == l.source.name && (l.identity != before || l.unsure() < unsure) {
 		l.source.failures.add(-failureCost, now)
 	}
 	if !st.owed.After(lookup.began) {
 		st.owed = time.Time{}
 	}
-	st.expired, st.answered, st.denied = model.Identity{}, lookup.began, l.unsure > 0
+	st.expired, st.answered, st.denied = model.Identity{}, lookup.began, l.unsure() > 0
 	for _, it := range l.items {
 		switch {
 		case it.stage != doubted || it.Read.After(lookup.began):

@@ -16,16 +16,17 @@ type line struct {
 	did    string
 	items  []*Item
 
-	identity identity
-	unsure   int  // items that need an identity
-	querying bool // its stored identity has been asked for
+	identity           identity
+	unchecked, doubted int  // items at those stages
+	querying           bool // its stored identity has been asked for
 
 	// The last item that verified, and with which key.
 	provenSerial uint64
 	provenKey    sig.Key
 
-	stall *stall // set while the line has business with the directory
-	held  int    // bytes in the waiting buffer
+	stall  *stall // set while the line has business with the directory
+	listed bool   // it is in its source's stalls
+	held   int    // bytes in the waiting buffer
 }
 
 func (c *Core) line(s *Source, did string) *line {
@@ -39,11 +40,11 @@ func (c *Core) line(s *Source, did string) *line {
 
 func (c *Core) join(it *Item, now time.Time) {
 	l := it.line
-	if l.stall != nil && l.unsure > 0 {
+	if l.stall != nil && l.unsure() > 0 {
 		c.buffer.hold(it)
 	}
 	l.items = append(l.items, it)
-	l.unsure++
+	l.unchecked++
 	switch id, ok := c.cache.get(l.did, now); {
 	case !ok:
 		c.query(l)
@@ -56,16 +57,25 @@ func (c *Core) join(it *Item, now time.Time) {
 }
 
 func (it *Item) enter(next stage) {
-	if it.stage.needsIdentity() {
-		it.line.unsure--
+	switch it.stage {
+	case unchecked:
+		it.line.unchecked--
+	case doubted:
+		it.line.doubted--
 	}
-	if it.stage = next; next.needsIdentity() {
-		it.line.unsure++
+	if it.stage = next; next == doubted {
+		it.line.doubted++
 	}
 }
 
+// unsure counts the items that need an identity.
+func (l *line) unsure() int { return l.unchecked + l.doubted }
+
 // learn judges a line's waiting items by a newer identity.
 func (c *Core) learn(l *line, id identity, now time.Time) {
+	if id == l.identity && l.unchecked == 0 {
+		return
+	}
 	l.identity = id
 	for _, it := range l.items {
 		if it.stage.needsIdentity() {
@@ -150,7 +160,7 @@ func (c *Core) advance(l *line, now time.Time) {
 		l.items[0], l.items = nil, l.items[1:]
 		c.emit(it, now)
 	}
-	if l.stall != nil && l.unsure == 0 && l.stall.settled() {
+	if l.stall != nil && l.unsure() == 0 && l.stall.settled() {
 		c.resume(l)
 	}
 	if len(l.items) == 0 && l.stall == nil {

@@ -36,6 +36,7 @@ type Source struct {
 
 	held   int // bytes in the waiting buffer
 	paused bool
+	stalls fifo[*line] // in the order in which Tick visits them; some have resumed
 
 	lookups, retries fifo[*line]
 	looking          bool // it is in the rota for lookups

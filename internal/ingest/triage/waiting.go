@@ -8,6 +8,9 @@ import (
 // TickInterval is how often Tick is to be called.
 const TickInterval = 100 * time.Millisecond
 
+// visitsPerTick keeps a host with very many waiting accounts from making Tick slow for all.
+const visitsPerTick = 512
+
 // Bounds on what waits for the directory, in bytes.
 const (
 	accountShare = 8 << 20
@@ -78,8 +81,12 @@ func (b *buffer) regulate(s *Source) {
 func (c *Core) open(l *line, now time.Time) *stall {
 	if l.stall == nil {
 		l.stall = &stall{since: now, queried: now}
-		c.stalled[l] = struct{}{}
 		c.buffer.charge(l, stallCost)
+	}
+	if !l.listed {
+		l.listed = true
+		l.source.stalls.push(l)
+		c.stalled[l.source] = struct{}{}
 	}
 	return l.stall
 }
@@ -97,7 +104,6 @@ func (c *Core) suspend(l *line, now time.Time) *stall {
 
 func (c *Core) resume(l *line) {
 	l.stall = nil
-	delete(c.stalled, l)
 	c.buffer.charge(l, -stallCost)
 }
 
@@ -106,21 +112,39 @@ func (c *Core) Waiting() int { return c.buffer.waiting }
 
 // Tick repeats the questions that are due, and makes room in the waiting buffer.
 func (c *Core) Tick(now time.Time) {
-	for l := range c.stalled {
-		if l.source.dropped {
-			delete(c.lines, lineKey{l.source, l.did})
-			c.resume(l)
-			continue
+	for s := range c.stalled {
+		c.buffer.regulate(s)
+		c.enrol(s, now)
+		for left, visits := s.stalls.len(), 0; left > 0 && visits < visitsPerTick; left-- {
+			l := s.stalls.pop()
+			// A line that only waits for its lookup's turn needs no visit.
+			if l.stall != nil && (len(l.items) > 0 || !l.stall.looking || s.dropped) {
+				visits++
+				c.visit(l, now)
+			}
+			if l.listed = l.stall != nil; l.listed {
+				s.stalls.push(l)
+			}
 		}
-		if st := l.stall; l.unsure > 0 && !st.lastDoubt.IsZero() && retryDue(st.lastDoubt, st.queried, now) {
-			c.query(l)
+		if s.stalls.len() == 0 {
+			delete(c.stalled, s)
 		}
-		c.buffer.regulate(l.source)
-		c.shed(l, now)
-		c.trim(l, now)
-		c.pursue(l, now)
-		c.advance(l, now)
 	}
+}
+
+func (c *Core) visit(l *line, now time.Time) {
+	if l.source.dropped {
+		delete(c.lines, lineKey{l.source, l.did})
+		c.resume(l)
+		return
+	}
+	if st := l.stall; l.doubted > 0 && retryDue(st.lastDoubt, st.queried, now) {
+		c.query(l)
+	}
+	c.shed(l, now)
+	c.trim(l, now)
+	c.pursue(l, now)
+	c.advance(l, now)
 }
 
 // shed refuses doubted events early when their host's share is filling up, so
@@ -128,7 +152,7 @@ func (c *Core) Tick(now time.Time) {
 // refusal or the change of host marks its account.
 func (c *Core) shed(l *line, now time.Time) {
 	s, st := l.source, l.stall
-	if s.held <= c.buffer.share()/2 {
+	if l.doubted == 0 || s.held <= c.buffer.share()/2 {
 		return
 	}
 	for _, it := range l.items {
