@@ -23,9 +23,11 @@ const (
 	queryLimit = 1024
 
 	// A lookup that teaches nothing costs its host failureCost: a burst of 500,
-	// then 100 a second. Retries may use only half of the burst, so that a host's
-	// new accounts go before those that moved away.
+	// then 100 a second. A quick answer shows a directory that is near and has
+	// time to spare, and costs less. Retries may use only half of the burst, so
+	// that a host's new accounts go before those that moved away.
 	failureCost     = 10 * time.Millisecond
+	leastCost       = 200 * time.Microsecond
 	failuresAllowed = 5 * time.Second
 	lookupsPerHost  = 128
 )
@@ -203,9 +205,11 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	l, st := lookup.line, lookup.line.stall
 	before, unsure := l.identity, l.unsure()
 	c.learn(l, c.cache.put(l.did, id, lookup.began.Add(model.IdentityLifetime(l.did))), now)
+	cost := min(max(now.Sub(lookup.began)/4, leastCost), failureCost)
 	if l.identity.host == l.source.name && (l.identity != before || l.unsure() < unsure) {
-		l.source.failures.add(-failureCost, now)
+		cost = 0
 	}
+	l.source.failures.add(cost-failureCost, now) // it paid in full when the lookup began
 	if !st.owed.After(lookup.began) {
 		st.owed = time.Time{}
 	}

@@ -181,6 +181,7 @@ func TestFloodsDoNotKeepAHostPaused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, h := twoAccounts()
 			elsewhere := w.host("new.example")
+			w.roundTrip = 50 * time.Millisecond
 			h.cost = 20_000
 			for i := range 5000 {
 				did := fmt.Sprint("did:plc:", i%accounts)
@@ -188,7 +189,7 @@ func TestFloodsDoNotKeepAHostPaused(t *testing.T) {
 					w.know(did, elsewhere, key1)
 				}
 				if h.commit(did, key1); h.paused {
-					w.pass(TickInterval)
+					w.pass(time.Second)
 					require.False(t, h.paused)
 				} else if i%100 == 0 {
 					w.settle()
@@ -204,17 +205,20 @@ func TestFloodsDoNotKeepAHostPaused(t *testing.T) {
 
 func TestOnlyFailedLookupsAreSlowed(t *testing.T) {
 	w, honest := twoAccounts()
+	w.roundTrip = 50 * time.Millisecond
 	flooder := w.host("flood.example")
 	for i := range 3000 {
 		flooder.commit(fmt.Sprint("did:plc:fake", i), key1)
 		w.publish(fmt.Sprint("did:plc:real", i), honest, key1)
 		honest.commit(fmt.Sprint("did:plc:real", i), key1)
 	}
-	w.settle()
+	w.pass(3 * time.Second)
 	require.EqualValues(t, 3000, honest.settled.Cursor)
-	require.Len(t, w.lookups, 3000+int(failuresAllowed/failureCost))
-	w.pass(30 * time.Second)
-	require.Len(t, w.lookups, 6000)
+	require.InDelta(t, 3000+500+3*100, len(w.lookups), 20)
+
+	w.roundTrip = 0
+	w.pass(time.Second)
+	require.Len(t, w.lookups, 6000, "a near directory is asked faster")
 }
 
 func TestWaitingIsBoundedAcrossHosts(t *testing.T) {

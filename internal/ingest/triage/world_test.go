@@ -22,8 +22,10 @@ type world struct {
 	directory map[string]model.Identity
 	stored    map[string]control.StoredIdentity
 	down      bool
+	roundTrip time.Duration // to the directory
 	lookups   map[string]int
 	queried   int
+	asked     []*Lookup
 
 	hosts   map[model.HostID]*testHost
 	claims  []model.Claim
@@ -156,14 +158,24 @@ func (w *world) settle() {
 			for _, it := range group {
 				w.verified(it)
 			}
-		} else if l := w.core.NextLookup(w.now); l != nil {
-			w.answerLookup(l)
-		} else {
+		} else if !w.answerLookups() {
 			w.now = w.now.Add(batchGap)
 			w.commitBatches()
 			return
 		}
 	}
+}
+
+// answerLookups answers those begun a round trip ago, and reports whether there were any.
+func (w *world) answerLookups() (answered bool) {
+	for l := w.core.NextLookup(w.now); l != nil; l = w.core.NextLookup(w.now) {
+		w.asked = append(w.asked, l)
+	}
+	for ; len(w.asked) > 0 && w.now.Sub(w.asked[0].began) >= w.roundTrip; w.asked = w.asked[1:] {
+		w.answerLookup(w.asked[0])
+		answered = true
+	}
+	return answered
 }
 
 func (w *world) pass(d time.Duration) {
