@@ -1,6 +1,5 @@
 // Package k256 checks ECDSA signatures on secp256k1 with precomputed multiples of
-// the key. Field and point arithmetic are gnark-crypto's; this package only
-// chooses which points to add.
+// the key. All arithmetic on field elements and scalars is gnark-crypto's.
 //
 // It runs in variable time, so it is for public data only, and it does not check
 // for low S.

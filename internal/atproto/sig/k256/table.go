@@ -34,7 +34,7 @@ func newTable(p *secp256k1.G1Affine, shape Shape, digits int) table {
 		if row > 0 {
 			base = twice
 			for range shape.RowBits - 1 {
-				base.DoubleAssign()
+				double(&base)
 			}
 		}
 		twice.Double(&base)
@@ -114,7 +114,7 @@ func (t *term) addColumn(sum *secp256k1.G1Jac, step int) {
 		if t.timesLambda {
 			point.X.Mul(&point.X, &beta)
 		}
-		sum.AddMixed(&point)
+		add(sum, &point)
 	}
 }
 
@@ -126,7 +126,7 @@ func sumOf(terms []term) (sum secp256k1.G1Jac) {
 	}
 	for step := steps - 1; step >= 0; step-- {
 		if !sum.Z.IsZero() {
-			sum.DoubleAssign()
+			double(&sum)
 		}
 		for i := range terms {
 			terms[i].addColumn(&sum, step)

@@ -1,0 +1,30 @@
+package sig
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/bluesky-social/indigo/atproto/atcrypto"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyASecondValidSignatureCachesAKey(t *testing.T) {
+	private, err := atcrypto.GeneratePrivateKeyK256()
+	require.NoError(t, err)
+	public, err := private.PublicKey()
+	require.NoError(t, err)
+	key, err := ParseDIDKey(public.DIDKey())
+	require.NoError(t, err)
+	signature, err := private.HashAndSign(nil)
+	require.NoError(t, err)
+
+	verifier := NewVerifier()
+	for _, cached := range []bool{false, true} {
+		for range 3 {
+			require.ErrorIs(t, verifier.Verify(key, [32]byte{}, signature), ErrInvalid)
+		}
+		require.Zero(t, verifier.cache.Len())
+		require.NoError(t, verifier.Verify(key, sha256.Sum256(nil), signature))
+		require.Equal(t, cached, verifier.cache.Contains(key))
+	}
+}
