@@ -57,6 +57,7 @@ type run struct {
 	nodes     []launch.Member
 	meter     *meter
 
+	offeredHosts   int
 	crawled, start time.Time
 	// These readings are taken at the edges of the backlog's drain and of the load.
 	beforeCrawl, beforeLoad, afterLoad reading

@@ -84,7 +84,7 @@ func (r *run) takeReading(ctx context.Context) (reading, error) {
 
 // warmUp waits for the hosts to be connected and the backlog to be delivered.
 func (r *run) warmUp(ctx context.Context) (err error) {
-	hosts, backlog := int64(r.Scenario.Network.Hosts), int64(r.Scenario.Load.Backlog)
+	hosts, backlog := int64(r.offeredHosts), int64(r.Scenario.Load.Backlog)
 	if err := r.await(ctx, connectPatience, func(l look) int64 { return l.sent.Connected }, func(l look) bool { return l.sent.Connected >= hosts }); err != nil {
 		return err
 	}
@@ -107,6 +107,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := forEach(r.workers(), func(c *worker.Client) error { return c.Begin(ctx, r.start) }); err != nil {
 		return err
 	}
+	go r.passOnCrawls(ctx)
 	striking, stopStriking := context.WithCancel(ctx)
 	defer stopStriking()
 	faults := make(chan error, 1)

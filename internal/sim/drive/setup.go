@@ -2,11 +2,9 @@ package drive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -201,44 +199,4 @@ func liveConsumersConnected(ctx context.Context, pool *worker.ConsumersClient) e
 		}
 	}
 	return err
-}
-
-// crawl tells the relay of every host.
-func (r *run) crawl(ctx context.Context) error {
-	hosts, err := r.parts[0].Hosts(ctx)
-	if err != nil {
-		return err
-	}
-	r.meter = startMeter(ctx, r.nodes)
-	r.beforeCrawl, r.crawled = reading{cpu: r.meter.read(ctx)}, time.Now()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	_ = forEach(hosts, func(host string) error { // the first failure is the context's cause
-		if err := r.requestCrawl(ctx, host); err != nil {
-			giveUp(fmt.Errorf("ask the relay to crawl %s: %w", host, err))
-		}
-		return nil
-	})
-	return context.Cause(ctx)
-}
-
-func (r *run) requestCrawl(ctx context.Context, host string) error {
-	var refusal error
-	err := pace.Retry(ctx, reachLimit, func() error {
-		err := r.nodes[rand.IntN(len(r.nodes))].RequestCrawl(ctx, host)
-		status, answered := errors.AsType[*admin.StatusError](err)
-		switch {
-		case !answered || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests:
-			return err
-		case status.Code == http.StatusUnauthorized:
-			refusal = fmt.Errorf("%w; set DRIFTWOOD_ADMIN_PASSWORD to the relay's", err)
-		case status.Code == http.StatusBadRequest && len(r.Scenario.Misbehaviour) > 0:
-			// Some hosts are meant to be refused. If this one is not, the checker finds its commits lost.
-			r.say("refused: %s: %v", host, err)
-		default:
-			refusal = err
-		}
-		return nil
-	})
-	return errors.Join(err, refusal)
 }

@@ -108,7 +108,7 @@ func (c *cut) opened(p ports) bool {
 func (c *cut) learnSockets() {
 	var sockets procfs.NetTCP
 	if fs, err := procfs.NewDefaultFS(); err == nil {
-		sockets, _ = fs.NetTCP()
+		sockets, _ = fs.NetTCP() //nolint:staticcheck // deprecated for its speed, and read only when a link is cut
 	}
 	var held []string
 	if proc, err := c.node.proc(); err == nil {

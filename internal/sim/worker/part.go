@@ -14,6 +14,8 @@ import (
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
+const maxCrawls = 4096
+
 // PartStatus is the state of one network part.
 type PartStatus struct {
 	// Fingerprint stands for the scenario that the part runs, and its place in the network.
@@ -35,6 +37,8 @@ type Part struct {
 	*network.Network
 	stopLoad context.CancelFunc
 	loading  sync.WaitGroup
+	// crawls holds the hosts that the coordinator is to offer to the relay.
+	crawls chan string
 
 	mu     sync.Mutex
 	ready  bool
@@ -45,7 +49,7 @@ type Part struct {
 // StartPart starts one part. It calls exit when the coordinator has finished with it.
 func StartPart(ctx context.Context, s *scenario.Scenario, opts network.Options, exit func()) (*Part, error) {
 	load, stopLoad := context.WithCancel(ctx)
-	p := &Part{stopLoad: stopLoad, status: PartStatus{Fingerprint: Fingerprint(s, opts.Part, len(opts.Parts))}}
+	p := &Part{stopLoad: stopLoad, crawls: make(chan string, maxCrawls), status: PartStatus{Fingerprint: Fingerprint(s, opts.Part, len(opts.Parts))}}
 	mux := newMux(exit)
 	handle(mux, "status", whenReady(p, func(nothing) (PartStatus, error) {
 		p.status.Stats = p.Stats()
@@ -54,7 +58,11 @@ func StartPart(ctx context.Context, s *scenario.Scenario, opts network.Options, 
 	handle(mux, "hosts", whenReady(p, func(nothing) ([]string, error) { return p.Hosts(), nil }))
 	handle(mux, "begin", whenReady(p, func(start int64) (nothing, error) { return false, p.begin(load, time.UnixMicro(start)) }))
 	handle(mux, "stop", func(nothing) (nothing, error) { stopLoad(); return false, nil })
+	handle(mux, "crawls", func(nothing) ([]string, error) { return p.takeCrawls(), nil })
 	opts.Control = mux
+	if opts.Part == 0 {
+		opts.RequestCrawl = p.wantCrawl
+	}
 	started, err := network.Start(ctx, s, opts)
 	if err != nil {
 		stopLoad()
@@ -93,6 +101,27 @@ func (p *Part) begin(ctx context.Context, start time.Time) error {
 	return nil
 }
 
+func (p *Part) wantCrawl(ctx context.Context, host string) error {
+	select {
+	case p.crawls <- host:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *Part) takeCrawls() (hosts []string) {
+	for len(hosts) < maxCrawls {
+		select {
+		case host := <-p.crawls:
+			hosts = append(hosts, host)
+		default:
+			return hosts
+		}
+	}
+	return hosts
+}
+
 // Close ends the load and the part.
 func (p *Part) Close() error {
 	p.stopLoad()
@@ -111,6 +140,11 @@ func (c *PartClient) Status(ctx context.Context) (PartStatus, error) {
 // Hosts returns the names of the hosts of all parts.
 func (c *PartClient) Hosts(ctx context.Context) ([]string, error) {
 	return call[[]string](ctx, &c.Client, "hosts", nothing(false))
+}
+
+// Crawls returns the hosts that have asked to be offered to the relay since the last call.
+func (c *PartClient) Crawls(ctx context.Context) ([]string, error) {
+	return call[[]string](ctx, &c.Client, "crawls", nothing(false))
 }
 
 // StopLoad ends the load early. The hosts go on serving.

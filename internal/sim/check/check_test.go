@@ -1,0 +1,173 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+func TestBrokenHistories(t *testing.T) {
+	gap := func(w *world) { w.feed[1] = w.sync(w.feed[1]) }
+	mayResync := func(w *world) { w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true}} }
+	for name, c := range map[string]struct {
+		change func(*world)
+		want   []check.Rule
+	}{
+		"nothing wrong":      {func(*world) {}, nil},
+		"nothing delivered":  {func(w *world) { w.feed = nil }, []check.Rule{check.Lost, check.Stuck, check.Timely, check.InvalidRun}},
+		"a commit lost":      {func(w *world) { w.feed = slices.Delete(w.feed, 1, 2) }, []check.Rule{check.Lost, check.Chain, check.Timely}},
+		"the first one lost": {func(w *world) { w.feed = w.feed[1:] }, []check.Rule{check.Lost, check.Timely}},
+		"the last one lost":  {func(w *world) { w.feed = w.feed[:commits-1] }, []check.Rule{check.Lost, check.Stuck, check.Timely}},
+		"a commit twice":     {func(w *world) { w.feed = slices.Insert(w.feed, 2, w.feed[1]) }, []check.Rule{check.Duplicate}},
+		"two swapped":        {func(w *world) { w.feed[1], w.feed[2] = w.feed[2], w.feed[1] }, []check.Rule{check.Chain}},
+		"a wrong since":      {func(w *world) { w.feed[1].since-- }, []check.Rule{check.Chain}},
+		"a wrong prevData":   {func(w *world) { w.feed[1].prevData++ }, []check.Rule{check.Chain}},
+		"changed blocks":     {func(w *world) { w.feed[1].padding = "x" }, []check.Rule{check.Chain, check.Lost, check.Timely}},
+		"a forgery":          {func(w *world) { w.ledger.Events[1].Verdict = record.Forged }, []check.Rule{check.Chain}},
+		"the old host":       {func(w *world) { w.ledger.Events[1].Verdict = record.WrongHost }, []check.Rule{check.RightHost}},
+		"a copy from the old host too": {func(w *world) {
+			w.ledger.Events = slices.Insert(w.ledger.Events, 0, w.ledger.Events[0])
+			w.ledger.Events[0].Verdict = record.WrongHost
+		}, nil},
+		"an unknown account":   {func(w *world) { w.feed = append(w.feed, event{kind: "#identity", did: "did:web:nobody.test"}) }, []check.Rule{check.Chain}},
+		"a needless #sync":     {func(w *world) { w.feed = append(w.feed, w.sync(w.feed[commits-1])) }, []check.Rule{check.Resync}},
+		"a #sync for a commit": {gap, []check.Rule{check.Resync, check.Lost, check.Timely}},
+		"a #sync for a gap":    {func(w *world) { gap(w); mayResync(w) }, nil},
+		"a #sync backwards":    {func(w *world) { mayResync(w); w.feed = append(w.feed, w.sync(w.feed[1])) }, []check.Rule{check.Chain}},
+		"a #sync of a forgery": {func(w *world) { gap(w); mayResync(w); w.ledger.Events[1].Verdict = record.Forged }, []check.Rule{check.Chain}},
+		"an invented #account": {func(w *world) { w.feed = append(w.feed, event{kind: "#account", did: w.feed[0].did, active: true}) }, []check.Rule{check.Chain}},
+		"left inactive":        {func(w *world) { mayResync(w); w.feed = append(w.feed, event{kind: "#account", did: w.feed[0].did}) }, []check.Rule{check.Stuck}},
+		"an #identity lost": {func(w *world) {
+			w.ledger.Events = append(w.ledger.Events, record.Event{Kind: record.Identity, Verdict: record.Must, Scheduled: start})
+		}, []check.Rule{check.Lost}},
+		"too late":              {func(w *world) { w.delay = func(int) time.Duration { return 3 * time.Second } }, []check.Rule{check.Timely}},
+		"a small replay window": {func(w *world) { w.ledger.Stats.Outdated = 1 }, []check.Rule{check.InvalidRun}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			c.change(w)
+			rules, _ := w.judge()
+			assert.ElementsMatch(t, c.want, rules)
+		})
+	}
+}
+
+func TestOtherConsumers(t *testing.T) {
+	const outdated, future = consumer.OutdatedCursor, consumer.FutureCursor
+	all := func(w *world) [][]byte { return w.frames() }
+	none := func(*world) [][]byte { return nil }
+	trimmed := func(w *world) [][]byte { return append([][]byte{w.info(outdated)}, w.frames()[5:]...) }
+	for name, c := range map[string]struct {
+		cursor    int64
+		frames    func(*world) [][]byte
+		ended     string
+		retention time.Duration
+		want      check.Rule
+	}{
+		"the same":      {frames: all},
+		"from a cursor": {cursor: 5, frames: func(w *world) [][]byte { return w.frames()[5:] }},
+		"other bytes": {want: check.SameBytes, frames: func(w *world) [][]byte {
+			other := *w
+			other.feed = slices.Clone(w.feed)
+			other.feed[3].padding = "x"
+			return other.frames()
+		}},
+		"a seq again":           {frames: func(w *world) [][]byte { return append(w.frames(), w.frames()[3]) }, want: check.SameBytes},
+		"the cursor's own":      {cursor: 1, frames: all, want: check.SameBytes},
+		"garbage":               {frames: func(w *world) [][]byte { return append(w.frames(), []byte{0xff}) }, want: check.SameBytes},
+		"a skip":                {frames: func(w *world) [][]byte { return slices.Delete(w.frames(), 3, 4) }, want: check.NoSkip},
+		"a late start":          {frames: func(w *world) [][]byte { return w.frames()[1:] }, want: check.NoSkip},
+		"a silent stop":         {frames: func(w *world) [][]byte { return w.frames()[:5] }, want: check.NoSkip},
+		"trimmed in time":       {frames: trimmed, retention: time.Minute},
+		"trimmed too soon":      {frames: trimmed, want: check.SameBytes},
+		"moved, not refused":    {cursor: 2, frames: trimmed, retention: time.Minute, want: check.NoSkip},
+		"refused in time":       {cursor: 2, frames: none, ended: outdated, retention: time.Minute},
+		"refused too soon":      {cursor: 2, frames: none, ended: outdated, want: check.SameBytes},
+		"a future cursor":       {cursor: 999, frames: none, ended: future},
+		"a future one accepted": {cursor: 999, frames: none, want: check.NoSkip},
+		"a seq forgotten":       {cursor: 5, frames: none, ended: future, want: check.SameBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			if c.retention > 0 {
+				w.scenario.Relay.Retention = c.retention
+			}
+			spec := consumer.Spec{}
+			spec.Cursor = &c.cursor
+			r, later := consumer.NewRecord(spec), start+time.Hour.Microseconds()
+			for _, data := range c.frames(w) {
+				_, _ = r.Add(data, later)
+			}
+			r.Dialled, r.Ended, r.EndedAt = later, c.ended, later
+			rules, _ := w.judge(r)
+			if c.want == "" {
+				assert.Empty(t, rules)
+			} else {
+				assert.Equal(t, []check.Rule{c.want}, rules)
+			}
+		})
+	}
+}
+
+func assertLatency(t *testing.T, want time.Duration, got check.Latency) {
+	t.Helper()
+	assert.InEpsilon(t, want.Seconds(), time.Duration(got).Seconds(), 0.02)
+}
+
+func TestAShortStallShowsInTheWorstWindow(t *testing.T) {
+	w := newWorld(t)
+	w.delay = func(i int) time.Duration {
+		if i == 25 {
+			return 900 * time.Millisecond
+		}
+		return 10 * time.Millisecond
+	}
+	w.scenario.Expect.WorstP99 = 500 * time.Millisecond
+	rules, m := w.judge()
+	assert.Equal(t, []check.Rule{check.Timely}, rules)
+	assertLatency(t, 10*time.Millisecond, m.All.P50)
+	assertLatency(t, 900*time.Millisecond, m.All.WorstP99)
+	assert.Equal(t, 16, m.All.WorstAt)
+	assert.Equal(t, m.All, m.Small)
+	assert.InDelta(t, 1, m.Delivered, 0.001)
+}
+
+func TestClocksAreCorrected(t *testing.T) {
+	w := newWorld(t)
+	w.hostClock, w.consumerClock = 50_000, -30_000
+	_, m := w.judge()
+	assertLatency(t, 10*time.Millisecond, m.All.P99)
+}
+
+func TestALostCommitIsInfinitelyLate(t *testing.T) {
+	w := newWorld(t)
+	w.feed = w.feed[1:]
+	_, m := w.judge()
+	assert.Equal(t, check.Never, m.Timeline[0].P99)
+	assertLatency(t, 10*time.Millisecond, m.Timeline[1].P99)
+}
+
+func TestAnOutageIsMeasuredAsADrain(t *testing.T) {
+	w := newWorld(t)
+	w.outages = []consumer.Span{{From: start + 9.5e6, To: start + 19.2e6}}
+	w.delay = func(i int) time.Duration {
+		if i >= 10 && i < 20 {
+			return time.Duration(19_500+10*(i-10)-1000*i) * time.Millisecond
+		}
+		return 10 * time.Millisecond
+	}
+	rules, m := w.judge()
+	assert.Empty(t, rules)
+	require.Len(t, m.Drains, 1)
+	assert.Equal(t, 10, m.Drains[0].Commits)
+	assert.InDelta(t, 0.3, m.Drains[0].FirstEvent, 0.001)
+	assert.InDelta(t, 0.39, m.Drains[0].CaughtUp, 0.001)
+	assertLatency(t, 10*time.Millisecond, m.All.WorstP99)
+}

@@ -1,0 +1,64 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/pace"
+)
+
+// crawl tells the relay of every host that is there from the start.
+func (r *run) crawl(ctx context.Context) error {
+	hosts, err := r.parts[0].Hosts(ctx)
+	if err != nil {
+		return err
+	}
+	r.meter, r.offeredHosts = startMeter(ctx, r.nodes), len(hosts)
+	r.beforeCrawl, r.crawled = reading{cpu: r.meter.read(ctx)}, time.Now()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	_ = forEach(hosts, func(host string) error { // the first failure is the context's cause
+		if err := r.requestCrawl(ctx, host); err != nil {
+			giveUp(fmt.Errorf("ask the relay to crawl %s: %w", host, err))
+		}
+		return nil
+	})
+	return context.Cause(ctx)
+}
+
+// passOnCrawls sends the crawl requests that hosts make during the run, until ctx ends. Some are meant to be refused.
+// If a good one fails, the checker finds that host's commits lost.
+func (r *run) passOnCrawls(ctx context.Context) {
+	var requests errgroup.Group
+	requests.SetLimit(fanOut)
+	for pace.Sleep(ctx, lookEvery) == nil {
+		hosts, _ := r.parts[0].Crawls(ctx)
+		for _, host := range hosts {
+			requests.Go(func() error { return r.requestCrawl(ctx, host) })
+		}
+	}
+}
+
+// requestCrawl asks one node after another until one gives a definite answer.
+func (r *run) requestCrawl(ctx context.Context, host string) error {
+	var refusal error
+	err := pace.Retry(ctx, reachLimit, func() error {
+		err := r.nodes[rand.IntN(len(r.nodes))].RequestCrawl(ctx, host)
+		status, answered := errors.AsType[*admin.StatusError](err)
+		if !answered || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests {
+			return err
+		}
+		if refusal = err; status.Code == http.StatusUnauthorized {
+			refusal = fmt.Errorf("%w; set DRIFTWOOD_ADMIN_PASSWORD to the relay's", err)
+		}
+		return nil
+	})
+	return errors.Join(err, refusal)
+}

@@ -1,0 +1,116 @@
+package drive_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/drive"
+	"driftwood.example/driftwood/internal/sim/network"
+	"driftwood.example/driftwood/internal/sim/scenario"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+const small = `
+network: {hosts: 8, accounts: 60, repo_records: 20, replay_disk: 0}
+load: {backlog: 30, rate: 100, duration: 1s, other_events: 0.1}
+`
+
+func options(t *testing.T, relay *fakeRelay, text string) drive.Options {
+	s, err := scenario.Parse([]byte(text))
+	require.NoError(t, err)
+	return drive.Options{
+		Scenario: s, Edges: []string{relay.edge(t), relay.edge(t)}, Password: "secret", Data: t.TempDir(), Progress: io.Discard,
+	}
+}
+
+func TestACorrectRelayIsClean(t *testing.T) {
+	t.Parallel()
+	opts := options(t, &fakeRelay{}, small+`
+expect: {p99: 0s}
+consumers:
+  - {count: 3, shards: 2, reconnect_at: [500ms]}
+  - {count: 2, join: 800ms, behind: 600ms, spread: true}
+  - {cursor: 0, stall: 300ms}
+  - {cursor: 0, never_reads: true}
+  - {cursor: 0, read_rate: 50kB}
+`)
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() { _ = worker.ServeConsumers(t.Context(), listener, opts.Edges) }()
+		opts.Consumers = append(opts.Consumers, listener.Addr().String())
+	}
+	result, err := drive.Run(t.Context(), opts)
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.InDelta(t, 130, result.Commits, 30)
+	assert.Equal(t, result.Commits, result.Verified)
+	assert.Equal(t, 30, result.Untimed)
+	assert.Equal(t, 30, result.Drains[0].Commits)
+	assert.GreaterOrEqual(t, result.Consumers.Reconnects, 3)
+	require.Len(t, result.Replays, 2)
+	assert.EqualValues(t, result.Events, result.Replays[1].Events)
+	assert.Equal(t, []int64{7e6, 7e6}, result.Usage.PeakMemory)
+
+	var text bytes.Buffer
+	require.NoError(t, result.WriteText(&text))
+	assert.True(t, strings.HasSuffix(text.String(), "checker: clean\n"), text.String())
+	_, err = json.Marshal(result)
+	assert.NoError(t, err)
+}
+
+func TestABrokenRelayIsCaught(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		relay *fakeRelay
+		want  check.Rule
+	}{
+		"drops a commit": {&fakeRelay{accept: func(seq int, _ body) bool { return seq != 5 }}, check.Lost},
+		"skips in replays": {&fakeRelay{serve: func(r *http.Request, seq int) bool {
+			return r.FormValue("cursor") != "0" || seq != 5
+		}}, check.NoSkip},
+		"changes the ops": {&fakeRelay{accept: func(_ int, event body) bool {
+			event["ops"] = []any{}
+			return true
+		}}, check.Chain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, err := drive.Run(t.Context(), options(t, c.relay, small+"expect: {settle: 1s}"))
+			require.NoError(t, err)
+			var rules []check.Rule
+			for _, v := range result.Violations {
+				rules = append(rules, v.Rule)
+			}
+			assert.Contains(t, rules, c.want)
+		})
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	t.Parallel()
+	opts := options(t, &fakeRelay{}, small)
+	opts.Password = "wrong"
+	_, err := drive.Run(t.Context(), opts)
+	assert.ErrorContains(t, err, "DRIFTWOOD_ADMIN_PASSWORD")
+
+	_, err = drive.Run(t.Context(), options(t, &fakeRelay{}, small+"faults: [{kind: kill}]"))
+	assert.ErrorContains(t, err, "--relay-bin")
+
+	other := options(t, &fakeRelay{}, small+"seed: 2")
+	part, err := worker.StartPart(t.Context(), other.Scenario, network.Options{Dir: t.TempDir()}, func() {})
+	require.NoError(t, err)
+	defer part.Close()
+	opts.Parts = []string{strings.TrimPrefix(part.DirectoryURL(), "http://")}
+	_, err = drive.Run(t.Context(), opts)
+	assert.ErrorContains(t, err, "runs another network")
+}
