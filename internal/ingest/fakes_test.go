@@ -30,7 +30,7 @@ import (
 
 // cluster is a sequencer and a store in memory, with the role running against them.
 type cluster struct {
-	t      *testing.T
+	t      testing.TB
 	ingest *Ingest
 
 	mu          sync.Mutex
@@ -48,7 +48,7 @@ type cluster struct {
 	loseReceipt func(*model.Batch) bool
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t testing.TB) *cluster {
 	c := &cluster{
 		t: t, version: 1, directory: map[string]model.Identity{}, payloads: map[model.Location]model.Payload{},
 		reports: map[model.HostID]model.HostReport{}, watched: map[model.HostID]bool{},
@@ -166,12 +166,13 @@ func (c *cluster) apply(batch *model.Batch) error {
 	}
 	c.applied++
 	payload := c.payloads[batch.Location]
+	delete(c.payloads, batch.Location)
 	for _, claim := range batch.Claims {
 		if c.claims = append(c.claims, claim); claim.Kind == model.ClaimRefusal {
 			continue
 		}
 		stored, rest, err := payload.Next()
-		if payload = rest; err != nil || !strings.Contains(string(stored.Before)+string(stored.After), claim.DID) {
+		if payload = rest; err != nil || stored.ShardKey != model.ShardKey(claim.DID) {
 			c.t.Errorf("the claim for seq %d has no stored event", claim.HostSeq)
 		}
 	}
