@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -68,10 +69,10 @@ func (c *readAheadConn) await(p []byte) (int, error) {
 		errno error
 	)
 	err := c.raw.Read(func(fd uintptr) bool {
-		for n, errno = c.poll(int(fd), p); errno == syscall.EINTR; {
+		for n, errno = c.poll(int(fd), p); errors.Is(errno, syscall.EINTR); {
 			n, errno = c.poll(int(fd), p)
 		}
-		return errno != syscall.EAGAIN
+		return !errors.Is(errno, syscall.EAGAIN)
 	})
 	switch {
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/model"
@@ -72,8 +73,8 @@ func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 func TestFragmentsAreJoinedAroundPings(t *testing.T) {
 	stream := subscribe(t, func(conn net.Conn) {
 		send(conn, ws.NewFrame(ws.OpBinary, false, []byte("ab")), ws.NewPongFrame(nil), ws.NewPingFrame([]byte("cd")))
-		pong := ws.UnmaskFrame(ws.MustReadFrame(conn))
-		send(conn, ws.NewFrame(ws.OpContinuation, true, pong.Payload),
+		pong, _ := wsutil.ReadClientMessage(conn, nil)
+		send(conn, ws.NewFrame(ws.OpContinuation, true, pong[0].Payload),
 			ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusPolicyViolation, "Future\nCursor")))
 	})
 	requireNext(t, stream, []byte("abcd"))
@@ -106,9 +107,7 @@ func TestUnreadableMessagesArePassedOver(t *testing.T) {
 
 func TestIdleStreamHoldsNoBufferAndHearsPongs(t *testing.T) {
 	stream := subscribe(t, func(conn net.Conn) {
-		ws.MustReadFrame(conn)
-		send(conn, ws.NewPongFrame(nil))
-		_, _ = io.Copy(io.Discard, conn)
+		_, _, _ = wsutil.ReadClientData(conn) // answers pings
 	})
 	ended := make(chan error)
 	go func() { _, err := stream.Next(nil); ended <- err }()

@@ -69,8 +69,11 @@ func (j *job) complete(ctx context.Context, repo *export.Repo, lane *lane) (find
 			break
 		}
 		head, hasHead := repo.Head()
+		if hasHead && !j.facts.Answer.ReachedBy(head) {
+			return model.Finding{}, errors.New("the host's export is older than the head that it named")
+		}
 		if hasHead && head.Rev <= j.facts.Current.Head.Rev {
-			return j.staleExport(head), nil
+			return j.imported(head), nil
 		}
 		var proved model.Finding
 		if proved, err = j.prove(ctx, repo); err == nil {
@@ -89,8 +92,8 @@ func (j *job) complete(ctx context.Context, repo *export.Repo, lane *lane) (find
 	return finding, err
 }
 
-// staleExport is the finding when a host named a newer rev than its repository has.
-func (j *job) staleExport(head verify.Head) model.Finding {
+// imported is the finding when a host made up a new rev for an old commit.
+func (j *job) imported(head verify.Head) model.Finding {
 	if head.Commit == j.facts.Current.Head.Commit {
 		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}
 	}

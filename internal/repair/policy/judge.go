@@ -27,6 +27,12 @@ type Answer struct {
 	Commit cid.CID
 }
 
+// ReachedBy reports whether an export's head is the one named or a later one,
+// as far as can be told.
+func (a Answer) ReachedBy(head verify.Head) bool {
+	return head.Rev >= a.Rev || head.Commit == a.Commit || a.Commit.IsZero()
+}
+
 // Signing names a commit and the key that it was checked with.
 type Signing struct {
 	Commit cid.CID
