@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // HostID numbers hosts from 1, in the order in which they became known.
 type HostID uint32
@@ -47,6 +50,11 @@ type Host struct {
 	Accounts int64
 	Marked   int64  // accounts that await a check
 	Load     uint64 // recent events, decayed
+}
+
+// BusiestFirst orders hosts by load, and then by size.
+func BusiestFirst(a, b Host) int {
+	return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.Accounts, a.Accounts))
 }
 
 // Throttled reports whether the host is over its account limit.

@@ -33,17 +33,17 @@ type DB struct {
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	options := &pebble.Options{
-		FS:                         fs,
-		FormatMajorVersion:         pebble.FormatTableFormatV6,
-		DisableWAL:                 true,
-		CacheSize:                  cacheBytes,
-		MemTableSize:               memtableBytes,
+		FS:                          fs,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   cacheBytes,
+		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:      4,
-		L0StopWritesThreshold:      1000, // a stalled apply stops the whole feed
-		LBaseMaxBytes:              256 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
-		Logger:                     logger{log},
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       1000, // a stalled apply stops the whole feed
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		Logger:                      logger{log},
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

@@ -82,6 +82,9 @@ func (d *DB) Restore(image io.Reader) error {
 		key, err = d.writeTable(tables[len(tables)-1], key, r)
 	}
 	if err == nil {
+		_, err = io.Copy(io.Discard, r) // the stream is known to be good only at its end
+	}
+	if err == nil {
 		// Unflushed writes would otherwise make the swap wait in memory.
 		err = d.Sync()
 	}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"driftwood.example/driftwood/internal/control"
@@ -33,6 +32,14 @@ func (n *hostNews) add(h *hostRow, index uint64) {
 	n.version, news.version, news.changed[h] = index, index, index
 }
 
+// unassigned is the last entry that changed a host which no node reads.
+func (n *hostNews) unassigned() uint64 {
+	if news := n.byNode[0]; news != nil {
+		return news.version
+	}
+	return 0
+}
+
 // Assignments tells a node what has changed among its hosts.
 func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
 	m.mu.RLock()
@@ -59,8 +66,6 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 			}
 		}
 	}
-	slices.SortFunc(reply.Hosts, func(a, b model.Host) int {
-		return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.Accounts, a.Accounts))
-	})
+	slices.SortFunc(reply.Hosts, model.BusiestFirst)
 	return reply, nil
 }

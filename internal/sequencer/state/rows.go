@@ -31,7 +31,7 @@ const (
 	versionTable  table = 'v' // formatVersion
 )
 
-func (t table) key() []byte              { return []byte{byte(t)} }
+func (t table) key() []byte               { return []byte{byte(t)} }
 func (t table) byName(name string) []byte { return append(t.key(), name...) }
 func (t table) byNumber(n uint64) []byte  { return append(t.key(), number(n)...) }
 

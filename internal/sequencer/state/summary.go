@@ -20,6 +20,7 @@ type Summary struct {
 	View            *model.View
 	Removed         []model.NodeID
 	HostsVersion    uint64 // rises when a host's settings change
+	Unassigned      uint64 // rises when a host may need a reader
 	DirectoryCursor string
 	Formed          bool
 	// Outdated is closed when there is a newer summary.
@@ -33,7 +34,8 @@ func (m *Machine) publish() {
 	t, old := &m.totals, m.Summary()
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough,
-		Removed: m.policy.Removed, HostsVersion: m.news.version, DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
+		Removed: m.policy.Removed, HostsVersion: m.news.version, Unassigned: m.news.unassigned(),
+		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
 		Outdated: make(chan struct{}),
 	}
 	if old != nil && old.View.Version == t.ViewVersion {
@@ -61,3 +63,6 @@ func (m *Machine) Verdicts() map[model.Verdict]uint64 {
 	defer m.mu.RUnlock()
 	return maps.Clone(m.verdicts)
 }
+
+// WasRemoved reports whether an operator has removed the node for good.
+func (s *Summary) WasRemoved(id model.NodeID) bool { return slices.Contains(s.Removed, id) }

@@ -1,0 +1,160 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/directory"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+const (
+	// outageAfter is how long batches wait for a directory that does not answer.
+	outageAfter = time.Second
+	// A round trip this quick ends an outage. A slower one makes the leader ask
+	// whether another voter would do better.
+	promptTrip = outageAfter / 2
+	idleTrip   = time.Second
+	askAgain   = 5 * time.Second
+)
+
+// fence holds each batch until a round trip to the directory's change feed has
+// begun after its arrival, and ended. Any change that was published before the
+// batch arrived is then ahead of it in the log.
+type fence struct {
+	o      *office
+	feed   *directory.Feed
+	wanted chan struct{}
+
+	mu      sync.Mutex
+	covered time.Time // when the last completed round trip began
+	outage  bool
+	changed chan struct{}
+}
+
+func newFence(o *office, feed *directory.Feed) *fence {
+	return &fence{o: o, feed: feed, wanted: make(chan struct{}, 1), changed: make(chan struct{})}
+}
+
+// pass returns when something that arrived at a moment may be proposed.
+func (f *fence) pass(ctx context.Context, arrived time.Time) error {
+	for {
+		f.mu.Lock()
+		open := f.covered.Add(f.o.DirectoryLag).After(arrived) || (f.outage && !f.o.HoldInOutage)
+		changed := f.changed
+		f.mu.Unlock()
+		if open {
+			f.o.metrics.fenceWait.Observe(time.Since(arrived).Seconds())
+			return nil
+		}
+		select {
+		case f.wanted <- struct{}{}:
+		default:
+		}
+		if _, err := receive(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *fence) run() {
+	pause := idleTrip
+	if lag := f.o.DirectoryLag; lag > 0 {
+		pause = min(pause, lag/2) // so that batches seldom have to wait
+	}
+	for f.o.ctx.Err() == nil {
+		f.roundTrip()
+		select {
+		case <-f.wanted:
+		case <-time.After(pause):
+		case <-f.o.ctx.Done():
+		}
+	}
+}
+
+func (f *fence) roundTrip() {
+	began := time.Now()
+	ctx, done := context.WithCancel(f.o.ctx)
+	defer done()
+	defer time.AfterFunc(promptTrip, func() { f.handOverIfAlone(ctx) }).Stop()
+	defer time.AfterFunc(outageAfter, func() { f.declareOutage(ctx) }).Stop()
+	if f.feed.Sync(ctx) != nil {
+		return
+	}
+	done()
+	f.update(func() {
+		f.covered = began
+		if f.outage && time.Since(began) < promptTrip {
+			f.outage = false
+			f.o.Log.Info("the directory answers again")
+		}
+	})
+}
+
+// declareOutage does so unless the trip ends first. Reading a backlog of changes
+// is no outage: a restarted relay learns of every move before it relays.
+func (f *fence) declareOutage(trip context.Context) {
+	for wait := f.o.identities.backlogPatience(); wait > 0; wait = f.o.identities.backlogPatience() {
+		if _, err := receive(trip, time.After(wait)); err != nil {
+			return
+		}
+	}
+	f.update(func() {
+		if trip.Err() == nil && !f.outage {
+			f.outage = true
+			f.o.Log.Warn("the directory does not answer", "problem", f.feed.Problem(), "feed_held", f.o.HoldInOutage)
+		}
+	})
+}
+
+func (f *fence) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	close(f.changed)
+	f.changed = make(chan struct{})
+}
+
+func (f *fence) inOutage() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.outage
+}
+
+func (f *fence) problem() string {
+	if !f.inOutage() {
+		return ""
+	}
+	return cmp.Or(f.feed.Problem(), "the directory answers too slowly")
+}
+
+// probeDirectory succeeds if a voter can make a prompt round trip to the change feed.
+var probeDirectory = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDirectory"}
+
+func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, promptTrip)
+	defer cancel()
+	feed := s.Directory.Follow(ctx, s.state.Summary().DirectoryCursor, func(directory.Update) {})
+	return &control.None{}, feed.Sync(ctx)
+}
+
+// handOverIfAlone gives up the lead if, while the trip lasts, another voter reaches the directory.
+func (f *fence) handOverIfAlone(trip context.Context) {
+	for trip.Err() == nil {
+		for _, voter := range f.o.raft.Status().Voters {
+			if voter.ID == f.o.Self.ID {
+				continue
+			}
+			go func() {
+				if _, err := probeDirectory.Call(trip, f.o.Net, voter.Addr, &control.None{}); err == nil {
+					f.o.Log.Warn("handing over: another voter reaches the directory", "voter", voter.Addr)
+					_ = f.o.term.HandOver(trip) // if it fails, the next probe asks again
+				}
+			}()
+		}
+		_, _ = receive(trip, time.After(askAgain))
+	}
+}

@@ -1,0 +1,213 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/directory"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/sequencer/state"
+)
+
+const (
+	// For this long the change feed's word outranks a lookup, which a cache may answer.
+	feedTrust     = time.Minute
+	recentChanges = 1 << 16
+	// installDelay lets lookups share an entry.
+	installDelay = time.Millisecond
+	// backlogPage is more changes than the live feed brings at once.
+	backlogPage   = 100
+	lookupTimeout = 15 * time.Second
+)
+
+// identities puts what the directory says into the log, in an order that never
+// lets an older answer replace a newer one.
+type identities struct {
+	o *office
+
+	mu        sync.Mutex
+	recent    *simplelru.LRU[string, fedIdentity]
+	lookups   map[string]*lookup
+	unsent    *install
+	backlogAt time.Time // when the feed last brought a backlog
+}
+
+type fedIdentity struct {
+	identity model.Identity
+	at       time.Time
+}
+
+// lookup is one request to the directory, shared by all who ask meanwhile.
+type lookup struct {
+	fed      *model.Identity // what the change feed has said since it began
+	done     chan struct{}
+	identity model.Identity
+	err      error
+}
+
+// install is a group of changes that share an entry.
+type install struct {
+	changes  []state.IdentityChange
+	proposed chan struct{}
+	proposal proposal
+}
+
+func newIdentities(o *office) *identities {
+	recent, _ := simplelru.NewLRU[string, fedIdentity](recentChanges, nil) // fails only for a size below 1
+	return &identities{o: o, recent: recent, lookups: map[string]*lookup{}}
+}
+
+func (ids *identities) follow() *directory.Feed {
+	cursor := ids.o.state.Summary().DirectoryCursor
+	if cursor == "" && ids.o.MirrorDirectory {
+		cursor = directory.FromStart
+	}
+	// A few entries in flight keep a long backlog moving, and bounded.
+	inFlight := make(chan proposal, 8)
+	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
+		if len(inFlight) == cap(inFlight) {
+			_, _ = (<-inFlight).wait(ids.o.ctx) // a failure ends the term
+		}
+		inFlight <- ids.absorb(update)
+	})
+}
+
+func (ids *identities) absorb(update directory.Update) proposal {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	now := time.Now()
+	if len(update.Changes) >= backlogPage {
+		ids.backlogAt = now
+	}
+	group := ids.group()
+	for _, c := range update.Changes {
+		ids.recent.Add(c.DID, fedIdentity{c.Identity, now})
+		if l := ids.lookups[c.DID]; l != nil {
+			l.fed = &c.Identity
+		}
+		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory})
+	}
+	ids.flush(update.Cursor)
+	return group.proposal
+}
+
+// backlogPatience is how much longer to wait for the feed, since it is still bringing a backlog.
+func (ids *identities) backlogPatience() time.Duration {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	return outageAfter - time.Since(ids.backlogAt)
+}
+
+func (ids *identities) group() *install {
+	if ids.unsent == nil {
+		ids.unsent = &install{proposed: make(chan struct{})}
+	}
+	return ids.unsent
+}
+
+func (ids *identities) flush(cursor string) {
+	if group := ids.unsent; group != nil {
+		group.proposal = ids.o.propose(&state.Command{Identities: &state.Identities{Changes: group.changes, Cursor: cursor}})
+		close(group.proposed)
+		ids.unsent = nil
+	}
+}
+
+func (o *office) lookup(ctx context.Context, did *string) (*model.Identity, error) {
+	ids := o.identities
+	ids.mu.Lock()
+	l, shared := ids.lookups[*did]
+	if !shared {
+		l = &lookup{done: make(chan struct{})}
+		ids.lookups[*did] = l
+	}
+	ids.mu.Unlock()
+	if !shared {
+		l.identity, l.err = ids.resolve(*did, l)
+		close(l.done)
+	}
+	if _, err := receive(ctx, l.done); err != nil {
+		return nil, err
+	}
+	return &l.identity, l.err
+}
+
+func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
+	identity, err := ids.ask(did)
+	stored, readErr := ids.o.state.Accounts([]string{did})
+
+	ids.mu.Lock()
+	delete(ids.lookups, did)
+	if l.fed != nil {
+		identity, err = *l.fed, nil
+	}
+	var group *install
+	if err == nil && readErr == nil && isNews(&stored[0], identity) {
+		group = ids.installSoon(state.IdentityChange{DID: did, Identity: identity, Create: true})
+	}
+	ids.mu.Unlock()
+
+	switch {
+	case err != nil:
+		return identity, fmt.Errorf("%w: %s", control.ErrDirectoryUnavailable, err.Error())
+	case group != nil:
+		<-group.proposed
+		_, err = group.proposal.wait(ids.o.ctx)
+		return identity, err
+	}
+	return identity, readErr
+}
+
+func (ids *identities) ask(did string) (model.Identity, error) {
+	ids.mu.Lock()
+	fed, ok := ids.recent.Peek(did)
+	ids.mu.Unlock()
+	if ok && time.Since(fed.at) < feedTrust && !ids.o.fence.inOutage() {
+		return fed.identity, nil
+	}
+	ids.o.metrics.lookups.Inc()
+	ctx, cancel := context.WithTimeout(ids.o.ctx, lookupTimeout)
+	defer cancel()
+	return ids.o.Directory.Resolve(ctx, did)
+}
+
+// isNews reports whether an answer is worth an entry.
+func isNews(stored *model.Account, answer model.Identity) bool {
+	return stored.Identity != answer || (answer.Exists() && freshness(stored) < model.IdentityLifetime(stored.DID)/2)
+}
+
+func (ids *identities) installSoon(change state.IdentityChange) *install {
+	group := ids.group()
+	if group.changes = append(group.changes, change); len(group.changes) == 1 {
+		time.AfterFunc(installDelay, func() {
+			ids.mu.Lock()
+			defer ids.mu.Unlock()
+			ids.flush("")
+		})
+	}
+	return group
+}
+
+// freshness is how much longer an identity may be used. One dated in the future
+// was stored under a wrong clock, and is looked up again.
+func freshness(a *model.Account) time.Duration {
+	age := time.Since(a.Resolved)
+	if !a.Identity.Exists() || age < -time.Minute {
+		return 0
+	}
+	return model.IdentityLifetime(a.DID) - age
+}
+
+func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
+	accounts, err := o.state.Accounts(*dids)
+	identities := make([]control.StoredIdentity, len(accounts))
+	for i := range accounts {
+		identities[i] = control.StoredIdentity{Identity: accounts[i].Identity, Fresh: freshness(&accounts[i])}
+	}
+	return &identities, err
+}

@@ -1,0 +1,79 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/sequencer/plan"
+	"driftwood.example/driftwood/internal/sequencer/state"
+)
+
+func (o *office) status(context.Context, *control.None) (*control.ClusterStatus, error) {
+	summary := o.state.Summary()
+	status := &control.ClusterStatus{
+		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
+		Bounds: summary.Bounds, Hosts: map[control.HostStatus]int{},
+		BacklogRate: *o.backlogRate.Load(), DirectoryProblem: o.fence.problem(),
+	}
+	if summary.Bounds.Head > summary.Bounds.Trimmed {
+		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
+	}
+	hosts := map[model.NodeID]int{}
+	o.state.EachHost(0, func(h model.Host) bool {
+		hosts[h.Node]++
+		status.Hosts[o.describe(h).Status]++
+		status.Accounts, status.Marked = status.Accounts+h.Accounts, status.Marked+h.Marked
+		return true
+	})
+	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
+	census := plan.CountCopies(summary.View, extents)
+	status.Extents, status.Bytes = len(extents), census.Bytes
+	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
+	for _, n := range summary.View.Nodes {
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
+	}
+	return status, nil
+}
+
+func (o *office) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
+	o.membership.Lock()
+	defer o.membership.Unlock()
+	view := o.state.Summary().View
+	n, member := view.Node(change.Node)
+	if !member {
+		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
+	}
+	if n.Draining = !change.Undo; n.Draining {
+		if reason := plan.Indispensable(view, n); reason != "" {
+			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)
+		}
+	}
+	_, err := o.commit(ctx, &state.Command{SetNodes: []model.Node{n}})
+	return &control.None{}, err
+}
+
+func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, error) {
+	o.membership.Lock()
+	defer o.membership.Unlock()
+	if o.state.Summary().WasRemoved(*id) {
+		return &control.None{}, nil
+	}
+	status, _ := o.status(ctx, nil)
+	i := slices.IndexFunc(status.Nodes, func(n control.NodeStatus) bool { return n.ID == *id })
+	if i < 0 {
+		return nil, fmt.Errorf("node %s: %w", *id, control.ErrNotFound)
+	}
+	switch n := status.Nodes[i]; {
+	case !n.Draining:
+		return nil, fmt.Errorf("%w: drain %s first", control.ErrUnsafe, n.Addr)
+	case n.Voter || n.Extents > 0 || n.Hosts > 0:
+		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, n.Extents, n.Hosts, n.Voter)
+	}
+	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
+	o.contacts.forget(*id)
+	return &control.None{}, err
+}
