@@ -31,6 +31,7 @@ type list struct {
 	mu            sync.Mutex
 	state, synced listState
 	restores      int
+	forgetful     bool // it keeps no items
 }
 
 type listState struct {
@@ -50,7 +51,7 @@ func (l *list) Apply(entries []consensus.Entry) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		if l.state.Last = e.Index; e.Data != nil {
+		if l.state.Last = e.Index; e.Data != nil && !l.forgetful {
 			l.state.Items = append(l.state.Items, string(e.Data))
 		}
 		if index, ok := e.Local.(*uint64); ok {
@@ -107,6 +108,7 @@ type member struct {
 	t         testing.TB
 	disk      disk
 	retention core.Retention
+	forgetful bool
 
 	node    *consensus.Node
 	machine *list
@@ -147,7 +149,7 @@ func (m *member) start(config consensus.Config) *member {
 		config.Net, err = rpc.New(listener, listener.Addr().String(), "a secret for the tests")
 		require.NoError(m.t, err)
 	}
-	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state}
+	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention
 	config.Log = slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("node", int(m.ID))
 	if config.Dir == "" {

@@ -22,7 +22,7 @@ const (
 	heartbeatTicks = 2
 	leaseTicks     = 10 // a follower backs no other candidate for this long after it hears its leader
 	electionTicks  = 12 // the least silence before a campaign
-	jitterTicks    = 7
+	turnTicks      = 4  // between one voter's campaign and the next one's
 	quorumTicks    = 15 // a leader steps down after a span this long without a quorum
 	stallTicks     = 50 // a write that takes this long is a stalled disk
 	restTicks      = 250
@@ -220,10 +220,7 @@ func (c *Core) apply(m *pb.Message) {
 	for _, e := range task.Entries {
 		task.Proposals = append(task.Proposals, c.office.claim(e))
 		if next, ok := membershipIn(e); ok {
-			for _, change := range c.membership.changesTo(next) {
-				c.raft.ApplyConfChange(change)
-			}
-			c.membership = next
+			c.adopt(next)
 		}
 	}
 	c.out.Apply = append(c.out.Apply, task)

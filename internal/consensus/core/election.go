@@ -1,20 +1,32 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/model"
 )
 
 // election is a follower's timer. Raft's own is never ticked: it cannot be
 // seeded, and knows nothing of recovery or stalled disks.
 type election struct {
+	lastLeader model.NodeID
 	leaseEnds  int
 	campaignAt int
 	restUntil  int // the node gave its leadership away, and does not want it back
 }
 
+// restartTimer gives each voter but the last leader a turn of its own, since two
+// that stand at the same moment split the vote.
 func (c *Core) restartTimer(least int) {
-	c.election.campaignAt = c.now + least + c.rand.IntN(jitterTicks)
+	others := without(c.membership.Voters, c.election.lastLeader)
+	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
+	if turn < 0 {
+		turn = len(others)
+	}
+	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
 }
 
 // noteActivity restarts the timer if m came from the leader or won this node's vote.
@@ -25,7 +37,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
-		c.election.leaseEnds = c.now + leaseTicks
+		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
 		c.restartTimer(electionTicks)
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
@@ -38,6 +50,7 @@ func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		c.raft.Tick()
+		c.election.lastLeader = c.Self.ID
 		c.restartTimer(electionTicks)
 		return
 	}

@@ -54,17 +54,23 @@ type Change struct {
 	Sync bool
 }
 
-// Envelope is a message between nodes. One of Raft, Probe and Answer is set.
+// Envelope is a message between nodes. One of Raft, Lost, Probe and Answer is set.
 type Envelope struct {
 	From Member
 	// To.ID is zero in a probe for whoever is at To.Addr.
 	To    Member
 	Group uint64
 	// Fit is set if the sender has recovered, and its disk keeps up.
-	Fit    bool
-	Raft   *pb.Message `cbor:"-"`
-	Probe  *Probe      `cbor:",omitempty"`
-	Answer *Answer     `cbor:",omitempty"`
+	Fit bool
+
+	Raft *pb.Message `cbor:"-"`
+	// Confirmed goes with a heartbeat: an entry that the follower has confirmed.
+	Confirmed Position `cbor:",omitzero"`
+	// Lost is the term of a heartbeat whose Confirmed the follower does not have.
+	Lost uint64 `cbor:",omitempty"`
+
+	Probe  *Probe  `cbor:",omitempty"`
+	Answer *Answer `cbor:",omitempty"`
 }
 
 // Transfer heads a snapshot on its way from a leader.

@@ -25,6 +25,7 @@ type office struct {
 	proposals []*Proposal
 	barriers  []barrier
 	serial    uint64
+	inherited uint64 // the commit index when the membership last changed
 	// recentCommits holds the commit index of two moments, the older first.
 	recentCommits [2]uint64
 }
@@ -114,14 +115,29 @@ func (c *Core) Barrier(term uint64, done func(error)) {
 	}
 	c.office.serial++
 	c.office.barriers = append(c.office.barriers, barrier{serial: c.office.serial, done: done})
-	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, term), c.office.serial))
+	c.askQuorum()
+}
+
+func (c *Core) askQuorum() {
+	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.office.term), c.office.serial))
+}
+
+// confirmAlone asks again for barriers that wait for a voter who has just left.
+func (c *Core) confirmAlone() {
+	if len(c.office.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
+		c.askQuorum()
+	}
 }
 
 func (c *Core) confirmBarriers(reads []raft.ReadState) {
 	for _, read := range reads {
 		term, serial := binary.BigEndian.Uint64(read.RequestCtx), binary.BigEndian.Uint64(read.RequestCtx[8:])
-		if barriers := c.office.barriers; term == c.office.term && len(barriers) > 0 {
-			barriers[serial-barriers[0].serial].index = read.Index
+		barriers := c.office.barriers
+		if term != c.office.term || len(barriers) == 0 || serial < barriers[0].serial {
+			continue
+		}
+		for i := int(serial - barriers[0].serial); i >= 0 && barriers[i].index == 0; i-- {
+			barriers[i].index = read.Index
 		}
 	}
 	c.releaseBarriers()

@@ -1,13 +1,13 @@
 package core
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"driftwood.example/driftwood/internal/model"
 )
@@ -31,48 +31,40 @@ func (c *Core) Receive(e Envelope) {
 		c.answerProbe(e.From, *e.Probe)
 	case e.Answer != nil:
 		c.takeAnswer(e.From, *e.Answer)
+	case e.Lost != 0:
+		// Raft lowers its record of a follower only with a new term.
+		if c.followLeadership(); e.Lost == c.office.term {
+			c.Log.Warn("a member has lost log entries; starting a new term to send them again", "member", e.From)
+			c.renewTerm()
+		}
+	case c.lacks(e):
+		c.post(Envelope{To: e.From, Lost: e.Raft.GetTerm()})
 	case e.Raft != nil:
 		c.receiveRaft(e.Raft)
 	}
 }
 
 func (c *Core) foreign(group uint64) bool {
-	own := c.history.newest().Group
+	own := cmp.Or(c.history.newest().Group, c.recovery.group)
 	return group != 0 && own != 0 && group != own
 }
 
 func (c *Core) receiveRaft(m *pb.Message) {
-	if !c.recovery.admits(m) {
+	if !c.recovery.admits(m) || m.GetType() == pb.MsgTimeoutNow && !c.fit() {
 		return
-	}
-	switch m.GetType() {
-	case pb.MsgHeartbeat:
-		// A heartbeat's commit index rests on the leader's memory of this log, which
-		// may be of a newer disk. A log that ends in the leader's term needs no such trust.
-		if c.last.Term != m.GetTerm() || c.last.Index < m.GetCommit() {
-			m = proto.CloneOf(m)
-			m.Commit = nil
-		}
-	case pb.MsgAppResp:
-		if c.lostEntries(m) {
-			c.Log.Warn("a member has lost log entries; starting a new term to send them again", "member", model.NodeID(m.GetFrom()))
-			c.renewTerm()
-			return
-		}
-	case pb.MsgTimeoutNow:
-		if !c.fit() {
-			return
-		}
 	}
 	c.step(m)
 	c.noteActivity(m)
 }
 
-// lostEntries reports whether a follower denies an entry that it has confirmed.
-// Raft lowers its record of a follower only with a new term.
-func (c *Core) lostEntries(m *pb.Message) bool {
-	return m.GetReject() && m.GetTerm() == c.office.term &&
-		m.GetIndex() <= c.progress()[model.NodeID(m.GetFrom())].Match
+// lacks reports whether a leader remembers more of this log than the disk does.
+// Raft would believe the heartbeat, and commit entries that are missing or wrong.
+func (c *Core) lacks(e Envelope) bool {
+	index := e.Confirmed.Index
+	if index <= c.log.baseIndex() || c.recovery.phase == listening || e.Raft.GetTerm() < c.raft.BasicStatus().GetTerm() {
+		return false
+	}
+	return index > c.log.lastIndex() || c.log.position(index) != e.Confirmed
 }
 
 func (c *Core) progress() map[model.NodeID]tracker.Progress {
@@ -95,6 +87,13 @@ func (c *Core) send(m *pb.Message) {
 		c.step(m)
 	case m.GetType() == pb.MsgSnap:
 		c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+	case m.GetType() == pb.MsgHeartbeat:
+		e := Envelope{To: c.locate(to), Raft: m}
+		if index := min(c.progress()[to].Match, c.durableIndex()); index >= c.log.baseIndex() {
+			e.Confirmed = c.log.position(index)
+		}
+		m.Commit = new(min(m.GetCommit(), e.Confirmed.Index))
+		c.post(e)
 	default:
 		// Nothing is applied anywhere before it is on the leader's disk, so recovery
 		// is sure to find it with a voter.
@@ -126,9 +125,14 @@ func (c *Core) post(e Envelope) {
 	}
 }
 
-// locate prefers the address that a node gave itself to the one in the log.
+// locate prefers the address that a node gave itself to the one in the log. Either
+// can be out of date, so while the node is silent it takes turns.
 func (c *Core) locate(id model.NodeID) Member {
-	return c.located([]Member{c.listed(id)})[0]
+	listed := c.listed(id)
+	if p, ok := c.peers[id]; ok && (c.reachable(id) || listed.Addr == "" || c.now/leaseTicks%2 == 0) {
+		return Member{id, p.addr}
+	}
+	return listed
 }
 
 func (c *Core) listed(id model.NodeID) Member {
@@ -152,6 +156,15 @@ func (c *Core) located(members []Member) []Member {
 		}
 	}
 	return members
+}
+
+// adopt makes raft use a committed membership.
+func (c *Core) adopt(next Membership) {
+	for _, change := range c.membership.changesTo(next) {
+		c.raft.ApplyConfChange(change)
+	}
+	c.membership, c.office.inherited = next, c.raft.BasicStatus().GetCommit()
+	c.confirmAlone()
 }
 
 func (c *Core) forgetPeers() {

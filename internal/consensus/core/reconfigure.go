@@ -33,7 +33,14 @@ func (c *Core) Reconfigure(term uint64, want []Member) (done bool, err error) {
 	if len(m.Learners) == 0 && len(m.Voters) == len(want)+1 && !has(want, c.Self.ID) && isQuorum(want, c.healthy) {
 		c.transfer(want)
 	}
-	return len(m.Learners) == 0 && len(m.Voters) == len(want), nil
+	return len(m.Learners) == 0 && len(m.Voters) == len(want) && c.settled(), nil
+}
+
+// settled reports whether a quorum of the present voters has all that earlier
+// ones committed. Until then the group can bear no more loss than they could.
+func (c *Core) settled() bool {
+	progress := c.progress()
+	return isQuorum(c.membership.Voters, func(id model.NodeID) bool { return progress[id].Match >= c.office.inherited })
 }
 
 func validate(want []Member) error {

@@ -34,6 +34,8 @@ type Answer struct {
 	Last  Position
 	// Memberships begins with the newest that the node knows to be committed.
 	Memberships []Membership
+	// Addrs is where it last knew others to be, which may be newer than any log says.
+	Addrs map[model.NodeID]string
 }
 
 // recovery makes up for what a node may have forgotten: it cannot tell an old
@@ -49,6 +51,7 @@ type Answer struct {
 type recovery struct {
 	phase   phase
 	answers map[model.NodeID]Answer
+	group   uint64          // the first that has counted this node in, while its log is empty
 	seeds   map[string]bool // the seed addresses, and whether each has answered
 	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
 	enoughAt int
@@ -101,7 +104,7 @@ func (r *recovery) admits(m *pb.Message) bool {
 
 func (c *Core) tickRecovery() {
 	c.reviewRecovery()
-	if c.now%probeTicks == 0 && (c.recovery.phase == listening && c.last.Index > 0 || c.now%(5*probeTicks) == 0) {
+	if c.now%probeTicks == 0 && (c.recovery.phase == listening && c.bestAnswer().Last.Index > 0 || c.now%(5*probeTicks) == 0) {
 		c.probe()
 	}
 }
@@ -111,7 +114,7 @@ func (c *Core) probe() {
 	if c.recovered() {
 		return
 	}
-	asked := map[string]bool{c.Self.Addr: true}
+	asked := map[string]bool{c.Self.Addr: true, "": true}
 	ask := func(addr string) {
 		if !asked[addr] {
 			asked[addr] = true
@@ -119,17 +122,18 @@ func (c *Core) probe() {
 		}
 	}
 	for _, membership := range c.bestAnswer().Memberships {
-		for _, m := range c.located(membership.all()) {
+		for _, m := range membership.all() {
 			ask(m.Addr)
+			for _, id := range slices.Sorted(maps.Keys(c.recovery.answers)) {
+				ask(c.recovery.answers[id].Addrs[m.ID])
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		ask(c.peers[id].addr)
 	}
-	if c.last.Index > 0 { // an empty node waits to be called
-		for _, addr := range c.Seeds {
-			ask(addr)
-		}
+	for _, addr := range c.Seeds {
+		ask(addr)
 	}
 }
 
@@ -140,15 +144,14 @@ func (c *Core) ownAnswer() Answer {
 func (c *Core) answerProbe(from Member, probe Probe) {
 	c.raiseTerm(probe.Fence)
 	c.advance()
-	// With nothing to send, a leader would never find out that the asker lost entries.
-	if c.office.term != 0 && c.progress()[from.ID].Match == c.last.Index {
-		c.Unreachable(from.ID)
-	}
 	if c.stalled() {
 		return // answers would pile up behind the disk
 	}
 	answer := c.ownAnswer()
-	answer.Probe = probe
+	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
+	for _, m := range c.history.newest().all() {
+		answer.Addrs[m.ID] = c.locate(m.ID).Addr
+	}
 	c.queue(write{answer: &Envelope{To: from, Answer: &answer}})
 }
 
@@ -174,6 +177,13 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 		return
 	}
 	c.noteSeed(answer.Probe)
+	if c.last.Index == 0 && c.recovery.group == 0 {
+		newest := history(answer.Memberships).newest()
+		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {
+			return
+		}
+		c.recovery.group = newest.Group
+	}
 	c.recovery.answers[from.ID] = answer
 	c.reviewRecovery()
 }

@@ -40,8 +40,15 @@ func (in Inbox) Save(r io.Reader) error {
 	return errors.Join(w.Close(), file.Sync(), syncDir(in.FS, in.Dir))
 }
 
-// Load hands the snapshot to restore, whose reader fails at the end if it is damaged.
+// Load checks the whole snapshot, and only then hands it to restore.
 func (in Inbox) Load(restore func(io.Reader) error) error {
+	if err := in.read(func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err }); err != nil {
+		return err
+	}
+	return in.read(restore)
+}
+
+func (in Inbox) read(use func(io.Reader) error) error {
 	file, err := in.FS.Open(in.path())
 	if err != nil {
 		return err
@@ -51,7 +58,7 @@ func (in Inbox) Load(restore func(io.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	return restore(r)
+	return use(r)
 }
 
 // Clear removes the snapshot, if there is one.
