@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -62,40 +63,42 @@ func TestBacklogIsNotAGap(t *testing.T) {
 }
 
 func TestTroubledExports(t *testing.T) {
-	for name, test := range map[string]struct {
-		first     func(out http.ResponseWriter, repo, backup *atptest.Account)
-		wantSince bool
-	}{
-		"a write removes a block": {wantSince: true, first: func(out http.ResponseWriter, repo, _ *atptest.Account) {
+	w := newWorld(t)
+	const writing = "a write removes a block"
+	firstReply := map[string]func(http.ResponseWriter){}
+	for name, reply := range map[string]func(out http.ResponseWriter, repo, backup *atptest.Account){
+		writing: func(out http.ResponseWriter, repo, _ *atptest.Account) {
 			blocks := repo.Blocks(0)
 			rootNode := len(blocks) - 2
-			_, _ = out.Write(atptest.CAR(repo.Head.Commit, append(blocks[:rootNode], blocks[rootNode+1])...))
+			_, _ = out.Write(atptest.CAR(repo.Head.Commit, slices.Delete(blocks, rootNode, rootNode+1)...))
 			repo.Commit(repo.NewPosts(30)...)
-		}},
-		"breaks off":     {first: func(out http.ResponseWriter, repo, _ *atptest.Account) { _, _ = out.Write(repo.Export(0)[:200]) }},
-		"stale copy":     {first: func(out http.ResponseWriter, _, backup *atptest.Account) { _, _ = out.Write(backup.Export(0)) }},
-		"a proxy's page": {first: func(out http.ResponseWriter, _, _ *atptest.Account) { fmt.Fprint(out, "<html>") }},
-		"rate limited":   {first: func(out http.ResponseWriter, _, _ *atptest.Account) { out.WriteHeader(http.StatusTooManyRequests) }},
+		},
+		"breaks off":     func(out http.ResponseWriter, repo, _ *atptest.Account) { _, _ = out.Write(repo.Export(0)[:200]) },
+		"stale copy":     func(out http.ResponseWriter, _, backup *atptest.Account) { _, _ = out.Write(backup.Export(0)) },
+		"a proxy's page": func(out http.ResponseWriter, _, _ *atptest.Account) { fmt.Fprint(out, "<html>") },
+		"rate limited":   func(out http.ResponseWriter, _, _ *atptest.Account) { out.WriteHeader(http.StatusTooManyRequests) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			repo, account := w.add("alice", 1)
-			backup := repo.Fork()
-			account.ParkedRev = repo.Post().Head.Rev
-			var toppedUp bool
-			w.methods["getRepo"] = func(out http.ResponseWriter, r *http.Request) {
-				if w.calls["getRepo"] == 1 {
-					test.first(out, repo, backup)
-					return
-				}
-				toppedUp = toppedUp || r.FormValue("since") != ""
-				w.answer(out, r)
-			}
-			w.repairer.Watch(w.host)
-			w.requireEnd(repo, model.Resynced)
-			require.True(t, toppedUp || !test.wantSince)
-		})
+		repo, account := w.add(name, 1)
+		backup := repo.Fork()
+		account.ParkedRev = repo.Post().Head.Rev
+		firstReply[repo.DID] = func(out http.ResponseWriter) { reply(out, repo, backup) }
 	}
+	toppedUp := map[string]bool{}
+	w.methods["getRepo"] = func(out http.ResponseWriter, r *http.Request) {
+		did := r.FormValue("did")
+		if reply := firstReply[did]; reply != nil {
+			delete(firstReply, did)
+			reply(out)
+			return
+		}
+		toppedUp[did] = toppedUp[did] || r.FormValue("since") != ""
+		w.answer(out, r)
+	}
+	w.repairer.Watch(w.host)
+	for _, repo := range w.repos {
+		w.requireEnd(repo, model.Resynced)
+	}
+	require.True(t, toppedUp[atptest.NewAccount(writing).DID])
 }
 
 func TestExportWithTheOldKeyWaitsForAWrite(t *testing.T) {
