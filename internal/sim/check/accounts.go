@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -10,6 +11,8 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/record"
 )
+
+const accountsPerTask = 256
 
 // account is one account's two stories: what its hosts sent, and what the relay delivered.
 type account struct {
@@ -47,9 +50,11 @@ func (h *history) judgeAccounts() {
 		a.faults = append(a.faults, fault)
 	}
 	h.assignDeliveries(accounts)
-	for _, a := range accounts {
-		h.judgeAccount(a)
-	}
+	inParallel(slices.Collect(slices.Chunk(slices.Collect(maps.Values(accounts)), accountsPerTask)), func(some []*account) {
+		for _, a := range some {
+			h.judgeAccount(a)
+		}
+	})
 }
 
 func (h *history) assignDeliveries(accounts map[uint32]*account) {
@@ -212,7 +217,9 @@ func (h *history) judgeCompleteness(a *account, c *chain) {
 		h.blame(Lost, a, "%s from %s, due at %+.3f s, was not delivered",
 			describe(e), h.hosts[e.Host].Name, float64(h.scheduled(e)-h.Start)/1e6)
 		if e.Kind == record.Commit {
+			h.lostMu.Lock()
 			h.lost = append(h.lost, e)
+			h.lostMu.Unlock()
 		}
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +32,8 @@ type history struct {
 	dids     map[uint64]string
 	hosts    map[uint32]record.Host
 	// lost holds the commits that are owed and were not delivered.
-	lost []*record.Event
+	lost   []*record.Event
+	lostMu sync.Mutex
 }
 
 func newHistory(in Input, findings *Findings) *history {

@@ -29,6 +29,10 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	if err := r.awaitConsumers(ctx, in.Records); err != nil {
 		return nil, err
 	}
+	drifts, err := gather(r.workers(), func(c *worker.Client) (time.Duration, error) { return c.ResyncClock(ctx) })
+	if err != nil {
+		return nil, err
+	}
 	pools, err := gather(r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Finish(ctx) })
 	if err != nil {
 		return nil, err
@@ -41,6 +45,7 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	in.Records, in.Outages = slices.Concat(consumers, replays, probes), r.outages(consumers)
 
 	result := r.describe(in, consumers, replays)
+	result.ClockDrift = check.Latency(slices.Max(drifts))
 	result.Measures = check.Judge(in, &r.findings)
 	directory := &identity.BaseDirectory{PLCURL: r.directoryURL(), HTTPClient: http.Client{Timeout: reachLimit}, SkipHandleVerification: true}
 	result.Verified = check.VerifySamples(ctx, in, directory, &r.findings)

@@ -35,14 +35,20 @@ type look struct {
 	statuses               []consumer.Status
 }
 
-func (r *run) look(ctx context.Context) (look, error) {
+// look asks every worker, and bears with one that is out of reach for a while.
+func (r *run) look(ctx context.Context) (l look, err error) {
+	err = pace.Retry(ctx, reachLimit, func() error { l, err = r.lookOnce(ctx); return err })
+	return l, err
+}
+
+func (r *run) lookOnce(ctx context.Context) (look, error) {
 	l := look{at: time.Now(), done: true}
 	parts, err := gather(r.parts, func(part *worker.PartClient) (worker.PartStatus, error) { return part.Status(ctx) })
 	for _, part := range parts {
 		l.sent.Add(part.Stats)
 		l.done = l.done && part.Done
 		if part.Failure != "" {
-			return l, fmt.Errorf("the simulated network failed: %s", part.Failure)
+			r.abort(fmt.Errorf("the simulated network failed: %s", part.Failure))
 		}
 	}
 	pools, poolErr := gather(r.consumers, func(pool *worker.ConsumersClient) (consumer.Progress, error) { return pool.Progress(ctx) })

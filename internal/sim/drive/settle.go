@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
@@ -120,7 +121,8 @@ func (r *run) replay(ctx context.Context, records []*consumer.Record) (replays, 
 			first = min(first, witness.First)
 		}
 	}
-	count := min(r.Scenario.Expect.Replays, len(r.Edges))
+	edges := r.survivingEdges(ctx)
+	count := min(r.Scenario.Expect.Replays, len(edges))
 	if last == 0 || count == 0 {
 		return nil, nil
 	}
@@ -130,13 +132,31 @@ func (r *run) replay(ctx context.Context, records []*consumer.Record) (replays, 
 	}
 	r.say("replaying the log from %d edges", count)
 	for i := range count {
-		edge := r.Edges[i*len(r.Edges)/count]
+		edge := edges[i*len(edges)/count]
 		replays = append(replays, r.readRange(ctx, edge, edge, cursor, first-1, last))
 	}
 	return replays, []*consumer.Record{
-		r.readRange(ctx, "a cursor from the future", r.Edges[0], last+farAhead, 0, 0),
-		r.readRange(ctx, "an old cursor", r.Edges[0], first, 0, min(last, first+probeLength)),
+		r.readRange(ctx, "a cursor from the future", edges[0], last+farAhead, 0, 0),
+		r.readRange(ctx, "an old cursor", edges[0], first, 0, min(last, first+probeLength)),
 	}
+}
+
+// survivingEdges leaves out the edges that are down, if others run the relay and may have destroyed some machines.
+func (r *run) survivingEdges(ctx context.Context) []string {
+	if r.cluster != nil {
+		return r.Edges
+	}
+	edges, _ := gather(r.Edges, func(edge string) (string, error) {
+		if err := (admin.Node{URL: edge}).Health(ctx); err != nil {
+			r.say("not serving: %v", err)
+			return "", err
+		}
+		return edge, nil
+	})
+	if edges = slices.DeleteFunc(edges, func(edge string) bool { return edge == "" }); len(edges) == 0 {
+		return r.Edges
+	}
+	return edges
 }
 
 // readRange reads from one edge until the seq until, an error frame, or a long time with no progress.

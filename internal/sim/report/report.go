@@ -14,11 +14,13 @@ type Report struct {
 	check.Measures
 	MeanFrame float64 `json:"mean_frame_bytes"`
 	// LagP99 and LagMax say how late the generator was.
-	LagP99    check.Latency `json:"generator_lag_p99_ms"`
-	LagMax    check.Latency `json:"generator_lag_max_ms"`
-	Network   Network       `json:"network"`
-	Consumers Consumers     `json:"consumers"`
-	Faults    []Fault       `json:"faults"`
+	LagP99 check.Latency `json:"generator_lag_p99_ms"`
+	LagMax check.Latency `json:"generator_lag_max_ms"`
+	// ClockDrift is the most that a worker's clock moved against the coordinator's. Latencies may be off by half of it at each end.
+	ClockDrift check.Latency `json:"clock_drift_ms"`
+	Network    Network       `json:"network"`
+	Consumers  Consumers     `json:"consumers"`
+	Faults     []Fault       `json:"faults"`
 	// Usage is nil if no node could be measured.
 	Usage   *Usage   `json:"relay"`
 	Replays []Replay `json:"replays"`

@@ -21,6 +21,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)
 	line("consumers: %d took %.2f GB, %d reconnects, %d ConsumerTooSlow, %d refused cursors", c.Count, float64(c.Bytes)/1e9, c.Reconnects, c.TooSlow, c.Refused)
 	line("faults: %d", len(r.Faults))
+	line("clock drift: %v", r.ClockDrift)
 	line("generator lag: p99 %v, max %v", r.LagP99, r.LagMax)
 	line("mean frame: %.0f bytes", r.MeanFrame)
 	line("offered: %.0f commits/s", r.Offered)

@@ -102,6 +102,15 @@ func (c *Client) SyncClock(ctx context.Context) error {
 	return nil
 }
 
+// ResyncClock measures the clock again after a run, and sets Clock to the mean of the two. It returns how far they differed.
+func (c *Client) ResyncClock(ctx context.Context) (time.Duration, error) {
+	before := c.Clock
+	err := c.SyncClock(ctx)
+	drift := c.Clock - before
+	c.Clock = before + drift/2
+	return (time.Duration(drift) * time.Microsecond).Abs(), err
+}
+
 // Begin starts the worker's schedule, with time zero at start on our clock.
 func (c *Client) Begin(ctx context.Context, start time.Time) error {
 	return c.tell(ctx, "begin", start.UnixMicro()+c.Clock)
