@@ -98,10 +98,13 @@ func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 	case errors.Is(a.err, ErrNotHeld): // quick, and normal for the last of three copies
 	case a.err != nil:
 		r.shun(a.store, now)
-	case lane != rpc.Bulk:
+	default:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
+		delete(r.shunned, a.store) // it beat any hedge
+		if lane != rpc.Bulk {
+			r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
+		}
 	}
 }
 

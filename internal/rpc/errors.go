@@ -40,9 +40,9 @@ func toStatus(err error) error {
 	if err == nil {
 		return nil
 	}
-	kind := ""
+	kind := "" // any other sentinel says more than ErrUnreachable
 	for text, sentinel := range sentinels {
-		if errors.Is(err, sentinel) && (kind == "" || sentinel != ErrUnreachable) {
+		if errors.Is(err, sentinel) && (kind == "" || kind == ErrUnreachable.Error()) {
 			kind = text
 		}
 	}
