@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/extent"
@@ -16,8 +15,6 @@ const (
 	// can catch up from a single store.
 	bulkFloor   = 48 << 20
 	bulkCeiling = 4 << 30
-	// Menders wait for other stores' workers, so they must never be all of them.
-	bulkWorkers = menders + 6
 
 	// A sync is slow if it takes this long, and twice what it does without bulk work.
 	slowSync = 15 * time.Millisecond
@@ -71,7 +68,6 @@ func (p *pace) ended(bytes int, now time.Time) {
 
 // pacer holds bulk work to the pace. It is safe for concurrent use.
 type pacer struct {
-	workers *semaphore.Weighted
 	limiter *rate.Limiter
 
 	mu   sync.Mutex
@@ -80,7 +76,6 @@ type pacer struct {
 
 func newPacer() *pacer {
 	return &pacer{
-		workers: semaphore.NewWeighted(bulkWorkers),
 		limiter: rate.NewLimiter(bulkCeiling, extent.ReadSize),
 		pace:    pace{rate: bulkCeiling},
 	}
@@ -92,12 +87,8 @@ func (p *pacer) observeSync(took time.Duration, now time.Time) {
 	p.pace.synced(took, now)
 }
 
-// do runs work in its turn, and then waits until the bytes that it reports are paid for.
+// do runs work, and then waits until the bytes that it reports are paid for.
 func (p *pacer) do(ctx context.Context, work func() (int, error)) error {
-	if err := p.workers.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer p.workers.Release(1)
 	p.mu.Lock()
 	p.pace.began(time.Now())
 	p.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/extent"
@@ -43,15 +44,16 @@ type Usage = disk.Usage
 
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
-	self    model.NodeID
-	control *control.Client
-	log     *slog.Logger
-	disk    *disk.Disk
-	reader  *extent.Reader
-	pacer   *pacer
-	chores  *chores
-	metrics *metrics
-	stopped chan struct{}
+	self      model.NodeID
+	control   *control.Client
+	log       *slog.Logger
+	disk      *disk.Disk
+	reader    *extent.Reader
+	pacer     *pacer
+	bulkTurns *semaphore.Weighted
+	chores    *chores
+	metrics   *metrics
+	stopped   chan struct{}
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -61,14 +63,15 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	s := &Store{
-		self:    config.Self,
-		control: config.Control,
-		log:     cmp.Or(config.Log, slog.Default()),
-		disk:    d,
-		reader:  extent.NewReader(config.Net, config.Control),
-		pacer:   newPacer(),
-		chores:  newChores(),
-		stopped: make(chan struct{}),
+		self:      config.Self,
+		control:   config.Control,
+		log:       cmp.Or(config.Log, slog.Default()),
+		disk:      d,
+		reader:    extent.NewReader(config.Net, config.Control),
+		pacer:     newPacer(),
+		bulkTurns: semaphore.NewWeighted(bulkReads),
+		chores:    newChores(),
+		stopped:   make(chan struct{}),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)

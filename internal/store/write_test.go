@@ -53,13 +53,15 @@ func TestConfirmedRecordsSurvivePowerLossEverywhereAndOneLostDisk(t *testing.T) 
 	c.requireReadable(records)
 }
 
+var storeFaults = map[string]func(testing.TB, *node){
+	"killed":       func(_ testing.TB, n *node) { n.stop() },
+	"hung disk":    func(tb testing.TB, n *node) { n.hang.Lock(); tb.Cleanup(n.hang.Unlock) },
+	"failing sync": func(_ testing.TB, n *node) { n.failSync.Store(true) },
+}
+
 func TestWritingGoesOnWithoutOneStore(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]func(*testing.T, *node){
-		"killed":       func(_ *testing.T, n *node) { n.stop() },
-		"hung disk":    func(t *testing.T, n *node) { n.hang.Lock(); t.Cleanup(n.hang.Unlock) },
-		"failing sync": func(_ *testing.T, n *node) { n.failSync.Store(true) },
-	} {
+	for name, fault := range storeFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3)
