@@ -127,7 +127,7 @@ func (c *consumer) step(ctx context.Context, pings <-chan time.Time) error {
 	if err != nil {
 		return err
 	}
-	pause := pace.Pause(int(c.edge.roster.count.Load()))
+	pause := pace.Pause(int(c.edge.roster.count.Load() - c.edge.stalled.Load()))
 	c.timing.wrote(time.Now(), seen, pause)
 	if err := c.advance(progress, waits); err != nil {
 		return err

@@ -80,6 +80,7 @@ type Edge struct {
 	historyRead atomic.Int64
 	trimmed     atomic.Int64
 	children    atomic.Int64
+	stalled     atomic.Int64 // consumers
 	lagging     atomic.Bool
 
 	mu      sync.Mutex

@@ -74,7 +74,7 @@ func (l *fakeLog) readOrder(ctx context.Context, request *control.OrderRequest) 
 	first := func() int {
 		return sort.Search(len(l.records), func(i int) bool { return l.records[i].Last() > request.After })
 	}
-	if grown := l.grown; first() == len(l.records) {
+	if grown := l.grown; l.bounds.Head <= request.After {
 		l.mu.Unlock()
 		select {
 		case <-grown:

@@ -46,13 +46,14 @@ func TestNoCursorStartsAtThePresentHead(t *testing.T) {
 
 func TestReplayAcrossAJumpThatNoEventHasFollowed(t *testing.T) {
 	t.Parallel()
-	e := startLone(t, func(s *setup) { s.maxStuck = 600 * time.Millisecond })
+	e := startLone(t)
 	e.log.add(1, 5, 100)
 	live := e.connect(t, "", 5)
 	e.log.jump(1 << 40)
 	replay := e.connect(t, "cursor=2", 2)
 	replay.expectAll()
 	require.Never(t, func() bool { return e.feed.Check(time.Now()).Stuck > time.Second }, 1500*time.Millisecond, poll)
+	require.Less(t, e.log.orderReads.Load(), int64(500), "the edge must wait, not spin")
 	e.log.add(1, 5, 100)
 	replay.expectAll()
 	live.expectAll()

@@ -45,7 +45,11 @@ func (a *Assembler) Order(ctx context.Context, request control.OrderRequest) (*c
 	if request.After < reply.Bounds.Trimmed {
 		return nil, ErrTrimmed
 	}
-	return reply, nil
+	if len(reply.Records) == 0 && reply.Bounds.Head > request.After && request.Wait > 0 {
+		// The seq has jumped, and the leader waits only for a reader at its head.
+		_, err = control.Call(ctx, a.Control, control.ReadOrder, &control.OrderRequest{After: reply.Bounds.Head, Limit: 1, Wait: request.Wait})
+	}
+	return reply, err
 }
 
 // Build reads a plan's payloads, from all their extents at once, and frames them.
