@@ -71,7 +71,7 @@ func put(t testing.TB, files vfs.FS, name string, content []byte) {
 	require.NoError(t, files.MkdirAll(dir, 0o755))
 	file, err := files.Create(name, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.Write(content)
+	_, err = file.Write(slices.Clone(content)) // Write may modify its argument
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 

@@ -1,0 +1,75 @@
+# Extents: writing, reading and repairing three copies
+
+Frames go around consensus, so something else must make them durable, with no pause when a store fails.
+
+All figures are from one shared virtual machine (32 Xeon cores, ext4 on a virtual disk that `dd` reads at 1.0 to 1.4 GB/s), with a
+load average of 5 to 24 from other work. All stores shared one process and that one disk. Nothing here was measured on
+separate machines. The benchmarks are in `internal/store/bench_test.go`, except the one with forty readers, which was not kept.
+
+## One stream for each store, not for each extent
+
+A stream for each extent is simpler, but the only way to learn that a store is back is then to spend an extent on it. Instead
+the writer keeps one stream to each store, and probes a failed store with a greeting that costs nothing. It replaces its
+spare extent only when the spare is flawed *and* the set of good stores has changed since it asked.
+
+The decisions are a pure state machine (`internal/extent/placement`), which its tests run on a simulated clock. 3,000 seeds of
+random faults kept its invariants. Extents issued in 90 simulated seconds with one bad store of three:
+
+| The store | Extents |
+|---|---|
+| is dead or hung | 5 |
+| greets, then fails each sync or takes 5 s over it | 31 to 40, while its penalty doubles from 0.1 to 30 s |
+
+A store that holds up the queue is given up after 400 ms, if enough others exist. That patience doubles each time, so that a
+cluster that is slow all over is waited for. It first halved again after 10 s without a timeout. That was wrong: with 12 stores
+that all took 3 s, the worst append took 8.4 s. It now halves only after 10 s of *quick* confirmations, and the worst is under 7 s.
+
+With real sockets and syncs, 160 KB every 5 ms for 6 s, timed from the schedule, one of three stores failing halfway (one run each):
+
+| Fault | p50 | p99 | Worst |
+|---|---|---|---|
+| none | 3.2 ms | 6.6 ms | 13 ms |
+| stopped | 3.0 | 5.7 | 21 |
+| hung disk | 3.0 | 5.5 | 11 |
+| failing sync | 3.0 | 5.6 | 13 |
+
+## Files
+
+A file is records and nothing else, with the format's version in its name, so there is no file header or index to damage or to
+read at start-up. Counting 64,000 files took 0.34 s with a warm cache. A record's header checksum covers its extent and offset.
+
+Repair writes in place, rather than to a temporary file. The bytes at an offset are the same in every copy, so it cannot spoil a
+good record, it needs no second 128 MB, it resumes where it stopped, and two copies damaged in different places mend each other.
+After a failed sync the page cache cannot be trusted, so such a copy is evicted, and all of it is written again.
+
+A limit: repair moves forward only. If one record is damaged in *every* copy, the old copies still serve the records after it,
+but a new copy stops there.
+
+Preallocating 128 MB was expected to make syncs cheaper. It made no difference that showed through the noise, and is not done.
+Alternating, on 2 threads, with a local store:
+
+| | 512 KB appends, MB/s | One 160 KB append at a time, ms |
+|---|---|---|
+| plain | 309, 753, 1,144 | 0.76, 0.81, 1.25 |
+| preallocated | 594, 1,539, 637 | 0.79, 1.02, 1.14 |
+
+On a quieter run pinned to 2 cores, a local store took 830 to 920 MB/s at 1.5 CPU-s/GB. Three remote stores *and* their writer on
+the same 2 cores took 110 MB/s, which is 5 CPU-s/GB for each copy, counting both ends of its connection.
+
+## History against live writes
+
+Forty readers fetched random cold 4 MB ranges while one writer appended 32 MB/s. Alone, its p99 was 5 to 11 ms. Three runs each:
+
+| Bulk reads | Live p50, ms | Live p99, ms | Bulk MB/s |
+|---|---|---|---|
+| 9 at once | 131, 183, 131 | 344, 333, 256 | 969, 832, 842 |
+| 9 at once, rate halved when a sync is slow | 2.3, 3.5, 2.7 | 72, 112, 72 | 231, 308, 367 |
+| **2 at once, rate halved** | 3.3, 3.4, 3.1 | 25, 19, 20 | 564, 507, 406 |
+| the same, without the kernel's read-ahead | 2.3, 3.4, 3.2 | 24, 51, 19 | 393, 616, 580 |
+
+The guess was that a rate alone would do. But a sync waits behind whatever is queued at the disk, so the depth of that queue
+matters more. The rate stays, for disks on which even two reads hurt. Its floor is 48 MB/s, above the feed's peak.
+
+One reader replays from a cold cache at 890 to 960 MB/s on the store's own node (2 threads, 1.7 to 2.0 CPU-s/GB). The host of the
+virtual disk may have had the data cached. Over one connection, with both ends on the same 2 threads and 9 reads allowed at once,
+it got 365 to 403 MB/s.
