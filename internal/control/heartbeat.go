@@ -43,6 +43,7 @@ type Pulse struct {
 
 	// The rest is set only by the leader.
 	Bounds Bounds
+	Formed bool // the first voters are in place
 	// BacklogRate is how many late events a second each ingest node may read;
 	// 0 means no limit.
 	BacklogRate float64
