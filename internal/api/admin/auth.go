@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+
+	"driftwood.example/driftwood/internal/api/web"
+)
+
+// guard lets through the admin password, or the cluster token if one is given.
+func (a *API) guard(next http.Handler, token func() string) http.Handler {
+	// A browser repeats Basic credentials by itself, whichever site made the request.
+	crossSite := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+		user, password, _ := r.BasicAuth()
+		bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		switch {
+		case crossSite.Check(r) != nil:
+			web.Fail(w, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
+		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
+			next.ServeHTTP(w, r)
+		case hasBearer && token != nil:
+			web.Fail(w, web.Errorf(http.StatusUnauthorized, "AuthenticationRequired", "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
+		case a.Password == "":
+			web.Fail(w, web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set"))
+		default:
+			w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
+			web.Fail(w, web.Errorf(http.StatusUnauthorized, "AuthenticationRequired", "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
+		}
+	})
+}
+
+// matches compares hashes, so that the time taken tells nothing of the secret's text or length.
+func matches(given, secret string) bool {
+	a, b := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(secret))
+	return subtle.ConstantTimeCompare(a[:], b[:]) == 1 && secret != ""
+}

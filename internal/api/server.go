@@ -1,0 +1,113 @@
+// Package api is a node's HTTP interface: the sync API, the admin API and the
+// dashboard. It keeps no state that matters, so every node answers alike.
+package api
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftwood.example/driftwood/internal/api/admin"
+	"driftwood.example/driftwood/internal/api/crawl"
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/repair"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+// Operator is what only the node itself can do.
+type Operator = admin.Operator
+
+// Config describes a Server.
+type Config struct {
+	Self         model.Node
+	Version      string
+	Net          *rpc.Network
+	Control      *control.Client
+	Outbound     *outbound.Client
+	AllowPrivate bool
+	Edge         *edge.Edge       // nil without the edge role
+	Repair       *repair.Repairer // nil without the ingest role
+	// Health gives an error while the node cannot serve, and a warning while it serves with a caveat.
+	Health   func() (warning string, err error)
+	Operator Operator
+
+	AdminPassword, ClusterSecret string
+	TrustedProxies               []netip.Prefix
+	Metrics                      *prometheus.Registry
+	Log                          *slog.Logger
+}
+
+// Server is an http.Handler. It may serve before the cluster exists.
+type Server struct {
+	config Config
+	mux    *http.ServeMux
+}
+
+// New returns a Server, and registers its metrics and its calls between nodes.
+func New(config Config) *Server {
+	s := &Server{config: config, mux: http.NewServeMux()}
+	crawls := crawl.New(crawl.Config{
+		Control: config.Control, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
+	})
+	s.mux.HandleFunc("GET /{$}", s.welcome)
+	s.mux.HandleFunc("GET /_health", s.health)
+	s.mux.HandleFunc("GET /xrpc/_health", s.health)
+	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.subscribe)
+	s.mux.Handle("POST /xrpc/com.atproto.sync.requestCrawl", web.Handler(func(r *http.Request) (any, error) { return nil, crawls.FromAnyone(r) }))
+	(&admin.API{
+		Control: config.Control, Crawls: crawls, Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
+		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret,
+	}).Mount(s.mux)
+	return s
+}
+
+// Run samples the node for the dashboard until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	<-ctx.Done()
+	return nil
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Other relays look for this word, so that relays never feed each other in a loop.
+	w.Header().Set("Server", "driftwood/"+s.config.Version+" (atproto-relay)")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	s.mux.ServeHTTP(w, r)
+}
+
+func (s *Server) welcome(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	fmt.Fprint(w, `This is driftwood, a relay for the AT Protocol.
+
+The feed:   /xrpc/com.atproto.sync.subscribeRepos (WebSocket)
+Its hosts:  /xrpc/com.atproto.sync.listHosts
+Health:     /xrpc/_health
+Dashboard:  /admin/
+`)
+}
+
+func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
+	warning, err := s.config.Health()
+	status, answer := http.StatusOK, wire.Health{Status: "ok", Version: s.config.Version, Message: warning}
+	if err != nil {
+		status, answer.Status, answer.Message = http.StatusServiceUnavailable, "error", err.Error()
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	web.Send(w, status, answer)
+}
+
+func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
+	if s.config.Edge == nil {
+		web.Fail(w, web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "this node does not serve the feed: use one with the edge role"))
+		return
+	}
+	s.config.Edge.ServeHTTP(w, r)
+}

@@ -1,0 +1,50 @@
+package wire
+
+// Cluster is the leader's picture of the cluster.
+type Cluster struct {
+	Leader     string `json:"leader"` // a cluster address
+	Term       uint64 `json:"term"`
+	Nodes      []Node `json:"nodes"`
+	SyncCopies int    `json:"syncCopies"`
+	Copies     int    `json:"copies"`
+
+	Head             int64   `json:"head"`
+	Trimmed          int64   `json:"trimmed"`
+	RetentionSeconds float64 `json:"retentionSeconds"`
+	KeptSeconds      float64 `json:"keptSeconds"`
+	// FitSeconds is how much of the feed the disks would hold at its mean rate; 0 if unknown.
+	FitSeconds      float64 `json:"fitSeconds"`
+	Bytes           int64   `json:"bytes"` // of one copy
+	Extents         int     `json:"extents"`
+	UnderReplicated int     `json:"underReplicated"`
+	Unavailable     int     `json:"unavailable"`
+
+	Hosts            map[string]int `json:"hosts"` // by status
+	Accounts         int64          `json:"accounts"`
+	Marked           int64          `json:"marked"`
+	BacklogRate      float64        `json:"backlogRate"`
+	DirectoryProblem string         `json:"directoryProblem,omitempty"`
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID    string   `json:"id"`
+	Addr  string   `json:"addr"`
+	Roles []string `json:"roles"`
+	Up    bool     `json:"up"`
+	Voter bool     `json:"voter"`
+	// Conditions holds any of: down, stopping, draining, disk full, bad clock, lagging.
+	Conditions []string `json:"conditions"`
+	Hosts      int      `json:"hosts"`
+	Extents    int      `json:"extents"`
+	Consumers  int      `json:"consumers"`
+	Stored     int64    `json:"stored"`
+	DiskFree   int64    `json:"diskFree"`
+	DiskTotal  int64    `json:"diskTotal"`
+}
+
+// NodeChange names a node by its id or its cluster address.
+type NodeChange struct {
+	Node string `json:"node"`
+	Undo bool   `json:"undo,omitempty"`
+}

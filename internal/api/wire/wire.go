@@ -1,0 +1,42 @@
+// Package wire defines what the admin API and its clients exchange. It does no I/O.
+package wire
+
+import (
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// Unavailable names the error for a cluster with no leader. The request may be repeated.
+const Unavailable = "Unavailable"
+
+// Error is the body of every answer that is not a success.
+type Error struct {
+	Status  int    `json:"-"`
+	Name    string `json:"error"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Done is the answer to a change. The reference relay spells true as a string.
+type Done struct {
+	Success string `json:"success"`
+}
+
+// Health is the answer of /xrpc/_health.
+type Health struct {
+	Status  string `json:"status"`
+	Version string `json:"version"`
+	Message string `json:"message,omitempty"`
+}
+
+// ClusterToken derives the bearer token for /admin/cluster from the cluster
+// secret. It is stretched, so whoever sees it cannot cheaply guess the secret.
+func ClusterToken(secret string) string {
+	token, err := pbkdf2.Key(sha256.New, secret, []byte("driftwood cluster commands v1"), 100_000, sha256.Size)
+	if err != nil {
+		panic(err) // only for a bad key length
+	}
+	return hex.EncodeToString(token)
+}
