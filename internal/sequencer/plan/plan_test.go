@@ -1,0 +1,143 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/sequencer/state"
+)
+
+type ids = []model.NodeID
+
+// cluster has nodes 1 to n, with every role, of which the first voters vote.
+func cluster(n, voters int) *model.View {
+	view := &model.View{SyncCopies: min(n, 2)}
+	for i := range n {
+		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: string(rune('a' + i)), Roles: model.AllRoles, Voter: i < voters})
+	}
+	return view
+}
+
+func idsOf(nodes []model.Node) (out ids) {
+	for _, n := range nodes {
+		out = append(out, n.ID)
+	}
+	return out
+}
+
+func TestNodesFollowTheirHeartbeats(t *testing.T) {
+	view := cluster(4, 0)
+	view.Nodes[0].Draining = true
+	plain := cluster(5, 0).Nodes
+	contacts := map[model.NodeID]Contact{
+		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2], Skew: time.Hour}, 5: {Node: plain[4]},
+	}
+	plain[1].Down, plain[2].BadClock, plain[3].Down = true, true, true
+	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil))
+	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil), "node 4 has had its time to call")
+}
+
+func TestVoters(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, voters int
+		lost          model.NodeID
+		want          ids
+	}{
+		"one grows to three":                {3, 1, 0, ids{1, 2, 3}},
+		"four seat three":                   {4, 3, 0, ids{1, 2, 3}},
+		"many seat five":                    {9, 3, 0, ids{1, 2, 3, 4, 5}},
+		"a lost voter keeps its seat":       {3, 3, 2, ids{1, 2, 3}},
+		"also among five":                   {5, 5, 2, ids{1, 2, 3, 4, 5}},
+		"until there is a spare":            {4, 3, 2, ids{1, 3, 4}},
+		"a lost voter does not make a five": {5, 3, 2, ids{1, 3, 4}},
+	} {
+		view := cluster(c.nodes, c.voters)
+		if c.lost != 0 {
+			view.Nodes[c.lost-1].Down = true
+		}
+		require.ElementsMatch(t, c.want, idsOf(Voters(view, map[model.NodeID]bool{c.lost: true})), name)
+	}
+}
+
+func TestHostsEvenOutAndThenStay(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	hosts := make([]HostLoad, 3000)
+	for i := range hosts {
+		hosts[i] = HostLoad{ID: model.HostID(i + 1), Node: model.NodeID(1 + random.IntN(2)), Load: uint64(50_000 / (i + 5))}
+	}
+	view := cluster(4, 0)
+	view.Nodes[0].Down = true
+	view.Nodes[3].Roles = model.Edge
+	settle := func() {
+		for range 10 {
+			for _, move := range Hosts(view, hosts, true) {
+				hosts[move.Host-1].Node = move.Node
+			}
+		}
+		require.Empty(t, Hosts(view, hosts, true))
+	}
+	loads := func() map[model.NodeID]int64 {
+		loads := map[model.NodeID]int64{}
+		for _, h := range hosts {
+			loads[h.Node] += h.weight()
+		}
+		return loads
+	}
+	settle()
+	require.Len(t, loads(), 2)
+	require.InEpsilon(t, loads()[2], loads()[3], 0.2)
+
+	view.Nodes[0].Down = false
+	require.Empty(t, Hosts(view, hosts, false))
+	settle()
+	require.InEpsilon(t, loads()[2], loads()[1], 0.2)
+}
+
+func TestNewExtent(t *testing.T) {
+	s := Stores{View: cluster(5, 0)}
+	busy := []model.Extent{{Stores: ids{1, 2, 4}}}
+	require.Equal(t, ids{4, 3, 5}, s.NewExtent(4, nil, busy))
+	require.Equal(t, ids{4, 2}, s.NewExtent(4, ids{1, 3, 5}, busy))
+	require.Len(t, s.NewExtent(4, ids{1, 2, 3, 4, 5}, nil), 2)
+	for i := range 4 {
+		s.View.Nodes[i].Full = true
+	}
+	require.Nil(t, s.NewExtent(4, nil, nil), "one store cannot make two copies")
+}
+
+func TestRepairs(t *testing.T) {
+	s := Stores{View: cluster(4, 0), Lost: map[model.NodeID]bool{1: true}}
+	s.View.Nodes[0].Down = true
+	repair := func(stores, whole ids) []state.Placement {
+		return s.Repairs([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
+	}
+	require.Empty(t, repair(ids{2, 3, 4}, nil))
+	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
+	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{1})[0].Stores, "no store is dropped before a live one is whole")
+
+	s.View.Nodes[0].Down, s.Lost = false, nil
+	require.ElementsMatch(t, ids{1, 2, 3}, repair(ids{2, 3, 4}, ids{1, 2, 3})[0].Stores, "a store that returns saves the copying")
+
+	s.View = cluster(3, 0)
+	s.View.Nodes[0].Draining = true
+	require.ElementsMatch(t, ids{2, 3}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
+	require.Contains(t, Indispensable(s.View, s.View.Nodes[1]), "1 working store nodes, and needs 2")
+}
+
+func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
+	require.Zero(t, Credit(0).Next(false, 50_000))
+	credit := Credit(0).Next(true, 50_000)
+	require.InDelta(t, 35_000, float64(credit), 1)
+	for range 50 {
+		credit = credit.Next(true, 50_000)
+	}
+	require.EqualValues(t, creditFloor, credit)
+	for range 100 {
+		credit = credit.Next(false, 50_000)
+	}
+	require.Zero(t, credit)
+}
