@@ -1,0 +1,202 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/datadir"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+const (
+	helloTimeout  = 2 * time.Second
+	helloInterval = 100 * time.Millisecond
+	remindAfter   = 10 * time.Second
+)
+
+// hello asks a node who it is, and which cluster it is in.
+var hello = rpc.Method[control.None, greeting]{Name: "node.Hello"}
+
+type greeting struct {
+	Node    model.Node
+	Cluster uint64 // 0 for none yet
+	err     error
+}
+
+// settleMode makes a lone node its own cluster, and refuses to run a member of a cluster alone.
+func (n *Node) settleMode() error {
+	n.self = model.Node{ID: n.dir.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
+	n.cluster.Store(n.dir.Cluster)
+	switch clustered := n.ClusterListen != ""; {
+	case clustered && !n.dir.Clustered:
+		n.dir.Clustered = true
+		return n.dir.Save()
+	case clustered:
+		return nil
+	case n.dir.Cluster == 0:
+		n.dir.Clustered = false
+		return n.enter(datadir.NewID(), []model.Node{n.self})
+	case n.dir.Clustered:
+		return fmt.Errorf("%s belongs to a member of a cluster: start it with --cluster-listen and --join, as before", n.Data)
+	}
+	return nil
+}
+
+// enter records the node's cluster, once and for good.
+func (n *Node) enter(cluster uint64, founders []model.Node) error {
+	n.dirMu.Lock()
+	defer n.dirMu.Unlock()
+	if n.dir.Cluster != 0 {
+		return nil
+	}
+	n.dir.Cluster, n.dir.Founders = cluster, founders
+	if err := n.dir.Save(); err != nil {
+		n.dir.Cluster, n.dir.Founders = 0, nil
+		return err
+	}
+	n.cluster.Store(cluster)
+	return nil
+}
+
+// greetPeers says hello to every --join address.
+func (n *Node) greetPeers(ctx context.Context) []greeting {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	greetings := make([]greeting, len(n.Join))
+	var calls sync.WaitGroup
+	for i, addr := range n.Join {
+		calls.Go(func() {
+			if g, err := hello.Call(ctx, n.net, addr, &control.None{}); err == nil {
+				greetings[i] = *g
+			} else {
+				greetings[i].err = fmt.Errorf("%s: %w", addr, err)
+			}
+		})
+	}
+	calls.Wait()
+	return greetings
+}
+
+// peersCluster returns the cluster that the peers are in, or 0, and why some did not answer.
+func (n *Node) peersCluster(greetings []greeting) (cluster uint64, silent, conflict error) {
+	cluster = n.cluster.Load()
+	for _, g := range greetings {
+		silent = errors.Join(silent, g.err)
+		if g.Cluster != 0 && cluster != 0 && g.Cluster != cluster {
+			return 0, silent, fmt.Errorf("%s is in another cluster than this node or its other peers: correct --join, or empty the data folder of the node that is to move", g.Node.Addr)
+		}
+		cluster = max(cluster, g.Cluster)
+	}
+	return cluster, silent, nil
+}
+
+// awaitCluster returns once the node has created a cluster or found one. An empty disk never creates one.
+func (n *Node) awaitCluster(ctx context.Context) error {
+	var reminded time.Time
+	for n.cluster.Load() == 0 && ctx.Err() == nil {
+		cluster, silent, conflict := n.peersCluster(n.greetPeers(ctx))
+		switch {
+		case conflict != nil:
+			return conflict
+		case cluster != 0:
+			return n.enter(cluster, nil)
+		case time.Since(reminded) > remindAfter:
+			reminded = time.Now()
+			n.Log.Info("waiting for a cluster; to create one, run: driftwood cluster init --url http://"+n.Addr(), "unreachable", silent)
+		}
+		pause(ctx, helloInterval)
+	}
+	return nil
+}
+
+// watchPeers says why a node that is in a cluster hears from no leader.
+func (n *Node) watchPeers(ctx context.Context) error {
+	for pause(ctx, helloTimeout); ctx.Err() == nil; pause(ctx, remindAfter) {
+		if n.control.Removed() {
+			return errors.New("this node was removed from its cluster: to add the machine again, empty its data folder")
+		}
+		_, silent, conflict := n.peersCluster(n.greetPeers(ctx))
+		if conflict != nil {
+			n.Log.Error(conflict.Error())
+		}
+		if _, recent := n.control.Pulse(); !recent && ctx.Err() == nil {
+			n.Log.Warn(n.whyNoLeader().Error(), "unreachable", silent)
+		}
+	}
+	return nil
+}
+
+// InitCluster creates a cluster of this node and its --join peers, all of which must answer.
+func (n *Node) InitCluster(ctx context.Context) error {
+	greetings := n.greetPeers(ctx)
+	cluster, silent, conflict := n.peersCluster(greetings)
+	switch {
+	case conflict != nil:
+		return conflict
+	case cluster != 0:
+		return errors.New("the cluster exists already; new nodes join it by themselves")
+	case silent != nil:
+		return fmt.Errorf("start every node that --join names, with the same secret, and try again: %w", silent)
+	case !n.Roles.Has(model.Sequencer):
+		return errors.New("this node is no sequencer: give --url the address of one that is")
+	}
+	founders := []model.Node{n.self}
+	for _, g := range greetings {
+		founders = append(founders, g.Node)
+	}
+	return n.enter(datadir.NewID(), founders)
+}
+
+// SkipRecovery lets this node's voter vote without hearing from the others.
+func (n *Node) SkipRecovery() error {
+	service := n.sequencer.Load()
+	if service == nil || service.Waiting() == "" {
+		return errors.New("this node is not a voter that waits for others")
+	}
+	service.SkipRecovery()
+	return nil
+}
+
+func (n *Node) heartbeat() control.Heartbeat {
+	beat := control.Heartbeat{Cluster: n.cluster.Load(), Node: n.self}
+	beat.Node.Resting = n.resting.Load()
+	if n.store != nil {
+		usage := n.store.Usage()
+		beat.Node.Full = usage.Full
+		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
+	}
+	if n.edge != nil {
+		beat.Vitals.Consumers, beat.Vitals.Lagging = n.edge.Vitals()
+	}
+	return beat
+}
+
+// answerBeat lets any member point a newcomer to the voters.
+func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.Pulse, error) {
+	if beat.Cluster != n.cluster.Load() {
+		return nil, errors.New("a heartbeat from another cluster")
+	}
+	pulse, view := control.Pulse{}, n.control.View()
+	if service := n.sequencer.Load(); service != nil {
+		pulse = service.Beat(beat)
+	}
+	if pulse.View == nil || pulse.View.Version < view.Version {
+		pulse.View = view
+	}
+	if pulse.View.Version <= beat.ViewVersion {
+		pulse.View = nil
+	}
+	return &pulse, nil
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

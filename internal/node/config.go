@@ -1,0 +1,53 @@
+// Package node joins the roles into one running process: it claims the data
+// folder, opens the ports, finds the cluster, and starts and stops each role.
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"driftwood.example/driftwood/internal/model"
+)
+
+// Config is a node's settings, already checked.
+type Config struct {
+	Version string
+	Data    string
+	Roles   model.Roles
+	Log     *slog.Logger
+
+	Listen         string
+	TLS            *tls.Config // nil for plain HTTP
+	AdminPassword  string
+	TrustedProxies []netip.Prefix
+	MaxConsumers   int
+	MaxPerAddress  int
+	EdgeCache      int64
+
+	// ClusterListen is empty for a node that runs alone.
+	ClusterListen string
+	Advertise     string
+	Join          []string
+	ClusterSecret string
+	RepairAfter   time.Duration
+
+	DirectoryURL    string
+	DirectoryLag    time.Duration
+	HoldInOutage    bool
+	MirrorDirectory bool
+	AllowPrivate    bool
+
+	Retention time.Duration
+	MaxDisk   int64
+	FirstSeq  model.Seq
+}
+
+// extentAge is how long an extent is written to. Data outlives the retention by up to this much.
+func (c *Config) extentAge() time.Duration {
+	return min(max(c.Retention/10, time.Second), 10*time.Minute)
+}
+
+// chunkRecords makes a chunk of order records a small part of a short retention too.
+func (c *Config) chunkRecords() int { return int(min(max(c.Retention.Seconds()*16, 256), 16384)) }

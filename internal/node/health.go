@@ -1,0 +1,43 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Health returns an error while the node cannot serve, and a warning while it serves with a caveat.
+func (n *Node) Health() (warning string, err error) {
+	pulse, recent := n.control.Pulse()
+	self, member := n.control.View().Node(n.self.ID)
+	switch {
+	case n.resting.Load():
+		return "", errors.New("the node is stopping")
+	case n.cluster.Load() == 0:
+		return "", errors.New("the node is in no cluster yet: run driftwood cluster init")
+	case !recent:
+		return "", n.whyNoLeader()
+	case !member || self.Down || !pulse.Formed:
+		return "", errors.New("the node is joining the cluster")
+	case self.Draining:
+		return "", errors.New("the node is being drained")
+	case self.Full:
+		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
+	case pulse.Held:
+		return "", fmt.Errorf("the feed is held until the directory answers: %s", pulse.DirectoryProblem)
+	case pulse.DirectoryProblem != "":
+		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
+	case self.BadClock:
+		warning = "this node's clock disagrees with its peers', so it reads no hosts"
+	}
+	if n.edge != nil {
+		err = n.edge.Health()
+	}
+	return warning, err
+}
+
+func (n *Node) whyNoLeader() error {
+	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
+		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
+	}
+	return errors.New("no leader can be reached")
+}

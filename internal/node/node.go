@@ -1,0 +1,165 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/datadir"
+	"driftwood.example/driftwood/internal/directory"
+	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/ingest"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/repair"
+	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/sequencer"
+	"driftwood.example/driftwood/internal/store"
+)
+
+// Node is one relay process.
+type Node struct {
+	Config
+	self      model.Node
+	public    net.Listener
+	net       *rpc.Network
+	control   *control.Client
+	directory *directory.Client
+	metrics   *prometheus.Registry
+	api       *api.Server
+
+	// Each role is nil unless the node has it. The sequencer opens once the node is in a cluster.
+	store     *store.Store
+	edge      *edge.Edge
+	ingest    *ingest.Ingest
+	repair    *repair.Repairer
+	sequencer atomic.Pointer[sequencer.Service]
+
+	dirMu   sync.Mutex
+	dir     *datadir.Dir
+	cluster atomic.Uint64 // dir.Cluster, for heartbeats
+	resting atomic.Bool
+}
+
+// Open claims the node's folder and ports. Run must follow.
+func Open(config Config) (n *Node, err error) {
+	n = &Node{Config: config, metrics: prometheus.NewRegistry()}
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if n.dir, err = datadir.Open(config.Data); err != nil {
+		return nil, err
+	}
+	for _, step := range []func() error{n.listen, n.settleMode, n.openRoles} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, n.close())
+		}
+	}
+	return n, nil
+}
+
+// Addr is the address of the public port.
+func (n *Node) Addr() string { return n.public.Addr().String() }
+
+func (n *Node) listen() (err error) {
+	if n.public, err = net.Listen("tcp", n.Listen); err != nil {
+		return fmt.Errorf("cannot open the public port: %w; choose another address with --listen", err)
+	}
+	if n.ClusterListen == "" {
+		n.net = rpc.NewLone()
+		return nil
+	}
+	listener, err := net.Listen("tcp", n.ClusterListen)
+	if err != nil {
+		return fmt.Errorf("cannot open the cluster port: %w; choose another address with --cluster-listen", err)
+	}
+	if n.net, err = rpc.New(listener, cmp.Or(n.Advertise, listener.Addr().String()), n.ClusterSecret); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return nil
+}
+
+func (n *Node) openRoles() (err error) {
+	agent := "driftwood/" + n.Version + " (atproto-relay)"
+	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, UserAgent: agent})
+	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
+	n.directory, err = directory.New(directory.Config{URL: n.DirectoryURL, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log})
+	if err != nil {
+		return fmt.Errorf("--plc-url: %w", err)
+	}
+	if n.Roles.Has(model.Store) {
+		n.store, err = store.Open(store.Config{
+			Dir: n.dir.Path("extents"), Self: n.self.ID, Net: n.net, Control: n.control, MaxBytes: n.MaxDisk, Log: n.Log, Metrics: n.metrics,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if n.Roles.Has(model.Edge) {
+		n.edge = edge.New(edge.Config{
+			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
+			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, TrustedProxies: n.TrustedProxies, CacheBytes: n.EdgeCache,
+		})
+	}
+	if n.Roles.Has(model.Ingest) {
+		verifier := verify.New()
+		n.repair = repair.New(repair.Config{
+			Dir: n.dir.Path("exports"), Control: n.control, Outbound: out, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
+			Progress: func(host model.HostID) (model.StreamProgress, bool) { return n.ingest.Progress(host) },
+		})
+		n.ingest = ingest.New(ingest.Config{
+			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,
+			ExtentAge: n.extentAge(), Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+		})
+	}
+	n.api = api.New(api.Config{
+		Self: n.self, Version: n.Version, Net: n.net, Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate,
+		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n,
+		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
+	})
+	control.Beat.Handle(n.net, n.answerBeat)
+	hello.Handle(n.net, func(context.Context, *control.None) (*greeting, error) {
+		return &greeting{Node: n.self, Cluster: n.cluster.Load()}, nil
+	})
+	return nil
+}
+
+func (n *Node) openSequencer() (*sequencer.Service, error) {
+	n.dirMu.Lock()
+	defer n.dirMu.Unlock()
+	record := &n.dir.Record
+	service, err := sequencer.Open(sequencer.Config{
+		Dir: n.dir.Path("sequencer"), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join,
+		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
+		DirectoryLag: n.DirectoryLag, HoldInOutage: n.HoldInOutage, MirrorDirectory: n.MirrorDirectory,
+		RepairAfter: n.RepairAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The log now holds the effect of both. Done again, they could fork the cluster.
+	if record.Founders != nil || record.ForceAlone {
+		record.Founders, record.ForceAlone = nil, false
+		err = n.dir.Save()
+	}
+	n.sequencer.Store(service)
+	return service, err
+}
+
+func (n *Node) close() error {
+	if n.public != nil {
+		n.public.Close()
+	}
+	if n.net != nil {
+		n.net.Close()
+	}
+	return n.dir.Close()
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/model"
+)
+
+const (
+	handOverTimeout = 3 * time.Second
+	// settleTime lets batches in flight be sequenced, and writers leave this store.
+	settleTime = 300 * time.Millisecond
+)
+
+// stage is a set of tasks that stop together. A task that fails stops the node.
+type stage struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	fail   context.CancelCauseFunc
+	tasks  sync.WaitGroup
+}
+
+func newStage(fail context.CancelCauseFunc) *stage {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &stage{ctx: ctx, cancel: cancel, fail: fail}
+}
+
+func (s *stage) start(task func(context.Context) error) {
+	s.tasks.Go(func() {
+		if err := task(s.ctx); err != nil && !errors.Is(err, context.Canceled) {
+			s.fail(err)
+		}
+	})
+}
+
+func (s *stage) stop() {
+	s.cancel()
+	s.tasks.Wait()
+}
+
+// Run serves until ctx ends, then hands its work over and releases everything.
+func (n *Node) Run(ctx context.Context) error {
+	failed, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(failed, stop)
+
+	// Stages stop in this order: each needs the ones after it.
+	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
+	front.start(n.serveHTTP)
+	n.Log.Info("listening", "addr", n.Addr(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr)
+	if err := n.awaitCluster(ctx); err != nil {
+		fail(err)
+	} else if ctx.Err() == nil {
+		n.startRoles(front, intake, core)
+	}
+
+	<-ctx.Done()
+	n.resting.Store(true)
+	front.stop()
+	if failed.Err() == nil {
+		n.handOver()
+	}
+	intake.stop()
+	core.stop()
+	return errors.Join(context.Cause(failed), n.close())
+}
+
+func (n *Node) startRoles(front, intake, core *stage) {
+	if n.Roles.Has(model.Sequencer) {
+		service, err := n.openSequencer()
+		if err != nil {
+			core.fail(err)
+			return
+		}
+		core.start(service.Run)
+	}
+	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
+	core.start(n.watchPeers)
+	front.start(n.api.Run)
+	if n.store != nil {
+		core.start(n.store.Run)
+	}
+	if n.edge != nil {
+		front.start(n.edge.Run)
+	}
+	if n.ingest != nil {
+		intake.start(n.ingest.Run)
+		intake.start(n.repair.Run)
+	}
+}
+
+// handOver waits until the cluster has moved this node's hosts, writes and leadership elsewhere.
+func (n *Node) handOver() {
+	_, connected := n.control.Pulse()
+	if !connected || !slices.ContainsFunc(n.control.View().Nodes, func(other model.Node) bool { return other.ID != n.self.ID && !other.Down }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := n.control.Changed()
+		if self, member := n.control.View().Node(n.self.ID); self.Resting || !member {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	pause(ctx, settleTime)
+	if service := n.sequencer.Load(); service != nil {
+		if err := service.HandOver(ctx); err != nil {
+			n.Log.Warn("stopping as leader", "problem", err)
+		}
+	}
+}
+
+func (n *Node) serveHTTP(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           n.api,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		// Strangers can cause these errors at will.
+		ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	listener := n.public
+	if n.TLS != nil {
+		listener = tls.NewListener(listener, n.TLS)
+	}
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
