@@ -141,13 +141,19 @@ func (m *member) inject(op errorfs.Op) error {
 	return fault(op)
 }
 
+func listen(t testing.TB) *rpc.Network {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	network, err := rpc.New(listener, listener.Addr().String(), "a secret for the tests")
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	return network
+}
+
 // start runs the node at a new address, so that no test depends on getting a port back.
 func (m *member) start(config consensus.Config) *member {
 	if config.Net == nil {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(m.t, err)
-		config.Net, err = rpc.New(listener, listener.Addr().String(), "a secret for the tests")
-		require.NoError(m.t, err)
+		config.Net = listen(m.t)
 	}
 	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention

@@ -41,9 +41,9 @@ type Config struct {
 	Net     *rpc.Network
 	Machine Machine
 	Log     *slog.Logger
-	// Peers are addresses of sequencers, which may include this one. A node whose
-	// disk shows it as the only voter waits until most of them have answered, as
-	// the disk may date from before the group grew.
+	// Peers are addresses of other nodes, and may include this one. A node whose
+	// disk shows it as the only voter waits until most of those that do not Abstain
+	// have answered, itself included, as the disk may date from before the group grew.
 	Peers []string
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.

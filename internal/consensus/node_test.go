@@ -60,6 +60,19 @@ func TestLoneNodeGrowsToThreeAndShrinksAway(t *testing.T) {
 	g.hold("alone", "three", "moved")
 }
 
+func TestOnlyVoterWaitsForPeersUntilTheyAbstain(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{})
+	g.commit("a")
+	g[0].stop()
+	peer := listen(t)
+	g[0].start(consensus.Config{Peers: []string{peer.Addr()}})
+	require.Equal(t, "an answer from "+peer.Addr(), g[0].node.Status().Waiting)
+	consensus.Abstain(peer)
+	g.commit("b")
+	g.hold("a", "b")
+}
+
 func TestLeaderDiesAndReturns(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, core.Retention{})

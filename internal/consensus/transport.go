@@ -74,6 +74,26 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 	}
 }
 
+// Abstain has a node that is no sequencer say so, to sequencers that have it
+// among their Peers and would otherwise wait for it.
+func Abstain(net *rpc.Network) {
+	messageStream(rpc.Control).Handle(net, func(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
+		back := link{route: route{lane: rpc.Control}, net: net}
+		for {
+			packets, err := pipe.Recv()
+			if err != nil {
+				return err
+			}
+			for _, p := range *packets {
+				if p.Envelope.Probe != nil {
+					back.addr = p.Envelope.From.Addr
+					_ = back.deliver(ctx, []core.Envelope{core.Abstention(p.Envelope)}) // it will ask again
+				}
+			}
+		}
+	})
+}
+
 // links sends messages without ever blocking. Only the loop calls send.
 type links struct {
 	ctx     context.Context

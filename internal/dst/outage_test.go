@@ -26,6 +26,13 @@ func TestOutages(t *testing.T) {
 		{"leader does not hear", 1500 * ms, func(w *world, s *server) { w.nemesis.cut(only(s), false, true, forever) }},
 		{"leader's disk stalls", 1500 * ms, func(_ *world, s *server) { s.slowUntil = forever }},
 		{"leader hands over", 100 * ms, func(w *world, s *server) { w.nemesis.handOver(s) }},
+		{"leader dies and all disks are slow", 5 * time.Second, func(w *world, leader *server) {
+			for _, s := range w.servers {
+				s.syncTime = 450 * ms
+			}
+			leader.restartDelay = forever
+			leader.crash()
+		}},
 		{"all restart", time.Second, func(w *world, _ *server) {
 			for _, s := range w.servers {
 				s.crash()
@@ -38,7 +45,7 @@ func TestOutages(t *testing.T) {
 			eachSteadyGroup(t, func(w *world, leader *server) {
 				began, term := w.now, w.oracle.term
 				c.fault(w, leader)
-				for w.oracle.term == term && w.now < began+5*time.Second {
+				for w.oracle.term == term && w.now < began+20*time.Second {
 					w.runUntil(w.now + ms)
 				}
 				outages = append(outages, w.now-began)

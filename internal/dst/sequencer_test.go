@@ -2,6 +2,7 @@ package dst
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/consensus"
@@ -81,7 +82,11 @@ func (q *sequencer) settle() {
 
 func (q *sequencer) write(n int) {
 	q.writing = true
-	q.after(q.server.diskLatency(), func() {
+	latency := q.server.diskLatency()
+	if !slices.ContainsFunc(q.writes[:n], func(c core.Change) bool { return c.Sync }) {
+		latency -= q.server.syncTime
+	}
+	q.after(latency, func() {
 		err := q.Log.Write(q.writes[:n])
 		if wal.IsFull(err) {
 			q.after(100*ms, func() { q.write(n) })

@@ -25,6 +25,7 @@ type server struct {
 	// fuse, if positive, counts the disk operations until the power fails.
 	fuse                 int
 	slowUntil, fullUntil time.Duration
+	syncTime             time.Duration
 	restartDelay         time.Duration
 	keepsUnsynced        bool
 	rolledBack, broken   bool
@@ -111,5 +112,5 @@ func (s *server) faulty(fs vfs.FS) vfs.FS {
 }
 
 func (s *server) diskLatency() time.Duration {
-	return max(s.world.between(ms/2, 6*ms), s.slowUntil-s.world.now)
+	return max(s.syncTime+s.world.between(ms/2, 6*ms), s.slowUntil-s.world.now)
 }

@@ -65,6 +65,7 @@ type Core struct {
 	writes     []write
 	membership Membership // the one that raft uses
 	applied    uint64
+	unapplied  int // bytes of entries, which may include some that were replaced
 	installing bool
 	peers      map[model.NodeID]peer
 
@@ -176,10 +177,11 @@ func (c *Core) store(m *pb.Message, sync bool) {
 		base := baseOf(snapshot)
 		w.Base, w.Reset, w.Sync = &base, true, true
 		c.last, c.membership, c.history = base.Position, base.Membership, history{base.Membership}
-		c.installing = true
+		c.installing, c.unapplied = true, 0
 	}
 	if n := len(w.Entries); n > 0 {
 		c.last, c.history = positionOf(w.Entries[n-1]), c.history.extend(w.Entries)
+		c.unapplied += sizeOf(w.Entries)
 	}
 	if m.GetTerm() != 0 {
 		c.state = State{m.GetTerm(), m.GetVote(), m.GetCommit()}
@@ -233,7 +235,10 @@ func (c *Core) Applied(task Task) {
 		return
 	}
 	last := positionOf(task.Entries[len(task.Entries)-1])
-	c.applied = last.Index
+	c.applied, c.unapplied = last.Index, max(0, c.unapplied-sizeOf(task.Entries))
+	if last == c.last {
+		c.unapplied = 0
+	}
 	for _, m := range task.done {
 		c.step(m)
 	}

@@ -9,12 +9,15 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
+const maxDoublings = 4
+
 // election is a follower's timer. Raft's own is never ticked: it cannot be
 // seeded, and knows nothing of recovery or stalled disks.
 type election struct {
 	lastLeader model.NodeID
 	leaseEnds  int
 	campaignAt int
+	failures   int // candidacies since the last leader; each doubles the next one's time
 	restUntil  int // the node gave its leadership away, and does not want it back
 }
 
@@ -23,7 +26,7 @@ type election struct {
 func (c *Core) restartTimer(least int) {
 	others := without(c.membership.Voters, c.election.lastLeader)
 	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
-	if turn < 0 {
+	if turn < 0 || c.now < c.election.restUntil {
 		turn = len(others)
 	}
 	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
@@ -38,6 +41,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
+		c.election.failures = 0
 		c.restartTimer(electionTicks)
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
@@ -50,18 +54,21 @@ func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		c.raft.Tick()
-		c.election.lastLeader = c.Self.ID
+		c.election.lastLeader, c.election.failures = c.Self.ID, 0
 		c.restartTimer(electionTicks)
 		return
 	}
 	if status.Lead != raft.None && c.now >= c.election.leaseEnds {
 		check(c.raft.ForgetLeader())
 	}
-	// A vote counts only once it is on disk, so time spent writing is not silence.
-	if status.RaftState == raft.StateCandidate && len(c.writes) > 0 {
-		c.restartTimer(electionTicks)
+	if status.Lead == raft.None && slices.ContainsFunc(c.writes, func(w write) bool { return w.Sync }) {
+		// A vote counts only once it is on disk, so time spent writing is not silence.
+		c.restartTimer(electionTicks << c.election.failures)
 	}
-	if c.now >= c.election.campaignAt && c.fit() {
+	if c.now >= c.election.campaignAt && c.able() {
+		if status.RaftState == raft.StateCandidate { // the others' disks may be slow
+			c.election.failures = min(c.election.failures+1, maxDoublings)
+		}
 		c.restartTimer(electionTicks)
 		check(c.raft.Campaign())
 	}
@@ -69,17 +76,18 @@ func (c *Core) tickElection() {
 
 // campaignAlone spares the only voter the wait for a timer.
 func (c *Core) campaignAlone() bool {
-	if !c.membership.soleVoter(c.Self.ID) || c.raft.BasicStatus().RaftState != raft.StateFollower || !c.fit() {
+	if !c.membership.soleVoter(c.Self.ID) || c.raft.BasicStatus().RaftState != raft.StateFollower || !c.able() {
 		return false
 	}
 	check(c.raft.Campaign())
 	return true
 }
 
-// fit reports whether this node would make a good leader.
-func (c *Core) fit() bool {
-	return c.recovered() && !c.stalled() && !c.installing && c.now >= c.election.restUntil
-}
+// able reports whether this node could lead.
+func (c *Core) able() bool { return c.recovered() && !c.stalled() && !c.installing }
+
+// fit reports whether leadership may be handed to this node.
+func (c *Core) fit() bool { return c.able() && c.now >= c.election.restUntil }
 
 // raiseTerm makes the node a follower in term, unless it has reached that term.
 func (c *Core) raiseTerm(term uint64) {

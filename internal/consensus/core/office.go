@@ -173,7 +173,7 @@ func (c *Core) tickOffice() {
 // ErrNoSuccessor means that no other voter is fit to lead.
 var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
 
-// HandOver moves leadership to another voter, and keeps the node from standing
+// HandOver moves leadership to another voter, and has the node stand last
 // for a while. Call it until it is done. The only voter is done at once.
 func (c *Core) HandOver() (done bool, err error) {
 	c.followLeadership()

@@ -21,7 +21,7 @@ type peer struct {
 
 // Receive takes a message from another node.
 func (c *Core) Receive(e Envelope) {
-	if e.From.ID == c.Self.ID || c.foreign(e.Group) || (e.To.ID != c.Self.ID && e.To.ID != 0) {
+	if e.From.ID == 0 || e.From.ID == c.Self.ID || c.foreign(e.Group) || (e.To.ID != c.Self.ID && e.To.ID != 0) {
 		c.meetStranger(e)
 		return
 	}
@@ -50,11 +50,24 @@ func (c *Core) foreign(group uint64) bool {
 }
 
 func (c *Core) receiveRaft(m *pb.Message) {
-	if !c.recovery.admits(m) || m.GetType() == pb.MsgTimeoutNow && !c.fit() {
+	if !c.recovery.admits(m) || !c.copesWith(m) {
 		return
 	}
 	c.step(m)
 	c.noteActivity(m)
+}
+
+// copesWith keeps work from piling up behind a stalled disk or state machine.
+func (c *Core) copesWith(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgTimeoutNow:
+		return c.fit()
+	case pb.MsgPreVote:
+		return !c.stalled()
+	case pb.MsgApp:
+		return !c.stalled() && (c.unapplied <= c.Retention.ForPresent || c.applied >= c.state.Commit)
+	}
+	return true
 }
 
 // lacks reports whether a leader remembers more of this log than the disk does.

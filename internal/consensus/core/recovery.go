@@ -155,20 +155,19 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	c.queue(write{answer: &Envelope{To: from, Answer: &answer}})
 }
 
-// meetStranger deals with a message for another node, from another group, or
-// from this node under another address. A seed's answer counts even so.
+// Abstention answers a probe for a node that can never be in the asker's group.
+func Abstention(probe Envelope) Envelope {
+	return Envelope{To: probe.From, Answer: &Answer{Probe: *probe.Probe}}
+}
+
+// meetStranger deals with a message for another node, from another group, from a
+// node that is no sequencer, or from this node under another address.
 func (c *Core) meetStranger(e Envelope) {
 	switch {
 	case e.Probe != nil:
-		c.post(Envelope{To: e.From, Answer: &Answer{Probe: *e.Probe}})
-	case e.Answer != nil:
-		c.noteSeed(e.Answer.Probe)
-	}
-}
-
-func (c *Core) noteSeed(probe Probe) {
-	if _, ok := c.recovery.seeds[probe.Via]; ok && probe.Run == c.Seed {
-		c.recovery.seeds[probe.Via] = true
+		c.post(Abstention(e))
+	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
+		delete(c.recovery.seeds, e.Answer.Probe.Via)
 	}
 }
 
@@ -176,7 +175,9 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 	if c.recovered() || answer.Probe.Run != c.Seed || len(answer.Memberships) == 0 {
 		return
 	}
-	c.noteSeed(answer.Probe)
+	if _, ok := c.recovery.seeds[answer.Probe.Via]; ok {
+		c.recovery.seeds[answer.Probe.Via] = true
+	}
 	if c.last.Index == 0 && c.recovery.group == 0 {
 		newest := history(answer.Memberships).newest()
 		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {

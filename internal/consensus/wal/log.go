@@ -160,8 +160,23 @@ func (l *Log) beginSegment() error {
 		return errors.Join(err, file.Close())
 	}
 	l.file, l.segments, l.length, l.durable = file, segments, len(record), len(record)
+	if len(segments) > 1 {
+		l.release(next.number - 1)
+	}
 	l.reserve()
 	return nil
+}
+
+// release gives back the room that a finished segment did not use, or each restart would cost that much.
+func (l *Log) release(number uint64) {
+	file, err := l.fs.OpenReadWrite(l.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && file.Fd() != vfs.InvalidFd {
+		_ = syscall.Ftruncate(int(file.Fd()), info.Size())
+	}
 }
 
 func (l *Log) createSegment(path string) (vfs.File, error) {

@@ -148,6 +148,26 @@ func TestAFullDiskSpoilsNothingAndSegmentsAreFreed(t *testing.T) {
 	require.Less(t, len(names), 20)
 }
 
+func TestRestartsDoNotPileUpReservedRoom(t *testing.T) {
+	const reserve = 1 << 20
+	dir := t.TempDir()
+	for term := range uint64(10) {
+		log, _, err := Open(vfs.Default, dir, reserve)
+		require.NoError(t, err)
+		require.NoError(t, log.Write([]core.Change{{State: &core.State{Term: term}, Sync: true}}))
+		require.NoError(t, log.Close())
+	}
+	names, err := vfs.Default.List(dir)
+	require.NoError(t, err)
+	var taken int64
+	for _, name := range names {
+		var info syscall.Stat_t
+		require.NoError(t, syscall.Stat(vfs.Default.PathJoin(dir, name), &info))
+		taken += info.Blocks * 512
+	}
+	require.Less(t, taken, int64(3*reserve))
+}
+
 // sealed returns a log of several segments, all needed, whose last record only moves the commit index.
 func sealed(t *testing.T) (*vfs.MemFS, *Log) {
 	fs := vfs.NewCrashableMem()
