@@ -38,7 +38,7 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 }
 
 func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
-	listed, belongs := slices.Contains(e.Whole, self), slices.Contains(e.Stores, self)
+	listed := slices.Contains(e.Whole, self)
 	intact := held.Size >= e.Length && !held.Damaged
 	switch {
 	case intact && listed: // it was proven before, perhaps by an earlier process
@@ -47,13 +47,8 @@ func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
 		f.Report.Whole = append(f.Report.Whole, e.ID)
 	case !listed:
 		f.Mend = append(f.Mend, e)
-	case belongs:
+	default: // the plan goes on naming a lost copy, whose good records may be the last
 		f.Report.Lost = append(f.Report.Lost, e.ID)
-		f.Mend = append(f.Mend, e)
-	case held.Size == 0 || len(e.Whole) > 1:
-		f.Report.Lost = append(f.Report.Lost, e.ID)
-	default:
-		// Reporting it would take it out of the plan, and its good records may be the last.
 		f.Mend = append(f.Mend, e)
 	}
 }

@@ -20,16 +20,14 @@ func TestReviewOfOneSealedExtent(t *testing.T) {
 		held          disk.Copy
 		want          []string
 	}{
-		"just written":               {ids{1}, nil, proven, []string{"whole"}},
-		"longer than its seal":       {ids{1}, nil, disk.Copy{Size: 150, Sound: 120}, []string{"whole"}},
-		"written before a restart":   {ids{1}, nil, unproven, []string{"mend"}},
-		"reported before a restart":  {ids{1}, ids{1}, unproven, []string{"scrub"}},
-		"newly assigned":             {ids{1}, ids{2}, disk.Copy{}, []string{"mend"}},
-		"short on an old disk":       {ids{1}, ids{1}, disk.Copy{Size: 99}, []string{"lost", "mend"}},
-		"damaged":                    {ids{1}, ids{1, 2}, damaged, []string{"lost", "mend"}},
-		"leaving, damaged":           {ids{2}, ids{1, 2}, damaged, []string{"lost"}},
-		"leaving, damaged, the last": {ids{2}, ids{1}, damaged, []string{"mend"}},
-		"leaving, missing, the last": {ids{2}, ids{1}, disk.Copy{}, []string{"lost"}},
+		"just written":              {ids{1}, nil, proven, []string{"whole"}},
+		"longer than its seal":      {ids{1}, nil, disk.Copy{Size: 150, Sound: 120}, []string{"whole"}},
+		"written before a restart":  {ids{1}, nil, unproven, []string{"mend"}},
+		"reported before a restart": {ids{1}, ids{1}, unproven, []string{"scrub"}},
+		"newly assigned":            {ids{1}, ids{2}, disk.Copy{}, []string{"mend"}},
+		"short on an old disk":      {ids{1}, ids{1}, disk.Copy{Size: 99}, []string{"lost", "mend"}},
+		"damaged":                   {ids{1}, ids{1, 2}, damaged, []string{"lost", "mend"}},
+		"leaving, but damaged":      {ids{2}, ids{1}, damaged, []string{"lost", "mend"}},
 	} {
 		plan := &control.StorePlan{Issued: 9, Extents: []model.Extent{{ID: 5, Sealed: true, Length: 100, Stores: c.stores, Whole: c.whole}}}
 		f := Review(1, plan, map[model.ExtentID]disk.Copy{5: c.held})
