@@ -94,7 +94,8 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey {
 			c.cache.evict(did)
 		}
-		if it.Err == nil {
+		// After a stale assignment the host's new node reads the event again.
+		if it.Err == nil && refused.Verdict != model.StaleAssignment {
 			it.Source.reader.Refused(did, string(refused.Verdict), "the sequencer's verdict was "+string(refused.Verdict))
 		}
 	}

@@ -155,6 +155,15 @@ func TestReceiptEvictsAStaleIdentity(t *testing.T) {
 	require.Equal(t, 2, h.refused["wrong_host"])
 }
 
+func TestHandOverIsNoRefusal(t *testing.T) {
+	w, h := twoAccounts()
+	w.verdict = model.StaleAssignment
+	h.commit(alice, key1)
+	w.settle()
+	require.Len(t, w.claims, 1)
+	require.Empty(t, h.refused)
+}
+
 func TestAccountOverItsShareIsMarkedOnce(t *testing.T) {
 	w, h := twoAccounts()
 	w.publish("did:plc:new", h, key1)
