@@ -70,6 +70,9 @@ func (f *Findings) Violations() []Violation {
 	return slices.SortedFunc(maps.Values(f.byRule), func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
 }
 
+// Census counts the hosts that had a subscriber at one moment, and all subscriptions until then.
+type Census struct{ At, Connected, Connections int64 }
+
 // Input is the record of a run. Times are Unix microseconds on the coordinator's clock.
 type Input struct {
 	Ledger *record.Ledger
@@ -81,6 +84,8 @@ type Input struct {
 	Crawled, Start int64
 	// Outages are the times when the whole relay was down.
 	Outages []consumer.Span
+	// Censuses are in order of time.
+	Censuses []Census
 	// Disturbed says that nodes may have failed, and so cut connections without a word.
 	Disturbed bool
 	Scenario  *scenario.Scenario

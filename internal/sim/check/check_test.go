@@ -170,4 +170,11 @@ func TestAnOutageIsMeasuredAsADrain(t *testing.T) {
 	assert.InDelta(t, 0.3, m.Drains[0].FirstEvent, 0.001)
 	assert.InDelta(t, 0.39, m.Drains[0].CaughtUp, 0.001)
 	assertLatency(t, 10*time.Millisecond, m.All.WorstP99)
+	assert.InDelta(t, -1, m.Drains[0].AllConnected, 0)
+
+	// The connection from before the outage lingers at first, and the host moves to another node much later.
+	w.ledger.Hosts[0].LastConnected = start + 35e6
+	w.censuses = []check.Census{{At: start, Connected: 1, Connections: 1}, {At: start + 19.3e6, Connected: 1, Connections: 1}, {At: start + 20.2e6, Connected: 1, Connections: 2}}
+	_, m = w.judge()
+	assert.InDelta(t, 1, m.Drains[0].AllConnected, 0.001)
 }

@@ -19,9 +19,10 @@ var inFlight = 2 * time.Second.Microseconds()
 // or from the first requestCrawl for the backlog that a scenario begins with.
 type Drain struct {
 	// At is the time of that start, from the start of the load.
-	At           float64 `json:"at"`
-	Commits      int     `json:"commits"`
-	FirstEvent   float64 `json:"first_event_s"`
+	At         float64 `json:"at"`
+	Commits    int     `json:"commits"`
+	FirstEvent float64 `json:"first_event_s"`
+	// AllConnected is -1 if that was not seen.
 	AllConnected float64 `json:"all_connected_s"`
 	CaughtUp     float64 `json:"caught_up_s"`
 	// Rate is in commits a second from the first event to the last. SteadyRate leaves out the first and last tenth of them.
@@ -58,19 +59,26 @@ func (h *history) measureDrains() []Drain {
 // measureDrain looks at the commits that arrived between the relay's start and end.
 func (h *history) measureDrain(start, end int64) Drain {
 	since := func(moment int64) float64 { return float64(moment-start) / 1e6 }
-	d := Drain{At: float64(start-h.Start) / 1e6, AllConnected: since(h.allConnected(start, end))}
+	d := Drain{At: float64(start-h.Start) / 1e6, AllConnected: -1}
+	if moment := min(h.lastSubscription(start, end), h.seenConnected(start, end)); moment != never {
+		d.AllConnected = since(moment)
+	}
 	var arrivals []int64
 	var timely []delivery
-	caughtUp, last := map[uint32]bool{}, start
+	// caughtUp holds, by host, when its first timely commit was due.
+	caughtUp, last := map[uint32]int64{}, start
 	for _, e := range h.events {
 		if e.Kind != record.Commit || e.source == nil || e.arrived < start || e.arrived >= end || !h.hosts[e.source.Host].Healthy() {
 			continue
 		}
 		arrivals = append(arrivals, e.arrived)
+		from, hasCaughtUp := caughtUp[e.source.Host]
 		switch due := h.scheduled(e.source); {
 		case e.source.Untimed && due >= h.Start:
-		case due >= start && (caughtUp[e.source.Host] || e.arrived-due < caughtUpWithin):
-			caughtUp[e.source.Host] = true
+		case hasCaughtUp && due >= from:
+			timely = append(timely, e)
+		case due >= start && e.arrived-due < caughtUpWithin:
+			caughtUp[e.source.Host] = due
 			timely = append(timely, e)
 		default:
 			last = max(last, e.arrived)
@@ -93,18 +101,37 @@ func (h *history) measureDrain(start, end int64) Drain {
 	return d
 }
 
-// allConnected returns the latest known moment between start and end at which a healthy host got its subscriber.
-func (h *history) allConnected(start, end int64) int64 {
+// lastSubscription returns a moment between start and end by which every healthy host had got a subscriber, or never.
+// The ledger holds only a host's first and last subscription, so a later move between nodes makes the answer late.
+func (h *history) lastSubscription(start, end int64) int64 {
 	latest := start
 	for _, host := range h.hosts {
-		for _, moment := range []int64{host.FirstConnected, host.LastConnected} {
-			if moment -= h.HostClocks[host.Index]; host.Healthy() && moment >= start && moment < end {
-				latest = max(latest, moment)
-				break
-			}
+		moment := host.FirstConnected - h.HostClocks[host.Index]
+		if moment < start {
+			moment = host.LastConnected - h.HostClocks[host.Index]
 		}
+		if !host.Healthy() {
+			continue
+		}
+		if moment < start || moment >= end {
+			return never
+		}
+		latest = max(latest, moment)
 	}
 	return latest
+}
+
+// seenConnected returns the first census between start and end in which every host had a new subscriber, or never.
+func (h *history) seenConnected(start, end int64) int64 {
+	var before Census
+	for _, c := range h.Censuses {
+		if hosts := int64(len(h.hosts)); c.At < start {
+			before = c
+		} else if c.At < end && c.Connected >= hosts && c.Connections-before.Connections >= hosts {
+			return c.At
+		}
+	}
+	return never
 }
 
 func rateOf(arrivals []int64) float64 {

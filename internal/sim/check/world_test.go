@@ -36,6 +36,7 @@ type world struct {
 	feed     []event
 	delay    func(i int) time.Duration
 	outages  []consumer.Span
+	censuses []check.Census
 
 	hostClock, consumerClock int64
 }
@@ -128,7 +129,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Scenario: w.scenario,
+		Start: start, Outages: w.outages, Censuses: w.censuses, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

@@ -59,6 +59,7 @@ type run struct {
 
 	offeredHosts   int
 	crawled, start time.Time
+	censuses       []check.Census
 	// These readings are taken at the edges of the backlog's drain and of the load.
 	beforeCrawl, beforeLoad, afterLoad reading
 

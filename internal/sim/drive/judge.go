@@ -42,7 +42,7 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	}
 	consumers := slices.Concat(pools...)
 	replays, probes := r.replay(ctx, consumers)
-	in.Records, in.Outages = slices.Concat(consumers, replays, probes), r.outages(consumers)
+	in.Records, in.Outages, in.Censuses = slices.Concat(consumers, replays, probes), r.outages(consumers), r.censuses
 
 	result := r.describe(in, consumers, replays)
 	result.ClockDrift = check.Latency(slices.Max(drifts))

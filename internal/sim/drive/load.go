@@ -38,6 +38,7 @@ type look struct {
 // look asks every worker, and bears with one that is out of reach for a while.
 func (r *run) look(ctx context.Context) (l look, err error) {
 	err = pace.Retry(ctx, reachLimit, func() error { l, err = r.lookOnce(ctx); return err })
+	r.censuses = append(r.censuses, check.Census{At: time.Now().UnixMicro(), Connected: l.sent.Connected, Connections: l.sent.Connections})
 	return l, err
 }
 

@@ -32,7 +32,11 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 	}
 	for _, d := range r.Drains {
-		line("backlog at %.0f s: first event %.2f s, all hosts connected %.2f s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, d.AllConnected, d.CaughtUp, d.MeanwhileP99)
+		connected := "not seen"
+		if d.AllConnected >= 0 {
+			connected = fmt.Sprintf("%.2f s", d.AllConnected)
+		}
+		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, d.MeanwhileP99)
 		line("drain: %d commits, %.0f commits/s overall, %.0f commits/s steady", d.Commits, d.Rate, d.SteadyRate)
 	}
 	for _, replay := range r.Replays {
