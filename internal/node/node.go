@@ -14,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/consensus"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/datadir"
 	"driftwood.example/driftwood/internal/directory"
@@ -125,6 +126,9 @@ func (n *Node) openRoles() (err error) {
 		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
 	})
+	if !n.Roles.Has(model.Sequencer) {
+		consensus.Abstain(n.net)
+	}
 	control.Beat.Handle(n.net, n.answerBeat)
 	hello.Handle(n.net, func(context.Context, *control.None) (*greeting, error) {
 		return &greeting{Node: n.self, Cluster: n.cluster.Load()}, nil
