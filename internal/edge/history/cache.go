@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	pieceBytes = 2 << 20
+	pieceBytes = 1 << 20
 	// One read of the order log plans at most this many records, and pieces.
-	planRecords, planPieces = 2048, 64
+	planRecords, planPieces = 2048, 128
 	// The cache grows with its readers, up to its limit.
-	baseBytes, bytesPerReader = 40 << 20, 4 << 20
-	maxReadAhead              = 16 << 20
-	buildingBytes             = 32 << 20
-	keepUnused                = 20 * time.Second
+	minBytes, bytesPerReader = 40 << 20, 3 * pieceBytes
+	maxReadAhead             = 16 << 20
+	buildingBytes            = 32 << 20
+	keepUnused               = 20 * time.Second
 
 	retryPause = 50 * time.Millisecond
 	// patience is how long a read is retried before its reader is told to go elsewhere.
@@ -73,7 +73,7 @@ func (c *Cache) Fit(readers int) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := int64(max(readers, 1))
-	c.capacity = min(c.limit, baseBytes+n*bytesPerReader)
+	c.capacity = min(c.limit, max(minBytes, n*bytesPerReader))
 	c.readAhead = min(maxReadAhead, c.capacity/(2*n))
 	c.index.shrink(c.capacity, time.Now().Add(-keepUnused))
 	return c.index.size
@@ -127,10 +127,15 @@ func (c *Cache) approach(after, until model.Seq) (*build, *planning) {
 	if first == nil {
 		return nil, c.plan(after)
 	}
-	if passed := c.index.find(first.plan.After - 1); passed != nil && passed.queue == &c.index.wanted {
+	passed := c.index.find(first.plan.After - 1)
+	if passed != nil && passed.queue == &c.index.wanted {
 		c.index.use(passed, &c.index.spent, now)
 	}
+	starting := passed == nil && first.build == nil
 	c.want(first, now)
+	if starting { // reading ahead would delay the first event
+		return first.build, nil
+	}
 	for p, room := first, c.readAhead; room >= pieceBytes/2 && p.plan.Last < until; room -= max(p.plan.Bytes, pieceBytes/2) {
 		next := c.index.find(p.plan.Last)
 		if next == nil {
