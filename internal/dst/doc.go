@@ -5,7 +5,7 @@
 // simulated messages, clocks and disks. Hosts, ingest and the leader's duties are
 // small stand-ins. A failure prints its seed, which repeats it exactly:
 //
-//	go test ./internal/dst -run Seeds -first 17 -seeds 1 -trace
+//	go test ./internal/dst -run Seeds -first 17 -seeds 1 -events
 //
 // Raise -seeds for a longer search.
 package dst

@@ -14,7 +14,7 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first seed")
 	seeds = flag.Uint64("seeds", 12, "how many seeds to run")
-	trace = flag.Bool("trace", false, "print faults, starts and elections")
+	trace = flag.Bool("events", false, "print faults, starts and elections")
 )
 
 func TestSeeds(t *testing.T) {
@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 			}
 			w, err := simulate(seed, sabotage{}, out)
 			if err != nil {
-				t.Fatalf("%v\nRepeat it with: go test ./internal/dst -run Seeds -first %d -seeds 1 -trace", err, seed)
+				t.Fatalf("%v\nRepeat it with: go test ./internal/dst -run Seeds -first %d -seeds 1 -events", err, seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -192,6 +192,9 @@ func (w *world) audit() {
 		if _, got := w.serverOf(id).sequencer.export(); !bytes.Equal(got, want) {
 			failf("history split: the states of %d and %d differ", id, leader.node)
 		}
+		if size := w.serverOf(id).logBytes(); size > retention.ForPresent+retention.SyncEvery+segmentBytes {
+			failf("the log of %d has grown to %d bytes", id, size)
+		}
 	}
 	for i, s := range w.oracle.feed {
 		holders := leader.machine.StoresOf(s.at.Extent)

@@ -111,6 +111,19 @@ func (s *server) faulty(fs vfs.FS) vfs.FS {
 	}))
 }
 
+// logBytes leaves out the largest segment, which one write after a long pause can make any size.
+func (s *server) logBytes() (total int) {
+	largest := 0
+	names, err := s.disks.log.List(logDir)
+	must(err)
+	for _, name := range names {
+		info, err := s.disks.log.Stat(s.disks.log.PathJoin(logDir, name))
+		must(err)
+		total, largest = total+int(info.Size()), max(largest, int(info.Size()))
+	}
+	return total - largest
+}
+
 func (s *server) diskLatency() time.Duration {
 	return max(s.syncTime+s.world.between(ms/2, 6*ms), s.slowUntil-s.world.now)
 }

@@ -68,6 +68,7 @@ type Core struct {
 	unapplied  int // bytes of entries, which may include some that were replaced
 	installing bool
 	peers      map[model.NodeID]peer
+	warnAt     int // the earliest for another warning of a stranger
 
 	election   election
 	recovery   recovery

@@ -168,6 +168,10 @@ func (c *Core) meetStranger(e Envelope) {
 		c.post(Abstention(e))
 	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
 		delete(c.recovery.seeds, e.Answer.Probe.Via)
+	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
+		c.warnAt = c.now + forgetTicks
+		c.Log.Error("another sequencer's log has no common history with this one; "+
+			"empty the data folder of the node that is to join the other", "other", e.From)
 	}
 }
 
