@@ -13,6 +13,8 @@ import (
 
 	"driftwood.example/driftwood/internal/api/admin"
 	"driftwood.example/driftwood/internal/api/crawl"
+	"driftwood.example/driftwood/internal/api/public"
+	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/control"
@@ -50,21 +52,26 @@ type Config struct {
 type Server struct {
 	config Config
 	mux    *http.ServeMux
+	survey *survey.Survey
 }
 
-// New returns a Server, and registers its metrics and its calls between nodes.
+// New returns a Server, and registers its calls between nodes.
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux()}
+	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
 	crawls := crawl.New(crawl.Config{
 		Control: config.Control, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
 	})
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
-	s.mux.HandleFunc("GET /xrpc/_health", s.health)
+	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.subscribe)
-	s.mux.Handle("POST /xrpc/com.atproto.sync.requestCrawl", web.Handler(func(r *http.Request) (any, error) { return nil, crawls.FromAnyone(r) }))
+	(&public.API{
+		Control: config.Control, Crawls: crawls, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
+	}).Mount(s.mux)
 	(&admin.API{
-		Control: config.Control, Crawls: crawls, Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
+		Control: config.Control, Crawls: crawls, Survey: s.survey, Health: config.Health,
+		Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
 		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret,
 	}).Mount(s.mux)
 	return s
@@ -72,7 +79,7 @@ func New(config Config) *Server {
 
 // Run samples the node for the dashboard until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
-	<-ctx.Done()
+	s.survey.Run(ctx)
 	return nil
 }
 

@@ -9,9 +9,10 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftwood.example/driftwood/internal/api/crawl"
+	"driftwood.example/driftwood/internal/api/dashboard"
+	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/control"
@@ -29,6 +30,8 @@ type Operator interface {
 type API struct {
 	Control                 *control.Client
 	Crawls                  *crawl.Desk
+	Survey                  *survey.Survey
+	Health                  func() (warning string, err error)
 	Operator                Operator
 	Metrics                 prometheus.Gatherer
 	Log                     *slog.Logger
@@ -43,9 +46,35 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/cluster":                web.Handler(a.cluster),
 		"POST /admin/cluster/init":          change(a.initCluster),
 		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
-		"POST /admin/pds/requestCrawl":      change(a.Crawls.FromOperator),
+		"POST /admin/cluster/drain":         web.Handler(a.drain),
+		"POST /admin/cluster/remove":        change(a.remove),
 
-		"GET /admin/metrics":             promhttp.HandlerFor(a.Metrics, promhttp.HandlerOpts{}),
+		"GET /admin/hosts":         web.Handler(a.hosts),
+		"POST /admin/hosts/import": web.Handler(a.importHosts),
+		"GET /admin/explain":       web.Handler(a.explain),
+		"GET /admin/consumers":     gathered(a.Survey.Consumers),
+		"GET /admin/repairs":       gathered(a.Survey.Repairs),
+		"GET /admin/activity":      web.Handler(a.activity),
+
+		// The reference relay's routes, in its shapes.
+		"GET /admin/pds/list":              web.Handler(a.everyHost),
+		"POST /admin/pds/requestCrawl":     change(a.Crawls.FromOperator),
+		"POST /admin/pds/changeLimits":     a.moderate(a.readLimits, false),
+		"POST /admin/pds/block":            a.moderate(a.readHostBan, false),
+		"POST /admin/pds/unblock":          a.moderate(a.readHostBan, true),
+		"GET /admin/repo/takedowns":        web.Handler(a.takedowns),
+		"POST /admin/repo/takeDown":        a.moderate(readTakedown, false),
+		"POST /admin/repo/reverseTakedown": a.moderate(readTakedown, true),
+		"GET /admin/subs/listDomainBans":   web.Handler(a.domainBans),
+		"POST /admin/subs/banDomain":       a.moderate(a.readDomainBan, false),
+		"POST /admin/subs/unbanDomain":     a.moderate(a.readDomainBan, true),
+		"GET /admin/subs/getEnabled":       web.Handler(a.crawling),
+		"POST /admin/subs/setEnabled":      a.moderate(readCrawling, false),
+		"GET /admin/consumers/list":        web.Handler(a.everyConsumer),
+
+		"GET /admin/{$}":                 http.StripPrefix("/admin", dashboard.Files),
+		"GET /admin/assets/{file}":       http.StripPrefix("/admin", dashboard.Files),
+		"GET /admin/metrics":             a.metrics(),
 		"GET /admin/debug/pprof/":        http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)),
 		"GET /admin/debug/pprof/profile": http.HandlerFunc(pprof.Profile),
 		"GET /admin/debug/pprof/trace":   http.HandlerFunc(pprof.Trace),

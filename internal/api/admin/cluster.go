@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/web"
@@ -29,6 +30,48 @@ func (a *API) cluster(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return describeCluster(status), nil
+}
+
+func (a *API) drain(r *http.Request) (any, error) {
+	id, undo, err := a.readNode(r)
+	if err == nil {
+		_, err = web.Ask(r.Context(), a.Control, control.Drain, control.NodeChange{Node: id, Undo: undo})
+		a.record(r, id.String(), err)
+	}
+	return wire.NodeChange{Node: id.String(), Undo: undo}, err
+}
+
+func (a *API) remove(r *http.Request) error {
+	id, _, err := a.readNode(r)
+	if err == nil {
+		_, err = web.Ask(r.Context(), a.Control, control.Remove, id)
+		a.record(r, id.String(), err)
+	}
+	return err
+}
+
+// readNode finds a node by id or address. A machine that came back with an empty disk shares its address with its old self.
+func (a *API) readNode(r *http.Request) (id model.NodeID, undo bool, err error) {
+	body, err := web.Body[wire.NodeChange](r)
+	if err != nil {
+		return 0, false, err
+	}
+	if number, err := strconv.ParseUint(body.Node, 16, 64); err == nil {
+		return model.NodeID(number), body.Undo, nil
+	}
+	var found []model.NodeID
+	for _, n := range a.Control.View().Nodes {
+		if n.Addr == body.Node {
+			found = append(found, n.ID)
+		}
+	}
+	switch len(found) {
+	case 0:
+		return 0, false, web.Errorf(http.StatusNotFound, "NotFound", "no node has the id or cluster address %.80q: `driftwood cluster status` lists them", body.Node)
+	case 1:
+		return found[0], body.Undo, nil
+	}
+	return 0, false, web.Invalid("the nodes %v all have the address %s: name one by its id", found, body.Node)
 }
 
 func describeCluster(s *control.ClusterStatus) wire.Cluster {

@@ -86,7 +86,7 @@ func (d *Desk) FromOperator(r *http.Request) error {
 // FromAnyone has a known host redialled, and adds a new one if it answers as a host of accounts.
 func (d *Desk) FromAnyone(r *http.Request) error {
 	ctx, client := r.Context(), edge.ClientAddress(r, d.TrustedProxies)
-	limited := !d.AllowPrivate || (!client.IsLoopback() && !client.IsPrivate())
+	limited := !d.AllowPrivate || !web.IsLocal(client)
 	if limited && !d.requests.allow(client) {
 		return web.TooMany("requests to crawl")
 	}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"net/netip"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -36,3 +37,6 @@ func (b *Buckets[K]) Allow(key K) bool {
 	}
 	return bucket.Allow()
 }
+
+// IsLocal reports whether an address is on the operator's own network, and so may be a proxy or a test.
+func IsLocal(addr netip.Addr) bool { return addr.IsLoopback() || addr.IsPrivate() }

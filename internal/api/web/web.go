@@ -8,15 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
-
-	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/hostname"
 	"driftwood.example/driftwood/internal/rpc"
 )
 
@@ -106,46 +101,4 @@ func Ask[Q, A any](ctx context.Context, c *control.Client, method rpc.Method[Q, 
 		err = Errorf(http.StatusServiceUnavailable, wire.Unavailable, "no answer from the cluster's leader: /xrpc/_health says why")
 	}
 	return reply, err
-}
-
-// Body reads a JSON request.
-func Body[T any](r *http.Request) (body T, err error) {
-	err = json.NewDecoder(r.Body).Decode(&body)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return body, Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "a request may have %d bytes", maxBody)
-	} else if err != nil {
-		return body, Invalid("the body must be a JSON object with the route's fields: %.200s", err)
-	}
-	return body, nil
-}
-
-// Number reads an optional query parameter that lies between low and high.
-func Number(r *http.Request, name string, preset, low, high int) (int, error) {
-	text := r.URL.Query().Get(name)
-	if text == "" {
-		return preset, nil
-	}
-	n, err := strconv.Atoi(text)
-	if err != nil || n < low || n > high {
-		return 0, Invalid("%s must be a whole number from %d to %d", name, low, high)
-	}
-	return n, nil
-}
-
-// DID checks a DID's syntax.
-func DID(text string) (string, error) {
-	did, err := syntax.ParseDID(strings.TrimSpace(text))
-	if err != nil {
-		return "", Invalid("%.80q is not a DID, which starts with did:plc: or did:web:", text)
-	}
-	return did.String(), nil
-}
-
-// Host normalises a host's name.
-func Host(text string, allowPrivate bool) (string, error) {
-	host, err := hostname.Normalize(text, allowPrivate)
-	if err != nil {
-		return "", Invalid("%s", err)
-	}
-	return host, nil
 }

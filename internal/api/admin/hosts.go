@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/hostname"
+	"driftwood.example/driftwood/internal/model"
+)
+
+var hostStatuses = []control.HostStatus{control.HostActive, control.HostIdle, control.HostOffline, control.HostThrottled, control.HostBanned}
+
+func (a *API) hosts(r *http.Request) (any, error) {
+	query, err := web.HostQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	given := r.URL.Query()
+	query.Search = strings.ToLower(strings.TrimSpace(given.Get("search")))
+	if name, err := hostname.Normalize(query.Search, true); err == nil { // such as a pasted URL
+		query.Search = name
+	}
+	query.Status, query.Busiest = control.HostStatus(given.Get("status")), given.Get("order") == "busiest"
+	if query.Status != "" && !slices.Contains(hostStatuses, query.Status) {
+		return nil, web.Invalid("status must be one of %v", hostStatuses)
+	}
+	page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
+	if err != nil {
+		return nil, err
+	}
+	list, view := wire.Hosts{Hosts: make([]wire.Host, len(page.Hosts)), Cursor: web.HostCursor(page)}, a.Control.View()
+	for i, h := range page.Hosts {
+		list.Hosts[i] = describeHost(h, view)
+	}
+	return list, nil
+}
+
+func describeHost(h control.HostInfo, view *model.View) wire.Host {
+	reader, _ := view.Node(h.Node)
+	refusal := h.Report.LastRefusal
+	host := wire.Host{
+		Hostname: h.Name, Status: string(h.Status), Added: h.Added.UTC(), Node: reader.Addr, Seq: max(h.Position.Cursor, 0),
+		Accounts: h.Accounts, Marked: h.Marked, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
+		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
+		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
+	}
+	if h.Status == control.HostOffline {
+		host.Problem, host.NextDial = h.Report.Problem, h.Report.NextDial.UTC()
+	}
+	return host
+}
+
+func (a *API) importHosts(r *http.Request) (any, error) {
+	body, err := web.Body[wire.Import](r)
+	if err != nil {
+		return nil, err
+	}
+	if len(body.Hostnames) == 0 || len(body.Hostnames) > wire.MaxImport {
+		return nil, web.Invalid("hostnames must list 1 to %d hosts", wire.MaxImport)
+	}
+	crawl, outcome := control.Crawl{Cursor: model.Live, ByOperator: true}, wire.Imported{Invalid: []string{}}
+	for _, text := range body.Hostnames {
+		if name, err := hostname.Normalize(text, a.AllowPrivate); err == nil {
+			crawl.Names = append(crawl.Names, name)
+		} else {
+			outcome.Invalid = append(outcome.Invalid, err.Error())
+		}
+	}
+	crawled, err := web.Ask(r.Context(), a.Control, control.CrawlHosts, crawl)
+	if err == nil {
+		outcome.Added = crawled.Added
+	} else if !errors.Is(err, control.ErrHostBanned) {
+		return nil, err
+	}
+	outcome.Skipped = len(crawl.Names) - outcome.Added
+	return outcome, nil
+}
+
+// referenceHost is an entry of /admin/pds/list. A Max of -1 means no limit.
+type referenceHost struct {
+	ID                   model.HostID
+	CreatedAt            time.Time
+	Host                 string
+	SSL                  bool
+	Cursor               int64
+	Registered, Blocked  bool
+	RepoCount, RepoLimit int64
+	UserCount            int64
+	HasActiveConnection  bool
+
+	PerSecondEventRate, PerHourEventRate, PerDayEventRate referenceRate
+}
+
+type referenceRate struct{ Max, Window float64 }
+
+func (a *API) everyHost(r *http.Request) (any, error) {
+	hosts := []referenceHost{}
+	for query := (control.HostQuery{}); ; {
+		page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range page.Hosts {
+			hosts = append(hosts, referenceHost{
+				ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: !hostname.IsPrivate(h.Name), Cursor: h.Position.Cursor,
+				Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
+				RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: h.Limits.Accounts,
+				PerSecondEventRate: referenceRate{cmp.Or(h.Rate(), -1), 1},
+				PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
+			})
+		}
+		if query.After = page.Next; page.Next == 0 {
+			return hosts, nil
+		}
+	}
+}

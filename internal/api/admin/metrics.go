@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/control"
+)
+
+// statusWait is short, so that a node's own metrics arrive while there is no leader.
+const statusWait = 500 * time.Millisecond
+
+// metrics serves the node's own metrics and the cluster's, which every node reports alike.
+func (a *API) metrics() http.Handler {
+	cluster := prometheus.NewRegistry()
+	cluster.MustRegister(clusterGauges{a})
+	return promhttp.HandlerFor(prometheus.Gatherers{a.Metrics, cluster}, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
+}
+
+type clusterGauges struct{ *API }
+
+// Describe names no metric, since most exist only while there is a leader.
+func (clusterGauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("driftwood_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	_, unhealthy := g.Health()
+	gauge("healthy", "1 while this node can serve.", oneIf(unhealthy == nil), nil)
+
+	ctx, cancel := context.WithTimeout(context.Background(), statusWait)
+	defer cancel()
+	status, err := web.Ask(ctx, g.Control, control.GetStatus, control.None{})
+	gauge("cluster_has_leader", "1 if the leader answered this node. The other cluster gauges are absent if not.", oneIf(err == nil), nil)
+	if err != nil {
+		return
+	}
+	c := describeCluster(status)
+	gauge("cluster_term", "Rises with each election.", float64(c.Term), nil)
+	gauge("cluster_head_seq", "The seq of the newest event.", float64(c.Head), nil)
+	gauge("cluster_retention_seconds", "How long events are to be kept.", c.RetentionSeconds, nil)
+	gauge("cluster_kept_seconds", "The age of the oldest event.", c.KeptSeconds, nil)
+	gauge("cluster_retention_fit_seconds", "How much of the feed the disks would hold; 0 if unknown.", c.FitSeconds, nil)
+	gauge("cluster_extents", "Extents in the log.", float64(c.Extents), nil)
+	gauge("cluster_extents_under_replicated", "Sealed extents with too few whole copies on live stores.", float64(c.UnderReplicated), nil)
+	gauge("cluster_extents_unavailable", "Extents with no copy on a live store.", float64(c.Unavailable), nil)
+	gauge("cluster_accounts", "Accounts on all hosts.", float64(c.Accounts), nil)
+	gauge("cluster_accounts_marked", "Accounts that await a check against their host.", float64(c.Marked), nil)
+	gauge("cluster_directory_problem", "1 while the directory's change feed is not being followed.", oneIf(c.DirectoryProblem != ""), nil)
+	for _, state := range hostStatuses {
+		gauge("cluster_hosts", "Hosts, by status.", float64(status.Hosts[state]), prometheus.Labels{"status": string(state)})
+	}
+	var down, full, badClock float64
+	for _, n := range status.Nodes {
+		down, full, badClock = down+oneIf(n.Down), full+oneIf(n.Full), badClock+oneIf(n.BadClock)
+	}
+	gauge("cluster_nodes", "Members of the cluster.", float64(len(c.Nodes)), nil)
+	gauge("cluster_nodes_down", "Members that have not been heard from lately.", down, nil)
+	gauge("cluster_nodes_full", "Members whose store takes no more data.", full, nil)
+	gauge("cluster_nodes_bad_clock", "Members whose clock disagrees with their peers'.", badClock, nil)
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,80 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// Account explains an account. The evidence is about the host that the directory names for it.
+func Account(a *model.Account, e Evidence) wire.Explanation {
+	var f facts
+	status, exists := a.Status(), a.Identity.Exists()
+	f.add(exists || a.TakenDown, "Status", "%s", cmp.Or(status.Reason, map[bool]string{false: "active", true: "inactive"}[status.Inactive]))
+	f.add(exists, "Host", "%s", a.Identity.Host)
+	f.add(exists, "Signing key", "%s", a.Identity.Key)
+	f.add(!a.Resolved.IsZero(), "Looked up", "%s", e.when(a.Resolved))
+	f.add(a.Head.Rev != 0, "Last rev", "%s (made %s)", a.Head.Rev, e.when(a.Head.Rev.Time()))
+	f.add(a.Head.Rev != 0, "Last commit", "%s", a.Head.Commit)
+	f.add(a.Parked > 0, "Held back", "%d valid commits up to rev %s, which wait for the ones before them", a.Parked, a.ParkedRev)
+	f.add(a.Trouble != "", "Last trouble", "%s (%s)", a.Trouble, e.when(a.TroubleAt))
+	if e.Host != nil {
+		refusal := e.Host.Report.LastRefusal
+		f.add(refusal.DID == a.DID, "Last refused", "%s (%s)", refusal.Reason, e.when(refusal.At))
+	}
+	if r := e.Repair; r != nil {
+		f.add(r.Fetched > 0, "Fetched", "%s", humanize.Bytes(uint64(r.Fetched)))
+		f.add(r.LastError != "", "Last attempt", "%s (%d so far)", r.LastError, r.Attempts)
+	}
+	f.add(e.Pulse.DirectoryProblem != "", "Directory", "%s", e.Pulse.DirectoryProblem)
+	return e.judgeAccount(a).explain(a.DID, f)
+}
+
+func (e Evidence) judgeAccount(a *model.Account) verdict {
+	host := e.judgeHost()
+	switch {
+	case a.TakenDown:
+		return verdict{false, "An operator of this relay took the account down.",
+			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}
+	case !a.Identity.Exists():
+		return e.judgeHomeless(a)
+	case !host.flowing:
+		return verdict{false, "The account waits for its host. " + host.state, host.next}
+	case a.Mark != 0:
+		return verdict{a.Parked == 0 && !a.HostStatus.Inactive && !a.Rewound, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
+	case a.HostStatus.Inactive:
+		return verdict{false, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
+	case a.Rewound:
+		return verdict{false, "Its host has gone back to a rev that is not above the last one relayed.", "The account is resynced at its first commit with a higher rev."}
+	case a.Head.Rev == 0:
+		return verdict{true, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
+	}
+	return verdict{true, "The account is in step. " + host.state, host.next}
+}
+
+func (e Evidence) judgeHomeless(a *model.Account) verdict {
+	switch {
+	case !a.Resolved.IsZero():
+		return verdict{false, "The directory gives no usable host and signing key for this DID.", "Its events are refused until its DID document names both."}
+	case e.Pulse.DirectoryProblem != "":
+		return verdict{false, "The account is new to this relay, and the directory does not answer.", "Any events of it wait, and flow once the directory answers."}
+	}
+	return verdict{false, "This relay has seen no event of the account.",
+		"It is picked up at its next event, if its host is read. Find the host in its DID document, and run `driftwood explain HOST`."}
+}
+
+func (e Evidence) nextCheck() string {
+	const outcome = "If the host has commits that the relay lacks, the repository is fetched and verified, and a #sync goes out."
+	switch r := e.Repair; {
+	case r == nil:
+		return "The check waits its turn. " + outcome
+	case r.NextTry.After(e.Now):
+		return fmt.Sprintf("The check is tried again %s. %s", e.when(r.NextTry), outcome)
+	default:
+		return fmt.Sprintf("The relay is %s. %s", r.Stage, outcome)
+	}
+}

@@ -1,0 +1,45 @@
+// Package explain tells an operator why an account or host is or is not coming
+// through, and what happens next. It does no I/O.
+package explain
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// Evidence is what the relay knows of a host and of itself.
+type Evidence struct {
+	Now      time.Time
+	HostName string
+	Host     *control.HostInfo // nil if unknown
+	Repair   *wire.Repair      // of the account in question, if any
+	Policy   control.Policy
+	Pulse    control.Pulse
+	View     *model.View
+}
+
+// verdict is the first thing that stands in the way, or that nothing does.
+type verdict struct {
+	flowing     bool
+	state, next string
+}
+
+func (v verdict) explain(subject string, f facts) wire.Explanation {
+	return wire.Explanation{Subject: subject, Flowing: v.flowing, State: v.state, Next: v.next, Facts: append([]wire.Fact{}, f...)}
+}
+
+type facts []wire.Fact
+
+func (f *facts) add(holds bool, name, format string, args ...any) {
+	if holds {
+		*f = append(*f, wire.Fact{Name: name, Value: fmt.Sprintf(format, args...)})
+	}
+}
+
+func (e Evidence) when(t time.Time) string { return humanize.RelTime(t, e.Now, "ago", "from now") }

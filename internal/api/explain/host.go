@@ -1,0 +1,93 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/hostname"
+	"driftwood.example/driftwood/internal/model"
+)
+
+// Host explains the host that the evidence is about.
+func Host(e Evidence) wire.Explanation {
+	var f facts
+	if h := e.Host; h != nil {
+		reader, read := e.View.Node(h.Node)
+		refusal := h.Report.LastRefusal
+		f.add(true, "Status", "%s", h.Status)
+		f.add(true, "Added", "%s", e.when(h.Added))
+		f.add(read, "Read by", "%s", reader.Addr)
+		f.add(h.Report.Connected, "Connected", "%s", e.when(h.Report.Since))
+		f.add(!h.Report.LastEvent.IsZero(), "Last event", "%s", e.when(h.Report.LastEvent))
+		f.add(h.Position.Cursor > 0, "Host's seq", "%d", h.Position.Cursor)
+		f.add(h.Position.Epoch > 0, "Stream resets", "%d", h.Position.Epoch)
+		f.add(true, "Accounts", "%s, of which %s await a check", humanize.Comma(h.Accounts), humanize.Comma(h.Marked))
+		f.add(h.Limits.Accounts > 0, "Account limit", "%s", humanize.Comma(h.Limits.Accounts))
+		f.add(h.Limits.EventsPerSecond > 0, "Rate limit", "%g events a second", h.Limits.EventsPerSecond)
+		f.add(h.Report.Connected && h.Report.Problem != "", "Last problem", "%s", h.Report.Problem)
+		f.add(refusal.Reason != "", "Last refused", "%s (%s, %s)", refusal.Reason, cmp.Or(refusal.DID, "no account"), e.when(refusal.At))
+	}
+	f.add(e.Pulse.DirectoryProblem != "", "Directory", "%s", e.Pulse.DirectoryProblem)
+	v := e.judgeHost()
+	if e.Host == nil {
+		v.next += " If this is an account's handle, give its DID instead."
+	}
+	return v.explain(e.HostName, f)
+}
+
+func (e Evidence) judgeHost() verdict {
+	name, h := e.HostName, e.Host
+	ban := slices.IndexFunc(e.Policy.BannedDomains, func(domain string) bool { return hostname.Under(name, domain) })
+	switch {
+	case ban >= 0:
+		domain := e.Policy.BannedDomains[ban]
+		return verdict{false, name + " is under the banned domain " + domain + ".", "It is not read until you run `driftwood domains unban " + domain + "`."}
+	case h == nil && e.Policy.CrawlClosed:
+		return verdict{false, name + " is unknown, and requestCrawl is closed to new hosts.", "It is not read until you run `driftwood hosts add " + name + "`."}
+	case h == nil:
+		return verdict{false, name + " is unknown to this relay.", "It is read once it calls requestCrawl, or you run `driftwood hosts add " + name + "`."}
+	case h.Banned:
+		return verdict{false, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
+	case e.Pulse.Held:
+		return verdict{false, "The whole feed is held, because the directory does not answer.", "Events flow again, with none lost, once it does."}
+	case h.Node == 0:
+		return verdict{false, "No node reads " + name + " yet.", "The leader gives it to an ingest node as soon as one can take it: see `driftwood cluster status`."}
+	case !h.Report.Connected:
+		return e.judgeOffline()
+	}
+	return e.judgeConnected()
+}
+
+func (e Evidence) judgeOffline() verdict {
+	report := e.Host.Report
+	v := verdict{false, e.HostName + " is not connected yet.", "It is being dialled."}
+	if report.Problem != "" {
+		v.state = e.HostName + " is offline: " + report.Problem + "."
+	}
+	if report.NextDial.After(e.Now) {
+		v.next = fmt.Sprintf("It is dialled again %s, or at once after `driftwood hosts add %s`.", e.when(report.NextDial), e.HostName)
+	}
+	v.next += " Reading resumes where it stopped."
+	return v
+}
+
+func (e Evidence) judgeConnected() verdict {
+	name, h := e.HostName, e.Host
+	switch {
+	case h.Throttled():
+		return verdict{true, fmt.Sprintf("%s has more accounts than its limit, so at most %d events a second are read.", name, model.ThrottledRate),
+			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --accounts 0`."}
+	case h.Report.Paused && h.Rate() > 0:
+		return verdict{true, fmt.Sprintf("%s sends more than its limit of %g events a second.", name, h.Rate()),
+			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --rate 0`."}
+	case h.Report.Paused:
+		return verdict{true, name + " is paused, because too many of its events wait for the directory or for a seq.", "Reading goes on as those clear."}
+	case h.Report.Behind:
+		return verdict{true, name + " is connected, and its backlog is draining.", "Its events come late, in order, until the relay has caught up."}
+	}
+	return verdict{true, name + " is connected and up to date.", "Its events are relayed as they arrive."}
+}

@@ -1,0 +1,82 @@
+package public
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/edge"
+)
+
+const (
+	maxWait = 5 * time.Second
+	// addressShare keeps one public address from filling a gate's queue.
+	addressShare = 8
+)
+
+// gate bounds what strangers' reads of one kind can cost the leader, which also orders the feed.
+type gate struct {
+	working *semaphore.Weighted
+	pace    *rate.Limiter
+	room    int // requests that wait, work, or are being answered
+
+	mu        sync.Mutex
+	inside    int
+	byAddress map[netip.Prefix]int
+}
+
+func newGate(working int64, perSecond, room int) *gate {
+	return &gate{
+		working: semaphore.NewWeighted(working), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
+		room: room, byAddress: map[netip.Prefix]int{},
+	}
+}
+
+func (g *gate) guard(trustedProxies []netip.Prefix, read web.Handler) http.Handler {
+	paced := web.Handler(func(r *http.Request) (any, error) {
+		ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+		defer cancel()
+		if g.pace.Wait(ctx) != nil || g.working.Acquire(ctx, 1) != nil {
+			return nil, web.TooMany("requests")
+		}
+		defer g.working.Release(1)
+		return read(r)
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		client := edge.ClientAddress(r, trustedProxies)
+		if !g.enter(client) {
+			web.Fail(w, web.TooMany("requests at once"))
+			return
+		}
+		defer g.leave(client)
+		paced.ServeHTTP(w, r)
+	})
+}
+
+func (g *gate) enter(client netip.Addr) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	group := edge.AddressGroup(client)
+	if g.inside >= g.room || (!web.IsLocal(client) && g.byAddress[group] >= g.room/addressShare) {
+		return false
+	}
+	g.inside++
+	g.byAddress[group]++
+	return true
+}
+
+func (g *gate) leave(client netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	group := edge.AddressGroup(client)
+	g.inside--
+	if g.byAddress[group]--; g.byAddress[group] == 0 {
+		delete(g.byAddress, group)
+	}
+}

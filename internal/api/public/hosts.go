@@ -1,0 +1,55 @@
+package public
+
+import (
+	"errors"
+	"net/http"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/control"
+)
+
+type hostStatus struct {
+	Hostname     string             `json:"hostname"`
+	Seq          int64              `json:"seq,omitempty"`
+	AccountCount int64              `json:"accountCount"`
+	Status       control.HostStatus `json:"status"`
+}
+
+type hostList struct {
+	Cursor string       `json:"cursor,omitempty"`
+	Hosts  []hostStatus `json:"hosts"`
+}
+
+func describeHost(h control.HostInfo) hostStatus {
+	return hostStatus{Hostname: h.Name, Seq: max(h.Position.Cursor, 0), AccountCount: h.Accounts, Status: h.Status}
+}
+
+func (a *API) listHosts(r *http.Request) (any, error) {
+	query, err := web.HostQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
+	if err != nil {
+		return nil, err
+	}
+	list := hostList{Cursor: web.HostCursor(page), Hosts: make([]hostStatus, len(page.Hosts))}
+	for i, h := range page.Hosts {
+		list.Hosts[i] = describeHost(h)
+	}
+	return list, nil
+}
+
+func (a *API) getHostStatus(r *http.Request) (any, error) {
+	name, err := web.Host(r.URL.Query().Get("hostname"), a.AllowPrivate)
+	if err != nil {
+		return nil, err
+	}
+	h, err := web.Ask(r.Context(), a.Control, control.GetHost, name)
+	if errors.Is(err, control.ErrNotFound) {
+		return nil, web.Errorf(http.StatusNotFound, "HostNotFound", "this relay does not know %s", name)
+	} else if err != nil {
+		return nil, err
+	}
+	return describeHost(*h), nil
+}

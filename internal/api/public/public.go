@@ -1,0 +1,63 @@
+// Package public serves the sync API's queries, which need no authentication.
+package public
+
+import (
+	"net/http"
+	"net/netip"
+
+	"driftwood.example/driftwood/internal/api/crawl"
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/control"
+)
+
+const prefix = "/xrpc/com.atproto.sync."
+
+// API holds what the public routes need.
+type API struct {
+	Control        *control.Client
+	Crawls         *crawl.Desk
+	AllowPrivate   bool
+	TrustedProxies []netip.Prefix
+}
+
+// Mount adds the routes, and the answer for every other method under /xrpc.
+func (a *API) Mount(mux *http.ServeMux) {
+	lists, lookups := newGate(1, 50, 128), newGate(16, 2000, 1024)
+	for method, handler := range map[string]http.Handler{
+		"listHosts":       lists.guard(a.TrustedProxies, a.listHosts),
+		"listRepos":       lists.guard(a.TrustedProxies, a.listRepos),
+		"getHostStatus":   lookups.guard(a.TrustedProxies, a.getHostStatus),
+		"getRepoStatus":   lookups.guard(a.TrustedProxies, a.getRepoStatus),
+		"getLatestCommit": lookups.guard(a.TrustedProxies, a.getLatestCommit),
+		"getRepo":         lookups.guard(a.TrustedProxies, a.getRepo),
+	} {
+		mux.Handle(prefix+method, AnyOrigin(http.MethodGet, handler))
+	}
+	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, web.Handler(func(r *http.Request) (any, error) {
+		return nil, a.Crawls.FromAnyone(r)
+	})))
+	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		web.Fail(w, web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "this relay has no such method"))
+	})
+}
+
+// AnyOrigin serves one HTTP method, to scripts of any site too.
+func AnyOrigin(method string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+		switch {
+		case r.Method == method, r.Method == http.MethodHead && method == http.MethodGet:
+			next.ServeHTTP(w, r)
+		case r.Method == http.MethodOptions:
+			w.Header().Set("Access-Control-Allow-Methods", method)
+			w.Header().Set("Access-Control-Allow-Headers", "*")
+			w.Header().Set("Access-Control-Max-Age", "86400")
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			w.Header().Set("Allow", method)
+			web.Fail(w, web.Errorf(http.StatusMethodNotAllowed, "InvalidRequest", "use %s", method))
+		}
+	})
+}

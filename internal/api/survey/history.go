@@ -1,0 +1,107 @@
+package survey
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/api/wire"
+)
+
+const (
+	// MaxWindow is how far back a node remembers.
+	MaxWindow   = time.Hour
+	sampleEvery = 2 * time.Second
+	maxPoints   = 150
+)
+
+// sample holds a node's running totals at one moment.
+type sample struct {
+	at       time.Time
+	head     int64 // 0 if unknown
+	latency  histogram
+	refusals map[string]int64
+}
+
+// period is the steps that end after From, in Unix seconds. Steps end at multiples of Step.
+type period struct{ From, Step int64 }
+
+func periodEnding(now time.Time, window time.Duration) period {
+	step := ((window-1)/(maxPoints*sampleEvery) + 1) * sampleEvery
+	return period{From: now.Add(-window).Unix(), Step: int64(step.Seconds())}
+}
+
+// span is what one node saw in one step.
+type span struct {
+	End      int64
+	Rate     float64
+	Latency  histogram
+	Refusals map[string]int64
+}
+
+// history keeps the samples of the last MaxWindow.
+type history struct {
+	mu      sync.Mutex
+	samples []sample
+}
+
+func (h *history) add(s sample) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.samples = append(h.samples, s)
+	h.samples = h.samples[max(0, len(h.samples)-int(MaxWindow/sampleEvery)):]
+}
+
+// spans compares the first sample of each step with that of the step before.
+func (h *history) spans(p period) (spans []span) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var last sample
+	for i, s := range h.samples {
+		end := s.at.Unix() / p.Step * p.Step
+		if i > 0 && end <= last.at.Unix() {
+			continue
+		}
+		if i > 0 && end > p.From {
+			spans = append(spans, between(last, s, end))
+		}
+		last = s
+	}
+	return spans
+}
+
+func between(before, after sample, end int64) span {
+	s := span{End: end, Latency: after.latency.plus(before.latency, -1), Refusals: map[string]int64{}}
+	if before.head > 0 && after.head > before.head {
+		s.Rate = float64(after.head-before.head) / after.at.Sub(before.at).Seconds()
+	}
+	for reason, count := range after.refusals {
+		if count > before.refusals[reason] {
+			s.Refusals[reason] = count - before.refusals[reason]
+		}
+	}
+	return s
+}
+
+// merge adds up the nodes' spans. Every node watches the same head, so rates are not added.
+func merge(nodes [][]span) wire.Activity {
+	activity := wire.Activity{Points: []wire.Point{}, Refusals: map[string]int64{}}
+	steps := map[int64][]span{}
+	for _, s := range slices.Concat(nodes...) {
+		steps[s.End] = append(steps[s.End], s)
+		for reason, count := range s.Refusals {
+			activity.Refusals[reason] += count
+		}
+	}
+	for _, end := range slices.Sorted(maps.Keys(steps)) {
+		var rates []float64
+		var latency histogram
+		for _, s := range steps[end] {
+			rates, latency = append(rates, s.Rate), latency.plus(s.Latency, 1)
+		}
+		slices.Sort(rates) // the median leaves out a node that was cut off
+		activity.Points = append(activity.Points, wire.Point{Time: end, Rate: rates[len(rates)/2], P50: latency.quantile(0.5), P99: latency.quantile(0.99)})
+	}
+	return activity
+}

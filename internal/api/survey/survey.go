@@ -1,0 +1,185 @@
+// Package survey gathers what only each node knows: its consumers, its repairs,
+// and its recent rate and latency.
+package survey
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/repair"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+const answerTime = time.Second
+
+var (
+	askConsumers = rpc.Method[int, wire.Gathered[wire.Consumer]]{Name: "survey.Consumers", Lane: rpc.Bulk}
+	askRepairs   = rpc.Method[int, wire.Gathered[wire.Repair]]{Name: "survey.Repairs", Lane: rpc.Bulk}
+	askRepair    = rpc.Method[account, []wire.Repair]{Name: "survey.Repair", Lane: rpc.Bulk}
+	askHistory   = rpc.Method[period, []span]{Name: "survey.History", Lane: rpc.Bulk}
+)
+
+type account struct {
+	Host model.HostID
+	DID  string
+}
+
+// Config describes a Survey. Edge and Repair are nil on a node without them.
+type Config struct {
+	Net     *rpc.Network
+	Control *control.Client
+	Edge    *edge.Edge
+	Repair  *repair.Repairer
+	Metrics prometheus.Gatherer
+}
+
+// Survey answers for this node, and asks the others. It is safe for concurrent use.
+type Survey struct {
+	config  Config
+	history history
+}
+
+// New returns a Survey that answers other nodes at once.
+func New(config Config) *Survey {
+	s := &Survey{config: config}
+	askHistory.Handle(config.Net, func(_ context.Context, p *period) (*[]span, error) { return new(s.history.spans(*p)), nil })
+	if config.Edge != nil {
+		askConsumers.Handle(config.Net, s.ownConsumers)
+	}
+	if config.Repair != nil {
+		askRepairs.Handle(config.Net, s.ownRepairs)
+		askRepair.Handle(config.Net, s.ownRepair)
+	}
+	return s
+}
+
+// Consumers lists up to limit consumers, those furthest behind first.
+func (s *Survey) Consumers(ctx context.Context, limit int) wire.Gathered[wire.Consumer] {
+	parts, silent := askAll(ctx, s, model.Edge, askConsumers, limit)
+	return join(parts, silent, limit, furthestBehind)
+}
+
+// Repairs lists up to limit repairs, those under way first.
+func (s *Survey) Repairs(ctx context.Context, limit int) wire.Gathered[wire.Repair] {
+	parts, silent := askAll(ctx, s, model.Ingest, askRepairs, limit)
+	return join(parts, silent, limit, soonestDue)
+}
+
+// Repair describes an account's repair, or is nil if its host's reader reports none.
+func (s *Survey) Repair(ctx context.Context, host model.Host, did string) *wire.Repair {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	if node, known := s.config.Control.View().Node(host.Node); known {
+		if found, err := askRepair.Call(ctx, s.config.Net, node.Addr, &account{host.ID, did}); err == nil && len(*found) > 0 {
+			return &(*found)[0]
+		}
+	}
+	return nil
+}
+
+// Activity describes the last window of time, up to MaxWindow.
+func (s *Survey) Activity(ctx context.Context, window time.Duration) wire.Activity {
+	p := periodEnding(time.Now(), window)
+	parts, silent := askAll(ctx, s, model.AllRoles, askHistory, p)
+	activity := merge(parts)
+	activity.StepSeconds, activity.Silent = p.Step, silent
+	return activity
+}
+
+// askAll calls every node that is up and has one of the roles.
+func askAll[Q, A any](ctx context.Context, s *Survey, roles model.Roles, method rpc.Method[Q, A], request Q) (answers []A, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(s.config.Control.View().Nodes), func(n model.Node) bool { return !n.Roles.Has(roles) })
+	replies := make([]*A, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		if !node.Down {
+			calls.Go(func() {
+				if reply, err := method.Call(ctx, s.config.Net, node.Addr, &request); err == nil {
+					replies[i] = reply
+				}
+			})
+		}
+	}
+	calls.Wait()
+	silent = []string{}
+	for i, reply := range replies {
+		if reply == nil {
+			silent = append(silent, nodes[i].Addr)
+		} else {
+			answers = append(answers, *reply)
+		}
+	}
+	return answers, silent
+}
+
+func join[T any](parts []wire.Gathered[T], silent []string, limit int, order func(a, b T) int) wire.Gathered[T] {
+	items, total := []T{}, 0
+	for _, part := range parts {
+		items, total = append(items, part.Items...), total+part.Total
+	}
+	all := first(items, limit, order)
+	all.Total, all.Silent = total, silent
+	return *all
+}
+
+func first[T any](items []T, limit int, order func(a, b T) int) *wire.Gathered[T] {
+	slices.SortStableFunc(items, order)
+	return &wire.Gathered[T]{Items: items[:min(len(items), limit)], Total: len(items)}
+}
+
+// furthestBehind counts whole seconds, so that live consumers keep their places.
+func furthestBehind(a, b wire.Consumer) int {
+	return cmp.Or(cmp.Compare(int64(b.LagSeconds), int64(a.LagSeconds)), a.ConnectedAt.Compare(b.ConnectedAt))
+}
+
+func soonestDue(a, b wire.Repair) int {
+	return cmp.Or(a.NextTry.Compare(b.NextTry), cmp.Compare(a.DID, b.DID))
+}
+
+func (s *Survey) ownConsumers(_ context.Context, limit *int) (*wire.Gathered[wire.Consumer], error) {
+	var consumers []wire.Consumer
+	for _, c := range s.config.Edge.Consumers() {
+		consumers = append(consumers, wire.Consumer{
+			ID: c.ID, Address: c.Address.String(), UserAgent: validText(c.UserAgent), Events: c.Events, ConnectedAt: c.Since.UTC(),
+			Node: s.config.Net.Addr(), Shard: c.Shard, Cursor: c.Cursor, Bytes: c.Bytes, LagEvents: c.LagEvents, LagSeconds: c.LagTime.Seconds(),
+		})
+	}
+	return first(consumers, *limit, furthestBehind), nil
+}
+
+func (s *Survey) ownRepairs(_ context.Context, limit *int) (*wire.Gathered[wire.Repair], error) {
+	var repairs []wire.Repair
+	for _, job := range s.config.Repair.Jobs() {
+		repairs = append(repairs, describeJob(job))
+	}
+	return first(repairs, *limit, soonestDue), nil
+}
+
+func (s *Survey) ownRepair(_ context.Context, a *account) (*[]wire.Repair, error) {
+	if job, found := s.config.Repair.Job(a.Host, a.DID); found {
+		return &[]wire.Repair{describeJob(job)}, nil
+	}
+	return &[]wire.Repair{}, nil
+}
+
+func describeJob(job repair.Job) wire.Repair {
+	return wire.Repair{
+		DID: job.DID, Host: job.Host, Stage: string(job.Stage), Fetched: job.Fetched,
+		Attempts: job.Attempts, LastError: validText(job.LastError), NextTry: job.NextTry.UTC(),
+	}
+}
+
+// validText shortens outside text and makes it UTF-8, without which another node could not decode the answer.
+func validText(text string) string { return string([]rune(fmt.Sprintf("%.300s", text))) }

@@ -1,0 +1,54 @@
+package wire
+
+import "time"
+
+// Gathered is a list that every node adds to. Total counts the items before any limit.
+type Gathered[T any] struct {
+	Items  []T      `json:"items"`
+	Total  int      `json:"total"`
+	Silent []string `json:"silent"` // nodes that did not answer, and whose items are missing
+}
+
+// Consumer is a reader of the feed. The first five fields are the reference relay's.
+type Consumer struct {
+	ID          uint64    `json:"id"` // unique within its node
+	Address     string    `json:"remote_addr"`
+	UserAgent   string    `json:"user_agent"`
+	Events      int64     `json:"events_consumed"`
+	ConnectedAt time.Time `json:"connected_at"`
+
+	Node       string  `json:"node"`
+	Shard      string  `json:"shard,omitempty"`
+	Cursor     int64   `json:"cursor"`
+	Bytes      int64   `json:"bytes"`
+	LagEvents  int64   `json:"lag_events"`
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// Repair is the check or resync of one account.
+type Repair struct {
+	DID       string    `json:"did"`
+	Host      string    `json:"host"`
+	Stage     string    `json:"stage"`
+	Fetched   int64     `json:"fetched"`
+	Attempts  int       `json:"attempts"`
+	LastError string    `json:"lastError,omitempty"`
+	NextTry   time.Time `json:"nextTry,omitzero"`
+}
+
+// Activity is the recent past of the whole cluster.
+type Activity struct {
+	StepSeconds int64            `json:"stepSeconds"`
+	Points      []Point          `json:"points"`
+	Refusals    map[string]int64 `json:"refusals"` // by reason
+	Silent      []string         `json:"silent"`
+}
+
+// Point describes the step that ends at Time, in Unix seconds.
+type Point struct {
+	Time int64   `json:"time"`
+	Rate float64 `json:"rate"` // events sequenced each second
+	// P50 and P99 are seconds from reading an event to its seq; left out if there was no event.
+	P50 float64 `json:"p50,omitempty"`
+	P99 float64 `json:"p99,omitempty"`
+}

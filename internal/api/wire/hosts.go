@@ -1,0 +1,90 @@
+package wire
+
+import "time"
+
+// Host is all that the relay knows of a host.
+type Host struct {
+	Hostname string    `json:"hostname"`
+	Status   string    `json:"status"`
+	Added    time.Time `json:"added"`
+	Node     string    `json:"node,omitempty"` // the cluster address of its reader
+	Seq      int64     `json:"seq"`
+	Accounts int64     `json:"accounts"`
+	Marked   int64     `json:"marked"`
+
+	AccountLimit int64   `json:"accountLimit,omitempty"`
+	RateLimit    float64 `json:"rateLimit,omitempty"`
+
+	Behind      bool      `json:"behind,omitempty"`
+	LastEvent   time.Time `json:"lastEvent,omitzero"`
+	Problem     string    `json:"problem,omitempty"` // why it is offline
+	NextDial    time.Time `json:"nextDial,omitzero"`
+	LastRefusal Refusal   `json:"lastRefusal,omitzero"`
+}
+
+// Refusal tells why an event was not relayed.
+type Refusal struct {
+	At     time.Time `json:"at"`
+	DID    string    `json:"did,omitempty"`
+	Reason string    `json:"reason"`
+}
+
+// Hosts is a page of hosts.
+type Hosts struct {
+	Hosts  []Host `json:"hosts"`
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// MaxImport is the most hosts in one Import.
+const MaxImport = 1000
+
+// Import names hosts to read from their newest event.
+type Import struct {
+	Hostnames []string `json:"hostnames"`
+}
+
+// Imported tells what became of an Import.
+type Imported struct {
+	Added   int      `json:"added"`
+	Skipped int      `json:"skipped"` // known already, or banned
+	Invalid []string `json:"invalid"` // the reason for each name that was refused
+}
+
+// Limits changes a host's limits. Nil leaves one as it is, and 0 lifts it.
+type Limits struct {
+	Host      string   `json:"host"`
+	Accounts  *int64   `json:"repo_limit,omitempty"`
+	PerSecond *float64 `json:"per_second,omitempty"`
+}
+
+// Takedowns is a page of accounts that are taken down.
+type Takedowns struct {
+	DIDs   []string `json:"dids"`
+	Cursor string   `json:"cursor,omitempty"`
+}
+
+// DomainBans lists the banned domains.
+type DomainBans struct {
+	Domains []string `json:"banned_domains"`
+}
+
+// Crawling tells whether anyone may add a host.
+type Crawling struct {
+	Enabled bool `json:"enabled"`
+}
+
+// Explanation tells, in words, why an account or host is or is not coming through.
+type Explanation struct {
+	Subject string `json:"subject"`
+	// Flowing is whether a valid new event would be relayed now.
+	Flowing bool   `json:"flowing"`
+	State   string `json:"state"`
+	Next    string `json:"next"`
+	Facts   []Fact `json:"facts"`
+}
+
+// Fact is one labelled line of an Explanation.
+type Fact struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
