@@ -26,6 +26,7 @@ type host struct {
 	*Repairer
 	id             model.HostID
 	name           string
+	added          time.Time
 	ctx            context.Context
 	end            context.CancelFunc
 	calls, fetches *gate
@@ -40,7 +41,7 @@ type host struct {
 
 func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
-		Repairer: r, id: state.ID, name: state.Name,
+		Repairer: r, id: state.ID, name: state.Name, added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches),
 		jobEnded: make(chan struct{}, 1), jobs: map[string]*job{},
 	}

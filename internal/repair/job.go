@@ -37,7 +37,7 @@ type job struct {
 }
 
 func newJob(h *host, did string) *job {
-	j := &job{host: h, did: did, past: h.historyOf(did)}
+	j := &job{host: h, did: did, past: h.historyOf(did), facts: policy.Case{HostAdded: h.added}}
 	j.stage.Store(Asking)
 	return j
 }
@@ -98,7 +98,7 @@ func (j *job) reread(ctx context.Context) (err error) {
 // decide waits until the case is clear.
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	facts, asked := &j.facts, time.Now()
-	facts.Repeated, facts.BadSigning = j.past.Heard(facts.Answer, asked), j.past.BadSigning
+	j.past.Heard(facts, asked)
 	probeAt := asked
 	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
 		probeAt = asked.Add(policy.StreamLag * 3 / 2) // a parked commit is usually proof enough

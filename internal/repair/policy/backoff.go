@@ -44,6 +44,7 @@ type History struct {
 	mark                    uint64
 	answer                  Answer
 	answered                time.Time
+	changed                 bool
 }
 
 // Due reports whether a marked account may be checked now.
@@ -59,12 +60,13 @@ func (h *History) Begin(now time.Time) {
 	}
 }
 
-// Heard notes an answer, and reports whether it has stood for StreamLag.
-func (h *History) Heard(answer Answer, now time.Time) (repeated bool) {
-	if answer != h.answer || h.answered.IsZero() {
-		h.answer, h.answered = answer, now
+// Heard notes a case's answer, and adds to the case what earlier checks found.
+func (h *History) Heard(c *Case, now time.Time) {
+	h.changed = h.changed || (h.answer.Rev != 0 && c.Answer.Rev != h.answer.Rev)
+	if c.Answer != h.answer || h.answered.IsZero() {
+		h.answer, h.answered = c.Answer, now
 	}
-	return now.Sub(h.answered) >= StreamLag
+	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
 }
 
 // End closes a check that began from basis, and spent fetching on a download.

@@ -13,6 +13,8 @@ const (
 	// mostHostDelay caps the wait for a host whose events arrive with old times,
 	// since its clock may simply be wrong.
 	mostHostDelay = 15 * time.Second
+	// settleTime is how long an event that was read normally takes to settle, with room to spare.
+	settleTime = 2 * time.Second
 	// farEnough seqs past a commit, no earlier commit is still expected.
 	farEnough = 1000
 	// mostProbeGap is the longest pause between probes that prove nothing.
@@ -25,7 +27,7 @@ type Evidence uint8
 const (
 	// Behind promises nothing.
 	Behind Evidence = iota
-	// MovedOn: what closely followed the events read by then is settled too.
+	// MovedOn: what closely followed the events read by then has had its turn too.
 	MovedOn
 	// CaughtUp: all that the host had done by then is settled, or will never come.
 	CaughtUp
@@ -89,6 +91,7 @@ type Sighting struct {
 type CatchUp struct {
 	progress          model.StreamProgress
 	movedOn, caughtUp horizon
+	movedOnRead       time.Time // when movedOn.seq was seen to be read
 	probing           bool
 	nextProbe         time.Time
 	fruitless         Spell
@@ -100,15 +103,27 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 		c.movedOn.next, c.caughtUp.next = time.Time{}, time.Time{}
 	}
 	c.progress = p
-	switch {
-	case !p.Connected:
-	case !p.IdleSince.IsZero() && (!c.movedOn.pending() || p.Read < c.movedOn.seq):
-		c.movedOn.next, c.movedOn.seq = now.Add(-StreamLag), p.Read
-	case !c.movedOn.pending():
-		c.movedOn.next, c.movedOn.seq = now.Add(-StreamLag), p.Read+farEnough
-	}
-	c.movedOn.settle(p.Settled)
 	c.caughtUp.settle(p.Settled)
+	if p.Connected {
+		c.moveOn(p, now)
+	}
+}
+
+// moveOn does not insist on Settled, which one other account's wait for the
+// directory holds back for half a minute.
+func (c *CatchUp) moveOn(p model.StreamProgress, now time.Time) {
+	h := &c.movedOn
+	switch {
+	case !p.IdleSince.IsZero() && (!h.pending() || p.Read < h.seq):
+		h.next, h.seq, c.movedOnRead = now.Add(-StreamLag), p.Read, now
+	case !h.pending():
+		h.next, h.seq, c.movedOnRead = now.Add(-StreamLag), p.Read+farEnough, time.Time{}
+	case p.Read >= h.seq && c.movedOnRead.IsZero():
+		c.movedOnRead = now
+	case p.Read >= h.seq && now.Sub(c.movedOnRead) >= settleTime:
+		h.settle(p.Read)
+	}
+	h.settle(p.Settled)
 }
 
 // Since returns the evidence for an answer that came at a moment.

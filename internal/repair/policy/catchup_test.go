@@ -79,6 +79,12 @@ func TestMovedOn(t *testing.T) {
 	c.Observe(busy(40, 40), at(70))
 	c.Observe(busy(5000, 40+farEnough), at(71))
 	require.Equal(t, MovedOn, c.Since(at(68)))
+
+	c.Observe(idle(6000, 5000), at(80))
+	c.Observe(idle(6100, 5000), at(81))
+	require.Equal(t, Behind, c.Since(at(78)))
+	c.Observe(idle(6200, 5000), at(82))
+	require.Equal(t, MovedOn, c.Since(at(78)), "another account waits for the directory")
 }
 
 // checksIn counts the checks of an account that is tried whenever it is due.
@@ -109,6 +115,20 @@ func TestBackoff(t *testing.T) {
 
 	_, gap = checksIn(20*time.Second, "stuck", false)
 	require.LessOrEqual(t, gap, 5*time.Second, "short trouble is soon over")
+}
+
+func TestHistoryRemembersAnswers(t *testing.T) {
+	var history History
+	hear := func(n int, seconds float64) [2]bool {
+		c := Case{Answer: hostAt(n)}
+		history.Heard(&c, at(seconds))
+		return [2]bool{c.Repeated, c.Changed}
+	}
+	require.Equal(t, [2]bool{false, false}, hear(1, 0))
+	require.Equal(t, [2]bool{false, false}, hear(1, 1))
+	require.Equal(t, [2]bool{true, false}, hear(1, 2))
+	require.Equal(t, [2]bool{false, true}, hear(2, 3))
+	require.Equal(t, [2]bool{true, true}, hear(2, 5))
 }
 
 func TestSpellEndsAndLongFetchesRest(t *testing.T) {

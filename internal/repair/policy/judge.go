@@ -12,9 +12,13 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
-// settlingIn is how long after a move the new host may know the account as
-// inactive, or not at all, before consumers are told so.
-const settlingIn = time.Hour
+const (
+	// settlingIn is how long after a move the new host may know the account as
+	// inactive, or not at all, before consumers are told so.
+	settlingIn = time.Hour
+	// replayWindow is the oldest that a host's stream is taken to reach back.
+	replayWindow = 72 * time.Hour
+)
 
 // Deleted is the status of an account that its host does not have.
 var Deleted = model.Status{Inactive: true, Reason: "deleted"}
@@ -45,8 +49,10 @@ type Case struct {
 	Basis, Current model.Account
 	Answer         Answer
 	Evidence       Evidence
-	// Repeated says that the host gave the same answer at least StreamLag earlier.
-	Repeated bool
+	// Repeated says that the host gave the same answer at least StreamLag earlier,
+	// and Changed that it has named another rev before.
+	Repeated, Changed bool
+	HostAdded         time.Time
 	// BadSigning is the last export that failed for its signature.
 	BadSigning Signing
 	Now        time.Time
@@ -95,7 +101,7 @@ func Judge(c *Case) Decision {
 		return c.judgeSameHead()
 	case c.Answer.Rev <= c.Basis.Head.Rev:
 		return c.judgeRewind()
-	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head):
+	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant():
 		return conclude(model.InStep)
 	}
 	return c.judgeGap()
@@ -112,6 +118,13 @@ func (c *Case) hostIsAt(head model.Head) bool {
 		return c.Answer.Rev == head.Rev
 	}
 	return c.Answer.Commit == head.Commit
+}
+
+// dormant reports an account that we have never relayed, and whose head is too old
+// to have been on the stream: whatever marked it was not its own commit. A head
+// that changes is not old, whatever its rev says.
+func (c *Case) dormant() bool {
+	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && c.HostAdded.Sub(c.Answer.Rev.Time()) > replayWindow
 }
 
 func (c *Case) judgeStatus() Decision {

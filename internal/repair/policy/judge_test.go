@@ -68,6 +68,8 @@ func TestJudge(t *testing.T) {
 		"busy account runs past":           {hostAt(7), []tweak{caughtUp, reaches(9)}, inStep},
 		"lost last commit":                 {hostAt(7), []tweak{caughtUp, reaches(6)}, resync},
 		"first commit refused":             {hostAt(7), []tweak{headless, caughtUp}, resync},
+		"forgery for a dormant account":    {hostAt(-1e6), []tweak{headless, caughtUp}, inStep},
+		"refused commits, counting revs":   {hostAt(-1e6), []tweak{headless, caughtUp, func(c *Case) { c.Changed = true }}, resync},
 		"parked may be out of order":       {hostAt(7), []tweak{both(park)}, wait},
 		"parked for good":                  {hostAt(7), []tweak{both(park), movedOn}, resync},
 		"parked only after the answer":     {hostAt(7), []tweak{since(park), movedOn}, wait},
@@ -98,7 +100,7 @@ func TestJudge(t *testing.T) {
 		"activated unannounced":            {hostAt(5), []tweak{inactive, moved, caughtUp}, differs},
 	} {
 		account := model.Account{Identity: home, Head: head(5), Mark: 1}
-		c := Case{Basis: account, Current: account, Answer: test.answer, Now: at(10)}
+		c := Case{Basis: account, Current: account, Answer: test.answer, HostAdded: epoch, Now: at(10)}
 		for _, change := range test.given {
 			change(&c)
 		}
