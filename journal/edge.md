@@ -5,7 +5,7 @@ Other work ran on the machine throughout (load average 12 to 26), so differences
 
 ## A consumer is a position
 
-**Problem.** A thousand consumers that stop reading at different points must not each keep a 2 MB block alive.
+**Problem.** A thousand consumers that stop reading at different points must not each keep a 1 MB block alive.
 
 **Options.** A write deadline would let a blocked consumer drop its block, but a timeout ruins a Go TLS connection. Copying every write into a buffer
 of the consumer's own costs a copy of all 9.5 GB/s.
@@ -53,7 +53,8 @@ BBR the cores contend for the reference counts of the shared pages (38%). It win
 The alternative was sealed segments in wire form, to be built if assembling could not reach 100,000 events/s. From stores in memory, `BenchmarkReplay` gives one consumer
 301,000 events/s (125,000 under TLS), with one allocation of the event's size and one copy. So it was not built.
 
-The cache is keyed by ranges of seqs that follow the order records, about 2 MB each. Fixed windows of seqs were rejected on paper: they cut payloads in two, and 256 events can be 500 MB.
+The cache is keyed by ranges of seqs that follow the order records, about 1 MB each. With 2 MB, and 4 MB of cache for each reader, forty laggards added 14.5 MB each to the
+edge's resident memory, since the collector multiplies the heap; now they add 10 to 12 MB. Fixed windows of seqs were rejected on paper: they cut payloads in two, and 256 events can be 500 MB.
 A range that runs into a cached one is cut short. The first version left the cut-off records in the plan, and a replay then failed when one of them began within a payload; the test that starts
 replays ever earlier covers that.
 
@@ -61,8 +62,10 @@ Blocks that a reader has passed are dropped before those that one is about to re
 
 ## The budget for history
 
-A fixed rate is wrong on every machine but one. The budget grows by 15% every 100 ms, and falls by 30% when live events go out 8 ms later than usual. Its floor is 1.5 times the live rate for each
-laggard: they then gain on the head, and cost little more than they will once they are live.
+A fixed rate is wrong on every machine but one. The budget grows by 15% every 100 ms, and falls by 30% when live events go out 8 ms later than usual, beyond their usual jitter. Its floor is twice the live rate for each
+laggard, so that one who is an hour behind is live within an hour.
+
+The first version took "usual" to be nearly the lowest delay seen. On a busy machine that blamed history for all noise: in `scenarios/laggards.yaml` the budget sat at its floor, about 340 MB/s, for 25 s.
 
 ## Too slow
 

@@ -10,13 +10,14 @@ const (
 	tolerance = 8 * time.Millisecond
 	// Laggards always get catchUp times the live feed each, so that they gain on
 	// it, and minRate between them.
-	catchUp = 1.5
+	catchUp = 2
 	minRate = 32 << 20
 	// openingRate is what history may jump to before its effect has been seen.
-	openingRate  = 256 << 20
-	growth, cut  = 1.15, 0.7
-	smoothing    = 0.1
-	busyLearning = 0.002
+	openingRate = 256 << 20
+	growth, cut = 1.15, 0.7
+	smoothing   = 0.1
+	// While laggards read, what is usual is learnt over minutes, lest it include them.
+	quietLearning, busyLearning = 0.05, 0.001
 )
 
 // Load is what an edge saw in the last period, of about 100 ms.
@@ -30,7 +31,8 @@ type Load struct {
 // live consumers, but always fast enough for laggards to catch up.
 type Budget struct {
 	rate, feedRate float64
-	usual          float64 // Load.Delay, when history is not the cause
+	// The mean of Load.Delay when history is not the cause, and its mean deviation.
+	usual, jitter float64
 }
 
 // Observe returns the bytes a second that all laggards together may read.
@@ -41,17 +43,18 @@ func (b *Budget) Observe(load Load) float64 {
 		return math.MaxFloat64
 	}
 	delay := float64(load.Delay)
-	switch {
-	case delay == 0:
-	case load.Laggards == 0 || delay < b.usual:
-		b.usual += smoothing * (delay - b.usual)
-	default:
-		b.usual += busyLearning * (delay - b.usual)
+	if delay > 0 {
+		weight := busyLearning
+		if load.Laggards == 0 {
+			weight = quietLearning
+		}
+		b.jitter += weight * (math.Abs(delay-b.usual) - b.jitter)
+		b.usual += weight * (delay - b.usual)
 	}
 	switch {
 	case load.Laggards == 0:
 		b.rate = openingRate
-	case delay > b.usual+float64(tolerance):
+	case delay > b.usual+b.jitter+float64(tolerance):
 		b.rate *= cut
 	default:
 		b.rate = min(b.rate*growth, max(2*load.HistoryRate, openingRate))

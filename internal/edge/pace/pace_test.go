@@ -71,6 +71,16 @@ func TestBudgetNeverStarvesLaggards(t *testing.T) {
 	require.InEpsilon(t, 40*5e6*catchUp, low, 0.01)
 }
 
+func TestBudgetDoesNotBlameHistoryForNoiseThatWasThereBefore(t *testing.T) {
+	var budget Budget
+	load := Load{Live: 260, FeedRate: 5e6}
+	for i := range 300 {
+		load.Delay, load.Laggards = time.Duration(1+i%2*24)*time.Millisecond, 40*min(i/100, 1)
+		load.HistoryRate = min(budget.Observe(load), 2e9)
+	}
+	require.Equal(t, 2e9, load.HistoryRate)
+}
+
 func TestBudgetIsOpenWithoutLiveConsumers(t *testing.T) {
 	low, _ := settle(Load{Laggards: 1}, 0)
 	require.Equal(t, math.MaxFloat64, low)
