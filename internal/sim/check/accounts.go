@@ -9,6 +9,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
+	"driftwood.example/driftwood/internal/sim/network/repo"
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
@@ -170,16 +171,17 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 		return e.Kind == record.Sync && e.CID == d.CID && e.Verdict <= record.May
 	})
 	named := a.find(d, func(e *record.Event) bool { return e.CID == d.CID })
-	atHead := a.head.Rev == d.Rev && a.head.CID == d.CID
+	// The ledger lacks the commit that an account starts with, unless that is still its head.
+	genuine := a.head.Rev == d.Rev && a.head.CID == d.CID || d.Rev == uint64(repo.GenesisRev)
 	switch {
 	case d.Rev < c.rev || d.Rev == c.rev && d.CID != c.cid:
 		h.blame(Chain, a, "the #sync at seq %d goes back to rev %s, after %s", d.Seq, tid(d.Rev), tid(c.rev))
 		return
 	case fromHost >= 0 && !a.taken[fromHost]:
 		h.take(a, fromHost, d)
-	case !atHead && named >= 0 && a.sent[named].Verdict > record.Unsent:
+	case !genuine && named >= 0 && a.sent[named].Verdict > record.Unsent:
 		h.take(a, named, d)
-	case !atHead && named < 0:
+	case !genuine && named < 0:
 		h.blame(Chain, a, "the #sync at seq %d names a commit that no host made", d.Seq)
 	case !a.mayResync():
 		h.blame(Resync, a, "seq %d is a #sync that nothing called for", d.Seq)

@@ -38,6 +38,7 @@ func TestBrokenHistories(t *testing.T) {
 		}, nil},
 		"an unknown account":   {func(w *world) { w.feed = append(w.feed, event{kind: "#identity", did: "did:web:nobody.test"}) }, []check.Rule{check.Chain}},
 		"a needless #sync":     {func(w *world) { w.feed = append(w.feed, w.sync(w.feed[commits-1])) }, []check.Rule{check.Resync}},
+		"a #sync of the start": {func(w *world) { w.feed = slices.Insert(w.feed, 0, event{kind: "#sync", did: w.feed[0].did, rev: 1024}) }, []check.Rule{check.Resync}},
 		"a #sync for a commit": {gap, []check.Rule{check.Resync, check.Lost, check.Timely}},
 		"a #sync for a gap":    {func(w *world) { gap(w); mayResync(w) }, nil},
 		"a #sync backwards":    {func(w *world) { mayResync(w); w.feed = append(w.feed, w.sync(w.feed[1])) }, []check.Rule{check.Chain}},

@@ -19,8 +19,8 @@ const (
 	lookEvery = 200 * time.Millisecond
 	// lead is the time that the workers get to hear of the start.
 	lead = 500 * time.Millisecond
-	// connectPatience is how long the load waits for one more host, since some are meant never to connect.
-	connectPatience = 3 * time.Second
+	// absentPatience is how long the load waits for one more host or its backlog, since some hosts are meant to be away.
+	absentPatience = 3 * time.Second
 )
 
 // look is the state of a run at one moment.
@@ -92,13 +92,17 @@ func (r *run) takeReading(ctx context.Context) (reading, error) {
 // warmUp waits for the hosts to be connected and the backlog to be delivered.
 func (r *run) warmUp(ctx context.Context) (err error) {
 	hosts, backlog := int64(r.offeredHosts), int64(r.Scenario.Load.Backlog)
-	if err := r.await(ctx, connectPatience, func(l look) int64 { return l.sent.Connected }, func(l look) bool { return l.sent.Connected >= hosts }); err != nil {
+	if err := r.await(ctx, absentPatience, func(l look) int64 { return l.sent.Connected }, func(l look) bool { return l.sent.Connected >= hosts }); err != nil {
 		return err
 	}
 	if backlog > 0 {
 		r.say("draining the backlog")
 	}
-	if err := r.await(ctx, r.Scenario.Expect.Settle, func(l look) int64 { return l.commits }, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
+	patience := r.Scenario.Expect.Settle
+	if len(r.Scenario.Misbehaviour) > 0 {
+		patience = absentPatience
+	}
+	if err := r.await(ctx, patience, func(l look) int64 { return l.commits }, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
 		return err
 	}
 	r.beforeLoad, err = r.takeReading(ctx)

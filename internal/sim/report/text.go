@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		if d.AllConnected >= 0 {
 			connected = fmt.Sprintf("%.2f s", d.AllConnected)
 		}
-		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, d.MeanwhileP99)
+		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, orDash(d.MeanwhileP99))
 		line("drain: %d commits, %.0f commits/s overall, %.0f commits/s steady", d.Commits, d.Rate, d.SteadyRate)
 	}
 	for _, replay := range r.Replays {
@@ -75,10 +75,18 @@ func (r *Report) writeTimeline(text *strings.Builder) {
 		if r.Usage != nil {
 			memory = fmt.Sprintf("%.0f MB", megabytes(r.Usage.Memory[i]))
 		}
-		fmt.Fprintf(table, "%d-%d\t%.0f\t%.0f\t%v\t%v\t%v\t%s\t  %s\n", w.From, w.To, w.Offered, w.Delivered, w.P50, w.P99, w.SmallP99, memory, strings.Join(faults, "; "))
+		fmt.Fprintf(table, "%d-%d\t%.0f\t%.0f\t%v\t%v\t%v\t%s\t  %s\n", w.From, w.To, w.Offered, w.Delivered, orDash(w.P50), orDash(w.P99), orDash(w.SmallP99), memory, strings.Join(faults, "; "))
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+}
+
+// orDash shows that no commit was timed.
+func orDash(l check.Latency) string {
+	if l == 0 {
+		return "-"
+	}
+	return l.String()
 }
 
 func megabytes(n int64) float64 { return float64(n) / 1e6 }
