@@ -30,6 +30,7 @@ const (
 	leastCost       = 200 * time.Microsecond
 	failuresAllowed = 5 * time.Second
 	lookupsPerHost  = 128
+	retriesPerHost  = 32 // no retry starts while more lookups run
 )
 
 // stall is a line's business with the directory.
@@ -139,7 +140,7 @@ func (s *Source) affordable(now time.Time) *fifo[*line] {
 	case s.dropped || s.running >= lookupsPerHost:
 	case s.lookups.len() > 0 && owed < failuresAllowed:
 		return &s.lookups
-	case s.retries.len() > 0 && owed < failuresAllowed/2:
+	case s.retries.len() > 0 && owed < failuresAllowed/2 && s.running < retriesPerHost:
 		return &s.retries
 	}
 	return nil
