@@ -1,38 +1,141 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
-	"os"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/secret"
 )
 
-type connection struct {
-	URL string `default:"http://127.0.0.1:2470" help:"The public address of any node."`
+const maxAnswer = 64 << 20
+
+// httpClient follows no redirect, which would turn a change into a GET.
+var httpClient = &http.Client{
+	Timeout:       30 * time.Second,
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
-func (c *connection) call(ctx context.Context, method, path string) error {
-	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, nil)
+// target is the flags of every command.
+type target struct {
+	URL  string `default:"http://127.0.0.1:2470" help:"The public address of any node."`
+	JSON bool   `env:"-" help:"Print JSON."`
+
+	out, progress io.Writer
+}
+
+// AfterApply is called by kong once the flags are read.
+func (t *target) AfterApply(app *kong.Context) error {
+	t.out, t.progress = app.Stdout, app.Stderr
+	given := strings.TrimSpace(t.URL)
+	if !strings.Contains(given, "://") {
+		given = "http://" + given
+	}
+	u, err := url.Parse(given)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.User != nil || u.RawQuery != "" {
+		return errors.New("--url must look like http://127.0.0.1:2470 or https://relay.example.com; a password goes in DRIFTWOOD_ADMIN_PASSWORD")
+	}
+	t.URL = strings.TrimSuffix(strings.TrimRight(u.String(), "/"), "/admin") // the dashboard's address will do
+	return nil
+}
+
+// connection is the flags of a command that uses the admin API.
+type connection struct {
+	target
+	AdminPasswordFile string `type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD."`
+
+	token string // for the cluster's routes
+}
+
+func (c *connection) get(ctx context.Context, path string, query url.Values, answer any) error {
+	return c.call(ctx, http.MethodGet, path+"?"+query.Encode(), nil, answer)
+}
+
+func (c *connection) post(ctx context.Context, path string, body, answer any) error {
+	return c.call(ctx, http.MethodPost, path, body, answer)
+}
+
+// call tries the cluster token, if there is one, and then the password.
+func (c *connection) call(ctx context.Context, method, path string, body, answer any) error {
+	password, err := secret.Read("DRIFTWOOD_ADMIN_PASSWORD", c.AdminPasswordFile)
 	if err != nil {
 		return err
 	}
-	request.SetBasicAuth("admin", os.Getenv("DRIFTWOOD_ADMIN_PASSWORD"))
-	if secret := os.Getenv("DRIFTWOOD_CLUSTER_SECRET"); secret != "" {
-		request.Header.Set("Authorization", "Bearer "+wire.ClusterToken(secret))
-	}
-	response, err := http.DefaultClient.Do(request)
+	request, err := newRequest(ctx, method, c.URL+path, body)
 	if err != nil {
 		return err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	} else {
+		request.SetBasicAuth("admin", password)
+	}
+	switch err = c.send(request, answer); {
+	case isNamed(err, wire.Unauthenticated) && c.token != "" && password != "":
+		c.token = ""
+		return c.call(ctx, method, path, body, answer)
+	case isNamed(err, wire.Unauthenticated) && c.token == "" && password == "":
+		return errors.New("set DRIFTWOOD_ADMIN_PASSWORD to the node's admin password, or give --admin-password-file")
+	}
+	return err
+}
+
+func newRequest(ctx context.Context, method, address string, body any) (*http.Request, error) {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, address, &content)
+	if err == nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return request, err
+}
+
+func (t *target) send(request *http.Request, answer any) error {
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return t.unreachable(request.Context(), errors.Unwrap(err))
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return nil
+	if response.StatusCode != http.StatusOK {
+		return t.refusal(response)
 	}
-	refusal := new(wire.Error)
-	if err := json.NewDecoder(response.Body).Decode(refusal); err != nil {
-		return err
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(answer); err != nil {
+		return fmt.Errorf("%s does not answer as a driftwood node does (%w): check --url", t.URL, err)
 	}
+	return nil
+}
+
+func (t *target) unreachable(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return errors.New("interrupted")
+	}
+	return fmt.Errorf("cannot reach %s (%s): start the node, or set --url to its --listen address", t.URL, printable(cause.Error()))
+}
+
+func (t *target) refusal(response *http.Response) error {
+	refusal := &wire.Error{Status: response.StatusCode}
+	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(refusal) != nil || refusal.Message == "" {
+		return fmt.Errorf("%s answered with status %d, and not as a driftwood node does: check --url", t.URL, response.StatusCode)
+	}
+	refusal.Message = printable(refusal.Message)
 	return refusal
+}
+
+func isNamed(err error, name string) bool {
+	refusal, ok := errors.AsType[*wire.Error](err)
+	return ok && refusal.Name == name
 }

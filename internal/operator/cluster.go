@@ -1,22 +1,143 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/secret"
 )
 
 type clusterCommands struct {
-	Init clusterInit `cmd:"" help:"Create the cluster, once, from the nodes that --join names."`
+	Init         clusterInit   `cmd:"" help:"Create the cluster, once, from the nodes that --join names."`
+	Status       clusterStatus `cmd:"" help:"Show the nodes, the log and its copies."`
+	Drain        clusterDrain  `cmd:"" help:"Move a node's hosts, copies and vote to the others."`
+	Remove       clusterRemove `cmd:"" help:"Drain a node, dead or alive, and then drop it for good."`
+	SkipRecovery skipRecovery  `cmd:"" help:"Let a restarted voter vote without hearing from a dead one."`
 }
 
-type clusterInit struct{ connection }
+// clusterConnection also works with the cluster secret alone, since the admin API may be off.
+type clusterConnection struct {
+	connection
+	ClusterSecretFile string `type:"existingfile" placeholder:"FILE" help:"Read the cluster secret here, not from DRIFTWOOD_CLUSTER_SECRET. It will do in place of the admin password."`
+}
 
-func (c *clusterInit) Run(ctx context.Context, app *kong.Context) error {
-	err := c.call(ctx, http.MethodPost, "/admin/cluster/init")
-	if err == nil {
-		app.Printf("created the cluster")
+// AfterApply is called by kong once the flags are read.
+func (c *clusterConnection) AfterApply(app *kong.Context) error {
+	text, err := secret.Read("DRIFTWOOD_CLUSTER_SECRET", c.ClusterSecretFile)
+	if text != "" && c.token == "" {
+		c.token = wire.ClusterToken(text)
 	}
-	return err
+	return errors.Join(err, c.target.AfterApply(app))
+}
+
+func (c *clusterConnection) status(ctx context.Context) (cluster wire.Cluster, err error) {
+	err = c.get(ctx, "/admin/cluster", nil, &cluster)
+	return cluster, err
+}
+
+// ailment is why the node does not serve, or "" if it does or cannot say.
+func (t *target) ailment(ctx context.Context) string {
+	if request, err := newRequest(ctx, http.MethodGet, t.URL+"/xrpc/_health", nil); err == nil {
+		if refusal, ok := errors.AsType[*wire.Error](t.send(request, new(wire.Health))); ok {
+			return refusal.Message
+		}
+	}
+	return ""
+}
+
+type clusterInit struct{ clusterConnection }
+
+func (c *clusterInit) Run(ctx context.Context) error {
+	if err := c.post(ctx, "/admin/cluster/init", nil, new(wire.Done)); err != nil {
+		return err
+	}
+	meter := c.meter()
+	waiting, cancel := context.WithTimeout(ctx, startTime)
+	defer cancel()
+	for why := c.ailment(ctx); why != ""; why = c.ailment(ctx) {
+		if meter.update("waiting for the node to serve: %s", why); !pause(waiting) {
+			meter.clear()
+			c.warn("the node does not serve yet: %s", why)
+			break
+		}
+	}
+	meter.clear()
+	return c.done("created", "the cluster")
+}
+
+type skipRecovery struct {
+	clusterConnection
+	Yes bool `env:"-" help:"Confirm that the node's disk is current."`
+}
+
+const skipRecoveryRisk = "This is safe only if the node at --url still has the disk that it stopped with. " +
+	"On a disk from a backup or a snapshot, events that consumers have seen can be lost."
+
+func (*skipRecovery) Help() string { return skipRecoveryRisk }
+
+func (c *skipRecovery) Run(ctx context.Context) error {
+	if !c.Yes {
+		return errors.New(skipRecoveryRisk + " To go ahead, add --yes.")
+	}
+	if err := c.post(ctx, "/admin/cluster/skip-recovery", nil, new(wire.Done)); err != nil {
+		return err
+	}
+	return c.done("skipped recovery on", c.URL)
+}
+
+type clusterStatus struct{ clusterConnection }
+
+func (c *clusterStatus) Run(ctx context.Context) error {
+	cluster, err := c.status(ctx)
+	if isNamed(err, wire.Unavailable) {
+		return fmt.Errorf("the cluster does not answer: %s", cmp.Or(c.ailment(ctx), "try again"))
+	} else if err != nil {
+		return err
+	}
+	slices.SortFunc(cluster.Nodes, func(a, b wire.Node) int { return cmp.Compare(a.Addr, b.Addr) })
+	heading := row("ID", "ADDRESS", "ROLES", "STATE", "VOTE", "HOSTS", "CONSUMERS", "EXTENTS", "STORED", "FREE")
+	nodes := table(cluster.Nodes, "", heading, func(n wire.Node) []string {
+		return row(n.ID, n.Addr, strings.Join(n.Roles, ","), cmp.Or(strings.Join(n.Conditions, ", "), "up"), vote(n, cluster.Leader),
+			count(n.Hosts), count(n.Consumers), count(n.Extents), size(n.Stored), size(n.DiskFree))
+	})
+	return c.show(cluster, slices.Concat(summary(cluster), [][]string{nil}, nodes)...)
+}
+
+func vote(n wire.Node, leader string) string {
+	switch {
+	case n.Up && n.Addr == leader:
+		return "leader"
+	case n.Voter:
+		return "voter"
+	}
+	return ""
+}
+
+func summary(c wire.Cluster) [][]string {
+	retention := fmt.Sprintf("%s kept of %s", span(c.KeptSeconds), span(c.RetentionSeconds))
+	if c.FitSeconds > 0 {
+		retention += fmt.Sprintf("; the disks fit %s at this rate", span(c.FitSeconds))
+	}
+	var hosts []string
+	for _, status := range slices.Sorted(maps.Keys(c.Hosts)) {
+		hosts = append(hosts, count(c.Hosts[status])+" "+status)
+	}
+	return [][]string{
+		{"Leader", fmt.Sprintf("%s, term %d", c.Leader, c.Term)},
+		{"Log", fmt.Sprintf("newest seq %d, %s in %s extents", c.Head, size(c.Bytes), count(c.Extents))},
+		{"Retention", retention},
+		{"Copies", fmt.Sprintf("%d; %s extents have too few, and %s have none on a live store", c.Copies, count(c.UnderReplicated), count(c.Unavailable))},
+		{"Hosts", cmp.Or(strings.Join(hosts, ", "), "none: add one with `driftwood hosts add HOST`")},
+		{"Accounts", fmt.Sprintf("%s, of which %s await a check", count(c.Accounts), count(c.Marked))},
+		{"Directory", cmp.Or(c.DirectoryProblem, "followed")},
+	}
 }

@@ -1,8 +1,19 @@
 // Package operator holds the operator's commands. Each one talks to a node over
 // HTTP, and touches no data folder.
+//
+// Flags that belong to one use of a command, such as --yes, are tagged env:"-"
+// so that a forgotten variable cannot set them.
 package operator
 
 // Commands are sub-commands for kong. They need a context.Context to be bound.
 type Commands struct {
-	Cluster clusterCommands `cmd:"" help:"Create the cluster, see its state, and take nodes out."`
+	Cluster   clusterCommands  `cmd:"" help:"Create the cluster, see its state, and take nodes out."`
+	Hosts     hostCommands     `cmd:"" help:"List, add, import, ban and limit hosts."`
+	Domains   domainCommands   `cmd:"" help:"Ban every host under a domain."`
+	Accounts  accountCommands  `cmd:"" help:"Take accounts down, and restore them."`
+	Crawl     crawlCommands    `cmd:"" help:"Open or close requestCrawl to new hosts."`
+	Consumers consumersCommand `cmd:"" help:"List the feed's consumers on all nodes, with their lag."`
+	Resyncs   resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
+	Explain   explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
+	Tail      tailCommand      `cmd:"" help:"Print the feed, one line an event."`
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
 )
 
 // guard lets through the admin password, or the cluster token if one is given.
@@ -25,12 +26,12 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
 			next.ServeHTTP(w, r)
 		case hasBearer && token != nil:
-			web.Fail(w, web.Errorf(http.StatusUnauthorized, "AuthenticationRequired", "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
+			web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
 		case a.Password == "":
 			web.Fail(w, web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set"))
 		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
-			web.Fail(w, web.Errorf(http.StatusUnauthorized, "AuthenticationRequired", "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
+			web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
 		}
 	})
 }

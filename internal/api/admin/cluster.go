@@ -131,7 +131,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 		holds bool
 		name  string
 	}{
-		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, "draining"},
+		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
 		{n.Full, "disk full"}, {n.BadClock, "bad clock"}, {n.Vitals.Lagging, "lagging"},
 	} {
 		if condition.holds {

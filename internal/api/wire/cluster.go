@@ -26,6 +26,9 @@ type Cluster struct {
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
 }
 
+// Draining is the condition of a node that an operator is emptying.
+const Draining = "draining"
+
 // Node is a member of the cluster.
 type Node struct {
 	ID    string   `json:"id"`

@@ -7,8 +7,12 @@ import (
 	"encoding/hex"
 )
 
-// Unavailable names the error for a cluster with no leader. The request may be repeated.
-const Unavailable = "Unavailable"
+// The names of errors that clients act on.
+const (
+	// Unavailable means that the cluster has no leader. The request may be repeated.
+	Unavailable     = "Unavailable"
+	Unauthenticated = "AuthenticationRequired"
+)
 
 // Error is the body of every answer that is not a success.
 type Error struct {

@@ -1,0 +1,112 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/api/wire"
+)
+
+const (
+	pollEvery = 200 * time.Millisecond
+	startTime = 10 * time.Second
+)
+
+// pause waits before the next look, and reports whether to take it.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pollEvery):
+		return true
+	}
+}
+
+type nodeCommand struct {
+	clusterConnection
+	Node string `arg:"" help:"The node's id or cluster address, as 'cluster status' shows them."`
+}
+
+// setDraining also replaces an address in c.Node with the node's id.
+func (c *nodeCommand) setDraining(ctx context.Context, undo bool) error {
+	var changed wire.NodeChange
+	err := c.post(ctx, "/admin/cluster/drain", wire.NodeChange{Node: c.Node, Undo: undo}, &changed)
+	c.Node = changed.Node
+	return err
+}
+
+// awaitEmpty returns once the node holds nothing. It outlasts the election that draining the leader causes.
+func (c *nodeCommand) awaitEmpty(ctx context.Context) error {
+	meter := c.meter()
+	defer meter.clear()
+	for ok := true; ok; ok = pause(ctx) {
+		cluster, err := c.status(ctx)
+		i := slices.IndexFunc(cluster.Nodes, func(n wire.Node) bool { return n.ID == c.Node })
+		switch {
+		case isNamed(err, wire.Unavailable) || ctx.Err() != nil:
+			meter.update("waiting for a leader")
+		case err != nil || i < 0:
+			return err
+		case !slices.Contains(cluster.Nodes[i].Conditions, wire.Draining):
+			return fmt.Errorf("someone has stopped the draining of %s", c.Node)
+		case cluster.Nodes[i].Hosts+cluster.Nodes[i].Extents == 0 && !cluster.Nodes[i].Voter:
+			return nil
+		default:
+			meter.update("%s", stillToMove(cluster.Nodes[i], cluster))
+		}
+	}
+	return fmt.Errorf("interrupted, but the node goes on draining: to stop that, run `driftwood cluster drain --undo %s`", c.Node)
+}
+
+func stillToMove(n wire.Node, cluster wire.Cluster) string {
+	text := fmt.Sprintf("draining %s: %s extents and %s hosts left", n.Addr, count(n.Extents), count(n.Hosts))
+	if n.Voter {
+		text += ", and its vote"
+	}
+	if cluster.Unavailable > 0 {
+		text += fmt.Sprintf("; %s extents wait for a store that is down", count(cluster.Unavailable))
+	}
+	return text
+}
+
+type clusterDrain struct {
+	nodeCommand
+	Undo   bool `env:"-" help:"Stop draining, and give the node work again."`
+	NoWait bool `env:"-" help:"Return at once. 'cluster status' shows the progress."`
+}
+
+func (c *clusterDrain) Run(ctx context.Context) error {
+	switch err := c.setDraining(ctx, c.Undo); {
+	case err != nil:
+		return err
+	case c.Undo:
+		return c.done("stopped draining", c.Node)
+	case c.NoWait:
+		return c.done("draining", c.Node)
+	}
+	if err := c.awaitEmpty(ctx); err != nil {
+		return err
+	}
+	return c.done("drained", c.Node)
+}
+
+type clusterRemove struct{ nodeCommand }
+
+func (*clusterRemove) Help() string {
+	return "To replace a node, start the new one first, so that the copies have somewhere to go. A removed node stops, and can come back only with an empty data folder."
+}
+
+func (c *clusterRemove) Run(ctx context.Context) error {
+	if err := c.setDraining(ctx, false); err != nil {
+		return err
+	}
+	if err := c.awaitEmpty(ctx); err != nil {
+		return err
+	}
+	if err := c.post(ctx, "/admin/cluster/remove", wire.NodeChange{Node: c.Node}, new(wire.Done)); err != nil {
+		return err
+	}
+	return c.done("removed", c.Node)
+}

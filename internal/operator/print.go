@@ -1,0 +1,149 @@
+package operator
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+	"unicode/utf16"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+)
+
+// printable keeps outside text from moving the cursor, starting a line or reversing one.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
+}
+
+// printJSON writes one line, and escapes the controls that JSON itself lets through.
+func (t *target) printJSON(value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	var line strings.Builder
+	for _, r := range string(text) {
+		if unicode.IsPrint(r) {
+			line.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&line, `\u%04x`, unit)
+		}
+	}
+	_, err = fmt.Fprintln(t.out, line.String())
+	return err
+}
+
+// show prints a value as JSON, or else as aligned rows. An empty row is a blank line.
+func (t *target) show(value any, rows ...[]string) error {
+	if t.JSON {
+		return t.printJSON(value)
+	}
+	var text strings.Builder
+	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, cells := range rows {
+		for i := range cells {
+			cells[i] = printable(cells[i])
+		}
+		fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+	}
+	columns.Flush()
+	_, err := io.WriteString(t.out, text.String())
+	return err
+}
+
+func row(cells ...string) []string { return cells }
+
+// table gives a heading and a row for each item, or one line if there are none.
+func table[T any](items []T, whenEmpty string, heading []string, cells func(T) []string) [][]string {
+	if len(items) == 0 {
+		return [][]string{{whenEmpty}}
+	}
+	rows := [][]string{heading}
+	for _, item := range items {
+		line := cells(item)
+		for i := range line {
+			line[i] = cmp.Or(line[i], "-")
+		}
+		rows = append(rows, line)
+	}
+	return rows
+}
+
+// list prints one name a line, and nothing else, for other programs to read.
+func (t *target) list(names []string) error {
+	rows := make([][]string, len(names))
+	for i, name := range names {
+		rows[i] = row(name)
+	}
+	return t.show(names, rows...)
+}
+
+// done reports a change that was made.
+func (t *target) done(outcome, subject string) error {
+	return t.show(map[string]string{"done": outcome, "subject": subject}, row(outcome+" "+subject))
+}
+
+// warn writes to standard error, which --json leaves alone.
+func (t *target) warn(format string, args ...any) {
+	fmt.Fprintln(t.progress, printable(fmt.Sprintf(format, args...)))
+}
+
+// meter shows progress: in place on a terminal, and elsewhere as at most a line a second.
+type meter struct {
+	out     io.Writer
+	inPlace bool
+	text    string
+	at      time.Time
+}
+
+func (t *target) meter() *meter {
+	file, isFile := t.progress.(*os.File)
+	return &meter{out: t.progress, inPlace: isFile && term.IsTerminal(int(file.Fd())), at: time.Now()}
+}
+
+func (m *meter) update(format string, args ...any) {
+	text := printable(fmt.Sprintf(format, args...))
+	if m.inPlace {
+		fmt.Fprint(m.out, "\r\x1b[K", text)
+	} else if text != m.text && time.Since(m.at) >= time.Second {
+		m.text, m.at = text, time.Now()
+		fmt.Fprintln(m.out, text)
+	}
+}
+
+func (m *meter) clear() {
+	if m.inPlace {
+		m.update("")
+	}
+}
+
+func count[N int | int64](n N) string { return humanize.Comma(int64(n)) }
+
+func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
+
+func span(seconds float64) string {
+	if seconds >= time.Hour.Seconds() {
+		return humanize.CommafWithDigits(seconds/time.Hour.Seconds(), 1) + "h"
+	}
+	return time.Duration(seconds * float64(time.Second)).Round(time.Second).String()
+}
+
+func when(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return humanize.Time(t)
+}

@@ -1,0 +1,147 @@
+package operator
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
+// opsShown is how many of a commit's ops fit on its line.
+const opsShown = 3
+
+type tailCommand struct {
+	target
+	Cursor *uint64  `env:"-" placeholder:"SEQ" help:"Start after this seq, or with 0 at the oldest event. By default, start now."`
+	DID    []string `env:"-" name:"did" help:"Only this account's events. May be repeated."`
+	Count  uint64   `env:"-" short:"n" placeholder:"N" help:"Stop after N events."`
+}
+
+func (c *tailCommand) Run(ctx context.Context) error {
+	for _, did := range c.DID {
+		if !strings.HasPrefix(did, "did:") {
+			return fmt.Errorf("--did: %q is not a DID, which starts with did:plc: or did:web:", did)
+		}
+	}
+	conn, feed, err := c.subscribe(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := c.follow(feed); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, error) {
+	address := "ws" + strings.TrimPrefix(c.URL, "http") + "/xrpc/com.atproto.sync.subscribeRepos"
+	if c.Cursor != nil {
+		address += fmt.Sprintf("?cursor=%d", *c.Cursor)
+	}
+	var refused error
+	conn, early, _, err := ws.Dialer{
+		Timeout: httpClient.Timeout,
+		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood tail"}},
+		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
+			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil {
+				defer response.Body.Close()
+				refused = c.refusal(response)
+			}
+		},
+	}.Dial(ctx, address)
+	if err != nil {
+		return nil, nil, cmp.Or(refused, c.unreachable(ctx, err))
+	}
+	if early == nil { // otherwise it holds the first frames, and then reads on from conn
+		early = bufio.NewReader(conn)
+	}
+	return conn, struct {
+		io.Reader
+		io.Writer
+	}{early, conn}, nil
+}
+
+func (c *tailCommand) follow(feed io.ReadWriter) error {
+	var resume string
+	for shown := uint64(0); c.Count == 0 || shown < c.Count; {
+		frame, err := wsutil.ReadServerBinary(feed)
+		if err != nil {
+			return fmt.Errorf("the feed ended (%s)%s", printable(err.Error()), resume)
+		}
+		ev, err := event.Parse(frame)
+		switch {
+		case err != nil:
+			c.warn("passed over a frame: %s", err)
+		case ev.Kind == event.Error:
+			return fmt.Errorf("the relay ended the feed: %s", printable(ev.Name+": "+ev.Message))
+		case ev.Kind == event.Info:
+			c.warn("%s: %s", ev.Name, ev.Message)
+		case len(c.DID) == 0 || slices.Contains(c.DID, ev.DID):
+			shown, resume = shown+1, fmt.Sprintf(": resume with --cursor %d", ev.Seq)
+			line := describeEvent(ev)
+			if err := c.show(line, row(line.String())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type eventLine struct {
+	Seq    int64     `json:"seq"`
+	Time   time.Time `json:"time"`
+	Kind   string    `json:"kind"`
+	DID    string    `json:"did"`
+	Rev    string    `json:"rev,omitempty"`
+	Ops    []opLine  `json:"ops,omitempty"`
+	Handle string    `json:"handle,omitempty"`
+	Active *bool     `json:"active,omitempty"`
+	Status string    `json:"status,omitempty"`
+}
+
+type opLine struct {
+	Action string `json:"action"`
+	Path   string `json:"path"`
+}
+
+func describeEvent(ev *event.Event) eventLine {
+	line := eventLine{Seq: ev.Seq, Time: ev.Time, Kind: ev.Kind.String(), DID: ev.DID, Handle: ev.Handle, Status: ev.Status}
+	if ev.Rev != 0 {
+		line.Rev = ev.Rev.String()
+	}
+	if ev.Kind == event.Account {
+		line.Active = &ev.Active
+	}
+	for _, op := range ev.Ops {
+		line.Ops = append(line.Ops, opLine{op.Action.String(), string(op.Path)})
+	}
+	return line
+}
+
+func (l eventLine) String() string {
+	details := []string{l.Rev, l.Handle}
+	if l.Active != nil {
+		details = append(details, fmt.Sprintf("active=%t", *l.Active), l.Status)
+	}
+	for _, op := range l.Ops[:min(len(l.Ops), opsShown)] {
+		details = append(details, op.Action+" "+op.Path)
+	}
+	if len(l.Ops) > opsShown {
+		details = append(details, fmt.Sprintf("and %d more", len(l.Ops)-opsShown))
+	}
+	details = slices.DeleteFunc(details, func(text string) bool { return text == "" })
+	return fmt.Sprintf("%d  %s  %-8s  %s  %s", l.Seq, l.Time.Local().Format("15:04:05.000"), l.Kind, l.DID, strings.Join(details, "  "))
+}
