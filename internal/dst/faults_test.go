@@ -63,8 +63,9 @@ func (n *nemesis) drawFaults() {
 	})
 	// Each run leaves out some kinds of fault, and so goes deeper into the rest.
 	var kinds []fault
+	share := pick(w, []float64{0.35, 0.7, 0.7})
 	for _, f := range faults {
-		if w.chance(0.7) {
+		if w.chance(share) {
 			kinds = append(kinds, f)
 		}
 	}

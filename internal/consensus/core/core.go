@@ -255,7 +255,11 @@ func (c *Core) Applied(task Task) {
 }
 
 // step hands raft a message. It refuses only those that are safe to lose.
-func (c *Core) step(m *pb.Message) { _ = c.raft.Step(m) }
+func (c *Core) step(m *pb.Message) {
+	if !c.fromLeaver(m) {
+		_ = c.raft.Step(m)
+	}
+}
 
 // Status describes the node.
 func (c *Core) Status() Status {

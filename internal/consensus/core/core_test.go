@@ -19,7 +19,7 @@ const testGroup = 77
 func member(id model.NodeID) Member { return Member{id, fmt.Sprint("addr", uint64(id))} }
 
 func voters(ids ...model.NodeID) Membership {
-	m := Membership{Group: testGroup, Index: 1}
+	m := Membership{Group: testGroup, Position: Position{1, 1}}
 	for _, id := range ids {
 		m.Voters = append(m.Voters, member(id))
 	}
@@ -218,4 +218,47 @@ func TestNoStepLeavesAQuorumOfSilentVoters(t *testing.T) {
 
 	_, err := b.Reconfigure(3, nil)
 	require.ErrorContains(t, err, "at least one voter")
+}
+
+// pending has node 2, as leader of term 3, send a change that is not yet known to be committed.
+func (b *bench) pending(next Membership) Position {
+	e, at := message(pb.MsgApp, 2, 3, Position{2, 2}), Position{3, 3}
+	e.Raft.Entries = []*pb.Entry{next.entry()}
+	e.Raft.Entries[0].Term, e.Raft.Entries[0].Index = new(at.Term), new(at.Index)
+	b.SkipRecovery()
+	b.hear(2, e)
+	return at
+}
+
+func TestARemovedVoterWithALongerLogBlocksNoElection(t *testing.T) {
+	b := start(t, voters(1, 2))
+	removal := b.pending(voters(1))
+	require.True(t, includes(b.wait(2*electionTicks), pb.MsgPreVote))
+	refusal := message(pb.MsgPreVoteResp, 2, 3, Position{})
+	refusal.Raft.Reject, refusal.Committed = new(true), removal
+	b.hear(2, refusal)
+	require.NotZero(t, b.Leading())
+}
+
+func TestALearnerFindsOutThatItVotes(t *testing.T) {
+	learning := voters(2)
+	learning.Learners = []Member{member(1)}
+	b := start(t, learning)
+	request := message(pb.MsgPreVote, 2, 4, Position{2, 2})
+	request.Committed = b.pending(voters(2, 1))
+	require.False(t, includes(b.wait(2*electionTicks), pb.MsgPreVote))
+	b.hear(2, request)
+	sent := b.wait(2 * electionTicks)
+	require.True(t, includes(sent, pb.MsgPreVote))
+	require.Equal(t, request.Committed, sent[0].Committed)
+}
+
+func TestAVoterLeavesOnlyOnceTheRestHoldTheLog(t *testing.T) {
+	b := lead(t)
+	_, err := b.Reconfigure(3, voters(1, 2).Voters)
+	require.NoError(t, err)
+	b.hear(3, message(pb.MsgAppResp, 3, 3, Position{Index: 4}))
+	require.Len(t, b.Status().Voters, 3, "of those that stay, only the leader has entry 4")
+	b.hear(2, message(pb.MsgAppResp, 2, 3, Position{Index: 4}))
+	require.Len(t, b.Status().Voters, 2)
 }

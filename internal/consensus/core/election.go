@@ -89,6 +89,21 @@ func (c *Core) able() bool { return c.recovered() && !c.stalled() && !c.installi
 // fit reports whether leadership may be handed to this node.
 func (c *Core) fit() bool { return c.able() && c.now >= c.election.restUntil }
 
+// learnCommit commits an entry that another node knows to be committed. Without a
+// leader, nodes that disagree on who votes could refuse each other for ever.
+func (c *Core) learnCommit(from model.NodeID, at Position) {
+	status := c.raft.BasicStatus()
+	if at.Index <= status.GetCommit() || status.Lead != raft.None || c.recovery.phase == listening ||
+		at.Index > c.log.lastIndex() || c.log.position(at.Index) != at {
+		return
+	}
+	c.step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(from)),
+		Index: new(at.Index), LogTerm: new(at.Term), Commit: new(at.Index), Term: new(status.GetTerm()),
+	})
+	check(c.raft.ForgetLeader())
+}
+
 // raiseTerm makes the node a follower in term, unless it has reached that term.
 func (c *Core) raiseTerm(term uint64) {
 	if term > c.raft.BasicStatus().GetTerm() {

@@ -66,6 +66,8 @@ type Envelope struct {
 	Raft *pb.Message `cbor:"-"`
 	// Confirmed goes with a heartbeat: an entry that the follower has confirmed.
 	Confirmed Position `cbor:",omitzero"`
+	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.
+	Committed Position `cbor:",omitzero"`
 	// Lost is the term of a heartbeat whose Confirmed the follower does not have.
 	Lost uint64 `cbor:",omitempty"`
 

@@ -24,7 +24,7 @@ func (m Member) String() string { return fmt.Sprintf("%s (%s)", m.ID, m.Addr) }
 type Membership struct {
 	// Group tells apart logs that have no common history. It is 0 in an empty log.
 	Group            uint64
-	Index            uint64 // of the entry that set it
+	Position         // of the entry that set it
 	Voters, Learners []Member
 }
 
@@ -97,7 +97,7 @@ func membershipIn(e *pb.Entry) (m Membership, ok bool) {
 	var change pb.ConfChange
 	check(proto.Unmarshal(e.GetData(), &change))
 	check(codec.Unmarshal(change.GetContext(), &m))
-	m.Index = e.GetIndex()
+	m.Position = positionOf(e)
 	return m, true
 }
 

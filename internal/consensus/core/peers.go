@@ -41,6 +41,7 @@ func (c *Core) Receive(e Envelope) {
 		c.post(Envelope{To: e.From, Lost: e.Raft.GetTerm()})
 	case e.Raft != nil:
 		c.receiveRaft(e.Raft)
+		c.learnCommit(e.From.ID, e.Committed)
 	}
 }
 
@@ -100,6 +101,8 @@ func (c *Core) send(m *pb.Message) {
 		c.step(m)
 	case m.GetType() == pb.MsgSnap:
 		c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
+		c.post(Envelope{To: c.locate(to), Raft: m, Committed: c.membership.Position})
 	case m.GetType() == pb.MsgHeartbeat:
 		e := Envelope{To: c.locate(to), Raft: m}
 		if index := min(c.progress()[to].Match, c.durableIndex()); index >= c.log.baseIndex() {
@@ -169,15 +172,6 @@ func (c *Core) located(members []Member) []Member {
 		}
 	}
 	return members
-}
-
-// adopt makes raft use a committed membership.
-func (c *Core) adopt(next Membership) {
-	for _, change := range c.membership.changesTo(next) {
-		c.raft.ApplyConfChange(change)
-	}
-	c.membership, c.office.inherited = next, c.raft.BasicStatus().GetCommit()
-	c.confirmAlone()
 }
 
 func (c *Core) forgetPeers() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"driftwood.example/driftwood/internal/model"
@@ -86,6 +87,28 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 		}
 	}
 	return m, false
+}
+
+// fromLeaver reports whether m confirms a voter's own removal, where counting that
+// would commit it before a quorum of the rest has the log. Entries could then be
+// left with one voter, and with a node that can never lead.
+func (c *Core) fromLeaver(m *pb.Message) bool {
+	coming := c.history.since(c.membership.Index)
+	if m.GetType() != pb.MsgAppResp || m.GetReject() || len(coming) < 2 || m.GetIndex() < coming[1].Index {
+		return false
+	}
+	from, before, after := model.NodeID(m.GetFrom()), c.membership.Voters, coming[1].Voters
+	// From an even number of voters, every quorum includes one of the rest.
+	return has(before, from) && !has(after, from) && len(before)%2 == 1
+}
+
+// adopt makes raft use a committed membership.
+func (c *Core) adopt(next Membership) {
+	for _, change := range c.membership.changesTo(next) {
+		c.raft.ApplyConfChange(change)
+	}
+	c.membership, c.office.inherited = next, c.raft.BasicStatus().GetCommit()
+	c.confirmAlone()
 }
 
 func readdress(members, want []Member) []Member {

@@ -58,6 +58,7 @@ type recovery struct {
 	fence    uint64
 	term     uint64
 	floor    Position
+	holder   model.NodeID // of the floor
 }
 
 type phase uint8
@@ -216,9 +217,9 @@ func (c *Core) reviewRecovery() {
 	}
 	// The floor moves with the answers, as a leader may replace what was never committed.
 	r.floor = Position{}
-	for id, answer := range r.answers {
-		if c.vouches(id, answer) && answer.Last.Compare(r.floor) > 0 {
-			r.floor = answer.Last
+	for _, id := range slices.Sorted(maps.Keys(r.answers)) {
+		if answer := r.answers[id]; c.vouches(id, answer) && answer.Last.Compare(r.floor) > 0 {
+			r.floor, r.holder = answer.Last, id
 		}
 	}
 	if c.log.last().Compare(r.floor) >= 0 && c.last.Compare(r.floor) >= 0 {
@@ -312,7 +313,7 @@ func (c *Core) waitingFor() string {
 		if !has(history(best.Memberships).newest().all(), c.Self.ID) {
 			return ""
 		}
-		return fmt.Sprintf("a leader to send the log up to entry %d", c.recovery.floor.Index)
+		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))
 	}
 	var silent []string
 	for _, m := range best.Memberships {
