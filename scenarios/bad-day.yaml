@@ -2,7 +2,8 @@
 # Destroy a machine of each role between 60 s and 240 s. At 270 s cut the power to the whole relay, and start it a minute later.
 name: bad-day
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
-load: {rate: 6000, duration: 8m}
+# The small backlog holds the load back until the relay has imported the directory.
+load: {backlog: 30000, rate: 6000, duration: 8m}
 consumers:
   - {name: live, count: 260}
   - {name: laggard, count: 40, join: 90s, behind: 90s, spread: true}
@@ -12,4 +13,4 @@ misbehaviour:
   - {kind: chain, count: 500, at: 10s, over: 4m}
   - {kind: migrate, count: 1000, at: 10s, over: 4m}
   - {kind: forgery, count: 1000, at: 10s, over: 4m}
-expect: {worst_p99: 2s, outage: true, settle: 2m, replays: 1}
+expect: {worst_p99: 2s, outage: true, settle: 10m, replays: 1}

@@ -1,7 +1,8 @@
 # An account with a 2 GB repository skips commits and keeps writing.
 name: refetch
 network: {hosts: 2000, accounts: 200000}
-load: {rate: 6000, duration: 90s}
+# The small backlog holds the load back until the relay has imported the directory.
+load: {backlog: 2000, rate: 6000, duration: 90s}
 relay:
   flags: [--directory-mirror]
 misbehaviour:

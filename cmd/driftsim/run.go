@@ -33,6 +33,12 @@ func (c *runCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if opts.Logs == "" {
+		if opts.Logs, err = os.MkdirTemp("", "driftsim-logs-"); err != nil {
+			return err
+		}
+		defer os.Remove(opts.Logs) // it stays if it holds a log
+	}
 	ctx, abort := context.WithCancelCause(context.Background())
 	defer abort(nil)
 	opts.EndEarly = watchSignals(abort)
@@ -63,9 +69,7 @@ func (c *runCommand) options() (drive.Options, error) {
 	if err := errors.Join(edgesErr, othersErr, selfErr); err != nil {
 		return drive.Options{}, err
 	}
-	if c.Logs == "" {
-		c.Logs, err = os.MkdirTemp("", "driftsim-logs-")
-	} else {
+	if c.Logs != "" {
 		err = os.MkdirAll(c.Logs, 0o755)
 	}
 	return drive.Options{

@@ -98,11 +98,14 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	if backlog > 0 {
 		r.say("draining the backlog")
 	}
-	patience := r.Scenario.Expect.Settle
+	patience, commits := r.Scenario.Expect.Settle, func(l look) int64 { return l.commits }
+	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, 1) }); err != nil {
+		return err
+	}
 	if len(r.Scenario.Misbehaviour) > 0 {
 		patience = absentPatience
 	}
-	if err := r.await(ctx, patience, func(l look) int64 { return l.commits }, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
+	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
 		return err
 	}
 	r.beforeLoad, err = r.takeReading(ctx)
