@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build demo test bench faults
+.PHONY: build demo test bench faults interop lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -23,3 +23,22 @@ faults: build
 		echo "== $$scenario"; $(SIMULATE) $$scenario || failed="$$failed $$scenario"; \
 	done; \
 	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
+
+# The reference PDS, directory and consumer, against one node and three. It needs Node.js 22.
+interop:
+	@test/interop/install.sh
+	go test -tags interop -count=1 -v ./test/interop
+
+# Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
+lint:
+	golangci-lint run --build-tags interop ./...
+	golangci-lint run --build-tags libsecp256k1 ./internal/atproto/...
+	go vet -tags interop ./...
+
+# Static programs in bin/ that check signatures with libsecp256k1.
+release:
+	@deploy/package.sh release
+
+# Archives for linux/amd64 and linux/arm64 in dist/.
+dist:
+	@deploy/package.sh dist

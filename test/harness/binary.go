@@ -1,0 +1,89 @@
+// Package harness runs the driftwood program for black-box tests, gives it hosts
+// and a directory on loopback, and reads its feed. It knows the relay only by its
+// command line and its HTTP API, and decodes frames with indigo.
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/testkit"
+)
+
+// Patience bounds every wait. It is generous, as the machine may be small and busy.
+const Patience = 90 * time.Second
+
+var buildFolder string
+
+// Main runs a package's tests, and then deletes the program that they built.
+func Main(m *testing.M) {
+	var err error
+	if buildFolder, err = os.MkdirTemp("", "driftwood-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildFolder)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if given := os.Getenv("TEST_RELAY_BIN"); given != "" {
+		return exec.LookPath(given)
+	}
+	// go test reuses a result until a folder that the test has listed changes.
+	for _, source := range []string{"cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(testkit.Root(), source), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	path := filepath.Join(buildFolder, "driftwood")
+	cmd := exec.Command("go", "build", "-o", path, "./cmd/driftwood")
+	cmd.Dir = testkit.Root()
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// command prepares the program, with no settings from the caller's environment.
+func command(ctx context.Context, t *testing.T, env, args []string) *exec.Cmd {
+	t.Helper()
+	path, err := build()
+	require.NoError(t, err)
+	cmd := exec.CommandContext(ctx, path, args...)
+	cmd.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") }), env...)
+	return cmd
+}
+
+// Run runs the program to its end, and returns all that it printed. If it fails, the error holds that too.
+func Run(t *testing.T, env []string, args ...string) (string, error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	output, err := command(ctx, t, env, args).CombinedOutput()
+	require.NoError(t, ctx.Err(), "driftwood %v did not end:\n%s", args, output)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		require.NotContains(t, string(output), "goroutine ", "driftwood %v crashed", args)
+		return string(output), fmt.Errorf("%w: %s", exit, output)
+	}
+	require.NoError(t, err)
+	return string(output), nil
+}
+
+// Await polls until try succeeds, and fails the test with its last error if it never does.
+func Await(t *testing.T, try func() error) {
+	t.Helper()
+	require.NoError(t, pace.Retry(t.Context(), Patience, try))
+}

@@ -1,0 +1,148 @@
+package harness
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/network/socket"
+)
+
+func serve(t *testing.T, handler http.Handler) (url string) {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.BaseContext = func(net.Listener) context.Context { return t.Context() }
+	server.Start()
+	t.Cleanup(server.Close)
+	return strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
+}
+
+// Directory serves DID documents. It has no feed of changes, so the relay learns of one only by asking.
+type Directory struct {
+	URL       string
+	documents sync.Map
+}
+
+// NewDirectory serves an empty directory until the test ends.
+func NewDirectory(t *testing.T) *Directory {
+	d := new(Directory)
+	d.URL = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if document, ok := d.documents.Load(strings.TrimPrefix(r.URL.Path, "/")); ok {
+			_, _ = w.Write(document.([]byte))
+		} else {
+			http.NotFound(w, r)
+		}
+	}))
+	return d
+}
+
+// Publish serves a document from now on.
+func (d *Directory) Publish(did string, document []byte) { d.documents.Store(did, document) }
+
+// Host streams the frames that it is given, and answers for each account as they leave it. It is safe for concurrent use.
+type Host struct {
+	URL, Name string
+
+	mu      sync.Mutex
+	sent    History
+	exports map[string][]byte
+	streams socket.Wakers
+}
+
+// NewHost serves a host with no accounts until the test ends.
+func NewHost(t *testing.T) *Host {
+	h := &Host{exports: map[string][]byte{}}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", h.subscribe)
+	mux.HandleFunc("/xrpc/com.atproto.server.describeServer", func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, http.StatusOK, object{"did": "did:web:localhost", "availableUserDomains": []string{".test"}})
+	})
+	mux.HandleFunc("/xrpc/{method}", h.answerForAccount)
+	h.URL = serve(t, mux)
+	h.Name = strings.TrimPrefix(h.URL, "http://")
+	return h
+}
+
+// Send puts a frame on the stream. An export, unless it is nil, is what getRepo gives for its account from then on.
+func (h *Host) Send(t *testing.T, frame, export []byte) Event {
+	t.Helper()
+	e, err := Decode(frame)
+	require.NoError(t, err)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.sent = append(h.sent, e); export != nil {
+		h.exports[e.DID] = export
+	}
+	h.streams.Wake()
+	return e
+}
+
+// Sent returns the host's whole stream.
+func (h *Host) Sent() History {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clip(h.sent)
+}
+
+func (h *Host) subscribe(w http.ResponseWriter, r *http.Request) {
+	h.mu.Lock()
+	wake, cursor := h.streams.Add(), h.sent.Last().Seq
+	h.mu.Unlock()
+	defer func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.streams, wake)
+	}()
+	if given, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64); err == nil {
+		cursor = given
+	}
+	socket.Stream{Wake: wake, Fill: func(batch *socket.Batch) socket.Step {
+		for _, e := range h.Sent() {
+			if e.Seq > cursor {
+				batch.Add(ws.OpBinary, e.Frame)
+				cursor = e.Seq
+			}
+		}
+		return socket.Continue
+	}}.Serve(w, r)
+}
+
+func (h *Host) answerForAccount(w http.ResponseWriter, r *http.Request) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	did, method := r.FormValue("did"), strings.TrimPrefix(r.PathValue("method"), "com.atproto.sync.")
+	head, status := h.sent.Of(did, Commit, Sync).Last(), h.sent.Of(did, Account).Last().Status
+	switch {
+	case head.Seq == 0 || status == "deleted":
+		reply(w, http.StatusBadRequest, object{"error": "RepoNotFound"})
+	case method == "getRepoStatus" && status == "":
+		reply(w, http.StatusOK, object{"did": did, "active": true, "rev": head.Rev})
+	case method == "getRepoStatus":
+		reply(w, http.StatusOK, object{"did": did, "active": false, "status": status})
+	case status != "":
+		reply(w, http.StatusBadRequest, object{"error": "Repo" + strings.ToUpper(status[:1]) + status[1:]})
+	case method == "getLatestCommit":
+		reply(w, http.StatusOK, object{"cid": head.Head.CID, "rev": head.Head.Rev})
+	case method == "getRepo" && h.exports[did] != nil:
+		_, _ = w.Write(h.exports[did])
+	default:
+		reply(w, http.StatusNotImplemented, object{"error": "MethodNotImplemented"})
+	}
+}
+
+type object = map[string]any
+
+func reply(w http.ResponseWriter, status int, body object) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body)
+}

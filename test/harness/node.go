@@ -1,0 +1,138 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+)
+
+const adminPassword = "the admin's password"
+
+// Node is one relay process and its folder, through any number of restarts. Its fields may be changed while it is down.
+type Node struct {
+	*Process
+	admin.Node
+	Data, Directory     string
+	Listen, ClusterAddr string
+	// Join is empty for a node that runs alone.
+	Join []string
+	// Env is for the node and for commands aimed at it. A later entry overrides an earlier one.
+	Env []string
+}
+
+// NewNode prepares a lone node with an empty folder. It does not start it.
+func NewNode(t *testing.T, directoryURL string) *Node {
+	t.Helper()
+	listen := FreeAddress(t)
+	return &Node{
+		Node: admin.Node{URL: "http://" + listen, Password: adminPassword},
+		Data: filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
+		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8)},
+	}
+}
+
+// ServeArgs returns the node's command line. A flag in extra overrides the node's own.
+func (n *Node) ServeArgs(extra ...string) []string {
+	args := []string{"serve", "--data", n.Data, "--listen", n.Listen, "--plc-url", n.Directory, "--allow-private-hosts"}
+	if len(n.Join) > 0 {
+		args = append(args, "--cluster-listen", n.ClusterAddr, "--join", strings.Join(n.Join, ","))
+	}
+	return append(args, extra...)
+}
+
+// Start returns once the node listens, which may be before it can serve.
+func (n *Node) Start(t *testing.T, extra ...string) {
+	t.Helper()
+	n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Env, n.ServeArgs(extra...)))
+	n.AwaitOutput(t, "listening")
+}
+
+// Stop ends the node as a service manager would.
+func (n *Node) Stop(t *testing.T) {
+	t.Helper()
+	require.NoError(t, n.Terminate())
+	require.NotContains(t, n.Output(), "driftwood: error")
+}
+
+// Try runs an operator's command against the node.
+func (n *Node) Try(t *testing.T, args ...string) (string, error) {
+	t.Helper()
+	return Run(t, n.Env, slices.Concat(args, []string{"--url", n.URL})...)
+}
+
+// Do is Try for a command that must succeed.
+func (n *Node) Do(t *testing.T, args ...string) string {
+	t.Helper()
+	output, err := n.Try(t, args...)
+	require.NoError(t, err, "driftwood %v", args)
+	return output
+}
+
+// AwaitCursor waits until the relay's cursor at a host has reached a seq. It passes an event only once that is sequenced or refused.
+func (n *Node) AwaitCursor(t *testing.T, hostURL string, seq int64) {
+	t.Helper()
+	Await(t, func() error {
+		var status struct{ Seq int64 }
+		err := Call(t, n.URL, "", "com.atproto.sync.getHostStatus?hostname="+strings.TrimPrefix(hostURL, "http://"), nil, &status)
+		if err == nil && status.Seq < seq {
+			err = fmt.Errorf("the cursor of %s is at %d, not %d", hostURL, status.Seq, seq)
+		}
+		return err
+	})
+}
+
+// AwaitHealth waits until each node can serve.
+func AwaitHealth(t *testing.T, nodes ...*Node) {
+	t.Helper()
+	for _, n := range nodes {
+		Await(t, func() error { return n.Health(t.Context()) })
+	}
+}
+
+// Link makes the nodes each other's --join list.
+func Link(nodes ...*Node) {
+	var join []string
+	for _, n := range nodes {
+		join = append(join, n.ClusterAddr)
+	}
+	for _, n := range nodes {
+		n.Join = join
+	}
+}
+
+// StartRelay runs one node alone, or a new cluster of several, and returns when all can serve.
+func StartRelay(t *testing.T, directoryURL string, count int, extra ...string) []*Node {
+	t.Helper()
+	nodes := make([]*Node, count)
+	for i := range nodes {
+		nodes[i] = NewNode(t, directoryURL)
+	}
+	if count > 1 {
+		Link(nodes...)
+	}
+	for _, n := range nodes {
+		n.Start(t, extra...)
+	}
+	if count > 1 {
+		nodes[0].Do(t, "cluster", "init")
+	}
+	AwaitHealth(t, nodes...)
+	return nodes
+}
+
+// OnBothShapes runs a test for one node and for a cluster of three, side by side.
+func OnBothShapes(t *testing.T, test func(t *testing.T, nodeCount int)) {
+	for name, count := range map[string]int{"one node": 1, "three nodes": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, count)
+		})
+	}
+}

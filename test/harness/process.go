@@ -1,0 +1,98 @@
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/launch"
+)
+
+const (
+	// These ports lie below the system's and the simulator's, so one stays free while its node is down.
+	firstPort, portCount = 10000, 10000
+	shownLogBytes        = 6000
+)
+
+var (
+	portOffset = rand.Int64N(portCount)
+	portsTaken atomic.Int64
+)
+
+// FreeAddress returns a loopback address that nothing listens on, and that no other test is given.
+func FreeAddress(t *testing.T) string {
+	t.Helper()
+	for range portCount {
+		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+portsTaken.Add(1))%portCount)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			require.NoError(t, listener.Close())
+			return address
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
+}
+
+// Process is a program that is killed when its test ends. If the test fails, the end of its output is shown.
+type Process struct {
+	*launch.Child
+	logPath string
+	ended   atomic.Pointer[error]
+}
+
+// StartProcess starts cmd. The test fails if it ends by itself, unless AwaitEnd is called.
+func StartProcess(t *testing.T, name string, cmd *exec.Cmd) *Process {
+	t.Helper()
+	p := &Process{logPath: filepath.Join(t.TempDir(), "output")}
+	var err error
+	p.Child, err = launch.StartChild(name, cmd, p.logPath, func(err error) { p.ended.Store(&err) })
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		p.Kill()
+		if ended := p.ended.Load(); ended != nil {
+			t.Error(*ended)
+		} else if output := p.Output(); t.Failed() {
+			t.Logf("output of %s:\n%s", name, output[max(0, len(output)-shownLogBytes):])
+		}
+	})
+	return p
+}
+
+// Output returns all that the process has printed.
+func (p *Process) Output() string {
+	text, _ := os.ReadFile(p.logPath) // the caller finds what it looks for missing
+	return string(text)
+}
+
+// AwaitOutput waits until the process has printed a text.
+func (p *Process) AwaitOutput(t *testing.T, text string) {
+	t.Helper()
+	Await(t, func() error {
+		ended := p.ended.Load()
+		if strings.Contains(p.Output(), text) {
+			return nil
+		}
+		require.Nil(t, ended, "the process ended without printing %q", text)
+		return fmt.Errorf("the process has not printed %q", text)
+	})
+}
+
+// AwaitEnd waits until the process ends by itself.
+func (p *Process) AwaitEnd(t *testing.T) {
+	t.Helper()
+	Await(t, func() error {
+		if p.ended.Swap(nil) == nil {
+			return errors.New("the process is still running")
+		}
+		return nil
+	})
+}
