@@ -4,6 +4,7 @@
 #   package.sh dist      an archive for each architecture, and their checksums, into dist/
 # VERSION overrides the version that git gives.
 set -euo pipefail
+shopt -s nullglob
 cd "$(dirname "$0")/.."
 
 # Inside another project's checkout, git would describe that project.

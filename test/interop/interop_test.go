@@ -143,7 +143,7 @@ func migration(s *session) []harness.Content {
 func keyRotation(s *session) []harness.Content {
 	s.post("first")
 	s.settle()
-	s.call("test.rotateKey?did="+s.DID, object{}, nil)
+	s.rotateKey()
 	return resynced(s, withoutSyncs(s.sent(s.settle().Last().Head.CID)))
 }
 

@@ -5,7 +5,6 @@ package interop
 import (
 	"encoding/base64"
 	"fmt"
-	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
@@ -119,8 +118,12 @@ func (s *session) callAsAdmin(method string, body any) {
 
 func (s *session) mailedToken(purpose string) string {
 	var mail struct{ Token string }
-	s.call("test.mailedToken?"+url.Values{"did": {s.DID}, "purpose": {purpose}}.Encode(), nil, &mail)
+	require.NoError(s.t, harness.Call(s.t, s.host.url+"/operator", "", "mailedToken?did="+s.DID+"&purpose="+purpose, nil, &mail))
 	return mail.Token
+}
+
+func (s *session) rotateKey() {
+	require.NoError(s.t, harness.Call(s.t, s.host.url+"/operator", "", "rotateKey?did="+s.DID, object{}, nil))
 }
 
 func write(action, key string, size int) object {

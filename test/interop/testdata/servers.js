@@ -5,7 +5,6 @@ import path from 'node:path'
 import { Secp256k1Keypair } from '@atproto/crypto'
 import { PDS, envToCfg, envToSecrets, scripts } from '@atproto/pds'
 import plc from '@did-plc/server'
-import express from 'express'
 
 const [folder, relayUrl, directoryPort, ...pdsPorts] = process.argv.slice(2)
 
@@ -21,12 +20,12 @@ async function newSecretKey() {
 }
 
 // What takes a mailbox or a shell on a real PDS.
-function operatorRoutes(ctx) {
-  return express()
-    .get('/xrpc/test.mailedToken', async (req, res) => {
+function addOperatorRoutes({ app, ctx }) {
+  app
+    .get('/operator/xrpc/mailedToken', async (req, res) => {
       res.json({ token: await ctx.accountManager.createEmailToken(req.query.did, req.query.purpose) })
     })
-    .post('/xrpc/test.rotateKey', async (req, res) => {
+    .post('/operator/xrpc/rotateKey', async (req, res) => {
       const { keyLocation } = await ctx.actorStore.getLocation(req.query.did)
       await fs.writeFile(keyLocation, await newSecretKey())
       await scripts['rotate-keys'](ctx, [req.query.did])
@@ -53,7 +52,7 @@ async function startPds(port) {
   const config = envToCfg(env)
   config.service.hostname = `localhost:${port}` // so that requestCrawl names the port
   const pds = await PDS.create(config, envToSecrets(env))
-  pds.app = operatorRoutes(pds.ctx).use(pds.app)
+  addOperatorRoutes(pds)
   await startOnLoopback(pds)
 }
 

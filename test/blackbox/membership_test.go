@@ -1,0 +1,128 @@
+package blackbox
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// awaitWhole waits until just these nodes are up, all of them vote, and no copy is missing.
+func awaitWhole(t *testing.T, nodes ...*harness.Node) {
+	t.Helper()
+	var wanted []string
+	for _, n := range nodes {
+		wanted = append(wanted, n.ClusterAddr)
+	}
+	slices.Sort(wanted)
+	harness.Await(t, func() error {
+		output, err := nodes[0].Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		var status struct {
+			UnderReplicated int
+			Nodes           []struct {
+				Addr      string
+				Up, Voter bool
+			}
+		}
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		var voters []string
+		for _, n := range status.Nodes {
+			if n.Up && n.Voter {
+				voters = append(voters, n.Addr)
+			}
+		}
+		if slices.Sort(voters); !slices.Equal(voters, wanted) || status.UnderReplicated > 0 {
+			return fmt.Errorf("the cluster is not whole: %s", output)
+		}
+		return nil
+	})
+}
+
+func destroy(t *testing.T, n *harness.Node) {
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+}
+
+// restart leaves nothing in memory, so that what is replayed afterwards comes from the disks.
+func restart(t *testing.T, nodes ...*harness.Node) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		n.Start(t)
+	}
+	harness.AwaitHealth(t, nodes...)
+}
+
+func TestOneNodeGrowsToThree(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	first := w.startRelay(1)[0]
+	alone := w.flow(first)
+
+	first.Stop(t)
+	w.post()
+	nodes := []*harness.Node{first, harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL)}
+	harness.Link(nodes...)
+	for _, n := range nodes {
+		n.Start(t)
+	}
+	w.flow(nodes...)
+	awaitWhole(t, nodes...)
+
+	// The newcomers hold what the first node relayed alone.
+	destroy(t, first)
+	w.flow(nodes[1:]...)
+	harness.RequireReplay(t, alone, nodes[1:]...)
+}
+
+func TestEveryNodeIsReplacedInTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3, "--repair-after", "2s")
+	before := w.flow(nodes...)
+
+	for i, n := range nodes {
+		awaitWhole(t, nodes...)
+		destroy(t, n)
+		w.flow(slices.Delete(slices.Clone(nodes), i, i+1)...)
+		n.Start(t, "--repair-after", "2s")
+		w.flow(nodes...)
+	}
+	awaitWhole(t, nodes...)
+	restart(t, nodes...)
+	require.Equal(t, before, w.flow(nodes...)[:len(before)])
+}
+
+func TestDrainAndRemove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3)
+	before := w.flow(nodes...)
+	leaver, newcomer := nodes[0], harness.NewNode(t, w.directory.URL)
+	newcomer.Join = leaver.Join
+	newcomer.Start(t)
+	stayers := []*harness.Node{nodes[1], nodes[2], newcomer}
+	w.flow(stayers...)
+
+	output, err := newcomer.Try(t, "cluster", "remove", leaver.ClusterAddr)
+	assertRefusal(t, output, err, "drain")
+	newcomer.Do(t, "cluster", "drain", leaver.ClusterAddr)
+	require.ErrorContains(t, leaver.Health(t.Context()), "drained")
+	w.flow(stayers...)
+	newcomer.Do(t, "cluster", "remove", leaver.ClusterAddr)
+	leaver.AwaitEnd(t)
+	require.Contains(t, leaver.Output(), "empty its data folder")
+
+	awaitWhole(t, stayers...)
+	restart(t, stayers...)
+	require.Equal(t, before, w.flow(stayers...)[:len(before)])
+}
