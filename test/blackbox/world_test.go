@@ -35,10 +35,14 @@ func newWorld(t *testing.T) *world {
 // startRelay returns a relay that reads every host.
 func (w *world) startRelay(nodeCount int, flags ...string) []*harness.Node {
 	nodes := harness.StartRelay(w.t, w.directory.URL, nodeCount, flags...)
-	for _, a := range w.authors {
-		require.NoError(w.t, nodes[0].RequestCrawl(w.t.Context(), a.host.Name))
-	}
+	w.announce(nodes[0])
 	return nodes
+}
+
+func (w *world) announce(n *harness.Node) {
+	for _, a := range w.authors {
+		require.NoError(w.t, n.RequestCrawl(w.t.Context(), a.host.Name))
+	}
 }
 
 // post has every account commit once.
