@@ -113,8 +113,8 @@ func TestDrainAndRemove(t *testing.T) {
 	stayers := []*harness.Node{nodes[1], nodes[2], newcomer}
 	w.flow(stayers...)
 
-	output, err := newcomer.Try(t, "cluster", "remove", leaver.ClusterAddr)
-	assertRefusal(t, output, err, "drain")
+	output, err := newcomer.Try(t, "cluster", "drain", harness.FreeAddress(t))
+	assertRefusal(t, output, err, "cluster status")
 	newcomer.Do(t, "cluster", "drain", leaver.ClusterAddr)
 	require.ErrorContains(t, leaver.Health(t.Context()), "drained")
 	w.flow(stayers...)
@@ -125,4 +125,25 @@ func TestDrainAndRemove(t *testing.T) {
 	awaitWhole(t, stayers...)
 	restart(t, stayers...)
 	require.Equal(t, before, w.flow(stayers...)[:len(before)])
+}
+
+func TestDeadNodeIsReplacedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3)
+	awaitWhole(t, nodes...)
+	before := w.flow(nodes...)
+	dead, newcomer := nodes[0], harness.NewNode(t, w.directory.URL)
+	destroy(t, dead)
+	w.flow(nodes[1:]...)
+
+	newcomer.Join, nodes[0] = dead.Join, newcomer
+	newcomer.Start(t)
+	harness.AwaitHealth(t, newcomer)
+	newcomer.Do(t, "cluster", "remove", dead.ClusterAddr)
+	awaitWhole(t, nodes...)
+
+	// The newcomer now makes a quorum with either of the others.
+	destroy(t, nodes[2])
+	require.Equal(t, before, w.flow(nodes[:2]...)[:len(before)])
 }

@@ -144,7 +144,7 @@ func TestMistakesInACluster(t *testing.T) {
 	odd.Stop(t)
 	odd.Env = rightEnv
 	odd.Start(t)
-	harness.Await(t, func() error { _, err := first.Try(t, "cluster", "init"); return err })
+	first.Do(t, "cluster", "init")
 	harness.AwaitHealth(t, nodes...)
 	output, err = odd.Try(t, "cluster", "init")
 	assertRefusal(t, output, err, "exists already")

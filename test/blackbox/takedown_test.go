@@ -28,7 +28,7 @@ func TestTakedownAndReversalSurviveRestarts(t *testing.T) {
 		w.post()
 		desk.AwaitCursor(t, culprit.host.URL, culprit.host.Sent().Last().Seq)
 
-		desk.Do(t, "accounts", "takedown", "--undo", culprit.DID)
+		desk.Do(t, "accounts", "restore", culprit.DID)
 		restart(t, nodes...)
 		w.heads(reader)
 		requireStatus("")

@@ -49,7 +49,7 @@ func TestReferenceSoftware(t *testing.T) {
 		for _, h := range n.hosts {
 			n.nodes[0].AwaitCursor(t, h.url, h.feed.History().Last().Seq)
 		}
-		n.createAccount(t, n.hosts[1], "last").settle()
+		n.createAccount(t, n.hosts[1], "latecomer").settle()
 		history := n.feed.History()
 		require.NoError(t, history.Check())
 		for did, contents := range wanted.Range {
