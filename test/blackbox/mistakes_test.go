@@ -139,7 +139,7 @@ func TestMistakesInACluster(t *testing.T) {
 	output, err = first.Try(t, "cluster", "init")
 	assertRefusal(t, output, err, odd.ClusterAddr, "same secret")
 	output, err = harness.Run(t, wrongEnv, "cluster", "init", "--url", first.URL)
-	assertRefusal(t, output, err, "wrong", "set DRIFTWOOD_")
+	assertRefusal(t, output, err, "wrong", "DRIFTWOOD_ADMIN_PASSWORD")
 
 	odd.Stop(t)
 	odd.Env = rightEnv
