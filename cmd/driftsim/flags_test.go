@@ -9,9 +9,9 @@ import (
 )
 
 func TestRelayURLs(t *testing.T) {
-	urls, err := relayURLs([]string{"localhost:2470", " HTTP://node1:2470/", "wss://relay.test/xrpc/com.atproto.sync.subscribeRepos"})
+	urls, err := relayURLs([]string{"localhost:2470", " HTTP://edge1:2470/", "wss://relay.test/xrpc/com.atproto.sync.subscribeRepos"})
 	require.NoError(t, err)
-	assert.Equal(t, []string{"http://localhost:2470", "http://node1:2470", "https://relay.test"}, urls)
+	assert.Equal(t, []string{"http://localhost:2470", "http://edge1:2470", "https://relay.test"}, urls)
 	_, err = relayURLs([]string{"ftp://relay.test"})
 	assert.ErrorContains(t, err, "not a relay's address")
 }

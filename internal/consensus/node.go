@@ -67,13 +67,14 @@ type Node struct {
 	status  atomic.Pointer[Status]
 
 	// Only the loop touches the core. Others send it work.
-	events    *queue[func()]
-	proposals *queue[*Proposal]
-	writes    *queue[core.Change]
-	tasks     *queue[core.Task]
-	syncs     *queue[struct{}]
-	terms     chan *Term // holds the present term until Lead takes it
-	term      *Term
+	events     *queue[func()]
+	proposals  *queue[*Proposal]
+	writes     *queue[core.Change]
+	tasks      *queue[core.Task]
+	syncs      *queue[struct{}]
+	terms      chan *Term // holds the present term until Lead takes it
+	term       *Term
+	loggedTerm uint64
 
 	// restoring keeps Restore apart from Sync and from open snapshots.
 	restoring sync.RWMutex
@@ -164,7 +165,8 @@ func (n *Node) dispatch(out core.Output) {
 func (n *Node) publishStatus() {
 	status := n.core.Status()
 	old := n.status.Swap(&status)
-	if status.Leader != old.Leader && status.Leader != 0 {
+	if status.Leader != 0 && status.Term != n.loggedTerm {
+		n.loggedTerm = status.Term
 		n.log.Info("the sequencers have a leader", "leader", status.Leader, "term", status.Term)
 	}
 	if old.Recovering && !status.Recovering {

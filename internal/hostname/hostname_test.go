@@ -29,7 +29,7 @@ func TestPublicSpellings(t *testing.T) {
 
 func TestPrivateSpellings(t *testing.T) {
 	for text, want := range map[string]string{
-		"localhost:2583": "localhost:2583", "http://LOCALHOST:2583/": "localhost:2583", "ws://node3:080": "node3:80",
+		"localhost:2583": "localhost:2583", "http://LOCALHOST:2583/": "localhost:2583", "ws://pds3:080": "pds3:80",
 		"http://pds": "pds:80", "127.0.0.1:9000": "127.0.0.1:9000", "pds.example.com:8080": "pds.example.com:8080",
 	} {
 		got, err := Normalize(text, true)

@@ -15,9 +15,11 @@ const (
 	// Each verifier has one group in hand and one waiting. The rest stay in the
 	// core, where hosts take turns.
 	groupsPerVerifier = 2
-	maxQueries        = 8
-	maxLookups        = 1024
-	arrivalsBuffer    = 4096
+	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
+	maxQueries     = 8
+	largeQuery     = 64
+	maxLookups     = 1024
+	arrivalsBuffer = 4096
 	// batchesBuffer is the room between the stages that a batch passes.
 	batchesBuffer = 256
 )
@@ -69,6 +71,7 @@ func (l *loop) run(ctx context.Context) error {
 			apply(time.Now())
 		case <-ticker.C:
 			l.core.Tick(time.Now())
+			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
 		case <-batchDue.C:
 			armed = false
@@ -133,12 +136,16 @@ func (l *loop) verify() {
 }
 
 func (l *loop) startQuestions(ctx context.Context, now time.Time) {
-	for ; l.queries < maxQueries; l.queries++ {
-		query := l.core.NextQuery(now)
+	for ; l.queries < maxQueries && (l.queries == 0 || l.core.Unasked() >= largeQuery); l.queries++ {
+		query, rest := l.core.NextQuery(now), l.core.BatchGap()/4
 		if query == nil {
 			break
 		}
-		l.helpers.Go(func() { l.query(ctx, query) })
+		l.helpers.Go(func() {
+			l.query(ctx, query)
+			sleep(ctx, time.Until(now.Add(rest)))
+			send(ctx, l.news, func(time.Time) { l.queries-- })
+		})
 	}
 	for ; l.lookups < maxLookups; l.lookups++ {
 		lookup := l.core.NextLookup(now)
@@ -153,10 +160,7 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
 		if err == nil {
-			send(ctx, l.news, func(now time.Time) {
-				l.queries--
-				l.core.Stored(query, *answer, now)
-			})
+			send(ctx, l.news, func(now time.Time) { l.core.Stored(query, *answer, now) })
 			return
 		}
 		if !sleep(ctx, retryPause) {

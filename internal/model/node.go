@@ -88,3 +88,13 @@ func (v *View) Node(id NodeID) (Node, bool) {
 	}
 	return v.Nodes[i], true
 }
+
+// Taking counts the nodes that take work of a role.
+func (v *View) Taking(role Roles) (count int) {
+	for _, n := range v.Nodes {
+		if n.Takes(role) {
+			count++
+		}
+	}
+	return count
+}

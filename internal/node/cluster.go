@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type greeting struct {
 	Cluster uint64 // 0 for none yet
 	err     error
 }
+
+func (g greeting) failed() bool { return g.err != nil }
 
 // settleMode makes a lone node its own cluster, and refuses to run a member of a cluster alone.
 func (n *Node) settleMode() error {
@@ -133,7 +136,15 @@ func (n *Node) watchPeers(ctx context.Context) error {
 
 // InitCluster creates a cluster of this node and its --join peers, all of which must answer.
 func (n *Node) InitCluster(ctx context.Context) error {
+	if !n.Roles.Has(model.Sequencer) {
+		return errors.New("this node is no sequencer: give --url the address of one that is")
+	}
+	// A peer that has only just started needs a moment to be dialled again.
 	greetings := n.greetPeers(ctx)
+	for until := time.Now().Add(helloTimeout); slices.ContainsFunc(greetings, greeting.failed) && time.Now().Before(until); {
+		pause(ctx, helloInterval)
+		greetings = n.greetPeers(ctx)
+	}
 	cluster, silent, conflict := n.peersCluster(greetings)
 	switch {
 	case conflict != nil:
@@ -142,8 +153,6 @@ func (n *Node) InitCluster(ctx context.Context) error {
 		return errors.New("the cluster exists already; new nodes join it by themselves")
 	case silent != nil:
 		return fmt.Errorf("start every node that --join names, with the same secret, and try again: %w", silent)
-	case !n.Roles.Has(model.Sequencer):
-		return errors.New("this node is no sequencer: give --url the address of one that is")
 	}
 	founders := []model.Node{n.self}
 	for _, g := range greetings {
@@ -169,6 +178,10 @@ func (n *Node) heartbeat() control.Heartbeat {
 		usage := n.store.Usage()
 		beat.Node.Full = usage.Full
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
+		if n.MaxDisk > 0 {
+			beat.Vitals.DiskTotal = min(usage.DiskTotal, n.MaxDisk)
+			beat.Vitals.DiskFree = min(usage.DiskFree, max(n.MaxDisk-usage.Stored, 0))
+		}
 	}
 	if n.edge != nil {
 		beat.Vitals.Consumers, beat.Vitals.Lagging = n.edge.Vitals()

@@ -23,7 +23,7 @@ func (n *Node) Health() (warning string, err error) {
 	case self.Full:
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case pulse.Held:
-		return "", fmt.Errorf("the feed is held until the directory answers: %s", pulse.DirectoryProblem)
+		return "", fmt.Errorf("the feed waits for the directory: %s", pulse.DirectoryProblem)
 	case pulse.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
 	case self.BadClock:

@@ -160,16 +160,13 @@ func (o *office) grantCredit() func() error {
 	var credit plan.Credit
 	head, at := o.state.Summary().Bounds.Head, time.Now()
 	return func() error {
-		summary, lagging, readers := o.state.Summary(), false, 0
+		summary, lagging := o.state.Summary(), false
 		for _, n := range summary.View.Nodes {
 			lagging = lagging || (!n.Down && o.contacts.vitals(n.ID).Lagging)
-			if n.Takes(model.Ingest) {
-				readers++
-			}
 		}
 		credit = credit.Next(lagging, float64(summary.Bounds.Head-head)/max(time.Since(at), creditInterval).Seconds())
 		head, at = summary.Bounds.Head, time.Now()
-		o.backlogRate.Store(new(float64(credit) / float64(max(readers, 1))))
+		o.backlogRate.Store(new(float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1))))
 		return nil
 	}
 }

@@ -29,10 +29,11 @@ type fence struct {
 	feed   *directory.Feed
 	wanted chan struct{}
 
-	mu      sync.Mutex
-	covered time.Time // when the last completed round trip began
-	outage  bool
-	changed chan struct{}
+	mu         sync.Mutex
+	covered    time.Time // when the last completed round trip began
+	outage     bool
+	catchingUp bool
+	changed    chan struct{}
 }
 
 func newFence(o *office, feed *directory.Feed) *fence {
@@ -80,13 +81,13 @@ func (f *fence) roundTrip() {
 	ctx, done := context.WithCancel(f.o.ctx)
 	defer done()
 	defer time.AfterFunc(promptTrip, func() { f.handOverIfAlone(ctx) }).Stop()
-	defer time.AfterFunc(outageAfter, func() { f.declareOutage(ctx) }).Stop()
+	defer time.AfterFunc(outageAfter, func() { f.watchSlowTrip(ctx) }).Stop()
 	if f.feed.Sync(ctx) != nil {
 		return
 	}
 	done()
 	f.update(func() {
-		f.covered = began
+		f.covered, f.catchingUp = began, false
 		if f.outage && time.Since(began) < promptTrip {
 			f.outage = false
 			f.o.Log.Info("the directory answers again")
@@ -94,20 +95,24 @@ func (f *fence) roundTrip() {
 	})
 }
 
-// declareOutage does so unless the trip ends first. Reading a backlog of changes
-// is no outage: a restarted relay learns of every move before it relays.
-func (f *fence) declareOutage(trip context.Context) {
-	for wait := f.o.identities.backlogPatience(); wait > 0; wait = f.o.identities.backlogPatience() {
-		if _, err := receive(trip, time.After(wait)); err != nil {
-			return
-		}
+// watchSlowTrip declares an outage unless the trip ends first. Reading a backlog
+// of changes is no outage: a restarted relay learns of every move before it relays.
+func (f *fence) watchSlowTrip(trip context.Context) {
+	for trip.Err() == nil {
+		backlog := f.o.identities.backlogPatience() > 0
+		f.update(func() {
+			if trip.Err() != nil {
+				return
+			}
+			// A feed that has flowed through an outage is not stopped by its end.
+			f.catchingUp = backlog && (!f.outage || f.covered.IsZero())
+			if !f.catchingUp && !f.outage {
+				f.o.Log.Warn("the directory does not answer", "problem", f.cause(), "feed_held", f.o.HoldInOutage)
+			}
+			f.outage = !f.catchingUp
+		})
+		_, _ = receive(trip, time.After(outageAfter/10))
 	}
-	f.update(func() {
-		if trip.Err() == nil && !f.outage {
-			f.outage = true
-			f.o.Log.Warn("the directory does not answer", "problem", f.feed.Problem(), "feed_held", f.o.HoldInOutage)
-		}
-	})
 }
 
 func (f *fence) update(change func()) {
@@ -124,12 +129,20 @@ func (f *fence) inOutage() bool {
 	return f.outage
 }
 
-func (f *fence) problem() string {
-	if !f.inOutage() {
-		return ""
+// problem says why changes are not being followed, and whether the feed waits for that.
+func (f *fence) problem() (problem string, held bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.catchingUp:
+		return "a backlog of the directory's changes is being read", true
+	case f.outage:
+		return f.cause(), f.o.HoldInOutage
 	}
-	return cmp.Or(f.feed.Problem(), "the directory answers too slowly")
+	return "", false
 }
+
+func (f *fence) cause() string { return cmp.Or(f.feed.Problem(), "the directory answers too slowly") }
 
 // probeDirectory succeeds if a voter can make a prompt round trip to the change feed.
 var probeDirectory = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDirectory"}

@@ -17,8 +17,9 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
 		Bounds: summary.Bounds, Hosts: map[control.HostStatus]int{},
-		BacklogRate: *o.backlogRate.Load(), DirectoryProblem: o.fence.problem(),
+		BacklogRate: *o.backlogRate.Load(),
 	}
+	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.Head > summary.Bounds.Trimmed {
 		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
 	}

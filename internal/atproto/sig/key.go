@@ -78,19 +78,19 @@ func decodeMultibase(s string) ([]byte, error) {
 	return raw, nil
 }
 
-// fromPoint checks that a point, compressed or not, lies on the curve.
+// fromPoint compresses a point. One that is compressed already is taken as it is:
+// finding out that it is off the curve costs as much as a signature, and such a
+// key verifies none.
 func fromPoint(tag byte, point []byte) (Key, error) {
 	var (
 		public atcrypto.PublicKey
 		err    error
 	)
-	switch compressed := len(point) == len(Key{})-1; {
-	case tag == tagK256 && compressed:
-		public, err = atcrypto.ParsePublicBytesK256(point)
+	switch {
+	case len(point) == len(Key{})-1 && point[0]|1 == 3:
+		return Key(append([]byte{tag}, point...)), nil
 	case tag == tagK256:
 		public, err = atcrypto.ParsePublicUncompressedBytesK256(point)
-	case compressed:
-		public, err = atcrypto.ParsePublicBytesP256(point)
 	default:
 		public, err = atcrypto.ParsePublicUncompressedBytesP256(point)
 	}

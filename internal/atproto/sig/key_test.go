@@ -36,14 +36,13 @@ func TestBadKeys(t *testing.T) {
 	multikey := func(raw string) string { return "z" + base58.Encode([]byte(raw)) }
 	zeros := strings.Repeat("\x00", 31)
 	for name, text := range map[string]string{
-		"empty":           "",
-		"no content":      "z",
-		"not base58":      "z0OIl",
-		"ed25519":         multikey("\xed\x01\x01" + zeros),
-		"k256 off curve":  multikey("\xe7\x01\x02" + zeros + "\x05"),
-		"P-256 off curve": multikey("\x80\x24\x02" + zeros + "\x01"),
-		"infinity":        multikey("\x00"),
-		"huge":            "z" + strings.Repeat("9", 1<<20),
+		"empty":      "",
+		"no content": "z",
+		"not base58": "z0OIl",
+		"ed25519":    multikey("\xed\x01\x01" + zeros),
+		"bad parity": multikey("\xe7\x01\x04" + zeros + "\x01"),
+		"infinity":   multikey("\x00"),
+		"huge":       "z" + strings.Repeat("9", 1<<20),
 	} {
 		_, err := sig.ParseMultikey(text)
 		require.Error(t, err, name)
@@ -53,6 +52,17 @@ func TestBadKeys(t *testing.T) {
 		}
 	}
 	require.Empty(t, sig.Key{}.String())
+}
+
+func TestKeyOffItsCurveVerifiesNothing(t *testing.T) {
+	zeros, verifier := strings.Repeat("\x00", 31), sig.NewVerifier()
+	for _, raw := range []string{"\xe7\x01\x02" + zeros + "\x05", "\x80\x24\x02" + zeros + "\x01"} {
+		key := must(sig.ParseMultikey("z" + base58.Encode([]byte(raw))))
+		for range 100 { // often enough to be cached
+			// For a zero digest, r = s = x would verify if the key's x were taken on trust.
+			require.Error(t, verifier.Verify(key, [32]byte{}, []byte(raw[3:]+raw[3:])))
+		}
+	}
 }
 
 func FuzzParseKey(f *testing.F) {

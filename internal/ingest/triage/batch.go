@@ -9,8 +9,11 @@ import (
 const (
 	// batchGap is the least time between batches that are not full. An event after
 	// a longer quiet goes at once, and a busy relay's events share their syncs.
-	batchGap   = 4 * time.Millisecond
-	batchBytes = 2 << 20
+	// Each batch costs every voter, three stores and three edges some work, so the
+	// gap grows with the number of nodes that send them.
+	batchGap    = 4 * time.Millisecond
+	maxBatchGap = 20 * time.Millisecond
+	batchBytes  = 2 << 20
 	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
 	idleGap = 800 * time.Millisecond
 	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed.
@@ -32,6 +35,7 @@ type batcher struct {
 
 	closed            fifo[*Batch]
 	closedAt          time.Time
+	gap               time.Duration
 	number, confirmed uint64
 }
 
@@ -64,12 +68,18 @@ func (b *batcher) close(now time.Time) {
 	b.bytes, b.closedAt = 0, now
 }
 
+// SetIngestNodes says how many nodes are sending batches.
+func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(n)*batchGap, maxBatchGap) }
+
+// BatchGap is the least time between batches that are not full.
+func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
+
 // NextBatch returns a batch to store and submit, whose receipt goes to Committed.
 // If it returns nil and a wait, it has one ready after that.
 func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 	b := &c.batcher
 	if b.closed.len() == 0 {
-		gap, limit := batchGap, uint64(maxUnconfirmed)
+		gap, limit := c.BatchGap(), uint64(maxUnconfirmed)
 		empty := len(b.items) == 0 && len(b.moved) == 0
 		if empty {
 			gap, limit = idleGap, 1

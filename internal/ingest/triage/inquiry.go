@@ -71,6 +71,9 @@ func (c *Core) query(l *line) {
 	}
 }
 
+// Unasked counts the DIDs that wait for a query.
+func (c *Core) Unasked() int { return c.queries.len() }
+
 // NextQuery returns a query whose answer goes to Stored, or nil.
 func (c *Core) NextQuery(now time.Time) *Query {
 	n := min(c.queries.len(), queryLimit)

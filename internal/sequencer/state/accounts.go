@@ -144,7 +144,7 @@ func (m *Machine) followMove(a open) {
 		m.announce(a)
 	}
 	if h != nil && (a.hasHead() || a.HostStatus.Inactive) {
-		m.mark(a, "moved to "+h.Name)
+		m.mark(a, model.MovedTo+h.Name)
 	}
 }
 

@@ -12,6 +12,10 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
+// cachedTail is how much of a growing copy stays in the page cache, for the live
+// feed. The rest would push out the sequencer's state, and is seldom read.
+const cachedTail = 4 << 20
+
 var errPoisoned = errors.New("an earlier write or sync failed")
 
 // output is a copy's file, open for writing.
@@ -90,6 +94,7 @@ type Appender struct {
 	out     *output
 	written atomic.Uint32
 	synced  uint32
+	evicted uint32
 	failed  atomic.Bool
 }
 
@@ -159,7 +164,11 @@ func (a *Appender) Sync() (uint32, error) {
 		a.failed.Store(true)
 		return 0, err
 	}
-	a.synced = end
+	if a.synced = end; end-a.evicted >= 2*cachedTail {
+		// From the start, since a large page that straddled the last range was kept.
+		a.evicted = end - cachedTail
+		evict(a.out.file, 0, a.evicted)
+	}
 	return end, nil
 }
 
