@@ -53,4 +53,6 @@ A cut holds bytes and does not drop them. A one-way cut is therefore cleaner tha
 - "All hosts connected" came from each host's last subscription alone. It read 0 s for every restart but the last, and a later move between nodes would have inflated it.
   The coordinator's own counts now bound it, and it says "not seen" when neither source can tell.
 - A host counted as caught up from its first timely commit. Older commits of its other accounts then counted against the hosts that had caught up: 3.3 s where that commit had taken under 1 s.
+- Commits that a host wrote and erased again, by going back to a backup while the whole relay was down, counted as lost. No relay could have read them.
+  They are now excused for such an account within 2 s of a total outage; its chain and final head are judged as before.
 - A relay that imports the directory first answers its health check meanwhile, so the first 10 s of a run were timed against the import. Such scenarios now begin with a small backlog.

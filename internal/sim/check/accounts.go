@@ -9,6 +9,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
+	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/network/repo"
 	"driftwood.example/driftwood/internal/sim/record"
 )
@@ -213,7 +214,7 @@ func (h *history) judgeNotice(a *account, d *delivery) {
 
 func (h *history) judgeCompleteness(a *account, c *chain) {
 	for i, e := range a.sent {
-		if e.Verdict != record.Must || a.taken[i] || a.excused(e, c) {
+		if e.Verdict != record.Must || a.taken[i] || a.excused(e, c) || h.erasedUnseen(a, e) {
 			continue
 		}
 		h.blame(Lost, a, "%s from %s, due at %+.3f s, was not delivered",
@@ -241,6 +242,14 @@ func (a *account) excused(e *record.Event, c *chain) bool {
 		return true
 	}
 	return a.mayResync() && (e.Rev <= c.synced || e.Rev < c.first)
+}
+
+// erasedUnseen reports whether a host that went back to a backup may have erased the event before the relay, which was down, could read it.
+// The account must still chain and end at its host's head.
+func (h *history) erasedUnseen(a *account, e *record.Event) bool {
+	due := h.scheduled(e)
+	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Kind == "host/backup" }) &&
+		slices.ContainsFunc(h.Outages, func(o consumer.Span) bool { return due >= o.From-inFlight && due < o.To+inFlight })
 }
 
 func (a *account) mayResync() bool {

@@ -155,6 +155,22 @@ func TestALostCommitIsInfinitelyLate(t *testing.T) {
 	assertLatency(t, 10*time.Millisecond, m.Timeline[1].P99)
 }
 
+func TestCommitsErasedByABackupAreExcusedOnlyInAnOutage(t *testing.T) {
+	w := newWorld(t)
+	w.scenario.Expect.P99 = 0
+	w.feed[12].since, w.feed[12].prevData = w.feed[9].rev, w.feed[9].root
+	w.feed = slices.Delete(w.feed, 10, 12)
+	backup, outage := []record.Fault{{Kind: "host/backup", Resync: true}}, []consumer.Span{{From: start + 9.5e6, To: start + 13e6}}
+	judge := func(faults []record.Fault, outages []consumer.Span) []check.Rule {
+		w.ledger.Faults, w.outages = faults, outages
+		rules, _ := w.judge()
+		return rules
+	}
+	assert.Empty(t, judge(backup, outage))
+	assert.Equal(t, []check.Rule{check.Lost}, judge(backup, nil))
+	assert.Equal(t, []check.Rule{check.Lost}, judge(nil, outage))
+}
+
 func TestAnOutageIsMeasuredAsADrain(t *testing.T) {
 	w := newWorld(t)
 	w.outages = []consumer.Span{{From: start + 9.5e6, To: start + 19.2e6}}

@@ -58,6 +58,7 @@ func (r *run) settle(ctx context.Context, in *check.Input) error {
 			return err
 		}
 		in.Records = slices.Concat(records...)
+		in.Outages = r.outages(in.Records)
 		owed := check.Owed(*in)
 		if owed == 0 {
 			return nil
