@@ -58,7 +58,9 @@ An event goes at once unless a batch closed within the last gap. A batch also cl
 - **A forgery is refused as soon as a later commit verifies with the key that it fails.** Letting the real commit overtake it would have worked too, but the
   forgery would hold the cursor for 30 s, and an `#account` between the two would have no clear place.
 - **An invalid event waits for its account's identity like any other.** A refusal marks only an account whose host is known, so an invalid first commit would otherwise vanish.
-- **An account over its share loses its newest events, and one refusal stays in line for them**, for the same reason.
+- **An account over its share loses its newest events, and one refusal stays in line for them**, for the same reason. The first rule did this after any
+  2 s wait, which was wrong: a cold start of 12 nodes on an overloaded machine lost 1,203 commits, most likely to it. A slow lookup now pauses the host. Only 30 s
+  of failed lookups, with the host paused, cut an account. Likewise doubted events are refused early only when they themselves fill 16 MiB of their host's share.
 - **A `did:web` server gets ten minutes.** Waiting without end is right for the directory, but one dead domain would hold its host's cursor for good.
 - **Only lookups that teach nothing cost the host.** The first rule was a flat 100 a second. By arithmetic, 50,000 made-up DIDs would then pause their host's real accounts for
   eight minutes, even with a directory next door. A failure now costs a quarter of its round trip, between 0.2 and 10 ms. A far directory still sees 100 a second.

@@ -153,6 +153,7 @@ func (h *history) checkEnd() {
 	h.pass(2 * patience)
 	for _, host := range h.active {
 		require.Equal(h.t, host.seq, host.settled.Cursor)
+		require.Zero(h.t, host.source.doubted)
 	}
 	for _, host := range h.hosts {
 		require.Zero(h.t, host.owed)

@@ -42,11 +42,12 @@ type stall struct {
 	// expired is the stored identity, for use if the directory gives no answer.
 	expired model.Identity
 
-	queried  time.Time // when the last answered query began
-	answered time.Time // when the last answered lookup began
-	looked   time.Time // when the last lookup ended
-	looking  bool      // a lookup is queued or running
-	denied   bool      // the last answer left events in doubt
+	queried    time.Time // when the last answered query began
+	answered   time.Time // when the last answered lookup began
+	looked     time.Time // when the last lookup ended
+	unanswered time.Time // since when lookups have got no answer
+	looking    bool      // a lookup is queued or running
+	denied     bool      // the last answer left events in doubt
 }
 
 func (s *stall) settled() bool { return !s.looking && s.owed.IsZero() }
@@ -197,6 +198,7 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 	}
 	l.stall.looked, l.stall.looking = now, false
 	if err == nil {
+		l.stall.unanswered = time.Time{}
 		c.answered(lookup, id, now)
 	} else {
 		c.unanswered(l, now)
@@ -230,6 +232,9 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 }
 
 func (c *Core) unanswered(l *line, now time.Time) {
+	if l.stall.unanswered.IsZero() {
+		l.stall.unanswered = now
+	}
 	if l.stall.expired.Exists() {
 		c.learn(l, c.cache.put(l.did, l.stall.expired, now.Add(expiredUse)), now)
 	}

@@ -62,9 +62,11 @@ func (it *Item) enter(next stage) {
 		it.line.unchecked--
 	case doubted:
 		it.line.doubted--
+		it.Source.doubted -= it.Cost
 	}
 	if it.stage = next; next == doubted {
 		it.line.doubted++
+		it.Source.doubted += it.Cost
 	}
 }
 

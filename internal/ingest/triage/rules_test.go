@@ -174,7 +174,9 @@ func TestAccountOverItsShareIsMarkedOnce(t *testing.T) {
 		require.LessOrEqual(t, w.core.Waiting(), hostShare+h.cost)
 		h.cost = 1 << 20
 	}
-	w.pass(grace + time.Second)
+	w.pass(patience - time.Second)
+	require.True(t, h.paused)
+	w.pass(2 * time.Second)
 	require.False(t, h.paused)
 	require.Empty(t, w.take())
 	require.Zero(t, h.settled.Cursor)
@@ -183,6 +185,23 @@ func TestAccountOverItsShareIsMarkedOnce(t *testing.T) {
 	w.pass(longestRetry)
 	require.Equal(t, []string{"1", "2", "3", "4", "!5"}, w.take())
 	require.Equal(t, h.seq, h.settled.Cursor)
+}
+
+func TestSlowDirectoryPausesAHostAndLosesNothing(t *testing.T) {
+	w, h := twoAccounts()
+	h.commit("did:plc:signup", key1)
+	w.settle() // the directory denies it, for now
+	w.roundTrip = 2 * time.Minute
+	w.publish("did:plc:busy", h, key1)
+	for h.cost = 100_000; !h.paused; w.settle() {
+		h.commit("did:plc:busy", key1)
+	}
+	w.publish("did:plc:signup", h, key1)
+	w.pass(time.Minute)
+	require.True(t, h.paused)
+	w.pass(2 * time.Minute)
+	require.Empty(t, h.refused)
+	require.Len(t, w.claims, int(h.seq))
 }
 
 func TestFloodsDoNotKeepAHostPaused(t *testing.T) {

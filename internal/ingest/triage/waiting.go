@@ -147,12 +147,13 @@ func (c *Core) visit(l *line, now time.Time) {
 	c.advance(l, now)
 }
 
-// shed refuses doubted events early when their host's share is filling up, so
+// shed refuses doubted events early once they fill half of their host's share, so
 // that they do not pause its other accounts. Should one be genuine after all, the
-// refusal or the change of host marks its account.
+// refusal or the change of host marks its account. A buffer that is full of anything
+// else, as at a cold start, is no reason to refuse.
 func (c *Core) shed(l *line, now time.Time) {
 	s, st := l.source, l.stall
-	if l.doubted == 0 || s.held <= c.buffer.share()/2 {
+	if l.doubted == 0 || s.doubted <= hostShare/2 {
 		return
 	}
 	for _, it := range l.items {
@@ -170,16 +171,18 @@ func (c *Core) shed(l *line, now time.Time) {
 	}
 }
 
-// trim cuts an account that has waited long down to its share. Its newest events
-// go, and one refusal stands for them all: it stays in line until the account's
-// host is known, and then marks the account.
+// trim cuts an unknown account down to its share, if it pauses its host in a long
+// outage of the directory. A lookup that is merely slow or queued never does this.
+// The newest events go, and one refusal stands for them all: it stays in line until
+// the account's host is known, and then marks the account.
 func (c *Core) trim(l *line, now time.Time) {
-	if l.held <= accountShare || now.Sub(l.stall.since) < grace {
+	outage := !l.stall.unanswered.IsZero() && now.Sub(l.stall.unanswered) >= patience
+	if !outage || !l.source.paused || l.held <= accountShare {
 		return
 	}
 	kept, cut := 0, false
 	l.items = slices.DeleteFunc(l.items, func(it *Item) bool {
-		if kept += it.Cost; kept <= accountShare/2 || !it.stage.needsIdentity() {
+		if kept += it.Cost; kept <= accountShare/2 || it.stage != unchecked {
 			return false
 		}
 		if !cut {
