@@ -262,3 +262,13 @@ func TestAVoterLeavesOnlyOnceTheRestHoldTheLog(t *testing.T) {
 	b.hear(2, message(pb.MsgAppResp, 2, 3, Position{Index: 4}))
 	require.Len(t, b.Status().Voters, 2)
 }
+
+func TestTheFloorOutlivesTheVoterThatSetIt(t *testing.T) {
+	b := start(t, voters(1), "addr2")
+	b.answer(2, 7, Position{7, 90}, voters(2))
+	moved := voters(3)
+	moved.Position = Position{7, 95}
+	b.answer(2, 7, moved.Position, moved)
+	b.wait(4 * graceTicks)
+	require.Zero(t, b.Leading())
+}

@@ -60,7 +60,7 @@ func validate(want []Member) error {
 // ones have joined, and the leader never removes itself.
 func (c *Core) nextMembership(want []Member) (Membership, bool) {
 	m := c.membership
-	next := Membership{Group: m.Group, Voters: readdress(m.Voters, want)}
+	next := Membership{Group: m.Group, Voters: c.readdress(m.Voters, want)}
 	for _, w := range want {
 		if !has(m.Voters, w.ID) {
 			next.Learners = append(next.Learners, w)
@@ -111,11 +111,16 @@ func (c *Core) adopt(next Membership) {
 	c.confirmAlone()
 }
 
-func readdress(members, want []Member) []Member {
+// readdress covers those that are to leave as well: until they have, others must find them.
+func (c *Core) readdress(members, want []Member) []Member {
 	members = slices.Clone(members)
 	for i, m := range members {
 		if j := slices.IndexFunc(want, func(w Member) bool { return w.ID == m.ID }); j >= 0 {
 			members[i] = want[j]
+		} else if m.ID == c.Self.ID {
+			members[i] = c.Self
+		} else if c.reachable(m.ID) {
+			members[i] = c.locate(m.ID)
 		}
 	}
 	return members

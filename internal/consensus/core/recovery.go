@@ -218,8 +218,8 @@ func (c *Core) reviewRecovery() {
 	// The floor moves with the answers, as a leader may replace what was never committed.
 	r.floor = Position{}
 	for _, id := range slices.Sorted(maps.Keys(r.answers)) {
-		if answer := r.answers[id]; c.vouches(id, answer) && answer.Last.Compare(r.floor) > 0 {
-			r.floor, r.holder = answer.Last, id
+		if at := c.floorOf(id, r.answers[id]); at.Compare(r.floor) > 0 {
+			r.floor, r.holder = at, id
 		}
 	}
 	if c.log.last().Compare(r.floor) >= 0 && c.last.Compare(r.floor) >= 0 {
@@ -227,10 +227,13 @@ func (c *Core) reviewRecovery() {
 	}
 }
 
-// vouches reports whether a node's log counts toward the floor. One that cannot
-// be elected could hold back every candidate for ever.
-func (c *Core) vouches(id model.NodeID, answer Answer) bool {
-	return has(answer.Memberships[0].Voters, id) || c.recovery.fence != 0 && has(c.bestAnswer().Memberships[0].Voters, id)
+// floorOf is how much of a node's log counts. Of one that cannot be elected, only
+// what is committed does: the rest could hold back every candidate for ever.
+func (c *Core) floorOf(id model.NodeID, answer Answer) Position {
+	if has(answer.Memberships[0].Voters, id) || c.recovery.fence != 0 && has(c.bestAnswer().Memberships[0].Voters, id) {
+		return answer.Last
+	}
+	return answer.Memberships[0].Position
 }
 
 func (c *Core) follow() {
