@@ -17,7 +17,10 @@ const (
 	repairInterval    = time.Second
 	tickInterval      = time.Second
 	rebalanceInterval = 2 * time.Second
-	maxPlacements     = 10_000 // in one entry
+	// A node that returns from a partition answers heartbeats some seconds before
+	// its other connections recover, so it is not handed hosts at once.
+	probation     = 5 * time.Second
+	maxPlacements = 10_000 // in one entry
 )
 
 // watchNodes keeps the view in step with the heartbeats.
@@ -81,16 +84,20 @@ func (o *office) stores() plan.Stores {
 }
 
 func (o *office) placeHosts() func() error {
-	var planned *state.Summary
-	var rebalanced time.Time
+	planned := new(state.Summary)
+	var rebalanceAt time.Time
 	var hosts []plan.HostLoad
 	return func() error {
-		summary, rebalance := o.state.Summary(), time.Since(rebalanced) > rebalanceInterval
+		summary := o.state.Summary()
+		if summary.View != planned.View {
+			rebalanceAt = time.Now().Add(probation)
+		}
+		rebalance := time.Now().After(rebalanceAt)
 		if !rebalance && summary.View == planned.View && summary.Unassigned == planned.Unassigned {
 			return nil
 		}
 		if planned = summary; rebalance {
-			rebalanced = time.Now()
+			rebalanceAt = time.Now().Add(rebalanceInterval)
 		}
 		hosts = hosts[:0]
 		o.state.EachHost(0, func(h model.Host) bool {
