@@ -54,7 +54,7 @@ The alternative was sealed segments in wire form, to be built if assembling coul
 301,000 events/s (125,000 under TLS), with one allocation of the event's size and one copy. So it was not built.
 
 The cache is keyed by ranges of seqs that follow the order records, about 1 MB each. With 2 MB, and 4 MB of cache for each reader, forty laggards added 14.5 MB each to the
-edge's resident memory, since the collector multiplies the heap; now they add 10 to 12 MB. Fixed windows of seqs were rejected on paper: they cut payloads in two, and 256 events can be 500 MB.
+edge's resident memory, since the collector multiplies the heap; now they add 9 to 12 MB. Fixed windows of seqs were rejected on paper: they cut payloads in two, and 256 events can be 500 MB.
 A range that runs into a cached one is cut short. The first version left the cut-off records in the plan, and a replay then failed when one of them began within a payload; the test that starts
 replays ever earlier covers that.
 
@@ -82,3 +82,21 @@ parent dies or stops, and 600 ms after it goes on answering but stops moving.
 
 A child asks only for the shards that its readers use. A root still reads whole payloads, since a payload mixes all shards under one checksum. So a root's link limits the feed, however it is
 sharded; lifting that needs stores that filter.
+
+## With the whole relay
+
+`driftsim run`, with the relay, the network and every consumer on the same machine. Other work held its load average at 55 to 140, so the latencies are upper bounds.
+No run lost, repeated or reordered an event.
+
+| Scenario | Result |
+|---|---|
+| `fan-out`, 2,000/s | worst 10 s p99 of 88 ms, and 445 ms in an earlier run; 0.51-0.65 CPU-s/GB |
+| `fan-out`, 6,000/s (9 GB/s) | all delivered; worst p99 698 ms, with the generator itself 122 ms late; 0.56 CPU-s/GB |
+| `laggards`, 1,000/s, the stores' files dropped from the page cache twice a second | all forty live within 20 s; 9 MB each; p99 of 50-77 ms in the 20 s before, and 134, 76, 84, 73 ms in the 5 s windows during |
+| `laggards`, 1,500/s, twice, the machine saturated | all forty reached live, but only once the load had ended, 30 s later; p99 of 160-200 ms just before, and up to 454 ms during |
+| `stalled`, 1,000/s | worst p99 158 ms; peak memory 795 MB; the ten stalled readers each got `ConsumerTooSlow` |
+| One replay, files dropped from the page cache | 73,000, 78,000 and 126,000 events/s; first event after 18-38 ms |
+| One replay, warm | 117,000-186,000 events/s; first event after 12-15 ms |
+| 14 edges, 13 of them in turn killed, paused or cut off | worst p99 1.5 s, where a pause came soon after a partition; otherwise about 0.6 s for a pause and 1.1 s for a partition |
+
+So it is not shown that forty laggards raise the live p99 by under 20 ms, nor that a cold replay holds 100,000 events/s. Both need a quiet machine.
