@@ -100,7 +100,8 @@ type FindingKind uint8
 
 const (
 	// InStep: we have everything that the host has, or both agree that the
-	// account is inactive. It clears Basis.Mark, but no later mark.
+	// account is inactive. It clears Basis.Mark, unless a later mark or an
+	// #account has come since.
 	InStep FindingKind = iota + 1
 	// StatusDiffers: the host's stream never told us its present status. The
 	// relay announces it, unless an #account was relayed since Basis. The mark stays.

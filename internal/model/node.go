@@ -64,14 +64,18 @@ type Node struct {
 	Resting   bool          // it is handing its work over before it stops
 	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
 	Full      bool          // its store takes no more data
+	Failing   bool          // its store's disk has not completed a write for long
 	Draining  bool          // an operator is emptying it
 	Voter     bool
 }
 
 // Takes reports whether the node should be given new work of a role.
 func (n Node) Takes(role Roles) bool {
-	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock)
+	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock) && (role != Store || !n.Failing)
 }
+
+// Serves reports whether the copies on the node can be counted on.
+func (n Node) Serves() bool { return !n.Down && !n.Failing }
 
 // View is the cluster's membership at one moment. It is never modified.
 type View struct {

@@ -13,11 +13,11 @@ type Census struct {
 	Held                         map[model.NodeID]int
 }
 
-// CountCopies takes a census. Only copies on stores that are up count.
+// CountCopies takes a census. Only copies on stores that serve them count.
 func CountCopies(view *model.View, extents []model.Extent) Census {
 	up, stores := map[model.NodeID]bool{}, 0
 	for _, n := range view.Nodes {
-		up[n.ID] = !n.Down
+		up[n.ID] = n.Serves()
 		if n.Roles.Has(model.Store) && !n.Draining && !Superseded(view, n) {
 			stores++
 		}

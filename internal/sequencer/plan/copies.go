@@ -50,7 +50,7 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, open []mode
 }
 
 // Repairs returns new placements for the sealed extents that lack a store, or
-// have one that is lost, draining, or too full to finish its copy.
+// have one that is lost, failing, draining, or too full to finish its copy.
 func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 	nodes := make(map[model.NodeID]model.Node, len(s.View.Nodes))
 	for _, n := range s.View.Nodes {
@@ -63,7 +63,7 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 		for _, id := range e.Holders() {
 			switch n := nodes[id]; {
 			case !n.Roles.Has(model.Store) || n.Draining:
-			case s.Lost[id] || (n.Full && !slices.Contains(e.Whole, id)):
+			case s.Lost[id] || n.Failing || (n.Full && !slices.Contains(e.Whole, id)):
 				poor = append(poor, id)
 			default:
 				good = append(good, id)
@@ -76,8 +76,8 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 		}
 		want := append(good, poor...)
 		want = want[:min(len(want), model.Copies)]
-		if !slices.ContainsFunc(e.Whole, func(id model.NodeID) bool { return !nodes[id].Down }) {
-			// Any of the old stores may have the only copy of some record.
+		if count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
+			// Any of the old stores may have one of the synced copies of some record.
 			want = (&model.Extent{Whole: want, Stores: e.Stores}).Holders()
 		}
 		if len(want) >= max(s.View.SyncCopies, 1) && !sameSet(want, e.Stores) {

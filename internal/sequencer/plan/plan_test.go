@@ -118,6 +118,7 @@ func TestRepairs(t *testing.T) {
 	require.Empty(t, repair(ids{2, 3, 4}, nil))
 	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
 	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{1})[0].Stores, "no store is dropped before a live one is whole")
+	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{2})[0].Stores, "nor while it may have the second synced copy")
 
 	s.View.Nodes[0].Down, s.Lost = false, nil
 	require.ElementsMatch(t, ids{1, 2, 3}, repair(ids{2, 3, 4}, ids{1, 2, 3})[0].Stores, "a store that returns saves the copying")
@@ -140,4 +141,13 @@ func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
 		credit = credit.Next(false, 50_000)
 	}
 	require.Zero(t, credit)
+}
+
+func TestCopiesLeaveAFailingDisk(t *testing.T) {
+	s := Stores{View: cluster(4, 0)}
+	s.View.Nodes[0].Failing = true
+	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
+	require.Equal(t, 1, CountCopies(s.View, extents).UnderReplicated)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.Repairs(extents)[0].Stores)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }

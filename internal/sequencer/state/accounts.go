@@ -138,12 +138,13 @@ func (m *Machine) followMove(a open) {
 	if a.Identity.Exists() {
 		h = m.discoverHost(a.Identity.Host)
 	}
+	wasMarked := a.Mark != 0
 	m.moveHome(a, h)
 	a.Rewound = false
 	if a.relayed() {
 		m.announce(a)
 	}
-	if h != nil && (a.hasHead() || a.HostStatus.Inactive) {
+	if h != nil && (a.hasHead() || a.HostStatus.Inactive || wasMarked) {
 		m.mark(a, model.MovedTo+h.Name)
 	}
 }
@@ -205,7 +206,7 @@ func (m *Machine) conclude(f *model.Finding) model.Account {
 	}
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	switch {
-	case f.Kind == model.InStep && sameMark:
+	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
 		m.unmark(a)
 		a.Rewound = false
 		// An inactive account's head cannot be compared, so that waits for its return.

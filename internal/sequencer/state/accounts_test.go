@@ -181,3 +181,35 @@ func TestListingAccountsMissesNone(t *testing.T) {
 	}
 	require.Equal(t, []string{alice, "did:plc:alice2", bob}, dids)
 }
+
+func TestCheckOfAnInactiveAccountDoesNotOutliveItsActivation(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.status(alice, "deactivated"))
+	r.resolve(alice, hostB, key1)
+	basis := r.get(alice) // its new host says that it is inactive, so no head was compared
+	r.submit(from(hostB, r.status(alice, "")))
+	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: basis}})
+	require.Equal(t, []string{alice}, r.markedOn(hostB))
+}
+
+func TestMarkOfAnAccountWithNoHeadFollowsItsMove(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.claim(model.ClaimRefusal, alice))
+	r.resolve(alice, hostB, key1)
+	require.Equal(t, []string{alice}, r.markedOn(hostB))
+}
+
+func TestEventDatedInTheFutureDoesNotSilenceLaterOnes(t *testing.T) {
+	r := newRig(t)
+	wrong, right := r.claim(model.ClaimIdentity, alice), r.status(alice, "deactivated")
+	wrong.Time, right.Time = start.AddDate(70, 0, 0).UnixMicro(), start.UnixMicro()
+	r.submit(wrong, right)
+	r.expect("alice identity", `alice status "deactivated"`)
+}
+
+func TestTakedownStopsIdentityEvents(t *testing.T) {
+	r := newRig(t)
+	r.moderate(control.TakeDownAccount, alice, false)
+	r.submit(r.claim(model.ClaimIdentity, alice))
+	r.expect(`alice own status "takendown"`)
+}

@@ -126,7 +126,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
 		return model.Replayed
 	}
 	isStatus := c.Kind == model.ClaimAccount
-	if last.predates(c) {
+	if last.predates(c, m.at) {
 		// Times are only a hint, so the host is asked if the status is at stake.
 		if isStatus && c.Status != a.HostStatus {
 			m.mark(a, "the host sent a status that is older than its last one")
@@ -134,7 +134,10 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
 		return model.Replayed
 	}
 	m.change(a).LastNotice = sightingOf(c)
-	if !isStatus {
+	switch {
+	case !isStatus && a.TakenDown:
+		return model.TakenDown
+	case !isStatus:
 		m.sequence(at)
 		return model.Sequenced
 	}
@@ -160,9 +163,11 @@ func (s sighting) sameStream(c *model.Claim) bool { return s.Host == c.Host && s
 const clockSlack = int64(time.Second / time.Microsecond)
 
 // predates reports whether, by the host's own clock, c is no news after s.
-func (s sighting) predates(c *model.Claim) bool {
-	switch {
+func (s sighting) predates(c *model.Claim, now time.Time) bool {
+	switch future := now.UnixMicro() + clockSlack; {
 	case s.Host != c.Host || c.Time == 0:
+		return false
+	case s.Time > future && c.Time <= future: // the host's clock has been put right
 		return false
 	case s.Epoch != c.Epoch:
 		return c.Time <= s.Time

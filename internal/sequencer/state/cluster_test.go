@@ -141,3 +141,28 @@ func TestFirstSeqOnlyJumpsForward(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, records[0].First)
 }
+
+func TestOldCopyIsKeptWhileAnotherIsOutOfReach(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.must(Command{BeginSession: new(node)})
+	r.must(Command{Place: []Placement{{Extent: 1, Stores: []model.NodeID{node, 8}}}})
+	for _, id := range []model.NodeID{node, 8} {
+		r.must(Command{Copies: &control.StoreReport{Node: id, Whole: []model.ExtentID{1}}})
+	}
+	r.must(Command{SetNodes: []model.Node{{ID: 8, Roles: model.Store, Down: true}}})
+	r.must(Command{Place: []Placement{{Extent: 1, Stores: []model.NodeID{8}}}})
+	require.ElementsMatch(t, []model.NodeID{node, 8}, r.StoresOf(1))
+
+	r.must(Command{SetNodes: []model.Node{{ID: 8, Roles: model.Store}}})
+	r.must(Command{Tick: &Tick{}})
+	require.Equal(t, []model.NodeID{8}, r.StoresOf(1))
+}
+
+// Stores may hold extents that a state from a backup has not issued yet.
+func TestExtentIDsJumpWithTheSeq(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{FirstSeq: 1000})
+	r.nextExtent()
+	require.GreaterOrEqual(t, r.extent, model.ExtentID(1000))
+}

@@ -12,7 +12,7 @@ import (
 
 // Command is one entry of the log. Exactly one of its actions is set.
 type Command struct {
-	// At is the leader's wall clock. It dates events and notes, and decides nothing.
+	// At is the leader's wall clock. It dates events and notes, and ages nothing.
 	At time.Time
 
 	Batch        *model.Batch         `cbor:",omitempty"`
@@ -152,6 +152,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Err = m.sealOrder(c.SealOrder)
 	case c.FirstSeq != 0:
 		m.totals.Head = max(m.totals.Head, c.FirstSeq-1)
+		// Stores may have extents that a state from a backup has yet to issue.
+		m.totals.LastExtent = max(m.totals.LastExtent, model.ExtentID(c.FirstSeq))
 	case c.Formed:
 		m.totals.Formed = true
 	case c.Crawl != nil:

@@ -65,6 +65,7 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 	for _, id := range report.Whole {
 		if e := m.extents[id]; e != nil && e.Sealed && slices.Contains(e.Stores, report.Node) {
 			e.Whole = append(without(e.Whole, report.Node), report.Node)
+			m.dirty.extents[id] = true
 			m.dropSurplus(e)
 		}
 	}
@@ -73,17 +74,20 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 func (m *Machine) place(placements []Placement) {
 	for _, p := range placements {
 		if e := m.extents[p.Extent]; e != nil && e.Sealed {
-			e.Stores = p.Stores
+			e.Stores, m.dirty.extents[e.ID] = p.Stores, true
 			m.dropSurplus(e)
 		}
 	}
 }
 
-// dropSurplus lets other copies go once every store that should have one does.
+// dropSurplus lets other copies go once every store that should have one does, and can serve it.
 func (m *Machine) dropSurplus(e *extentRow) {
-	m.dirty.extents[e.ID] = true
-	if !slices.ContainsFunc(e.Stores, func(id model.NodeID) bool { return !slices.Contains(e.Whole, id) }) {
-		e.Whole = e.Stores
+	doubtful := func(id model.NodeID) bool {
+		n := m.nodes[id]
+		return !slices.Contains(e.Whole, id) || (n != nil && !n.Serves())
+	}
+	if len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, doubtful) {
+		e.Whole, m.dirty.extents[e.ID] = e.Stores, true
 	}
 }
 

@@ -93,6 +93,8 @@ func (m *Machine) tick(t *Tick) {
 		pinned := e.Pins > 0 && m.totals.Now-e.Used < t.Retention+pinLimit
 		if e.Sealed && e.LastSeq <= m.totals.Trimmed && !pinned {
 			m.deleteExtent(e.ID)
+		} else {
+			m.dropSurplus(e)
 		}
 	}
 }
