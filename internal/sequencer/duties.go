@@ -16,7 +16,7 @@ const (
 	creditInterval    = 250 * time.Millisecond
 	repairInterval    = time.Second
 	tickInterval      = time.Second
-	rebalanceInterval = 2 * time.Second
+	rebalanceInterval = 5 * time.Second
 	// A node that returns from a partition answers heartbeats some seconds before
 	// its other connections recover, so it is not handed hosts at once.
 	probation     = 5 * time.Second

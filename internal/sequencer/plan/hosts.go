@@ -11,6 +11,8 @@ import (
 const (
 	// idleWeight is what a silent host costs, in recent events.
 	idleWeight = 4
+	// smallLoad is about 100 events a second.
+	smallLoad = 4000
 	// maxMoves bounds one round of rebalancing, since each move is a redial.
 	maxMoves = 1000
 )
@@ -68,11 +70,16 @@ func Hosts(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.As
 	return moves
 }
 
-// even moves hosts off the readers that carry a fifth more than the lightest.
+// farApart is more patient with light loads, which are noisy and hurt nobody.
+func farApart(heavy, light int64) bool {
+	return heavy > 2*light || (heavy*5 > light*6 && heavy-light > smallLoad)
+}
+
+// even moves hosts off the readers that carry much more than the lightest.
 func even(readers []*reader) (moves []state.Assignment) {
 	for _, from := range slices.SortedFunc(slices.Values(readers), func(a, b *reader) int { return byWeight(b, a) }) {
 		to := slices.MinFunc(readers, byWeight)
-		if from.weight*5 <= to.weight*6 {
+		if !farApart(from.weight, to.weight) {
 			break
 		}
 		slices.SortStableFunc(from.hosts, heaviestFirst)

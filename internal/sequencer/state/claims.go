@@ -34,6 +34,10 @@ func (m *Machine) applyBatch(b *model.Batch) (model.Receipt, error) {
 		c := &b.Claims[i]
 		verdict := m.judge(n.ID, c, at)
 		m.verdicts[verdict]++
+		// Moving a host makes it replay, so replays must not be a reason to move it again.
+		if verdict != model.Replayed && verdict != model.StaleAssignment {
+			m.addLoad(m.host(c.Host))
+		}
 		if c.Kind != model.ClaimRefusal {
 			at.Index++
 		}
@@ -55,7 +59,6 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 	if h == nil {
 		return model.StaleAssignment
 	}
-	m.addLoad(h)
 	a := m.account(c.DID)
 	if a.Identity.Host != h.Name {
 		if a.Identity.Exists() && a.Mark == 0 {
