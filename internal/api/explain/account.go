@@ -18,7 +18,7 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 	f.add(exists, "Host", "%s", a.Identity.Host)
 	f.add(exists, "Signing key", "%s", a.Identity.Key)
 	f.add(!a.Resolved.IsZero(), "Looked up", "%s", e.when(a.Resolved))
-	f.add(a.Head.Rev != 0, "Last rev", "%s (made %s)", a.Head.Rev, e.when(a.Head.Rev.Time()))
+	f.add(a.Head.Rev != 0, "Last rev", "%s (%s)", a.Head.Rev, e.when(a.Head.Rev.Time()))
 	f.add(a.Head.Rev != 0, "Last commit", "%s", a.Head.Commit)
 	f.add(a.Parked > 0, "Held back", "%d valid commits up to rev %s, which wait for the ones before them", a.Parked, a.ParkedRev)
 	f.add(a.Trouble != "", "Last trouble", "%s (%s)", a.Trouble, e.when(a.TroubleAt))

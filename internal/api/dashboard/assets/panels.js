@@ -16,8 +16,7 @@ function note(id, { items, total, silent }, order) {
 export function clusterProblems(cluster) {
   return [
     ...cluster.nodes.filter((n) => n.conditions.length).map((n) => `Node ${n.addr}: ${n.conditions.join(', ')}.`),
-    cluster.unavailable > 0 && `${count(cluster.unavailable)} extents have no copy on a live store, so that part of the history cannot be read.`,
-    cluster.underReplicated > 0 && `${count(cluster.underReplicated)} extents have too few copies.`,
+    cluster.unavailable > 0 && `Part of the history cannot be read. Extents with no copy on a live store: ${count(cluster.unavailable)}.`,
     tooSmall(cluster) && `At this rate the disks hold ${duration(cluster.fitSeconds)} of the ${duration(cluster.retentionSeconds)} to be kept. The feed stops when they are full: add stores, or lower --retention.`,
   ].filter(Boolean);
 }
@@ -40,7 +39,7 @@ export function figures(cluster, activity) {
 }
 
 export function nodes(cluster) {
-  byId('nodes-note').textContent = `term ${cluster.term}; the log holds ${bytes(cluster.bytes)}, and is synced to ${cluster.syncCopies} of them before an event goes out`;
+  byId('nodes-note').textContent = `term ${cluster.term}; the log holds ${bytes(cluster.bytes)}; copies synced before an event goes out: ${cluster.syncCopies}`;
   const disk = (n) => (n.diskTotal ? [bar(n.stored / (n.stored + n.diskFree || 1)), `${bytes(n.stored)} stored, ${bytes(n.diskFree)} free`] : '');
   const state = (n) => (n.conditions.length ? n.conditions.map((c) => badge(c, n.up ? 'warn' : 'bad')) : badge('up', 'good'));
   const vote = (n) => (n.up && n.addr === cluster.leader ? badge('leader', 'series-0') : n.voter ? badge('voter', 'quiet') : '');
