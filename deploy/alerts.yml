@@ -1,0 +1,95 @@
+# Example Prometheus alert rules. Scrape every node as job "driftwood":
+#
+#   - job_name: driftwood
+#     metrics_path: /admin/metrics
+#     basic_auth: {username: admin, password_file: /etc/prometheus/driftwood-password}
+#     static_configs: [{targets: ["node1:2470", "node2:2470", "node3:2470"]}]
+#
+# Every node reports the same cluster gauges, so the rules take their maximum.
+groups:
+  - name: driftwood
+    rules:
+      - alert: DriftwoodNoLeader
+        expr: max by (job) (driftwood_cluster_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No node reaches a leader, so the feed has stopped. /xrpc/_health on each node says why.
+
+      - alert: DriftwoodFeedStalled
+        expr: max by (job) (changes(driftwood_cluster_head_seq[2m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No event for three minutes. Lengthen this rule for a relay of a few quiet hosts.
+
+      - alert: DriftwoodNodeNotServing
+        expr: up{job="driftwood"} == 0 or driftwood_healthy == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve. Its /xrpc/_health says why."
+
+      - alert: DriftwoodNodeDown
+        expr: max by (job) (driftwood_cluster_nodes_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes down: {{ $value }}. Start them, or add others and run driftwood cluster remove."
+
+      - alert: DriftwoodHistoryUnavailable
+        expr: max by (job) (driftwood_cluster_extents_unavailable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Part of the history has no copy on a live store. Bring back a store that is down.
+
+      - alert: DriftwoodTooFewCopies
+        # An extent counts for a moment after it is sealed, so only a lasting shortfall fires.
+        expr: max by (job) (min_over_time(driftwood_cluster_extents_under_replicated[15m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Some extents have had too few copies for half an hour. Check that the stores have room.
+
+      - alert: DriftwoodDiskFull
+        expr: max by (job) (driftwood_cluster_nodes_full) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A store is full. Add stores or disk, or lower --retention.
+
+      - alert: DriftwoodRetentionWillNotFit
+        expr: max by (job) (driftwood_cluster_retention_fit_seconds > 0) < 1.15 * max by (job) (driftwood_cluster_retention_seconds)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate the disks hold {{ $value | humanizeDuration }}. The feed stops when they are full."
+
+      - alert: DriftwoodDirectoryUnreachable
+        expr: max by (job) (driftwood_cluster_directory_problem) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The directory does not answer, so new accounts wait and moves go unseen.
+
+      - alert: DriftwoodSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(driftwood_ingest_latency_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 from reading an event to its seq is {{ $value | humanizeDuration }}."
+
+      - alert: DriftwoodChecksPileUp
+        expr: max by (job) (driftwood_cluster_accounts_marked) > 1000
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} accounts await a check. driftwood resyncs shows what holds them up."
+
+      - alert: DriftwoodBadClock
+        expr: max by (job) (driftwood_cluster_nodes_bad_clock) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's clock disagrees with its peers', so it reads no hosts.

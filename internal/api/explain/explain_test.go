@@ -1,0 +1,60 @@
+package explain
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+func TestFirstObstacleIsNamed(t *testing.T) {
+	const name = "pds.example.com"
+	now := time.Unix(1_800_000_000, 0)
+	type world struct {
+		*model.Account
+		Evidence
+	}
+	for _, c := range []struct {
+		flowing bool
+		says    string
+		change  func(*world)
+	}{
+		{true, "in step", func(*world) {}},
+		{true, "first valid commit", func(w *world) { w.Head = model.Head{} }},
+		{true, "backlog", func(w *world) { w.Host.Report.Behind = true }},
+		{true, "--accounts 0", func(w *world) { w.Host.Accounts, w.Host.Limits.Accounts = 2, 1 }},
+		{true, "--rate 0", func(w *world) { w.Host.Report.Paused, w.Host.Limits.EventsPerSecond = true, 1 }},
+		{true, "bad signature (now)", func(w *world) {
+			w.Host.Report.LastRefusal = model.Refusal{At: now, DID: w.DID, Reason: "bad signature"}
+		}},
+		{false, "accounts restore", func(w *world) { w.TakenDown, w.Host.Banned = true, true }},
+		{false, "seen no event", func(w *world) { w.Identity = model.Identity{} }},
+		{false, "no usable host", func(w *world) { w.Identity, w.Resolved = model.Identity{}, now }},
+		{false, "domains unban example.com", func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"example.com"} }},
+		{false, "hosts unban " + name, func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"ample.com"} }},
+		{false, "closed to new hosts", func(w *world) { w.Host, w.Policy.CrawlClosed = nil, true }},
+		{false, "feed is held", func(w *world) { w.Pulse.Held = true }},
+		{false, "offline: timed out. It is dialled again 5 minutes from now", func(w *world) {
+			w.Host.Report, w.Mark = model.HostReport{Problem: "timed out", NextDial: now.Add(5 * time.Minute)}, 1
+		}},
+		{false, "is fetching the repository", func(w *world) { w.Mark, w.Parked, w.Repair = 1, 2, &wire.Repair{Stage: "fetching the repository"} }},
+		{false, "account is deactivated", func(w *world) { w.HostStatus = model.Status{Inactive: true, Reason: "deactivated"} }},
+		{false, "higher rev", func(w *world) { w.Rewound = true }},
+	} {
+		w := world{
+			&model.Account{DID: "did:plc:a", Identity: model.Identity{Host: name}, Head: model.Head{Rev: 1}},
+			Evidence{Now: now, HostName: name, View: new(model.View), Host: &control.HostInfo{
+				Host: model.Host{Name: name, Node: 1}, Report: model.HostReport{Connected: true},
+			}},
+		}
+		c.change(&w)
+		got := Account(w.Account, w.Evidence)
+		require.Contains(t, fmt.Sprint(got), c.says)
+		require.Equal(t, c.flowing, got.Flowing, c.says)
+	}
+}

@@ -1,0 +1,136 @@
+package api_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+)
+
+const did = "did:web:someone.example.com"
+
+var (
+	home = model.Identity{Host: "pds.example.com"}
+	head = model.Head{Rev: 1 << 60, Commit: cid.Sum([]byte("commit"))}
+)
+
+func rigWith(t *testing.T, account model.Account) *rig {
+	r := newRig(t)
+	account.DID = did
+	lead(r, control.Accounts, func([]string) ([]model.Account, error) { return []model.Account{account}, nil })
+	return r
+}
+
+func TestActiveAccount(t *testing.T) {
+	r := rigWith(t, model.Account{Identity: home, Head: head})
+	requireJSON(t, fmt.Sprintf(`{"did":%q,"active":true,"rev":%q}`, did, head.Rev), r.get(syncAPI+"getRepoStatus?did="+did))
+	requireJSON(t, fmt.Sprintf(`{"cid":%q,"rev":%q}`, head.Commit, head.Rev), r.get(syncAPI+"getLatestCommit?did="+did))
+
+	answer := r.get(syncAPI + "getRepo?other=1&since=3lrhyflvw3k2a&did=" + did)
+	require.Equal(t, http.StatusFound, answer.Code)
+	require.Equal(t, "https://pds.example.com"+syncAPI+"getRepo?did=did%3Aweb%3Asomeone.example.com&since=3lrhyflvw3k2a", answer.Header().Get("Location"))
+	require.Equal(t, "*", answer.Header().Get("Access-Control-Allow-Origin"))
+}
+
+func TestAccountsThatAreNotServed(t *testing.T) {
+	inactive := func(reason string) model.Account {
+		return model.Account{Identity: home, Head: head, HostStatus: model.Status{Inactive: true, Reason: reason}}
+	}
+	for _, c := range []struct {
+		account      model.Account
+		status, name string
+		code         int
+	}{
+		{model.Account{TakenDown: true}, "takendown", "RepoTakendown", 403},
+		{inactive("suspended"), "suspended", "RepoSuspended", 403},
+		{inactive("deactivated"), "deactivated", "RepoDeactivated", 403},
+		{inactive("hibernating"), "hibernating", "RepoDeactivated", 403},
+		{model.Account{Head: head}, "deleted", "RepoNotFound", 404},
+	} {
+		r := rigWith(t, c.account)
+		requireJSON(t, fmt.Sprintf(`{"did":%q,"active":false,"status":%q}`, did, c.status), r.get(syncAPI+"getRepoStatus?did="+did))
+		requireError(t, c.code, c.name, r.get(syncAPI+"getLatestCommit?did="+did))
+		requireError(t, c.code, c.name, r.get(syncAPI+"getRepo?did="+did))
+	}
+	requireError(t, 404, "RepoNotFound", rigWith(t, model.Account{}).get(syncAPI+"getRepoStatus?did="+did))
+	requireError(t, 404, "RepoNotFound", rigWith(t, model.Account{Identity: home}).get(syncAPI+"getLatestCommit?did="+did))
+}
+
+func TestListReposReadsOnPastEmptyPages(t *testing.T) {
+	r := newRig(t)
+	pages := map[string]control.AccountPage{
+		"":          {Next: "did:plc:a"},
+		"did:plc:a": {Next: did, Accounts: []model.Account{{DID: did, Identity: home, Head: head, TakenDown: true}}},
+	}
+	lead(r, control.ListAccounts, func(p control.Page) (control.AccountPage, error) { return pages[p.After], nil })
+	want := fmt.Sprintf(`{"cursor":%q,"repos":[{"did":%[1]q,"head":%q,"rev":%q,"active":false,"status":"takendown"}]}`, did, head.Commit, head.Rev)
+	requireJSON(t, want, r.get(syncAPI+"listRepos"))
+	requireJSON(t, `{"repos":[]}`, r.get(syncAPI+"listRepos?cursor="+did))
+}
+
+func TestBadInputNamesItsCause(t *testing.T) {
+	r := rigWith(t, model.Account{Identity: home})
+	for target, cause := range map[string]string{
+		"listRepos?limit=0": "limit", "listRepos?limit=1001": "limit", "listRepos?cursor=%ff": "cursor",
+		"listHosts?limit=x": "limit", "listHosts?cursor=-1": "cursor",
+		"getHostStatus": "invalid host", "getHostStatus?hostname=localhost:1": "--allow-private-hosts",
+		"getRepoStatus?did=alice.example.com": "not a DID", "getRepo?since=x&did=" + did: "since",
+	} {
+		require.Contains(t, requireError(t, 400, "InvalidRequest", r.get(syncAPI+target)), cause)
+	}
+	requireError(t, 405, "InvalidRequest", r.get(syncAPI+"requestCrawl"))
+	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"getBlob"))
+	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"subscribeRepos"))
+}
+
+func TestHealthGivesItsReason(t *testing.T) {
+	var problem error
+	r := newRig(t, func(c *api.Config) { c.Health = func() (string, error) { return "no directory", problem } })
+	requireJSON(t, `{"status":"ok","version":"","message":"no directory"}`, r.get("/xrpc/_health"))
+	problem = errors.New("the disk is full")
+	answer := r.get("/xrpc/_health")
+	require.Equal(t, "the disk is full", requireError(t, 503, "", answer))
+	require.Contains(t, answer.Header().Get("Server"), "atproto-relay")
+}
+
+func TestNoLeaderIsUnavailable(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	lead(r, control.GetHost, func(string) (control.HostInfo, error) { return control.HostInfo{}, control.ErrNotLeader })
+	requireError(t, 503, "Unavailable", r.get(syncAPI+"getHostStatus?hostname=pds.example.com"))
+}
+
+func TestOneAddressCannotTakeEveryPlaceOrBusyTheLeader(t *testing.T) {
+	r, release := newRig(t), make(chan struct{})
+	var working sync.Mutex
+	lead(r, control.ListHosts, func(control.HostQuery) (control.HostPage, error) {
+		if !working.TryLock() {
+			return control.HostPage{}, errors.New("two lists at once")
+		}
+		defer working.Unlock()
+		<-release
+		return control.HostPage{}, nil
+	})
+	const flood, share = 40, 16
+	codes := make(chan int, flood+1)
+	ask := func(address string) { codes <- r.get(syncAPI+"listHosts", from(address)).Code }
+	for i := range flood {
+		go ask(fmt.Sprintf("2001:db8::%d", i))
+	}
+	for range flood - share {
+		require.Equal(t, http.StatusTooManyRequests, <-codes)
+	}
+	go ask("192.0.2.7")
+	close(release)
+	for range share + 1 {
+		require.Equal(t, http.StatusOK, <-codes)
+	}
+}

@@ -1,0 +1,112 @@
+package api_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/rpc"
+)
+
+const (
+	password = "correct horse"
+	syncAPI  = "/xrpc/com.atproto.sync."
+)
+
+// rig is a server whose leader answers only the calls that a test gives it, and whose every dial fails.
+type rig struct {
+	*api.Server
+	net *rpc.Network
+}
+
+type operator struct{}
+
+func (operator) InitCluster(context.Context) error { return nil }
+func (operator) SkipRecovery() error               { return errors.New("nothing to skip") }
+
+func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
+	network := rpc.NewLone()
+	view := &model.View{Version: 1, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
+	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
+		return &control.Pulse{Term: 1, Leading: true, View: view}, nil
+	})
+	client := control.NewClient(network, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
+	var running sync.WaitGroup
+	running.Go(func() { client.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	config := api.Config{
+		Net: network, Control: client, Operator: operator{}, AdminPassword: password,
+		Outbound: outbound.New(outbound.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+			return nil, errors.New("no route to 10.1.2.3")
+		}}),
+		Health:  func() (string, error) { return "", nil },
+		Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	return &rig{api.New(config), network}
+}
+
+func lead[Q, A any](r *rig, method rpc.Method[Q, A], answer func(Q) (A, error)) {
+	method.Handle(r.net, func(_ context.Context, request *Q) (*A, error) {
+		reply, err := answer(*request)
+		return &reply, err
+	})
+}
+
+type option func(*http.Request)
+
+func asAdmin(r *http.Request) { r.SetBasicAuth("admin", password) }
+
+func from(address string) option {
+	return func(r *http.Request) { r.RemoteAddr = net.JoinHostPort(address, "1234") }
+}
+
+func header(name, value string) option { return func(r *http.Request) { r.Header.Set(name, value) } }
+
+func (r *rig) do(method, target, body string, options ...option) *httptest.ResponseRecorder {
+	request, answer := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	for _, set := range options {
+		set(request)
+	}
+	r.ServeHTTP(answer, request)
+	return answer
+}
+
+func (r *rig) get(target string, options ...option) *httptest.ResponseRecorder {
+	return r.do(http.MethodGet, target, "", options...)
+}
+
+func (r *rig) post(target, body string, options ...option) *httptest.ResponseRecorder {
+	return r.do(http.MethodPost, target, body, options...)
+}
+
+func requireJSON(t *testing.T, want string, answer *httptest.ResponseRecorder) {
+	t.Helper()
+	require.Equal(t, http.StatusOK, answer.Code, answer.Body.String())
+	require.JSONEq(t, want, answer.Body.String())
+}
+
+func requireError(t *testing.T, status int, name string, answer *httptest.ResponseRecorder) (message string) {
+	t.Helper()
+	var refusal wire.Error
+	require.NoError(t, json.Unmarshal(answer.Body.Bytes(), &refusal), answer.Body.String())
+	require.Equal(t, []any{status, name}, []any{answer.Code, refusal.Name}, refusal.Message)
+	return refusal.Message
+}
