@@ -21,6 +21,8 @@ import (
 
 const (
 	maxImported = 1_000_000
+	// importAttempts outlasts an election, or a small node that is busy dialling the hosts so far.
+	importAttempts = 20
 	// maxComplaints is how many bad names are spelled out.
 	maxComplaints = 10
 )
@@ -59,7 +61,14 @@ func (c *hostsImport) add(ctx context.Context, names []string) (wire.Imported, e
 	defer meter.clear()
 	for chunk := range slices.Chunk(names, wire.MaxImport) {
 		var part wire.Imported
-		if err := c.post(ctx, "/admin/hosts/import", wire.Import{Hostnames: chunk}, &part); err != nil {
+		var err error
+		for range importAttempts {
+			if err = c.post(ctx, "/admin/hosts/import", wire.Import{Hostnames: chunk}, &part); !isNamed(err, wire.Unavailable) {
+				break
+			}
+			meter.update("waiting for the leader")
+		}
+		if err != nil {
 			return total, err
 		}
 		total = wire.Imported{Added: total.Added + part.Added, Skipped: total.Skipped + part.Skipped, Invalid: append(total.Invalid, part.Invalid...)}

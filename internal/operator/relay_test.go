@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	comatproto "github.com/bluesky-social/indigo/api/atproto"
-	"github.com/bluesky-social/indigo/xrpc"
+	"github.com/bluesky-social/indigo/atproto/atclient"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -90,9 +90,9 @@ func TestOperatingAClusterFromAnyNode(t *testing.T) {
 	newcomer := &comatproto.SyncRequestCrawl_Input{Hostname: harness.NewHost(t).Name}
 	n.Do(t, "crawl", "close")
 	require.Equal(t, "closed\n", other.Do(t, "crawl", "status"))
-	require.ErrorContains(t, comatproto.SyncRequestCrawl(t.Context(), &xrpc.Client{Host: other.URL}, newcomer), "takes no new hosts")
+	require.ErrorContains(t, comatproto.SyncRequestCrawl(t.Context(), atclient.NewAPIClient(other.URL), newcomer), "takes no new hosts")
 	n.Do(t, "crawl", "open")
-	require.NoError(t, comatproto.SyncRequestCrawl(t.Context(), &xrpc.Client{Host: other.URL}, newcomer))
+	require.NoError(t, comatproto.SyncRequestCrawl(t.Context(), atclient.NewAPIClient(other.URL), newcomer))
 }
 
 func requirePagedByIndigo(t *testing.T, n *harness.Node, authors ...author) {
@@ -101,7 +101,7 @@ func requirePagedByIndigo(t *testing.T, n *harness.Node, authors ...author) {
 		want[a.DID] = a.Head.Commit.String()
 	}
 	for cursor := new(""); cursor != nil; {
-		page, err := comatproto.SyncListRepos(t.Context(), &xrpc.Client{Host: n.URL}, *cursor, 1)
+		page, err := comatproto.SyncListRepos(t.Context(), atclient.NewAPIClient(n.URL), *cursor, 1)
 		require.NoError(t, err)
 		for _, repo := range page.Repos {
 			got[repo.Did] += repo.Head

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
@@ -30,8 +31,8 @@ type tailCommand struct {
 
 func (c *tailCommand) Run(ctx context.Context) error {
 	for _, did := range c.DID {
-		if !strings.HasPrefix(did, "did:") {
-			return fmt.Errorf("--did: %q is not a DID, which starts with did:plc: or did:web:", did)
+		if _, err := syntax.ParseDID(did); err != nil {
+			return fmt.Errorf("--did: %q is not a DID", did)
 		}
 	}
 	conn, feed, err := c.subscribe(ctx)

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -28,8 +29,8 @@ type sample struct {
 type period struct{ From, Step int64 }
 
 func periodEnding(now time.Time, window time.Duration) period {
-	step := ((window-1)/(maxPoints*sampleEvery) + 1) * sampleEvery
-	return period{From: now.Add(-window).Unix(), Step: int64(step.Seconds())}
+	samplesPerStep := math.Ceil(window.Seconds() / sampleEvery.Seconds() / maxPoints)
+	return period{From: now.Add(-window).Unix(), Step: int64(samplesPerStep * sampleEvery.Seconds())}
 }
 
 // span is what one node saw in one step.
