@@ -26,6 +26,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // cluster is a sequencer and a store in memory, with the role running against them.
@@ -111,7 +112,7 @@ func (c *cluster) serve(network *rpc.Network) {
 }
 
 func (c *cluster) assignments(ctx context.Context, request *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
-	sleep(ctx, 5*time.Millisecond)
+	wait.Sleep(ctx, 5*time.Millisecond)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reply := &control.AssignmentsReply{Version: c.version}

@@ -26,6 +26,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // retryPause follows a failed call to the sequencer.
@@ -87,7 +88,7 @@ func (in *Ingest) Run(ctx context.Context) error {
 		} else {
 			in.config.Log.Debug("ingest cannot begin yet", "error", err)
 		}
-		if !sleep(ctx, retryPause) {
+		if !wait.Sleep(ctx, retryPause) {
 			return nil
 		}
 	}
@@ -101,29 +102,4 @@ func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
 		}
 	}
 	return model.StreamProgress{}, false
-}
-
-// sleep reports whether ctx is still live after a pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
-}
-
-// send reports whether a value was sent before ctx ended.
-func send[T any](ctx context.Context, to chan<- T, value T) bool {
-	select {
-	case to <- value: // far cheaper than the full select
-		return true
-	default:
-	}
-	select {
-	case to <- value:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/ingest/triage"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -143,8 +144,8 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 		}
 		l.helpers.Go(func() {
 			l.query(ctx, query)
-			sleep(ctx, time.Until(now.Add(rest)))
-			send(ctx, l.news, func(time.Time) { l.queries-- })
+			wait.Sleep(ctx, time.Until(now.Add(rest)))
+			wait.Send(ctx, l.news, func(time.Time) { l.queries-- })
 		})
 	}
 	for ; l.lookups < maxLookups; l.lookups++ {
@@ -160,10 +161,10 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
 		if err == nil {
-			send(ctx, l.news, func(now time.Time) { l.core.Stored(query, *answer, now) })
+			wait.Send(ctx, l.news, func(now time.Time) { l.core.Stored(query, *answer, now) })
 			return
 		}
-		if !sleep(ctx, retryPause) {
+		if !wait.Sleep(ctx, retryPause) {
 			return
 		}
 	}
@@ -177,7 +178,7 @@ func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
 		id, outcome = *answer, "answered"
 	}
 	l.metrics.lookups.WithLabelValues(outcome).Inc()
-	send(ctx, l.news, func(now time.Time) {
+	wait.Send(ctx, l.news, func(now time.Time) {
 		l.lookups--
 		l.core.LookedUp(lookup, id, err, now)
 	})
@@ -196,5 +197,5 @@ func (l *loop) startBatches(now time.Time) time.Duration {
 }
 
 func (l *loop) drop(ctx context.Context, source *triage.Source) {
-	send(ctx, l.news, func(time.Time) { l.core.Drop(source) })
+	wait.Send(ctx, l.news, func(time.Time) { l.core.Drop(source) })
 }

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/ingest/triage"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // reader is the one goroutine that a host costs.
@@ -177,7 +178,7 @@ func (r *reader) pass(ctx context.Context, it *triage.Item) error {
 		return err
 	}
 	r.passed = it.Position
-	if !send(ctx, r.session.loop.arrivals, it) {
+	if !wait.Send(ctx, r.session.loop.arrivals, it) {
 		r.Release(it.Cost, it.Late)
 		return ctx.Err()
 	}

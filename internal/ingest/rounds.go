@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // One goroutine does each periodic job for all hosts, so that an idle host has no timer.
@@ -16,7 +17,7 @@ const (
 
 // watchConnections finds connections that are half open.
 func (s *session) watchConnections(ctx context.Context) error {
-	for sleep(ctx, probeInterval) {
+	for wait.Sleep(ctx, probeInterval) {
 		now := time.Now()
 		for _, h := range s.hosts.all() {
 			if conn := h.status.probe(now); conn != nil {
@@ -31,7 +32,7 @@ func (s *session) watchConnections(ctx context.Context) error {
 // reportHosts tells the leader what changed, and tells a new leader everything.
 func (s *session) reportHosts(ctx context.Context) error {
 	var informed uint64 // the term whose leader has every report
-	for sleep(ctx, reportInterval) {
+	for wait.Sleep(ctx, reportInterval) {
 		pulse, _ := s.config.Control.Pulse()
 		var reports []model.HostReport
 		now := time.Now()

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/extent"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // session is everything that is dropped when the sequencer ends one.
@@ -69,7 +70,7 @@ func (s *session) followAssignments(ctx context.Context) error {
 			return err
 		}
 		if err != nil {
-			sleep(ctx, retryPause)
+			wait.Sleep(ctx, retryPause)
 			continue
 		}
 		for _, id := range reply.Gone {

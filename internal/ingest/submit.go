@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/ingest/triage"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // canonicalSlack is more than a payload's header and filled-in fields add to a frame.
@@ -47,7 +48,7 @@ func (s *submitter) pack(ctx context.Context) error {
 		select {
 		case batch := <-s.loop.batches:
 			claims, payload := packItems(batch.Items)
-			send(ctx, s.packed, &submission{
+			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
 				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress},
 			})
@@ -79,7 +80,7 @@ func packItems(items []*triage.Item) ([]model.Claim, model.Payload) {
 func (s *submitter) run(ctx context.Context) error {
 	for {
 		err := s.stream(ctx)
-		if errors.Is(err, control.ErrSessionOver) || !sleep(ctx, retryPause) {
+		if errors.Is(err, control.ErrSessionOver) || !wait.Sleep(ctx, retryPause) {
 			return err
 		}
 		s.config.Log.Debug("submitting batches again", "cause", err)
@@ -153,7 +154,7 @@ func (s *submitter) receive(ctx context.Context, pipe *rpc.Pipe[model.Batch, mod
 			}
 		}
 		s.metrics.batches.Inc()
-		send(ctx, s.loop.news, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
+		wait.Send(ctx, s.loop.news, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/datadir"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -112,14 +113,14 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 			reminded = time.Now()
 			n.Log.Info("waiting for a cluster; to create one, run: driftwood cluster init --url http://"+n.Addr(), "unreachable", silent)
 		}
-		pause(ctx, helloInterval)
+		wait.Sleep(ctx, helloInterval)
 	}
 	return nil
 }
 
 // watchPeers says why a node that is in a cluster hears from no leader.
 func (n *Node) watchPeers(ctx context.Context) error {
-	for pause(ctx, helloTimeout); ctx.Err() == nil; pause(ctx, remindAfter) {
+	for wait.Sleep(ctx, helloTimeout); ctx.Err() == nil; wait.Sleep(ctx, remindAfter) {
 		if n.control.Removed() {
 			return errors.New("this node was removed from its cluster: to add the machine again, empty its data folder")
 		}
@@ -142,7 +143,7 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	// A peer that has only just started needs a moment to be dialled again.
 	greetings := n.greetPeers(ctx)
 	for until := time.Now().Add(helloTimeout); slices.ContainsFunc(greetings, greeting.failed) && time.Now().Before(until); {
-		pause(ctx, helloInterval)
+		wait.Sleep(ctx, helloInterval)
 		greetings = n.greetPeers(ctx)
 	}
 	cluster, silent, conflict := n.peersCluster(greetings)
@@ -205,11 +206,4 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 		pulse.View = nil
 	}
 	return &pulse, nil
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -116,7 +117,7 @@ func (n *Node) handOver() {
 		case <-ctx.Done():
 		}
 	}
-	pause(ctx, settleTime)
+	wait.Sleep(ctx, settleTime)
 	if service := n.sequencer.Load(); service != nil {
 		if err := service.HandOver(ctx); err != nil {
 			n.Log.Warn("stopping as leader", "problem", err)

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -40,7 +41,7 @@ func (h *host) compareEpochs() {
 	var resets policy.Spell
 	for state, due := h.uncompared(0); due; state, due = h.uncompared(state.Position.Epoch) {
 		began := time.Now()
-		if !h.compare(state) || !sleep(h.ctx, max(time.Since(began), resets.Again(time.Now(), mostComparePause))) {
+		if !h.compare(state) || !wait.Sleep(h.ctx, max(time.Since(began), resets.Again(time.Now(), mostComparePause))) {
 			return
 		}
 	}
@@ -63,7 +64,7 @@ func (h *host) compare(state model.Host) bool {
 		ok = h.persist(func() (err error) {
 			cursor, err = h.comparePage(state, cursor)
 			return err
-		}) && sleep(h.ctx, tick)
+		}) && wait.Sleep(h.ctx, tick)
 	}
 	return ok && h.persist(func() error {
 		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
@@ -83,7 +84,7 @@ func (h *host) persist(step func() error) bool {
 			h.log.Debug("cannot compare a host's accounts yet", "host", h.name, "error", err)
 			pause = failing.Again(time.Now(), mostComparePause)
 		}
-		if !sleep(h.ctx, pause) {
+		if !wait.Sleep(h.ctx, pause) {
 			return false
 		}
 	}
@@ -157,7 +158,7 @@ func (h *host) markDiffering(state model.Host, listed []outbound.Repo) error {
 // fails the page, to be tried again; a did:web that does not answer is left out.
 func (h *host) introduce(did string) error {
 	_, err := h.lookUp(h.ctx, did)
-	if sleep(h.ctx, tick); strings.HasPrefix(did, "did:web:") {
+	if wait.Sleep(h.ctx, tick); strings.HasPrefix(did, "did:web:") {
 		return nil
 	}
 	return err

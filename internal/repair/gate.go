@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // mostHostPause is the longest pause after a host fails, unless it asks for more.
@@ -31,8 +32,8 @@ func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slot
 // pass makes a request once the host has room for it and wants it.
 func (g *gate) pass(ctx context.Context, request func() error) error {
 	return holding(ctx, g.slots, func() error {
-		for wait := g.closedFor(); wait > 0; wait = g.closedFor() {
-			if !sleep(ctx, wait) {
+		for delay := g.closedFor(); delay > 0; delay = g.closedFor() {
+			if !wait.Sleep(ctx, delay) {
 				return ctx.Err()
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // Limits for one host.
@@ -73,7 +74,7 @@ func (h *host) sweep() {
 		if h.connected() && h.sweepOnce() {
 			fruitless = policy.Spell{}
 		}
-		if !sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopSweeping() {
+		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopSweeping() {
 			return
 		}
 	}
@@ -104,7 +105,7 @@ func (h *host) sweepOnce() (started bool) {
 				started = true
 			}
 		}
-		if len(*page) < markedPage || !sleep(h.ctx, tick) || !h.connected() {
+		if len(*page) < markedPage || !wait.Sleep(h.ctx, tick) || !h.connected() {
 			return started
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // offlineAfter is how long a wait outlasts the host's connection.
@@ -20,7 +21,7 @@ var errOffline = errors.New("the host's stream is down")
 // patience runs out. It probes the host only once probeAt has come.
 func (h *host) awaitEvidence(ctx context.Context, asked, probeAt time.Time, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
 	began := time.Now()
-	for lastConnected := began; sleep(ctx, tick); {
+	for lastConnected := began; wait.Sleep(ctx, tick); {
 		evidence, connected := h.observe(asked, probeAt)
 		switch {
 		case evidence > known || (connected && time.Since(began) >= patience):

@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 func TestQuietHost(t *testing.T) {
@@ -185,7 +186,7 @@ type drip struct {
 }
 
 func (d drip) Read(p []byte) (int, error) {
-	if n := min(len(p), max(d.bytes, 1)); d.bytes > 0 && sleep(d.ctx, time.Duration(n)*time.Second/time.Duration(d.bytes)) {
+	if n := min(len(p), max(d.bytes, 1)); d.bytes > 0 && wait.Sleep(d.ctx, time.Duration(n)*time.Second/time.Duration(d.bytes)) {
 		return n, nil
 	}
 	<-d.ctx.Done()

@@ -23,6 +23,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // Limits for one node. Each is well above its limit for one host, and waiting is
@@ -97,7 +98,7 @@ func New(config Config) *Repairer {
 
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
-	for sleep(ctx, epochScanGap) {
+	for wait.Sleep(ctx, epochScanGap) {
 		for _, h := range r.watched() {
 			if progress, ok := r.config.Progress(h.id); ok {
 				h.sawEpoch(progress.Epoch)
@@ -167,15 +168,4 @@ func (r *Repairer) account(ctx context.Context, did string) (model.Account, erro
 // lookUp has the sequencer resolve a DID again.
 func (r *Repairer) lookUp(ctx context.Context, did string) (*model.Identity, error) {
 	return control.Call(ctx, r.config.Control, control.Lookup, &did)
-}
-
-// sleep reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ func (f *fence) pass(ctx context.Context, arrived time.Time) error {
 		case f.wanted <- struct{}{}:
 		default:
 		}
-		if _, err := receive(ctx, changed); err != nil {
+		if _, err := wait.Receive(ctx, changed); err != nil {
 			return err
 		}
 	}
@@ -111,7 +112,7 @@ func (f *fence) watchSlowTrip(trip context.Context) {
 			}
 			f.outage = !f.catchingUp
 		})
-		_, _ = receive(trip, time.After(outageAfter/10))
+		wait.Sleep(trip, outageAfter/10)
 	}
 }
 
@@ -168,6 +169,6 @@ func (f *fence) handOverIfAlone(trip context.Context) {
 				}
 			}()
 		}
-		_, _ = receive(trip, time.After(askAgain))
+		wait.Sleep(trip, askAgain)
 	}
 }

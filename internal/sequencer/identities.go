@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/sequencer/state"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -131,7 +132,7 @@ func (o *office) lookup(ctx context.Context, did *string) (*model.Identity, erro
 		l.identity, l.err = ids.resolve(*did, l)
 		close(l.done)
 	}
-	if _, err := receive(ctx, l.done); err != nil {
+	if _, err := wait.Receive(ctx, l.done); err != nil {
 		return nil, err
 	}
 	return &l.identity, l.err

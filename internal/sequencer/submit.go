@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 	"driftwood.example/driftwood/internal/sequencer/state"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // pipelineDepth is how many of a session's batches may wait at each stage.
@@ -35,20 +36,22 @@ func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model
 		if err != nil {
 			return err
 		}
-		return send(ctx, arrivals, arrival{batch, time.Now()})
+		wait.Send(ctx, arrivals, arrival{batch, time.Now()})
+		return nil
 	})
 	go stage(func() error {
-		next, err := receive(ctx, arrivals)
+		next, err := wait.Receive(ctx, arrivals)
 		if err == nil && len(next.batch.Claims) > 0 {
 			err = o.fence.pass(ctx, next.at)
 		}
 		if err != nil {
 			return err
 		}
-		return send(ctx, proposals, o.propose(&state.Command{Batch: next.batch}))
+		wait.Send(ctx, proposals, o.propose(&state.Command{Batch: next.batch}))
+		return nil
 	})
 	stage(func() error {
-		next, err := receive(ctx, proposals)
+		next, err := wait.Receive(ctx, proposals)
 		if err != nil {
 			return err
 		}
@@ -59,22 +62,4 @@ func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model
 		return pipe.Send(&result.Receipt)
 	})
 	return context.Cause(ctx)
-}
-
-func send[T any](ctx context.Context, to chan<- T, item T) error {
-	select {
-	case to <- item:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func receive[T any](ctx context.Context, from <-chan T) (item T, err error) {
-	select {
-	case item = <-from:
-		return item, nil
-	case <-ctx.Done():
-		return item, ctx.Err()
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ func (s *Store) followPlan(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}
-		if !sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents))*planTimePerExtent)) {
+		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents))*planTimePerExtent)) {
 			return
 		}
 	}

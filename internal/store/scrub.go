@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/store/disk"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *Store) scrub(ctx context.Context) {
 	for rest := minScrubRest; ; {
 		// Listing before the rest spares the newest extents, which edges read from the page cache.
 		extents := s.chores.toScrub()
-		if !sleep(ctx, rest) {
+		if !wait.Sleep(ctx, rest) {
 			return
 		}
 		start := time.Now()

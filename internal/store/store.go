@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 	"driftwood.example/driftwood/internal/store/disk"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const measureInterval = 200 * time.Millisecond
@@ -101,7 +102,7 @@ func (s *Store) Usage() Usage { return s.disk.Usage() }
 
 func (s *Store) watchSpace(ctx context.Context) {
 	wasFull := false
-	for sleep(ctx, measureInterval) {
+	for wait.Sleep(ctx, measureInterval) {
 		if err := s.disk.Measure(); err != nil {
 			s.log.Debug("cannot measure the disk", "error", err)
 		}
@@ -126,14 +127,4 @@ func (s *Store) accept(store model.NodeID) error {
 		return fmt.Errorf("%w: this is %s, not %s", extent.ErrWrongStore, s.self, store)
 	}
 	return nil
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

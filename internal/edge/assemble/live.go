@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -115,11 +116,11 @@ func (p *pipeline) enqueue(ctx context.Context, weight int64) (*step, error) {
 
 func (p *pipeline) drain(ctx context.Context, deliver func(*Update) error) error {
 	for {
-		s, err := receive(ctx, p.queue)
+		s, err := wait.Receive(ctx, p.queue)
 		if err != nil {
 			return err
 		}
-		update, err := receive(ctx, s.update)
+		update, err := wait.Receive(ctx, s.update)
 		if err != nil {
 			return err
 		}
@@ -127,14 +128,5 @@ func (p *pipeline) drain(ctx context.Context, deliver func(*Update) error) error
 			return err
 		}
 		p.window.Release(s.weight)
-	}
-}
-
-func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
-	select {
-	case value = <-from:
-		return value, nil
-	case <-ctx.Done():
-		return value, ctx.Err()
 	}
 }
