@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"driftwood.example/driftwood/internal/model"
 )
@@ -34,6 +35,7 @@ type Feed struct {
 	issued, served uint64
 	progress       chan struct{} // closed when served rises
 	problem        string
+	heard          time.Time
 }
 
 // Follow reads changes after a cursor, or from now if that is "", until ctx
@@ -80,6 +82,19 @@ func (f *Feed) Problem() string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.problem
+}
+
+// Heard is when the directory last answered or sent anything.
+func (f *Feed) Heard() time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.heard
+}
+
+func (f *Feed) hear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heard = time.Now()
 }
 
 func (f *Feed) setProblem(problem string) {

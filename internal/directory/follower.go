@@ -147,6 +147,7 @@ func (f *follower) succeeded(ticket uint64) {
 		f.log.Info("reading the directory's changes again")
 	}
 	f.failures, f.pollGap = 0, max(leastPollGap, f.pollGap-f.pollGap/100)
+	f.feed.hear()
 	f.feed.setProblem("")
 	f.feed.serve(ticket)
 }
@@ -236,5 +237,6 @@ func (f *follower) apply(entries []entry) {
 
 func (f *follower) publish(changes []Change) {
 	text, _ := json.Marshal(cursor{f.directoryID(), f.at}) // numbers always encode
+	f.feed.hear()
 	f.emit(Update{Changes: changes, Cursor: string(text)})
 }

@@ -15,9 +15,11 @@ import (
 const (
 	// outageAfter is how long batches wait for a directory that does not answer.
 	outageAfter = time.Second
-	// A round trip this quick ends an outage. A slower one makes the leader ask
-	// whether another voter would do better.
+	// A round trip this quick ends an outage. A silence this long makes the leader
+	// ask whether another voter would do better.
 	promptTrip = outageAfter / 2
+	// lastChance lets a leader that has only stalled read the answer in its socket.
+	lastChance = outageAfter / 8
 	idleTrip   = time.Second
 	askAgain   = 5 * time.Second
 )
@@ -100,7 +102,7 @@ func (f *fence) roundTrip() {
 // of changes is no outage: a restarted relay learns of every move before it relays.
 func (f *fence) watchSlowTrip(trip context.Context) {
 	for trip.Err() == nil {
-		backlog := f.o.identities.backlogPatience() > 0
+		backlog := f.o.identities.inBacklog()
 		f.update(func() {
 			if trip.Err() != nil {
 				return
@@ -155,20 +157,32 @@ func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control
 	return &control.None{}, feed.Sync(ctx)
 }
 
-// handOverIfAlone gives up the lead if, while the trip lasts, another voter reaches the directory.
+// handOverIfAlone gives up the lead if, while the trip lasts, another voter
+// reaches the directory and this one hears nothing from it. A directory that is
+// merely slow or busy would be so for the next leader too.
 func (f *fence) handOverIfAlone(trip context.Context) {
 	for trip.Err() == nil {
-		for _, voter := range f.o.raft.Status().Voters {
-			if voter.ID == f.o.Self.ID {
-				continue
-			}
-			go func() {
-				if _, err := probeDirectory.Call(trip, f.o.Net, voter.Addr, &control.None{}); err == nil {
-					f.o.Log.Warn("handing over: another voter reaches the directory", "voter", voter.Addr)
-					_ = f.o.term.HandOver(trip) // if it fails, the next probe asks again
+		pause := lastChance
+		if f.cutOff() {
+			pause = askAgain
+			for _, voter := range f.o.raft.Status().Voters {
+				if voter.ID != f.o.Self.ID {
+					go f.handOverIfReachedBy(trip, voter.Addr)
 				}
-			}()
+			}
 		}
-		wait.Sleep(trip, askAgain)
+		wait.Sleep(trip, pause)
+	}
+}
+
+func (f *fence) cutOff() bool {
+	return time.Since(f.feed.Heard()) >= promptTrip && !f.o.identities.inBacklog()
+}
+
+func (f *fence) handOverIfReachedBy(trip context.Context, voter string) {
+	_, err := probeDirectory.Call(trip, f.o.Net, voter, &control.None{})
+	if err == nil && wait.Sleep(trip, lastChance) && f.cutOff() {
+		f.o.Log.Warn("handing over: another voter reaches the directory", "voter", voter)
+		_ = f.o.term.HandOver(trip) // if it fails, the next probe asks again
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/directory"
@@ -24,12 +26,17 @@ const (
 	// backlogPage is more changes than the live feed brings at once.
 	backlogPage   = 100
 	lookupTimeout = 15 * time.Second
+	// changesInFlight bounds what the feed has put in the log and is not yet applied.
+	// Entries weigh little, since the fence waits whenever the feed does.
+	changesInFlight = 8192
+	entryWeight     = 8
 )
 
 // identities puts what the directory says into the log, in an order that never
 // lets an older answer replace a newer one.
 type identities struct {
-	o *office
+	o      *office
+	heldUp atomic.Bool // the feed waits for the log
 
 	mu        sync.Mutex
 	recent    *simplelru.LRU[string, fedIdentity]
@@ -68,13 +75,21 @@ func (ids *identities) follow() *directory.Feed {
 	if cursor == "" && ids.o.MirrorDirectory {
 		cursor = directory.FromStart
 	}
-	// A few entries in flight keep a long backlog moving, and bounded.
-	inFlight := make(chan proposal, 8)
+	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
-		if len(inFlight) == cap(inFlight) {
-			_, _ = (<-inFlight).wait(ids.o.ctx) // a failure ends the term
+		weight := int64(min(entryWeight+len(update.Changes), changesInFlight))
+		if !room.TryAcquire(weight) {
+			ids.heldUp.Store(true)
+			defer ids.heldUp.Store(false)
+			if room.Acquire(ids.o.ctx, weight) != nil {
+				return // the term is over, and the next leader starts from the stored cursor
+			}
 		}
-		inFlight <- ids.absorb(update)
+		proposed := ids.absorb(update)
+		go func() {
+			defer room.Release(weight)
+			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
+		}()
 	})
 }
 
@@ -97,11 +112,12 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	return group.proposal
 }
 
-// backlogPatience is how much longer to wait for the feed, since it is still bringing a backlog.
-func (ids *identities) backlogPatience() time.Duration {
+// inBacklog reports whether the feed is late for having much to bring, or for
+// the log's slowness, and so through no fault of the directory.
+func (ids *identities) inBacklog() bool {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	return outageAfter - time.Since(ids.backlogAt)
+	return ids.heldUp.Load() || time.Since(ids.backlogAt) < outageAfter
 }
 
 func (ids *identities) group() *install {
