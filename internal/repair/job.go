@@ -101,7 +101,7 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	j.past.Heard(facts, asked)
 	probeAt := asked
 	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
-		probeAt = asked.Add(policy.StreamLag * 3 / 2) // a parked commit is usually proof enough
+		probeAt = asked.Add(policy.MovedOnWithin) // a parked commit is usually proof enough
 	}
 	for {
 		facts.Now = time.Now()

@@ -124,10 +124,21 @@ func (c *Core) owe(l *line, after, now time.Time) {
 
 func (l *line) wantsLookup() bool { return l.unsure() > 0 || !l.stall.owed.IsZero() }
 
+// lookupDue spares the directory while queries can bring the same news: the
+// sequencer follows the changes of each did:plc that it has stored.
+func (l *line) lookupDue(now time.Time) bool {
+	st := l.stall
+	followed := l.identity != identity{} && strings.HasPrefix(l.did, "did:plc:")
+	if followed && st.denied && st.owed.IsZero() && !st.lastDoubt.After(st.answered) {
+		return now.Sub(st.looked) >= patience/3
+	}
+	return retryDue(st.since, st.looked, now)
+}
+
 // pursue queues a stalled line's next lookup, if it is due.
 func (c *Core) pursue(l *line, now time.Time) {
 	st, s := l.stall, l.source
-	if !st.looking && l.wantsLookup() && retryDue(st.since, st.looked, now) {
+	if !st.looking && l.wantsLookup() && l.lookupDue(now) {
 		st.looking = true
 		if st.denied || l.unsure() == 0 {
 			s.retries.push(l)

@@ -96,6 +96,20 @@ func TestEventIsRefusedAfterThirtySecondsOfDenial(t *testing.T) {
 	require.Zero(t, w.core.Waiting())
 }
 
+func TestAStrayEventCostsFewLookups(t *testing.T) {
+	w, _ := twoAccounts()
+	stranger := w.host("other.example")
+	stranger.commit(alice, key1)
+	stranger.commit(bob, key1)
+	w.pass(time.Second)
+	w.know(bob, stranger, key1)
+	w.pass(time.Second)
+	require.Equal(t, []string{"2"}, w.take(), "the change feed ends the wait")
+	w.pass(patience)
+	require.Equal(t, []string{"!1"}, w.take())
+	require.Equal(t, map[string]int{alice: 4, bob: 1}, w.lookups)
+}
+
 func TestInvalidEventWaitsUntilItsAccountCanBeMarked(t *testing.T) {
 	w, h := twoAccounts()
 	w.publish("did:plc:new", h, key1)

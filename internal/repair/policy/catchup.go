@@ -15,6 +15,8 @@ const (
 	mostHostDelay = 15 * time.Second
 	// settleTime is how long an event that was read normally takes to settle, with room to spare.
 	settleTime = 2 * time.Second
+	// MovedOnWithin is the longest that a stream with no backlog takes to give MovedOn.
+	MovedOnWithin = StreamLag + 3*settleTime
 	// farEnough seqs past a commit, no earlier commit is still expected.
 	farEnough = 1000
 	// mostProbeGap is the longest pause between probes that prove nothing.

@@ -169,6 +169,8 @@ func (c *Case) judgeGap() Decision {
 		return postpone("the host's clock is wrong: its head has a rev in the future")
 	case c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero():
 		return postpone("the host's head is not signed with the directory's key")
+	case c.Evidence < CaughtUp && c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
+		return overtaken // a new check has the parked commit as its proof, and needs no probe
 	case c.Evidence < CaughtUp && !streamIsPastGap:
 		return waitForStream
 	}

@@ -72,7 +72,7 @@ func TestJudge(t *testing.T) {
 		"refused commits, counting revs":   {hostAt(-1e6), []tweak{headless, caughtUp, func(c *Case) { c.Changed = true }}, resync},
 		"parked may be out of order":       {hostAt(7), []tweak{both(park)}, wait},
 		"parked for good":                  {hostAt(7), []tweak{both(park), movedOn}, resync},
-		"parked only after the answer":     {hostAt(7), []tweak{since(park), movedOn}, wait},
+		"parked only after the answer":     {hostAt(7), []tweak{since(park), movedOn}, postponed},
 		"parked, but that gap has closed":  {hostAt(9), []tweak{both(park), movedOn, reaches(7)}, wait},
 		"calls trail the stream":           {hostAt(5), []tweak{both(park)}, postponed},
 		"parked commit was withdrawn":      {hostAt(5), []tweak{both(park), repeated}, inStep},
