@@ -9,7 +9,6 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
-	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/network/repo"
 	"driftwood.example/driftwood/internal/sim/record"
 )
@@ -25,6 +24,7 @@ type account struct {
 	delivered []*delivery
 	head      record.Head
 	faults    []record.Fault
+	cutoffs   []record.Cutoff
 }
 
 // sortKey orders commits by rev, and the other events by the millisecond of their time field.
@@ -50,6 +50,10 @@ func (h *history) judgeAccounts() {
 	for _, fault := range h.Ledger.Faults {
 		a := get(fault.Account)
 		a.faults = append(a.faults, fault)
+	}
+	for _, cutoff := range h.Ledger.Cutoffs {
+		a := get(cutoff.Account)
+		a.cutoffs = append(a.cutoffs, cutoff)
 	}
 	h.assignDeliveries(accounts)
 	inParallel(slices.Collect(slices.Chunk(slices.Collect(maps.Values(accounts)), accountsPerTask)), func(some []*account) {
@@ -88,6 +92,8 @@ type chain struct {
 	synced  uint64
 	visited []uint64
 	status  *delivery
+	// bridged holds the revs that a #sync passed over because a change of identity overtook the first of them.
+	bridged []revs
 }
 
 func (c *chain) moveTo(d *delivery) {
@@ -172,8 +178,8 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 		return e.Kind == record.Sync && e.CID == d.CID && e.Verdict <= record.May
 	})
 	named := a.find(d, func(e *record.Event) bool { return e.CID == d.CID })
-	// The ledger lacks the commit that an account starts with, unless that is still its head.
-	genuine := a.head.Rev == d.Rev && a.head.CID == d.CID || d.Rev == uint64(repo.GenesisRev)
+	genuine := a.head.Rev == d.Rev && a.head.CID == d.CID
+	bridges := h.bridges(a, c.rev, d.Rev)
 	switch {
 	case d.Rev < c.rev || d.Rev == c.rev && d.CID != c.cid:
 		h.blame(Chain, a, "the #sync at seq %d goes back to rev %s, after %s", d.Seq, tid(d.Rev), tid(c.rev))
@@ -182,10 +188,16 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 		h.take(a, fromHost, d)
 	case !genuine && named >= 0 && a.sent[named].Verdict > record.Unsent:
 		h.take(a, named, d)
+	case named < 0 && d.Rev == uint64(repo.GenesisRev):
+		// The ledger lacks the commit that an account starts with. True or not, no trouble calls for it.
+		h.blame(Resync, a, "seq %d is a #sync of the account as it was before the run", d.Seq)
 	case !genuine && named < 0:
 		h.blame(Chain, a, "the #sync at seq %d names a commit that no host made", d.Seq)
-	case !a.mayResync():
+	case !a.mayResync() && !bridges:
 		h.blame(Resync, a, "seq %d is a #sync that nothing called for", d.Seq)
+	}
+	if bridges {
+		c.bridged = append(c.bridged, revs{c.rev, d.Rev})
 	}
 	c.moveTo(d)
 	c.synced = d.Rev
@@ -214,7 +226,7 @@ func (h *history) judgeNotice(a *account, d *delivery) {
 
 func (h *history) judgeCompleteness(a *account, c *chain) {
 	for i, e := range a.sent {
-		if e.Verdict != record.Must || a.taken[i] || a.excused(e, c) || h.erasedUnseen(a, e) {
+		if e.Verdict != record.Must || a.taken[i] || h.excused(a, e, c) {
 			continue
 		}
 		h.blame(Lost, a, "%s from %s, due at %+.3f s, was not delivered",
@@ -232,28 +244,6 @@ func (h *history) judgeCompleteness(a *account, c *chain) {
 	case c.status != nil && c.status.Active != a.head.Active:
 		h.blame(Stuck, a, "ends with active=%t at seq %d, unlike its host", c.status.Active, c.status.Seq)
 	}
-}
-
-func (a *account) excused(e *record.Event, c *chain) bool {
-	if e.Rev == 0 {
-		return false
-	}
-	if _, wasHead := slices.BinarySearch(c.visited, e.Rev); wasHead && e.Kind == record.Sync {
-		return true
-	}
-	return a.mayResync() && (e.Rev <= c.synced || e.Rev < c.first)
-}
-
-// erasedUnseen reports whether a host that went back to a backup may have erased the event before the relay, which was down, could read it.
-// The account must still chain and end at its host's head.
-func (h *history) erasedUnseen(a *account, e *record.Event) bool {
-	due := h.scheduled(e)
-	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Kind == "host/backup" }) &&
-		slices.ContainsFunc(h.Outages, func(o consumer.Span) bool { return due >= o.From-inFlight && due < o.To+inFlight })
-}
-
-func (a *account) mayResync() bool {
-	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Resync })
 }
 
 func (a *account) hasCommits() bool {

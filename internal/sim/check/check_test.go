@@ -39,6 +39,10 @@ func TestBrokenHistories(t *testing.T) {
 		"an unknown account":   {func(w *world) { w.feed = append(w.feed, event{kind: "#identity", did: "did:web:nobody.test"}) }, []check.Rule{check.Chain}},
 		"a needless #sync":     {func(w *world) { w.feed = append(w.feed, w.sync(w.feed[commits-1])) }, []check.Rule{check.Resync}},
 		"a #sync of the start": {func(w *world) { w.feed = slices.Insert(w.feed, 0, event{kind: "#sync", did: w.feed[0].did, rev: 1024}) }, []check.Rule{check.Resync}},
+		"the same, in trouble": {func(w *world) {
+			mayResync(w)
+			w.feed = slices.Insert(w.feed, 0, event{kind: "#sync", did: w.feed[0].did, rev: 1024})
+		}, []check.Rule{check.Resync}},
 		"a #sync for a commit": {gap, []check.Rule{check.Resync, check.Lost, check.Timely}},
 		"a #sync for a gap":    {func(w *world) { gap(w); mayResync(w) }, nil},
 		"a #sync backwards":    {func(w *world) { mayResync(w); w.feed = append(w.feed, w.sync(w.feed[1])) }, []check.Rule{check.Chain}},
@@ -158,17 +162,53 @@ func TestALostCommitIsInfinitelyLate(t *testing.T) {
 func TestCommitsErasedByABackupAreExcusedOnlyInAnOutage(t *testing.T) {
 	w := newWorld(t)
 	w.scenario.Expect.P99 = 0
+	erased := record.Cutoff{After: w.feed[9].rev, Through: w.feed[11].rev, At: start + 11.5e6, Erased: true}
+	fewer := erased
+	fewer.After = w.feed[10].rev
 	w.feed[12].since, w.feed[12].prevData = w.feed[9].rev, w.feed[9].root
 	w.feed = slices.Delete(w.feed, 10, 12)
-	backup, outage := []record.Fault{{Kind: "host/backup", Resync: true}}, []consumer.Span{{From: start + 9.5e6, To: start + 13e6}}
-	judge := func(faults []record.Fault, outages []consumer.Span) []check.Rule {
-		w.ledger.Faults, w.outages = faults, outages
+	outage, lost := consumer.Span{From: start + 9.5e6, To: start + 13e6}, []check.Rule{check.Lost}
+	judge := func(cutoff record.Cutoff, outage consumer.Span) []check.Rule {
+		w.ledger.Cutoffs, w.outages = []record.Cutoff{cutoff}, []consumer.Span{outage}
 		rules, _ := w.judge()
 		return rules
 	}
-	assert.Empty(t, judge(backup, outage))
-	assert.Equal(t, []check.Rule{check.Lost}, judge(backup, nil))
-	assert.Equal(t, []check.Rule{check.Lost}, judge(nil, outage))
+	assert.Empty(t, judge(erased, outage))
+	assert.Equal(t, lost, judge(fewer, outage), "a commit that was not erased")
+	assert.Equal(t, lost, judge(erased, consumer.Span{From: start + 8e6, To: start + 9.4e6}), "the relay was back in time")
+	assert.Equal(t, lost, judge(erased, consumer.Span{From: start + 12.1e6, To: start + 13e6}), "the relay had time before it stopped")
+}
+
+func TestAMoveExcusesOnlyWhatItOvertook(t *testing.T) {
+	const last = 10 // under the old identity
+	resync := func(from, to int) func(*world) {
+		return func(w *world) { w.feed = slices.Replace(w.feed, from, to+1, w.sync(w.feed[to])) }
+	}
+	needless := []check.Rule{check.Resync, check.Lost}
+	for name, c := range map[string]struct {
+		change func(*world)
+		want   []check.Rule
+	}{
+		"a commit in flight":         {resync(last, last+2), nil},
+		"a commit sent long before":  {resync(last-2, last), needless},
+		"a commit of the new host":   {resync(last+1, last+2), needless},
+		"a #sync that skips nothing": {func(w *world) { w.feed = slices.Insert(w.feed, last+1, w.sync(w.feed[last])) }, []check.Rule{check.Resync}},
+		"a second #sync":             {func(w *world) { resync(last+5, last+5)(w); resync(last, last)(w) }, needless},
+		"a break with no #sync":      {func(w *world) { w.feed = slices.Delete(w.feed, last, last+1) }, []check.Rule{check.Chain}},
+		"a move during an outage": {func(w *world) {
+			w.outages = []consumer.Span{{From: start + 5e6, To: start + 12e6}}
+			resync(5, last)(w)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.scenario.Expect.P99 = 0
+			w.ledger.Cutoffs = []record.Cutoff{{Through: w.feed[last].rev, At: start + last*1e6 + 100}}
+			c.change(w)
+			rules, _ := w.judge()
+			assert.ElementsMatch(t, c.want, rules)
+		})
+	}
 }
 
 func TestAnOutageIsMeasuredAsADrain(t *testing.T) {

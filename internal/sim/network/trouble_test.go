@@ -84,6 +84,9 @@ func (a *aftermath) api(account uint32) string {
 // chains reports whether the commits that must be delivered follow one another.
 func chains(commits []sentCommit) bool {
 	commits = slices.DeleteFunc(slices.Clone(commits), func(c sentCommit) bool { return c.event.Verdict != record.Must })
+	if slices.ContainsFunc(commits, func(c sentCommit) bool { return c.host != commits[0].host }) {
+		slices.SortFunc(commits, func(a, b sentCommit) int { return strings.Compare(a.Rev, b.Rev) }) // two streams have no order
+	}
 	for i := 1; i < len(commits); i++ {
 		if *commits[i].Since != commits[i-1].Rev {
 			return false
@@ -108,6 +111,10 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 	for name, fault := range a.faults {
 		kinds[fault.Account], excused[fault.Account] = name, fault.Resync
 	}
+	oldIdentity := map[uint32]uint64{}
+	for _, cutoff := range a.ledger.Cutoffs {
+		oldIdentity[cutoff.Account] = max(oldIdentity[cutoff.Account], cutoff.Through)
+	}
 	forbidden := map[string]bool{}
 	for account, commits := range a.sent {
 		kind := kinds[account]
@@ -127,7 +134,7 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 			case c.event.Verdict == record.WrongHost && kind != "host/relay":
 				forbidden[kind] = true
 				assert.NotEqual(t, "http://"+c.host, id.PDSEndpoint(), kind)
-			case !excused[account] || c.event.Rev == a.heads[account].Rev:
+			case !excused[account] && c.event.Rev > oldIdentity[account] || c.event.Rev == a.heads[account].Rev:
 				assert.NoError(t, err, kind)
 				assert.Equal(t, "http://"+c.host, id.PDSEndpoint(), kind)
 			}
@@ -135,7 +142,7 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 	}
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(forbidden)), []string{
 		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries",
-		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes",
+		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes", "migrate/at_rest",
 	})
 }
 

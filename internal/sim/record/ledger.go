@@ -26,6 +26,7 @@ type Verdict uint8
 const (
 	// Must be delivered, once. If the account has a Fault with Resync set, a commit is also accounted for by
 	// a delivered #sync of the same or a later rev, or by coming before the first of the account's delivered commits.
+	// The other excuse is a Cutoff that came while the commit was on its way.
 	Must Verdict = iota + 1
 	// May be delivered or dropped.
 	May
@@ -76,6 +77,17 @@ type Fault struct {
 	At int64
 	// Resync says that a #sync of the relay's own is excusable for this account.
 	Resync bool
+}
+
+// Cutoff is a moment from which no relay can deliver some of an account's true commits.
+type Cutoff struct {
+	Account uint32
+	// The commits are those with a rev above After, up to Through.
+	After, Through uint64
+	// At is in Unix microseconds.
+	At int64
+	// Erased says that their host went back to a backup. Otherwise the directory replaced their host or key.
+	Erased bool
 }
 
 // Host is one simulated host.
@@ -130,10 +142,11 @@ func (s *Stats) Add(o Stats) {
 // Ledger is the truth about one part of a network, or about several merged.
 type Ledger struct {
 	// Events of one account are in the order in which they were made. Accounts are interleaved in any order.
-	Events []Event
-	Heads  []Head
-	Faults []Fault
-	Hosts  []Host
+	Events  []Event
+	Heads   []Head
+	Faults  []Fault
+	Cutoffs []Cutoff
+	Hosts   []Host
 	// WebAccounts maps each did:web to its account.
 	WebAccounts map[string]uint32
 	// Lookups holds the number of directory lookups of each account that had any.
@@ -146,6 +159,7 @@ func (l *Ledger) Merge(o *Ledger) {
 	l.Events = append(l.Events, o.Events...)
 	l.Heads = append(l.Heads, o.Heads...)
 	l.Faults = append(l.Faults, o.Faults...)
+	l.Cutoffs = append(l.Cutoffs, o.Cutoffs...)
 	l.Hosts = append(l.Hosts, o.Hosts...)
 	l.WebAccounts = union(l.WebAccounts, o.WebAccounts)
 	l.Lookups = union(l.Lookups, o.Lookups)

@@ -33,7 +33,7 @@ type Misbehaviour struct {
 
 // Variants lists every kind of misbehaviour with its variants.
 var Variants = map[string][]string{
-	"migrate":   {"announced", "account_first", "early", "same_key", "unannounced", "unannounced_same_key", "old_host_writes", "move_back"},
+	"migrate":   {"announced", "account_first", "early", "same_key", "unannounced", "unannounced_same_key", "old_host_writes", "move_back", "at_rest"},
 	"identity":  {"rotate", "rotate_unannounced", "tombstone", "signup"},
 	"directory": {"slow", "lagging", "rate_limit", "down"},
 	"chain":     {"gap", "rewind", "out_of_order", "lost_last_commit", "sync"},

@@ -67,8 +67,9 @@ type Store struct {
 
 	mu sync.Mutex
 	// guests lists, for each host, the accounts that came from elsewhere.
-	guests map[uint32][]uint32
-	faults []record.Fault
+	guests  map[uint32][]uint32
+	faults  []record.Fault
+	cutoffs []record.Cutoff
 }
 
 // NewStore returns the untouched accounts of a part.
@@ -202,6 +203,13 @@ func (s *Store) AddFault(fault record.Fault) {
 	s.faults = append(s.faults, fault)
 }
 
+// AddCutoff records that some commits can no longer be relayed.
+func (s *Store) AddCutoff(cutoff record.Cutoff) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cutoffs = append(s.cutoffs, cutoff)
+}
+
 // Stats returns the totals of the accounts and hosts.
 func (s *Store) Stats() record.Stats {
 	stats := record.Stats{
@@ -223,7 +231,7 @@ func (s *Store) Stats() record.Stats {
 // Ledger returns the truth so far, without its Stats and Lookups.
 func (s *Store) Ledger() *record.Ledger {
 	s.mu.Lock()
-	ledger := &record.Ledger{Faults: slices.Clone(s.faults), WebAccounts: map[string]uint32{}}
+	ledger := &record.Ledger{Faults: slices.Clone(s.faults), Cutoffs: slices.Clone(s.cutoffs), WebAccounts: map[string]uint32{}}
 	s.mu.Unlock()
 	events := make([][]record.Event, Shards)
 	for i := range s.shards {

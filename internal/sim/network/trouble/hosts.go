@@ -80,6 +80,9 @@ func restoreBackup(a *actor) {
 	a.commits(sinceBackup, record.Must)
 	a.sleep(lead)
 	a.down(func() {
+		a.stage.Store.AddCutoff(record.Cutoff{
+			Account: a.Account, After: uint64(backup.Rev), Through: uint64(a.snapshot().Rev), At: time.Now().UnixMicro(), Erased: true,
+		})
 		a.host().Restart(seq)
 		a.restore(backup)
 		a.writeAfterReset(sinceBackup)

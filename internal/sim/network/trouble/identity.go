@@ -9,11 +9,12 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/accounts"
 	"driftwood.example/driftwood/internal/sim/network/layout"
+	"driftwood.example/driftwood/internal/sim/network/mst"
 	"driftwood.example/driftwood/internal/sim/network/plc"
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
-// A relay that is behind refuses what an account sent before its identity changed, so any such change excuses a resync.
+// A change of identity excuses no resync by itself. It leaves a cutoff, for the commits that it overtakes.
 var identityScripts = map[string]script{
 	"migrate/announced":            migrate(move{newKey: true, announce: identityFirst}),
 	"migrate/account_first":        migrate(move{newKey: true, announce: accountFirst}),
@@ -22,17 +23,19 @@ var identityScripts = map[string]script{
 	"migrate/unannounced":          migrate(move{newKey: true, oldHostWrites: true}),
 	"migrate/unannounced_same_key": migrate(move{oldHostWrites: true}),
 	"migrate/old_host_writes":      migrate(move{newKey: true, announce: identityFirst, oldHostWrites: true}),
-	"migrate/move_back":            {target: layout.AccountAndPeer, resync: true, play: struck(moveBack)},
+	"migrate/at_rest":              migrate(move{newKey: true, oldHostWrites: true, atRest: true}),
+	"migrate/move_back":            {target: layout.AccountAndPeer, play: struck(moveBack)},
 
-	"identity/rotate":             {target: layout.Account, resync: true, play: struck(func(a *actor) { rotate(a); a.announceIdentity() })},
-	"identity/rotate_unannounced": {target: layout.Account, resync: true, play: struck(rotate)},
+	"identity/rotate":             {target: layout.Account, play: struck(func(a *actor) { rotate(a); a.announceIdentity() })},
+	"identity/rotate_unannounced": {target: layout.Account, play: struck(rotate)},
 	"identity/tombstone":          {target: layout.Account, play: tombstone},
 	"identity/signup":             {target: layout.Account, play: signUp},
 }
 
 // publish sends the actor's key and a host to the directory. Like a real host, the actor goes on after a beat
 // even if the directory lags. The function that it returns waits until the change is public.
-func (a *actor) publish(host string) (wait func()) {
+// Last is the rev of the last commit under the old identity.
+func (a *actor) publish(host string, last mst.TID) (wait func()) {
 	r := a.snapshot()
 	r.Key.Generation = a.generation
 	var err error
@@ -40,6 +43,7 @@ func (a *actor) publish(host string) (wait func()) {
 	go func() {
 		defer close(done)
 		err = a.stage.Publish(a.ctx, plc.Identity{DID: r.DID, Key: r.Key, Host: host})
+		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro()})
 	}()
 	select {
 	case <-done:
@@ -70,6 +74,8 @@ type move struct {
 	early bool
 	// oldHostWrites has the old host go on with valid commits, from the moment that the move is public.
 	oldHostWrites bool
+	// atRest leaves out the commit that the old host otherwise makes just before the move.
+	atRest bool
 }
 
 func identityFirst(a *actor) {
@@ -85,11 +91,13 @@ func accountFirst(a *actor) {
 }
 
 func migrate(m move) script {
-	return script{target: layout.AccountAndPeer, resync: true, play: struck(m.play)}
+	return script{target: layout.AccountAndPeer, play: struck(m.play)}
 }
 
 func (m move) play(a *actor) {
-	a.commits(1, record.Must)
+	if !m.atRest {
+		a.commits(1, record.Must)
+	}
 	old := *a
 	r := a.snapshot()
 	a.edit(func(s *accounts.Session) { s.Former = true })
@@ -109,7 +117,7 @@ func (m move) play(a *actor) {
 		arrive()
 		a.sleep(lead)
 	}
-	published := a.publish(a.hostName())
+	published := a.publish(a.hostName(), r.Rev)
 	if m.announce != nil && !m.early {
 		arrive()
 	}
@@ -133,7 +141,7 @@ func moveBack(a *actor) {
 
 func rotate(a *actor) {
 	a.generation++
-	published := a.publish(a.hostName())
+	published := a.publish(a.hostName(), a.snapshot().Rev)
 	a.commits(1, record.Must)
 	published()
 }
@@ -144,7 +152,7 @@ func tombstone(a *actor) {
 	a.edit(func(s *accounts.Session) { s.Unreachable = true })
 	a.sleep(lead)
 	a.awaitStrike()
-	a.publish("")()
+	a.publish("", a.snapshot().Rev)()
 	a.commits(1, a.afterChange())
 	a.announceIdentity()
 	a.announceStatus(record.May, "deleted")
@@ -154,7 +162,7 @@ func tombstone(a *actor) {
 func signUp(a *actor) {
 	a.awaitStrike()
 	a.edit(func(s *accounts.Session) { s.Status = "deactivated" })
-	published := a.publish(a.hostName())
+	published := a.publish(a.hostName(), 0)
 	a.edit(func(s *accounts.Session) {
 		s.Identity(a.label(record.May))
 		s.Account(a.label(record.May), "")

@@ -1,0 +1,49 @@
+package check
+
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+// revs are those above after, up to through.
+type revs struct{ after, through uint64 }
+
+func (r revs) hold(rev uint64) bool { return rev > r.after && rev <= r.through }
+
+func (a *account) mayResync() bool {
+	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Resync })
+}
+
+// excused reports whether a correct relay may have left an event undelivered.
+// The account must still chain, and end at its host's head.
+func (h *history) excused(a *account, e *record.Event, c *chain) bool {
+	if e.Rev == 0 {
+		return false
+	}
+	_, wasHead := slices.BinarySearch(c.visited, e.Rev)
+	return wasHead && e.Kind == record.Sync ||
+		a.mayResync() && (e.Rev <= c.synced || e.Rev < c.first) ||
+		slices.ContainsFunc(c.bridged, func(r revs) bool { return r.hold(e.Rev) }) ||
+		h.cutOff(a, e)
+}
+
+// bridges reports whether a #sync from one rev to another passes over commits of which the first was cut off.
+func (h *history) bridges(a *account, from, to uint64) bool {
+	next := slices.IndexFunc(a.sent, func(e *record.Event) bool {
+		return e.Kind == record.Commit && e.Verdict == record.Must && revs{from, to}.hold(e.Rev)
+	})
+	return next >= 0 && h.cutOff(a, a.sent[next])
+}
+
+// cutOff reports whether a commit was still on its way when it could no longer be relayed. A change of identity may
+// overtake a commit for as long as the relay has to deliver it. What a host erases, a running relay has already read.
+func (h *history) cutOff(a *account, e *record.Event) bool {
+	due := h.scheduled(e)
+	return slices.ContainsFunc(a.cutoffs, func(c record.Cutoff) bool {
+		at := c.At - h.HostClocks[e.Host]
+		wasDown := slices.ContainsFunc(h.Outages, func(o consumer.Span) bool { return o.From-inFlight <= due && at < o.To+inFlight })
+		return revs{c.After, c.Through}.hold(e.Rev) && (wasDown || !c.Erased && at-due < inFlight)
+	})
+}
