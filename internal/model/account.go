@@ -48,6 +48,7 @@ type Account struct {
 	DID      string
 	Identity Identity
 	Resolved time.Time // when the directory last stated Identity
+	Fed      time.Time // when its change feed last did
 	Head     Head
 	// HostStatus is what the host last said, and StatusSeq is the seq of the
 	// last #account that was relayed.

@@ -70,7 +70,9 @@ func (f *fence) run() {
 		pause = min(pause, lag/2) // so that batches seldom have to wait
 	}
 	for f.o.ctx.Err() == nil {
-		f.roundTrip()
+		if f.roundTrip(); f.inOutage() {
+			continue // batches are not fenced until a prompt one
+		}
 		select {
 		case <-f.wanted:
 		case <-time.After(pause):
@@ -84,7 +86,7 @@ func (f *fence) roundTrip() {
 	ctx, done := context.WithCancel(f.o.ctx)
 	defer done()
 	defer time.AfterFunc(promptTrip, func() { f.handOverIfAlone(ctx) }).Stop()
-	defer time.AfterFunc(outageAfter, func() { f.watchSlowTrip(ctx) }).Stop()
+	defer time.AfterFunc(promptTrip, func() { f.watchSlowTrip(ctx) }).Stop()
 	if f.feed.Sync(ctx) != nil {
 		return
 	}
@@ -101,7 +103,7 @@ func (f *fence) roundTrip() {
 // watchSlowTrip declares an outage unless the trip ends first. Reading a backlog
 // of changes is no outage: a restarted relay learns of every move before it relays.
 func (f *fence) watchSlowTrip(trip context.Context) {
-	for trip.Err() == nil {
+	for waitAwake(trip, outageAfter-promptTrip); trip.Err() == nil; waitAwake(trip, lastChance) {
 		backlog := f.o.identities.inBacklog()
 		f.update(func() {
 			if trip.Err() != nil {
@@ -114,7 +116,16 @@ func (f *fence) watchSlowTrip(trip context.Context) {
 			}
 			f.outage = !f.catchingUp
 		})
-		wait.Sleep(trip, outageAfter/10)
+	}
+}
+
+// waitAwake starts over after a pause of this process, which says nothing of the directory.
+func waitAwake(trip context.Context, while time.Duration) {
+	for left := while; left > 0 && trip.Err() == nil; left -= lastChance {
+		began := time.Now()
+		if wait.Sleep(trip, lastChance); time.Since(began) > promptTrip {
+			left = outageAfter
+		}
 	}
 }
 

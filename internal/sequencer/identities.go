@@ -106,7 +106,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if l := ids.lookups[c.DID]; l != nil {
 			l.fed = &c.Identity
 		}
-		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory})
+		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, Fed: true})
 	}
 	ids.flush(update.Cursor)
 	return group.proposal
@@ -181,16 +181,25 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 }
 
 func (ids *identities) ask(did string) (model.Identity, error) {
-	ids.mu.Lock()
-	fed, ok := ids.recent.Peek(did)
-	ids.mu.Unlock()
-	if ok && time.Since(fed.at) < feedTrust && !ids.o.fence.inOutage() {
+	if fed := ids.lastFed(did); time.Since(fed.at).Abs() < feedTrust && !ids.o.fence.inOutage() {
 		return fed.identity, nil
 	}
 	ids.o.metrics.lookups.Inc()
 	ctx, cancel := context.WithTimeout(ids.o.ctx, lookupTimeout)
 	defer cancel()
 	return ids.o.Directory.Resolve(ctx, did)
+}
+
+// lastFed is the feed's last word on a DID: to this leader or, if the account is known, to an earlier one.
+func (ids *identities) lastFed(did string) fedIdentity {
+	ids.mu.Lock()
+	fed, ok := ids.recent.Peek(did)
+	ids.mu.Unlock()
+	if ok {
+		return fed
+	}
+	stored, _ := ids.o.state.Accounts([]string{did}) // the caller reads it again, and reports a failure
+	return fedIdentity{stored[0].Identity, stored[0].Fed}
 }
 
 // isNews reports whether an answer is worth an entry.

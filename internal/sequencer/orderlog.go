@@ -99,6 +99,11 @@ func (l *orderLog) trim() error {
 
 func (l *orderLog) expiredThrough(through model.Seq, cutoff time.Duration) (model.Seq, error) {
 	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
+		// A chunk that has expired is not read, so one that is lost cannot stop trimming for good.
+		if _, _, chunk, _ := l.o.state.Order(through, 1); chunk != nil && chunk.Time <= cutoff {
+			through = chunk.Last
+			continue
+		}
 		_, records, err := l.read(l.o.ctx, through, limit)
 		if len(records) == 0 {
 			return through, err
@@ -118,6 +123,11 @@ func (l *orderLog) seal() error {
 	size := cmp.Or(l.o.ChunkRecords, defaultChunkRecords)
 	for {
 		summary := l.o.state.Summary()
+		if summary.Sealing { // a spare, or what a failed attempt left, would keep its stores from draining
+			if _, err := l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{}}); err != nil {
+				return err
+			}
+		}
 		if summary.Bounds.Head-summary.SealedThrough < model.Seq(2*size) {
 			return nil
 		}
@@ -159,6 +169,7 @@ func (l *orderLog) store(records []model.OrderRecord) error {
 	if err != nil {
 		return fmt.Errorf("seal order records: %w", err)
 	}
-	_, err = l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{Last: records[len(records)-1].Last(), Location: at}})
+	last := &records[len(records)-1]
+	_, err = l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
 	return err
 }

@@ -4,6 +4,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,6 +27,7 @@ import (
 // Config is what a sequencer needs.
 type Config struct {
 	Dir       string
+	FS        vfs.FS // nil for the real one
 	Self      model.Node
 	Net       *rpc.Network
 	Control   *control.Client
@@ -66,13 +68,13 @@ type Service struct {
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
 func Open(cfg Config) (*Service, error) {
-	machine, err := state.Open(vfs.Default, filepath.Join(cfg.Dir, "state"), cfg.Log)
+	machine, err := state.Open(cmp.Or(cfg.FS, vfs.Default), filepath.Join(cfg.Dir, "state"), cfg.Log)
 	if err != nil {
 		return nil, err
 	}
 	raft, err := consensus.Open(consensus.Config{
 		Dir: filepath.Join(cfg.Dir, "log"), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
-		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers,
+		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, FS: cfg.FS,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone,
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -26,14 +27,16 @@ const (
 type DB struct {
 	Reader
 	db      *pebble.DB
+	files   *patientFS
 	dir     string
 	options *pebble.Options
 }
 
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
+	files := &patientFS{FS: fs}
 	options := &pebble.Options{
-		FS:                          fs,
+		FS:                          files,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   cacheBytes,
@@ -55,14 +58,36 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	return &DB{Reader: Reader{db}, db: db, dir: dir, options: options}, nil
+	files.patient.Store(true)
+	return &DB{Reader: Reader{db}, db: db, files: files, dir: dir, options: options}, nil
 }
 
-// Sync makes every committed write durable.
-func (d *DB) Sync() error { return d.db.Flush() }
+// Sync makes every committed write durable. On a full disk it gives ENOSPC, and may be called again.
+func (d *DB) Sync() error {
+	if d.files.waiting.Load() > 0 {
+		return errFull
+	}
+	flushed, err := d.db.AsyncFlush()
+	for err == nil {
+		select {
+		case <-flushed:
+			return nil
+		case <-time.After(roomPause):
+			if d.files.waiting.Load() > 0 {
+				err = errFull
+			}
+		}
+	}
+	return err
+}
 
-// Close syncs and closes the store.
-func (d *DB) Close() error { return errors.Join(d.Sync(), d.db.Close()) }
+// Close syncs and closes the store. If the sync fails it stays open, since closing could wait for ever.
+func (d *DB) Close() error {
+	if err := d.Sync(); err != nil {
+		return err
+	}
+	return d.db.Close()
+}
 
 // Reader reads keys. The slices that it passes on are valid only during the call.
 type Reader struct{ source pebble.Reader }

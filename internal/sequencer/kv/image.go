@@ -68,7 +68,7 @@ func (im *Image) Close() error { return im.iter.Close() }
 
 // Restore replaces the store's contents with a streamed image, atomically and durably.
 func (d *DB) Restore(image io.Reader) error {
-	fs, staging := d.options.FS, d.options.FS.PathJoin(d.dir, "restore")
+	fs, staging := d.files.FS, d.files.PathJoin(d.dir, "restore")
 	if err := errors.Join(fs.RemoveAll(staging), fs.MkdirAll(staging, 0o700)); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (d *DB) Restore(image io.Reader) error {
 
 // writeTable fills one table, starting with key, and returns the key after its last.
 func (d *DB) writeTable(path string, key []byte, r *bufio.Reader) ([]byte, error) {
-	file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := d.files.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (a *account) status() model.Status {
 
 func (a *account) export(did string) model.Account {
 	return model.Account{
-		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
+		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Fed: unixOrZero(a.Fed), Head: a.Head,
 		HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
@@ -126,6 +126,9 @@ func (m *Machine) installIdentities(ids *Identities) {
 		moved := a.Identity.Host != change.Identity.Host
 		m.change(a)
 		a.Identity, a.Resolved = change.Identity, m.at.Unix()
+		if change.Fed {
+			a.Fed = a.Resolved
+		}
 		if moved && (a.Home != 0 || a.relayed()) {
 			m.followMove(a)
 		}

@@ -70,6 +70,7 @@ type IdentityChange struct {
 	DID      string
 	Identity model.Identity
 	Create   bool
+	Fed      bool // it comes from the change feed
 }
 
 // Placement says where a sealed extent's copies belong.
@@ -98,9 +99,11 @@ type Tick struct {
 	Trim      model.Seq
 }
 
-// Chunk is a run of order records that has been moved to the stores.
+// Chunk is a run of order records that has been moved to the stores. Sealing one
+// closes the extents that were opened for it, which is all that the zero value does.
 type Chunk struct {
 	Last     model.Seq
+	Time     time.Duration // of its last record
 	Location model.Location
 }
 

@@ -67,11 +67,14 @@ func (m *Machine) dropRecords(through model.Seq) {
 
 // sealOrder swaps order records for a durable copy in the stores.
 func (m *Machine) sealOrder(chunk *Chunk) error {
+	defer func() { m.totals.OrderExtents = m.sealBelow(m.totals.OrderExtents, m.totals.LastExtent+1) }()
+	if chunk.Last == 0 {
+		return nil
+	}
 	if !slices.Contains(m.totals.OrderExtents, chunk.Location.Extent) || chunk.Last <= m.totals.SealedThrough {
 		return errors.New("the order records were sealed or trimmed meanwhile")
 	}
 	m.extend(chunk.Location).LastSeq = chunk.Last
-	m.totals.OrderExtents = m.sealBelow(m.totals.OrderExtents, m.totals.LastExtent+1)
 	m.write.Visible.Set(chunkTable.byNumber(uint64(chunk.Last)), codec.Marshal(chunk))
 	m.dropRecords(chunk.Last)
 	return nil

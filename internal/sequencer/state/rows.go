@@ -124,6 +124,7 @@ type account struct {
 	_        struct{} `cbor:",toarray"`
 	Identity model.Identity
 	Resolved int64 // Unix seconds
+	Fed      int64 // Unix seconds
 	// Home is the host that counts the account, and under which it is marked;
 	// 0 until that host has spoken for it.
 	Home model.HostID

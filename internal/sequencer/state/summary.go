@@ -17,6 +17,7 @@ type Summary struct {
 	Now             time.Duration // log time
 	Bounds          control.Bounds
 	SealedThrough   model.Seq
+	Sealing         bool // extents are open for order records
 	View            *model.View
 	Removed         []model.NodeID
 	HostsVersion    uint64 // rises when a host's settings change
@@ -33,7 +34,7 @@ func (m *Machine) Summary() *Summary { return m.summary.Load() }
 func (m *Machine) publish() {
 	t, old := &m.totals, m.Summary()
 	s := &Summary{
-		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough,
+		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
 		Removed: m.policy.Removed, HostsVersion: m.news.version, Unassigned: m.news.unassigned(),
 		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
 		Outdated: make(chan struct{}),
