@@ -83,7 +83,10 @@ segments might make syncs cheaper, and has not been tried.
 | 1 of 5,000 | A removed voter knew of its removal, the remaining one did not, and neither could win | Pre-votes carry the sender's committed membership |
 | 1 of 6,000 | **Split history.** The voters that had shown a better log all left, so an old lone disk seemed current | A committed membership always counts |
 
-The last three took thousands of seeds, so the quick set in CI would not catch their return. Each has a staged test in `core`.
+After those fixes 6,000 new seeds gave one failure: every member had moved at once, and no `--join` list named a present address of the
+others. No node can mend that, so the simulated operator now restarts such a node with a current list.
+
+The last three faults took thousands of seeds, so the quick set in CI would not catch their return. Each has a staged test in `core`.
 
 Rules were also removed from the source one at a time, with `go test -overlay`, to see how many of 100 seeds fail:
 

@@ -315,6 +315,16 @@ func (w *world) heal() {
 	}
 }
 
+// rejoin restarts, with a current list, a waiting server whose list leads nowhere any more.
+func (n *nemesis) rejoin() {
+	leadsOn := func(addr string) bool { return n.world.serverAt(addr) != nil }
+	for _, s := range n.world.servers {
+		if q := s.sequencer; q != nil && q.Core.Status().Recovering && len(q.seeds) > 0 && !slices.ContainsFunc(q.seeds, leadsOn) {
+			s.crash()
+		}
+	}
+}
+
 // unblock is the operator's command for a server that waits for a destroyed one.
 func (n *nemesis) unblock() {
 	for _, s := range n.world.servers {

@@ -135,6 +135,7 @@ func (w *world) awaitRest() {
 		}
 		if w.now > faultTime+restTime/8 {
 			w.nemesis.unblock()
+			w.nemesis.rejoin()
 		}
 		if len(w.oracle.feed) == hostCount*int(commitsPerHost) && !sealing {
 			sealing = true

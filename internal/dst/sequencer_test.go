@@ -23,6 +23,7 @@ type sequencer struct {
 	*consensus.Replica
 	server  *server
 	machine *state.Machine
+	seeds   []string
 
 	writes    []core.Change
 	tasks     []core.Task
@@ -36,10 +37,10 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	w := s.world
 	machine, err := state.Open(s.disks.state, "/", w.log)
 	must(err)
-	q := &sequencer{process: s.process, server: s, machine: machine}
+	q := &sequencer{process: s.process, server: s, machine: machine, seeds: w.nemesis.joinList()}
 	s.sequencer = q
 	q.Replica, err = consensus.OpenReplica(consensus.ReplicaConfig{
-		Config: core.Config{Self: s.Member, Seeds: w.nemesis.joinList(), Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
+		Config: core.Config{Self: s.Member, Seeds: q.seeds, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
 		FS:     s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
 		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap,
 	})
