@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"slices"
+
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 )
@@ -60,7 +62,30 @@ type ReadRequest struct {
 // limit. They end early where the store's copy ends or is damaged.
 type ReadReply struct {
 	Records []byte `cbor:"-"`
+	// A live read of records that are still in memory gets their Count Payloads instead.
+	Count    int
+	Payloads [][]byte `cbor:"-"`
 }
 
 // Attachments implements rpc.Attached.
-func (r *ReadReply) Attachments() []*[]byte { return []*[]byte{&r.Records} }
+func (r *ReadReply) Attachments() []*[]byte {
+	if r.Payloads == nil {
+		r.Payloads = make([][]byte, min(max(r.Count, 0), ReadSize/HeaderSize))
+	}
+	fields := append(make([]*[]byte, 0, 1+len(r.Payloads)), &r.Records)
+	for i := range r.Payloads {
+		fields = append(fields, &r.Payloads[i])
+	}
+	return fields
+}
+
+// next splits off the payload of the first record, which should be at a location.
+func (r *ReadReply) next(at model.Location) (payload []byte, ok bool) {
+	switch {
+	case len(r.Payloads) > 0:
+		payload, r.Payloads = r.Payloads[0], r.Payloads[1:]
+	case len(r.Records) >= int(at.Length):
+		payload, r.Records = r.Records[HeaderSize:at.Length], r.Records[at.Length:]
+	}
+	return slices.Clip(payload), HeaderSize+len(payload) == int(at.Length) && Checksum(payload) == at.Checksum
+}

@@ -42,6 +42,12 @@ func (r *Reader) Read(ctx context.Context, stores []model.NodeID, locs []model.L
 		}
 	}
 	payloads := make([][]byte, len(locs))
+	if adjacent(locs) == len(locs) { // as for nearly every live read
+		if err := r.readRun(ctx, stores, locs, payloads, lane); err != nil {
+			return nil, err
+		}
+		return payloads, nil
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	for start := 0; start < len(locs); {
@@ -71,8 +77,8 @@ func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model
 	for len(run) > 0 {
 		request := ReadRequest{Extent: run[0].Extent, Offset: run[0].Offset, Limit: run[len(run)-1].End() - run[0].Offset}
 		n := 0
-		err := r.fetch(ctx, stores, request, lane, func(records []byte) bool {
-			n = unpack(records, run, into)
+		err := r.fetch(ctx, stores, request, lane, func(reply ReadReply) bool {
+			n = unpack(reply, run, into)
 			return n > 0
 		})
 		if err != nil {
@@ -84,12 +90,13 @@ func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model
 }
 
 // unpack fills in payloads for as long as records match run, and counts them.
-func unpack(records []byte, run []model.Location, into [][]byte) int {
+func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
 	for i, at := range run {
-		if len(records) < int(at.Length) || Checksum(records[HeaderSize:at.Length]) != at.Checksum {
+		payload, ok := reply.next(at)
+		if !ok {
 			return i
 		}
-		into[i], records = records[HeaderSize:at.Length:at.Length], records[at.Length:]
+		into[i] = payload
 	}
 	return len(run)
 }
@@ -99,8 +106,8 @@ func unpack(records []byte, run []model.Location, into [][]byte) int {
 // no locations.
 func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
 	var sound []byte
-	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit}, rpc.Bulk, func(records []byte) bool {
-		sound, _ = SoundPrefix(id, offset, records) // what follows damage is asked for again
+	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit}, rpc.Bulk, func(reply ReadReply) bool {
+		sound, _ = SoundPrefix(id, offset, reply.Records) // what follows damage is asked for again
 		return len(sound) > 0
 	})
 	return sound, err
@@ -115,12 +122,16 @@ type answer struct {
 
 // fetch asks one store after another until it accepts an answer. It turns to
 // the next store when one fails, and also when one takes too long.
-func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadRequest, lane rpc.Lane, accept func([]byte) bool) error {
+func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadRequest, lane rpc.Lane, accept func(ReadReply) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	untried := r.ranking.order(r.cluster.View(), stores, time.Now())
 	answers := make(chan answer, len(untried))
-	failure := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
+	var failures []error
+	fail := func(last error) error {
+		summary := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
+		return errors.Join(summary, errors.Join(failures...), last)
+	}
 	for waiting := 0; waiting > 0 || len(untried) > 0; {
 		var hedge <-chan time.Time
 		var asked model.Node
@@ -133,7 +144,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 		select {
 		case a := <-answers:
 			waiting--
-			if a.err == nil && !accept(a.reply.Records) {
+			if a.err == nil && !accept(*a.reply) {
 				a.err = ErrCorrupt
 			}
 			if ctx.Err() == nil {
@@ -142,14 +153,14 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			if a.err == nil {
 				return nil
 			}
-			failure = errors.Join(failure, fmt.Errorf("store %s: %w", a.store, a.err))
+			failures = append(failures, fmt.Errorf("store %s: %w", a.store, a.err))
 		case <-hedge:
 			r.ranking.shun(asked.ID, time.Now())
 		case <-ctx.Done():
-			return errors.Join(failure, ctx.Err())
+			return fail(ctx.Err())
 		}
 	}
-	return failure
+	return fail(nil)
 }
 
 func (r *Reader) ask(ctx context.Context, store model.Node, request ReadRequest, lane rpc.Lane) answer {

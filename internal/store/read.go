@@ -12,6 +12,10 @@ import (
 const bulkReads = 2
 
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	if payloads, length := s.recent.find(request); length > 0 && s.accept(request.Store) == nil {
+		s.metrics.read.WithLabelValues("live").Add(float64(length))
+		return &extent.ReadReply{Count: len(payloads), Payloads: payloads}, nil
+	}
 	return s.read(request, disk.Cached, "live")
 }
 

@@ -39,7 +39,7 @@ func (c *cluster) flipByte(store model.NodeID, at model.Location) {
 func (c *cluster) awaitReadable(records []record, store model.NodeID) {
 	c.tb.Helper()
 	c.eventually(func() bool {
-		_, err := c.read(records, rpc.Live, store)
+		_, err := c.read(records, rpc.Bulk, store)
 		return err == nil
 	})
 	c.requireReadable(records, store)
@@ -109,7 +109,7 @@ func TestDamageWithNoGoodCopyIsReportedAndTheRestIsKept(t *testing.T) {
 	c.nodes[2].stop()
 	c.nodes[3].stop()
 	c.flipByte(1, records[10].at)
-	_, err := c.read(records[10:11], rpc.Live, 1)
+	_, err := c.read(records[10:11], rpc.Bulk, 1) // a live read would be served from memory
 	require.ErrorIs(t, err, extent.ErrNotHeld)
 	c.eventually(func() bool { return c.reportedLost(id) })
 	c.requireReadable(slices.Concat(records[:10], records[11:]), 1)

@@ -49,6 +49,7 @@ type Store struct {
 	control   *control.Client
 	log       *slog.Logger
 	disk      *disk.Disk
+	recent    *recent
 	reader    *extent.Reader
 	pacer     *pacer
 	bulkTurns *semaphore.Weighted
@@ -68,6 +69,7 @@ func Open(config Config) (*Store, error) {
 		control:   config.Control,
 		log:       cmp.Or(config.Log, slog.Default()),
 		disk:      d,
+		recent:    newRecent(),
 		reader:    extent.NewReader(config.Net, config.Control),
 		pacer:     newPacer(),
 		bulkTurns: semaphore.NewWeighted(bulkReads),

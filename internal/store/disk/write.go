@@ -40,11 +40,16 @@ func (d *Disk) openOutput(e *entry) (*output, error) {
 
 // write puts parts one after another at an offset. Readers see them only once all are there.
 func (o *output) write(offset uint32, parts ...[]byte) error {
+	done, err := writeTogether(o.file, parts, offset)
 	for _, part := range parts {
-		if _, err := o.file.WriteAt(part, int64(offset)); err != nil {
-			return o.poison(err)
+		written := min(done, len(part))
+		if done -= written; written < len(part) && err == nil {
+			_, err = o.file.WriteAt(part[written:], int64(offset)+int64(written))
 		}
 		offset += uint32(len(part))
+	}
+	if err != nil {
+		return o.poison(err)
 	}
 	o.disk.mu.Lock()
 	defer o.disk.mu.Unlock()

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +17,16 @@ func advise(file vfs.File, offset, length uint32, advice int) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		_ = unix.Fadvise(int(fd), int64(offset), int64(length), advice) // only a hint
 	}
+}
+
+// writeTogether writes as much of parts as one system call takes, which may be nothing.
+func writeTogether(file vfs.File, parts [][]byte, offset uint32) (int, error) {
+	if file.Fd() == vfs.InvalidFd {
+		return 0, nil
+	}
+	n, err := unix.Pwritev(int(file.Fd()), parts, int64(offset))
+	if errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return max(n, 0), err
 }
