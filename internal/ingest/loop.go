@@ -21,6 +21,8 @@ const (
 	largeQuery     = 64
 	maxLookups     = 1024
 	arrivalsBuffer = 4096
+	// enoughArrivals are worth a verifier's waking, however soon they come.
+	enoughArrivals = 16
 	// batchesBuffer is the room between the stages that a batch passes.
 	batchesBuffer = 256
 )
@@ -37,13 +39,17 @@ type loop struct {
 	news             chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
 
+	started time.Time // when verifiers were last given work
+	resting bool
+	rest    *time.Timer
+
 	groups, queries, lookups int // in flight
 	helpers                  sync.WaitGroup
 }
 
 func newLoop(in *Ingest, verifiers int) *loop {
 	return &loop{
-		Ingest: in, core: triage.NewCore(time.Now()), verifiers: verifiers,
+		Ingest: in, core: triage.NewCore(time.Now()), verifiers: verifiers, rest: time.NewTimer(0),
 		arrivals: make(chan *triage.Item, arrivalsBuffer),
 		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
@@ -62,10 +68,13 @@ func (l *loop) run(ctx context.Context) error {
 	defer ticker.Stop()
 	batchDue := time.NewTimer(0)
 	defer batchDue.Stop()
+	defer l.rest.Stop()
 	for armed := true; ; {
 		select {
-		case it := <-l.arrivals:
-			l.core.Arrive(it, time.Now())
+		case it := <-l.listening():
+			l.arrive(it, time.Now())
+		case <-l.rest.C:
+			l.resting = false
 		case group := <-l.verified:
 			l.takeVerified(group, time.Now())
 		case apply := <-l.news:
@@ -81,7 +90,10 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.drain()
 		now := time.Now()
-		l.startChecks(now)
+		if l.resting = l.resting && len(l.arrivals) < enoughArrivals; !l.resting {
+			l.takeArrivals(now)
+			l.startChecks(now)
+		}
 		l.startQuestions(ctx, now)
 		if wait := l.startBatches(now); wait > 0 && !armed {
 			armed = true
@@ -90,17 +102,38 @@ func (l *loop) run(ctx context.Context) error {
 	}
 }
 
+// listening returns the arrivals, unless they are to pile up for now.
+func (l *loop) listening() <-chan *triage.Item {
+	if l.resting {
+		return nil
+	}
+	return l.arrivals
+}
+
+// arrive takes an event that woke the loop. If it comes hard upon others, the loop
+// rests: waking a thread for each event costs more than verifying it.
+func (l *loop) arrive(it *triage.Item, now time.Time) {
+	l.core.Arrive(it, now)
+	if wait := l.started.Add(l.core.BatchGap() / 4).Sub(now); wait > 0 && l.groups < l.verifiers {
+		l.resting = true
+		l.rest.Reset(wait)
+	}
+}
+
+func (l *loop) takeArrivals(now time.Time) {
+	for range len(l.arrivals) {
+		l.core.Arrive(<-l.arrivals, now)
+	}
+}
+
 func (l *loop) drain() {
-	arrivals, verified, news := len(l.arrivals), len(l.verified), len(l.news)
+	verified, news := len(l.verified), len(l.news)
 	now := time.Now()
 	for range verified {
 		l.takeVerified(<-l.verified, now)
 	}
 	for range news {
 		(<-l.news)(now)
-	}
-	for range arrivals {
-		l.core.Arrive(<-l.arrivals, now)
 	}
 }
 
@@ -118,6 +151,7 @@ func (l *loop) startChecks(now time.Time) {
 			return
 		}
 		l.checks <- group
+		l.started = now
 	}
 }
 

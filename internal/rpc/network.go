@@ -32,6 +32,8 @@ const (
 	window      = 16 << 20
 	writeBuffer = 128 << 10
 	readBuffer  = 0 // TLS has one already, and another costs a copy
+	// callWorkers keep their stacks from call to call. Calls beyond them get new goroutines.
+	callWorkers = 256
 )
 
 // Network is one node's end of all its calls. It is safe for concurrent use.
@@ -74,6 +76,7 @@ func New(listener net.Listener, self, secret string) (*Network, error) {
 		grpc.Creds(n.creds),
 		grpc.ForceServerCodecV2(wireCodec{}),
 		grpc.UnknownServiceHandler(n.dispatch),
+		grpc.NumStreamWorkers(callWorkers),
 		grpc.MaxRecvMsgSize(math.MaxInt32),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
 		grpc.ReadBufferSize(readBuffer), grpc.WriteBufferSize(writeBuffer),
