@@ -89,14 +89,12 @@ func (k *PublicKey) Verify(digest *[32]byte, signature *[64]byte) bool {
 
 // combine returns u1 * G + u2 * the key.
 func (k *PublicKey) combine(u1, u2 *fr.Element) secp256k1.G1Jac {
-	terms := [...]term{{table: &k.table}, {table: &k.table, timesLambda: true}, {table: generator()}}
+	terms := [...]term{{table: &k.table}, {table: &k.table, timesLambda: true}, {table: generator(), size: *u1}}
 	halves := ecc.SplitScalar(u2.BigInt(new(big.Int)), &lattice)
 	for i := range halves {
-		negative := halves[i].Sign() < 0
-		var size fr.Element
-		terms[i].setScalar(size.SetBigInt(halves[i].Abs(&halves[i])), negative)
+		terms[i].negative = halves[i].Sign() < 0
+		terms[i].size.SetBigInt(halves[i].Abs(&halves[i]))
 	}
-	terms[2].setScalar(u1, false)
 	return sumOf(terms[:])
 }
 
