@@ -57,7 +57,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneGarbageCollector()
+	tuneMemory()
 	n, err := node.Open(config)
 	if err != nil {
 		return err
