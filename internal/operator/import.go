@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -20,14 +19,18 @@ import (
 )
 
 const (
-	maxImported = 1_000_000
+	maxImported  = 1_000_000
+	maxListBytes = 32_000_000
 	// importAttempts outlasts an election, or a small node that is busy dialling the hosts so far.
 	importAttempts = 20
 	// maxComplaints is how many bad names are spelled out.
 	maxComplaints = 10
 )
 
-var errTooManyHosts = fmt.Errorf("the list has over %s hosts", count(maxImported))
+var (
+	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	headings = []string{"host", "hosts", "hostname"}
+)
 
 type hostsImport struct {
 	connection
@@ -35,7 +38,7 @@ type hostsImport struct {
 }
 
 func (*hostsImport) Help() string {
-	return "In a file, blank lines and all after a # are ignored. From a relay, the hosts that it has banned are left out."
+	return "In a file, blank lines and all after a # are ignored. A table works too, if its first column is headed hostname. From a relay, the hosts that it has banned are left out."
 }
 
 func (c *hostsImport) Run(ctx context.Context) error {
@@ -51,7 +54,7 @@ func (c *hostsImport) Run(ctx context.Context) error {
 		return err
 	}
 	if len(total.Invalid) > 0 {
-		return fmt.Errorf("the relay refused some names: %w", complain(total.Invalid))
+		return fmt.Errorf("the relay refused %s names, such as:%w", count(len(total.Invalid)), complain(total.Invalid))
 	}
 	return nil
 }
@@ -117,41 +120,59 @@ func (c *hostsImport) readRelay(ctx context.Context) (names []string, err error)
 		}
 		meter.update("listed %s hosts", count(listed))
 	}
-	return nil, errTooManyHosts
+	return nil, fmt.Errorf("it lists over %s hosts", count(maxImported))
 }
 
 // readHostList returns the hosts in a file, each once, or an error that names the bad lines.
 func readHostList(file io.Reader) (names []string, err error) {
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxListBytes+1))
+	if err != nil {
+		return nil, err
+	} else if len(content) > maxListBytes {
+		return nil, fmt.Errorf("it is over %s: split it", size(maxListBytes))
+	}
 	var bad []string
-	seen := map[string]bool{}
-	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	for number := 1; lines.Scan() && len(names)+len(bad) <= maxImported; number++ {
-		text, _, _ := strings.Cut(lines.Text(), "#")
-		text = strings.Trim(strings.TrimSpace(text), "\"',; \t") // as a spreadsheet saves a column
-		if isHeading := len(names) == 0 && slices.Contains([]string{"host", "hosts", "hostname"}, strings.ToLower(text)); text == "" || isHeading {
+	seen, number, isTable := map[string]bool{}, 0, false
+	for line := range strings.Lines(lineEnds.Replace(string(content))) {
+		number++
+		line, _, _ = strings.Cut(line, "#")
+		// Without a heading, a second column might be a second host, so it is not dropped.
+		if len(names) == 0 && slices.Contains(headings, strings.ToLower(firstCell(line))) {
+			isTable = true
+			continue
+		} else if isTable {
+			line = firstCell(line)
+		}
+		if line = trimCell(line); line == "" {
 			continue
 		}
-		if name, err := hostname.Normalize(text, true); err != nil {
+		if name, err := hostname.Normalize(line, true); err != nil {
 			bad = append(bad, fmt.Sprintf("line %d: %s", number, err))
 		} else if !seen[name] {
 			names, seen[name] = append(names, name), true
 		}
+		if len(bad) == maxComplaints {
+			break
+		}
 	}
 	switch {
-	case lines.Err() != nil:
-		return nil, fmt.Errorf("it cannot be read as one host a line: %w", lines.Err())
 	case len(bad) > 0:
-		return nil, fmt.Errorf("give one host a line, and start any other line with #: %w", complain(bad))
-	case len(names) > maxImported:
-		return nil, errTooManyHosts
+		return nil, fmt.Errorf("give one host a line, and start any other line with #:%w", complain(bad))
 	case len(names) == 0:
 		return nil, errors.New("it names no host")
 	}
 	return names, nil
 }
 
+func firstCell(line string) string {
+	return trimCell(line[:strings.IndexAny(line+",", ",;\t")])
+}
+
+// trimCell also drops the quotes and empty columns that a spreadsheet adds.
+func trimCell(text string) string { return strings.Trim(strings.TrimSpace(text), "\"',; \t") }
+
 func complain(problems []string) error {
-	text := count(len(problems)) + " bad"
+	var text string
 	for _, problem := range problems[:min(len(problems), maxComplaints)] {
 		text += "\n" + printable(problem)
 	}

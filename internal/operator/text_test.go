@@ -15,6 +15,8 @@ func TestHostListsAsPeopleSaveThem(t *testing.T) {
 	require.NoError(t, err)
 	for _, file := range []string{
 		plain, utf16,
+		"a.example.com\rb.example.com\r",
+		"hostname,note\na.example.com,\"x, y\"\nb.example.com,\n",
 		"\ufeff# hosts\r\n\r\n  A.Example.com. # ours\r\nwss://b.example.com/\r\na.example.com",
 		"Hostname,\n\"a.example.com\",\n,\nb.example.com;\n",
 	} {
@@ -28,7 +30,7 @@ func TestBadHostListImportsNothing(t *testing.T) {
 	for file, cause := range map[string]string{
 		"a.example.com\nb.example.com,active\n": `line 2: invalid host "b.example.com,active"`,
 		"# only this\n":                         "names no host",
-		strings.Repeat("x", 1<<20):              "one host a line",
+		strings.Repeat("x", maxListBytes+1):     "split it",
 	} {
 		names, err := readHostList(strings.NewReader(file))
 		require.ErrorContains(t, err, cause)
