@@ -73,7 +73,7 @@ func TestOnlyHostsOfAccountsAreAdmitted(t *testing.T) {
 	require.Contains(t, requireError(t, 400, "InvalidRequest", r.request(serveHost(t, "pds", 404))), "status 404")
 	requireError(t, 400, "HostBanned", r.request("banned.example.com"))
 	requireError(t, 400, "InvalidRequest", r.post(syncAPI+"requestCrawl", "hostname=x"))
-	requireError(t, 413, "PayloadTooLarge", r.request(strings.Repeat("x", 2<<20)))
+	requireError(t, 413, "PayloadTooLarge", r.request(strings.Repeat("x", 5000)))
 	require.Empty(t, r.crawls)
 
 	answer := r.request(" HTTP://" + good + "/")

@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	maxBody      = 4096 // far more than a name needs, and little for a slow stranger to pin
 	maxInFlight  = 512
 	describeTime = 8 * time.Second
 )
@@ -64,6 +65,7 @@ func New(config Config) *Desk {
 }
 
 func (d *Desk) host(r *http.Request) (string, error) {
+	r.Body = http.MaxBytesReader(nil, r.Body, maxBody)
 	body, err := web.Body[struct{ Hostname string }](r)
 	if err != nil {
 		return "", err

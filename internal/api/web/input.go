@@ -19,8 +19,8 @@ import (
 // Body reads a JSON request.
 func Body[T any](r *http.Request) (body T, err error) {
 	err = json.NewDecoder(r.Body).Decode(&body)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return body, Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "a request may have %d bytes", maxBody)
+	if over, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return body, Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "the body may have %d bytes at most", over.Limit)
 	} else if err != nil {
 		return body, Invalid("the body must be a JSON object with the route's fields: %.200s", err)
 	}
