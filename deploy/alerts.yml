@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: A store is full. Add stores or disk, or lower --retention.
 
+      - alert: DriftwoodDiskFailing
+        expr: max by (job) (driftwood_cluster_nodes_failing) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A store's disk completes no writes. driftwood cluster status names the node.
+
       - alert: DriftwoodRetentionWillNotFit
         expr: max by (job) (driftwood_cluster_retention_fit_seconds > 0) < 1.15 * max by (job) (driftwood_cluster_retention_seconds)
         for: 30m

@@ -86,7 +86,7 @@ func (*skipRecovery) Help() string { return skipRecoveryRisk }
 
 func (c *skipRecovery) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New(skipRecoveryRisk + " To go ahead, add --yes")
+		return fmt.Errorf("add --yes to go ahead. %s", skipRecoveryRisk)
 	}
 	if err := c.post(ctx, "/admin/cluster/skip-recovery", nil, new(wire.Done)); err != nil {
 		return err
