@@ -177,7 +177,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
-		beat.Node.Full = usage.Full
+		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
 		if n.MaxDisk > 0 {
 			beat.Vitals.DiskTotal = min(usage.DiskTotal, n.MaxDisk)

@@ -20,6 +20,8 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the node is joining the cluster")
 	case self.Draining:
 		return "", errors.New("the node is being drained")
+	case self.Failing:
+		return "", errors.New("the disk fails or hangs: repair it, or replace the node")
 	case self.Full:
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case pulse.Held:

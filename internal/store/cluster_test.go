@@ -47,15 +47,16 @@ type cluster struct {
 
 type node struct {
 	*store.Store
-	id       model.NodeID
-	net      *rpc.Network
-	control  *control.Client
-	fs       vfs.FS
-	dir      string
-	maxBytes int64
-	stop     func()
-	hang     sync.RWMutex // held to make the disk hang
-	failSync atomic.Bool
+	id        model.NodeID
+	net       *rpc.Network
+	control   *control.Client
+	fs        vfs.FS
+	dir       string
+	maxBytes  int64
+	failAfter time.Duration
+	stop      func()
+	hang      sync.RWMutex // held to make the disk hang
+	failSync  atomic.Bool
 }
 
 func listen(tb testing.TB, addr string) *rpc.Network {
@@ -112,7 +113,7 @@ func (c *cluster) start(n *node) *node {
 		return nil
 	}))
 	var err error
-	n.Store, err = store.Open(store.Config{Dir: n.dir, Self: n.id, Net: n.net, Control: n.control, MaxBytes: n.maxBytes, Log: quiet, FS: faulty})
+	n.Store, err = store.Open(store.Config{Dir: n.dir, Self: n.id, Net: n.net, Control: n.control, MaxBytes: n.maxBytes, FailAfter: n.failAfter, Log: quiet, FS: faulty})
 	require.NoError(c.tb, err)
 	stopBeats := background(c.tb, n.control.Run)
 	stopStore := background(c.tb, func(ctx context.Context) { require.NoError(c.tb, n.Run(ctx)) })

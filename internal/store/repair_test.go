@@ -123,3 +123,17 @@ func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
 	c.flipByte(1, records[59].at)
 	c.eventually(func() bool { return c.reportedLost(id) })
 }
+
+func TestDiskThatKeepsFailingOrHangsIsReported(t *testing.T) {
+	c := newCluster(t, 0)
+	n := c.start(&node{id: 1, fs: vfs.NewMem(), dir: dir, failAfter: 100 * time.Millisecond})
+	sound := func() bool { return !n.Failing() }
+	n.failSync.Store(true)
+	c.eventually(n.Failing)
+	n.failSync.Store(false)
+	c.eventually(sound)
+	n.hang.Lock()
+	c.eventually(n.Failing)
+	n.hang.Unlock()
+	c.eventually(sound)
+}

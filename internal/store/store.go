@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,14 +31,15 @@ var errStopped = fmt.Errorf("%w: the store has stopped", rpc.ErrUnreachable)
 
 // Config is what a store needs.
 type Config struct {
-	Dir      string
-	Self     model.NodeID
-	Net      *rpc.Network
-	Control  *control.Client
-	MaxBytes int64 // 0 for the whole disk
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer // may be nil
-	FS       vfs.FS                // nil for the real one
+	Dir       string
+	Self      model.NodeID
+	Net       *rpc.Network
+	Control   *control.Client
+	MaxBytes  int64         // 0 for the whole disk
+	FailAfter time.Duration // how long the disk must fail for Failing; 0 for the default
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
+	FS        vfs.FS                // nil for the real one
 }
 
 // Usage is how much room a store takes and has.
@@ -56,6 +58,8 @@ type Store struct {
 	chores    *chores
 	metrics   *metrics
 	stopped   chan struct{}
+	failAfter time.Duration
+	troubled  atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -75,6 +79,7 @@ func Open(config Config) (*Store, error) {
 		bulkTurns: semaphore.NewWeighted(bulkReads),
 		chores:    newChores(),
 		stopped:   make(chan struct{}),
+		failAfter: cmp.Or(config.FailAfter, defaultFailAfter),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
@@ -88,6 +93,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.watchSpace(ctx) })
+	workers.Go(func() { s.probeDisk(ctx) })
 	workers.Go(func() { s.followPlan(ctx) })
 	workers.Go(func() { s.scrub(ctx) })
 	for range menders {

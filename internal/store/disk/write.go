@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,7 +85,7 @@ func (o *output) poison(err error) error {
 	o.disk.mu.Lock()
 	defer o.disk.mu.Unlock()
 	o.entry.poisoned, o.entry.Damaged, o.entry.Sound = true, true, 0
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isFull(err) {
 		o.disk.space.Full = true
 		err = errors.Join(extent.ErrFull, err)
 	}
