@@ -86,7 +86,9 @@ var (
 	// Accounts returns accounts in the order asked. An unknown one has only its DID.
 	Accounts = rpc.Method[[]string, []model.Account]{Name: "sequencer.Accounts", Lane: rpc.Bulk}
 	// Marked pages through a host's marked accounts, by DID.
-	Marked = rpc.Method[MarkedRequest, []model.Account]{Name: "sequencer.Marked", Lane: rpc.Bulk}
+	Marked = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Marked", Lane: rpc.Bulk}
+	// Hosted pages through all the accounts that a host has spoken for, by DID.
+	Hosted = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Hosted", Lane: rpc.Bulk}
 	// Suspect marks those of the accounts that are on the host.
 	Suspect = rpc.Method[Suspicion, None]{Name: "sequencer.Suspect"}
 	// Conclude applies a finding, and returns the account as it then stands.
@@ -95,8 +97,8 @@ var (
 	Compared = rpc.Method[Comparison, None]{Name: "sequencer.Compared"}
 )
 
-// MarkedRequest asks for up to Limit accounts whose DIDs sort after After.
-type MarkedRequest struct {
+// AccountsOfHost asks for up to Limit of a host's accounts whose DIDs sort after After.
+type AccountsOfHost struct {
 	Host  model.HostID
 	After string
 	Limit int

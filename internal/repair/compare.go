@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,14 @@ const (
 	mostComparePause  = 10 * time.Minute
 	suspicionOfListed = "the host reset its stream, and its list of accounts differs from ours"
 )
+
+// listing is what a host's list has shown so far.
+type listing struct {
+	seed maphash.Seed
+	// ours has only accounts that we know at the host, so the host cannot make it grow.
+	ours          map[uint64]struct{}
+	unimplemented bool
+}
 
 // sawEpoch starts a comparison if the host has reset its stream since the last one.
 func (h *host) sawEpoch(epoch uint32) {
@@ -60,11 +69,15 @@ func (h *host) uncompared(finished uint32) (model.Host, bool) {
 // fails only if the host is forgotten.
 func (h *host) compare(state model.Host) bool {
 	ok := h.persist(h.awaitCaughtUp)
-	for cursor, page := "", 0; ok && page < maxListPages && (page == 0 || cursor != ""); page++ {
+	cursor, seen := "", listing{seed: maphash.MakeSeed(), ours: map[uint64]struct{}{}}
+	for page := 0; ok && page < maxListPages && (page == 0 || cursor != ""); page++ {
 		ok = h.persist(func() (err error) {
-			cursor, err = h.comparePage(state, cursor)
+			cursor, err = h.comparePage(state, cursor, &seen)
 			return err
 		}) && wait.Sleep(h.ctx, tick)
+	}
+	if ok && cursor == "" && !seen.unimplemented {
+		ok = h.markUnlisted(&seen)
 	}
 	return ok && h.persist(func() error {
 		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
@@ -100,7 +113,7 @@ func (h *host) awaitCaughtUp() (err error) {
 }
 
 // comparePage returns the cursor to go on from, which after an error is the same.
-func (h *host) comparePage(state model.Host, cursor string) (string, error) {
+func (h *host) comparePage(state model.Host, cursor string, seen *listing) (string, error) {
 	var (
 		listed []outbound.Repo
 		next   string
@@ -111,10 +124,11 @@ func (h *host) comparePage(state model.Host, cursor string) (string, error) {
 	})
 	if isUnimplemented(err) {
 		h.log.Warn("a host reset its stream but cannot list its accounts; a lost commit will show at the account's next one", "host", h.name)
+		seen.unimplemented = true
 		return "", nil
 	}
 	if err == nil {
-		err = h.markDiffering(state, listed)
+		err = h.markDiffering(state, listed, seen)
 	}
 	if err != nil {
 		return cursor, err
@@ -122,7 +136,7 @@ func (h *host) comparePage(state model.Host, cursor string) (string, error) {
 	return next, nil
 }
 
-func (h *host) markDiffering(state model.Host, listed []outbound.Repo) error {
+func (h *host) markDiffering(state model.Host, listed []outbound.Repo, seen *listing) error {
 	listed = slices.DeleteFunc(listed, func(repo outbound.Repo) bool {
 		_, err := syntax.ParseDID(repo.DID)
 		return err != nil
@@ -139,6 +153,9 @@ func (h *host) markDiffering(state model.Host, listed []outbound.Repo) error {
 	var lookups errgroup.Group
 	lookups.SetLimit(listLookups)
 	for i, repo := range listed {
+		if accounts[i].Identity.Host == h.name {
+			seen.ours[maphash.String(seen.seed, repo.DID)] = struct{}{}
+		}
 		if !policy.Suspect(&accounts[i], policy.Answer{Status: repo.Status, Rev: repo.Rev, Commit: repo.Commit}, state) {
 			continue
 		}
@@ -147,10 +164,46 @@ func (h *host) markDiffering(state model.Host, listed []outbound.Repo) error {
 			lookups.Go(func() error { return h.introduce(repo.DID) })
 		}
 	}
-	if err := lookups.Wait(); err != nil || len(suspicion.DIDs) == 0 {
+	if err := lookups.Wait(); err != nil {
 		return err
 	}
-	_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &suspicion)
+	return h.suspect(&suspicion)
+}
+
+// markUnlisted marks the active accounts that the host's whole list left out,
+// since their deletion may be among the lost events.
+func (h *host) markUnlisted(seen *listing) (ok bool) {
+	request := control.AccountsOfHost{Host: h.id, Limit: control.MaxPage}
+	for more := true; more; {
+		ok = h.persist(func() error {
+			page, err := control.Call(h.ctx, h.config.Control, control.Hosted, &request)
+			if err != nil {
+				return err
+			}
+			suspicion := control.Suspicion{Host: h.id, Reason: suspicionOfListed}
+			for i := range *page {
+				a := &(*page)[i]
+				if _, listed := seen.ours[maphash.String(seen.seed, a.DID)]; !listed && policy.Missing(a) {
+					suspicion.DIDs = append(suspicion.DIDs, a.DID)
+				}
+			}
+			if err := h.suspect(&suspicion); err != nil {
+				return err
+			}
+			if more = len(*page) == request.Limit; more {
+				request.After = (*page)[len(*page)-1].DID
+			}
+			return nil
+		})
+		more = more && ok && wait.Sleep(h.ctx, tick)
+	}
+	return ok
+}
+
+func (h *host) suspect(suspicion *control.Suspicion) (err error) {
+	if len(suspicion.DIDs) > 0 {
+		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, suspicion)
+	}
 	return err
 }
 

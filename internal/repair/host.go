@@ -90,7 +90,7 @@ func (h *host) stopSweeping() bool {
 // sweepOnce starts a job for each account that is due, and reports whether there was any.
 func (h *host) sweepOnce() (started bool) {
 	for after := ""; ; {
-		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.MarkedRequest{Host: h.id, After: after, Limit: markedPage})
+		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.AccountsOfHost{Host: h.id, After: after, Limit: markedPage})
 		if err != nil {
 			h.log.Debug("cannot list marked accounts", "host", h.name, "error", err)
 			return started

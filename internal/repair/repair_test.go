@@ -169,6 +169,21 @@ func TestNewEpochFindsLostCommits(t *testing.T) {
 	require.True(t, unknown.Identity.Exists())
 }
 
+func TestNewEpochFindsAccountsThatTheHostNoLongerLists(t *testing.T) {
+	w := newWorld(t)
+	_, listed := w.add("listed", 0)
+	_, gone := w.add("gone", 0)
+	_, deleted := w.add("deleted", 0)
+	listed.Mark, gone.Mark, deleted.Mark, deleted.HostStatus = 0, 0, 0, policy.Deleted
+	delete(w.repos, gone.DID)
+	delete(w.repos, deleted.DID)
+	w.host.Marked = 0
+	w.repairer.Watch(w.host)
+	w.do(func() { w.progress.Epoch = 1 })
+	w.await(func() bool { return w.compared == 1 })
+	require.Equal(t, []uint64{0, 1, 0}, []uint64{listed.Mark, gone.Mark, deleted.Mark})
+}
+
 func TestGateHonoursRetryAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := newGate(1), time.Now()

@@ -132,9 +132,17 @@ func (w *world) serveControl(network *rpc.Network) {
 		}
 		return accounts
 	})
-	handle(w, network, control.Marked, func(q control.MarkedRequest) (page []model.Account) {
+	handle(w, network, control.Marked, func(q control.AccountsOfHost) (page []model.Account) {
 		for _, did := range slices.Sorted(maps.Keys(w.accounts)) {
 			if a := w.accounts[did]; a.Mark != 0 && did > q.After && len(page) < q.Limit {
+				page = append(page, *a)
+			}
+		}
+		return page
+	})
+	handle(w, network, control.Hosted, func(q control.AccountsOfHost) (page []model.Account) {
+		for _, did := range slices.Sorted(maps.Keys(w.accounts)) {
+			if a := w.accounts[did]; a.Identity.Exists() && did > q.After && len(page) < q.Limit {
 				page = append(page, *a)
 			}
 		}

@@ -26,6 +26,7 @@ func (s *Service) handleCalls() {
 
 	serve(s, control.Accounts, (*office).accounts)
 	serve(s, control.Marked, (*office).marked)
+	serve(s, control.Hosted, (*office).hosted)
 	serve(s, control.Conclude, (*office).conclude)
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
@@ -96,8 +97,13 @@ func (o *office) accounts(_ context.Context, dids *[]string) (*[]model.Account, 
 	return &accounts, err
 }
 
-func (o *office) marked(_ context.Context, r *control.MarkedRequest) (*[]model.Account, error) {
-	accounts, err := o.state.Marked(&control.MarkedRequest{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
+func (o *office) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+	accounts, err := o.state.Marked(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
+	return &accounts, err
+}
+
+func (o *office) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
 }
 

@@ -196,3 +196,8 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	}
 	return listed.Commit != a.Head.Commit
 }
+
+// Missing reports whether an account's absence from its host's list calls for a check.
+func Missing(a *model.Account) bool {
+	return a.Mark == 0 && !a.TakenDown && !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0)
+}

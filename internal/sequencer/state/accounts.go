@@ -106,11 +106,13 @@ func (m *Machine) moveHome(a open, h *hostRow) {
 		m.dropParked(a)
 		m.unmark(a)
 		m.countAccounts(old, -1)
+		m.write.Blind.Delete(homeKey(old.ID, a.did))
 	}
 	m.change(a).Home = 0
 	if h != nil {
 		a.Home = h.ID
 		m.countAccounts(h, +1)
+		m.write.Blind.Set(homeKey(h.ID, a.did), nil)
 	}
 }
 

@@ -213,3 +213,14 @@ func TestTakedownStopsIdentityEvents(t *testing.T) {
 	r.submit(r.claim(model.ClaimIdentity, alice))
 	r.expect(`alice own status "takendown"`)
 }
+
+func TestHostsAccountsFollowMoves(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(bob, 0, 1))
+	r.resolve(alice, hostB, key1)
+	for host, did := range map[model.HostID]string{hostA: bob, hostB: alice} {
+		accounts, err := r.Hosted(&control.AccountsOfHost{Host: host, Limit: 10})
+		require.NoError(t, err)
+		require.Equal(t, []model.Account{r.get(did)}, accounts)
+	}
+}

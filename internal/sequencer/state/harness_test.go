@@ -190,7 +190,7 @@ func (r *rig) get(did string) model.Account {
 }
 
 func (r *rig) markedOn(host model.HostID) (dids []string) {
-	accounts, err := r.Marked(&control.MarkedRequest{Host: host, Limit: 100})
+	accounts, err := r.Marked(&control.AccountsOfHost{Host: host, Limit: 100})
 	require.NoError(r.t, err)
 	for _, a := range accounts {
 		dids = append(dids, a.DID)

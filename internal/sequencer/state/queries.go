@@ -43,8 +43,14 @@ func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error)
 }
 
 // Marked pages through a host's marked accounts.
-func (m *Machine) Marked(r *control.MarkedRequest) ([]model.Account, error) {
+func (m *Machine) Marked(r *control.AccountsOfHost) ([]model.Account, error) {
 	page, err := m.indexed(markKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	return page.Accounts, err
+}
+
+// Hosted pages through all the accounts that a host has spoken for.
+func (m *Machine) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
+	page, err := m.indexed(homeKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
 }
 

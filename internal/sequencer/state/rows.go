@@ -21,6 +21,7 @@ const (
 	extentTable   table = 'e' // extent id: extentRow
 	totalsTable   table = 'g' // totals
 	hostTable     table = 'h' // host id: hostSettings
+	homeTable     table = 'i' // host id, DID: nothing
 	markTable     table = 'm' // host id, DID: nothing
 	nodeTable     table = 'n' // node id: nodeRow
 	orderTable    table = 'o' // last seq: model.OrderRecord
@@ -39,6 +40,10 @@ func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 func markKey(host model.HostID, did string) []byte {
 	return append(markTable.byNumber(uint64(host)), did...)
+}
+
+func homeKey(host model.HostID, did string) []byte {
+	return append(homeTable.byNumber(uint64(host)), did...)
 }
 
 func parkedPrefix(did string) []byte { return append(parkedTable.byName(did), 0) }
