@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/datadir"
+	"driftwood.example/driftwood/internal/sequencer"
 )
 
 type restoreCommand struct {
@@ -17,8 +18,14 @@ func (restoreCommand) Help() string {
 be used again. At its next start the node becomes the only voter, and its seq
 jumps to the time in microseconds, which is above any that it can have reached.
 
-In a cluster, use this only when most voters are lost for good. Stop every node
-first, and empty the "sequencer" folder of any other that has one.`
+In a cluster, use this only when most voters are lost for good:
+
+  1. Stop every node.
+  2. Run this on one voter that is left.
+  3. Delete the "sequencer" folder of every other node. A lost one that turns
+     up later must not start until that is done, or it can lead a second feed.
+  4. Start the nodes, and new ones in place of the lost. The feed waits until
+     two stores are up, in a cluster that had two.`
 }
 
 func (c *restoreCommand) Run() error {
@@ -28,6 +35,10 @@ func (c *restoreCommand) Run() error {
 	dir, err := datadir.Open(c.Data)
 	if err != nil {
 		return err
+	}
+	// An empty state knows of no extent, so the stores would delete them all.
+	if err := sequencer.CheckLog(dir.Path(datadir.SequencerFolder)); err != nil {
+		return errors.Join(fmt.Errorf("%s cannot be restored: %w; run this on a node that was a voter", c.Data, err), dir.Close())
 	}
 	dir.ForceAlone, dir.FirstSeq = true, time.Now().UnixMicro()
 	if err := errors.Join(dir.Save(), dir.Close()); err != nil {

@@ -17,9 +17,6 @@ import (
 	"driftwood.example/driftwood/internal/secret"
 )
 
-// maxSeq leaves room below 2^53, the highest seq that every consumer can hold.
-const maxSeq = 1<<53 - 1<<48
-
 type serveCommand struct {
 	Data      string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
 	Listen    string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
@@ -75,11 +72,13 @@ func (c *serveCommand) config() (config node.Config, err error) {
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
 	}
+	// The restore command jumps to the time in microseconds, which must lie above every seq in use.
+	maxSeq := time.Now().UnixMicro()
 	switch {
 	case c.Retention < time.Second:
 		return config, errors.New("--retention must be at least 1s")
 	case c.FirstSeq < 0 || c.FirstSeq > maxSeq:
-		return config, fmt.Errorf("--first-seq must lie between 1 and %d", int64(maxSeq))
+		return config, fmt.Errorf("--first-seq must lie between 1 and %d, the time in microseconds", maxSeq)
 	case min(c.DirectoryLag, c.RepairAfter) < 0 || min(c.MaxConsumers, c.MaxPerAddress) < 0:
 		return config, errors.New("--directory-lag, --repair-after, --max-consumers and --max-per-address cannot be negative")
 	}

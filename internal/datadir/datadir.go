@@ -26,6 +26,9 @@ const (
 	draftName  = recordName + ".new"
 )
 
+// SequencerFolder holds the sequencer's log and state.
+const SequencerFolder = "sequencer"
+
 // Record is what the folder says of its node.
 type Record struct {
 	Format int          `json:"format"`

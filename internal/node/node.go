@@ -141,7 +141,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 	defer n.dirMu.Unlock()
 	record := &n.dir.Record
 	service, err := sequencer.Open(sequencer.Config{
-		Dir: n.dir.Path("sequencer"), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join,
+		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, HoldInOutage: n.HoldInOutage, MirrorDirectory: n.MirrorDirectory,
 		RepairAfter: n.RepairAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/consensus"
+	"driftwood.example/driftwood/internal/consensus/wal"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/model"
@@ -73,7 +74,7 @@ func Open(cfg Config) (*Service, error) {
 		return nil, err
 	}
 	raft, err := consensus.Open(consensus.Config{
-		Dir: filepath.Join(cfg.Dir, "log"), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
+		Dir: logFolder(cfg.Dir), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
 		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, FS: cfg.FS,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone,
 	})
@@ -84,6 +85,20 @@ func Open(cfg Config) (*Service, error) {
 	s.metrics = newMetrics(s)
 	s.handleCalls()
 	return s, nil
+}
+
+func logFolder(dir string) string { return filepath.Join(dir, "log") }
+
+// CheckLog fails unless the stopped replica in dir has a readable log with something in it.
+func CheckLog(dir string) error {
+	log, stored, err := wal.Open(vfs.Default, logFolder(dir), wal.DefaultSegmentBytes)
+	if err != nil {
+		return err
+	}
+	if stored.Last().Index == 0 {
+		err = errors.New("its sequencer's log is empty")
+	}
+	return errors.Join(err, log.Close())
 }
 
 // Run serves until ctx ends or the disk fails.

@@ -33,7 +33,7 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		if c, heard := contacts[old.ID]; heard && c.Silence <= DownAfter {
 			n = c.Node
 			n.Down, n.Draining, n.BadClock = false, old.Draining, usual != nil && (c.Skew-*usual).Abs() > maxSkew
-		} else if heard || unheard > DownAfter {
+		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
 			n.Down = true
 		}
 		if n.Voter = slices.Contains(voters, n.ID); n != old {
@@ -51,6 +51,15 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		}
 	}
 	return changed
+}
+
+func addressTaken(contacts map[model.NodeID]Contact, addr string) bool {
+	for _, c := range contacts {
+		if c.Node.Addr == addr {
+			return true
+		}
+	}
+	return false
 }
 
 // usualSkew is the median clock, or nil if there are too few to say whose is wrong.

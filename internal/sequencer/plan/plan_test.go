@@ -151,3 +151,10 @@ func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	require.ElementsMatch(t, ids{2, 3, 4}, s.Repairs(extents)[0].Stores)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }
+
+func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
+	view := cluster(1, 0)
+	old, successor := view.Nodes[0], view.Nodes[0]
+	old.Down, successor.ID = true, 2
+	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil))
+}
