@@ -22,7 +22,7 @@ type Batch struct {
 	Location Location
 	// Claims stand in the order of the payload's events. A ClaimRefusal has no
 	// event in the payload; every other claim has exactly one.
-	Claims   []Claim
+	Claims   Claims
 	Progress []HostProgress
 }
 

@@ -18,6 +18,16 @@ func MeasureBytes(b *testing.B, size int) (stop func()) {
 	}
 }
 
+// MeasureOps is like MeasureBytes, and reports the whole process's CPU time for each iteration.
+func MeasureOps(b *testing.B) (stop func()) {
+	b.ResetTimer()
+	start := processCPU(b)
+	return func() {
+		b.StopTimer()
+		b.ReportMetric(float64(processCPU(b)-start)/float64(b.N), "cpu-ns/op")
+	}
+}
+
 func processCPU(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {

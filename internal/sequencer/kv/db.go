@@ -42,9 +42,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       1000, // a stalled apply stops the whole feed
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		Logger:                      logger{log},
 	}

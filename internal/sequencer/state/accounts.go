@@ -18,14 +18,6 @@ type open struct {
 	did string
 }
 
-func (m *Machine) account(did string) open {
-	a, empty := m.accounts.slot(did)
-	if empty {
-		m.check(readAccount(m.db.Reader, did, a))
-	}
-	return open{a, did}
-}
-
 func (m *Machine) change(a open) open {
 	m.dirty.accounts[a.did] = a.account
 	return a

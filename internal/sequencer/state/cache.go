@@ -1,83 +1,134 @@
 package state
 
 import (
+	"fmt"
+	"maps"
 	"runtime"
+	"slices"
+	"sync"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/sequencer/kv"
 )
 
-// generationBytes bounds each half of the account cache.
-const generationBytes = 64 << 20
+const (
+	// The cache has room for 2.7 M accounts on a machine of 4 GB, and for 21 M on one of 32 GB.
+	memoryShare   = 6
+	maxCacheBytes = 6 << 30
+	cacheGrain    = 256
+	usualRowBytes = 240
+	// diskReaders is above the number of cores, because a cold read waits for the disk.
+	diskReaders = 64
+)
 
-// cachedAccountBytes is an account's share of the cache, beside its DID.
-const cachedAccountBytes = 480
+// memoryLimit is the container's, or else the machine's.
+var memoryLimit = sync.OnceValues(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))
 
-// accountCache holds the accounts in use, unknown ones included. When the
-// young generation is full the old one is dropped, and that happens only
-// between writes, so no change is lost.
-type accountCache struct {
-	young, old map[string]*account
-	youngBytes int
+func newAccountCache() (*kv.Cache, error) {
+	limit, err := memoryLimit()
+	if err != nil {
+		return nil, fmt.Errorf("find the size of memory: %w", err)
+	}
+	return kv.NewCache(int(min(limit/memoryShare, maxCacheBytes)), placeOf)
 }
 
-func newAccountCache() accountCache { return accountCache{young: map[string]*account{}} }
-
-// slot returns the account, and whether it still has to be read.
-func (c *accountCache) slot(did string) (a *account, empty bool) {
-	if a = c.young[did]; a != nil {
-		return a, false
-	}
-	if a = c.old[did]; a == nil {
-		a, empty = new(account), true
-	}
-	c.young[did] = a
-	c.youngBytes += cachedAccountBytes + len(did)
-	return a, empty
-}
-
-// prefetch reads, on all cores, the accounts that the commands will need.
-func (c *accountCache) prefetch(db kv.Reader, commands []*Command) error {
-	if c.youngBytes > generationBytes {
-		c.young, c.old, c.youngBytes = make(map[string]*account, len(c.young)), c.young, 0
-	}
-	var dids []string
-	var slots []*account
-	for _, command := range commands {
-		if command == nil {
-			continue
+// readAccounts reads from the cache, and the rest from the store. It adds those to
+// the cache, since ingest asks for an account just before it claims for it.
+func (m *Machine) readAccounts(dids []string) ([]account, error) {
+	accounts, cached := make([]account, len(dids)), make([]bool, len(dids))
+	err := inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
+		var key, row []byte
+		for i := from; i < to && err == nil; i++ {
+			key = accountTable.appendName(key[:0], dids[i])
+			if row, cached[i] = m.cache.Get(row[:0], key); cached[i] {
+				err = accounts[i].decode(row)
+			}
 		}
-		command.eachDID(func(did string) {
-			if a, empty := c.slot(did); empty {
-				dids, slots = append(dids, did), append(slots, a)
-			}
-		})
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return inParallel(len(dids), 16, func(i int) error { return readAccount(db, dids[i], slots[i]) })
+	var missing []int
+	for i := range dids {
+		if !cached[i] {
+			missing = append(missing, i)
+		}
+	}
+	return accounts, inParallel(len(missing), 8, diskReaders, func(from, to int) (err error) {
+		for ; from < to && err == nil; from++ {
+			err = m.readStored(dids[missing[from]], &accounts[missing[from]])
+		}
+		return err
+	})
 }
 
-func readAccount(db kv.Reader, did string, a *account) error {
-	return db.Get(accountTable.byName(did), into(a))
+func (m *Machine) readStored(did string, a *account) error {
+	key, moment := accountTable.byName(did), m.cache.Moment()
+	return m.db.Get(key, func(row []byte) error {
+		m.cache.Offer(key, row, moment)
+		return a.decode(row)
+	})
 }
 
-// inParallel does n jobs, with at least grain of them for each goroutine.
-func inParallel(n, grain int, job func(i int) error) error {
-	workers := max(1, min(n/grain, 2*runtime.GOMAXPROCS(0)))
-	share := func(worker int) error {
-		for i := worker; i < n; i += workers {
-			if err := job(i); err != nil {
-				return err
-			}
+// prefetch opens the accounts that the commands will need, unknown ones included.
+func (m *Machine) prefetch(commands []*Command) error {
+	var dids []string
+	for _, c := range commands {
+		if c != nil {
+			c.eachDID(func(did string) { dids = append(dids, did) })
+		}
+	}
+	slices.Sort(dids)
+	m.opened, m.dirty.accounts = make(map[string]*account, len(dids)), make(map[string]*account, len(dids))
+	return m.openAccounts(slices.Compact(dids))
+}
+
+func (m *Machine) openAccounts(dids []string) error {
+	accounts, err := m.readAccounts(dids)
+	for i := range accounts {
+		m.opened[dids[i]] = &accounts[i]
+	}
+	return err
+}
+
+func (m *Machine) account(did string) open {
+	if m.opened[did] == nil {
+		m.opened[did] = new(account)
+		m.check(m.openAccounts([]string{did}))
+	}
+	return open{m.opened[did], did}
+}
+
+// storeAccounts writes in key order, which the store takes fastest.
+func (m *Machine) storeAccounts() {
+	dids := slices.Sorted(maps.Keys(m.dirty.accounts))
+	rows := make([]struct{ key, value []byte }, len(dids))
+	_ = inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) error {
+		buffer := make([]byte, 0, (to-from)*usualRowBytes)
+		for i := from; i < to; i++ {
+			key := accountTable.appendName(buffer[len(buffer):], dids[i])
+			buffer = m.dirty.accounts[dids[i]].appendTo(key)
+			rows[i].key, rows[i].value = key, buffer[len(key):]
+			m.cache.Set(rows[i].key, rows[i].value)
 		}
 		return nil
+	})
+	for _, row := range rows {
+		m.write.Blind.Set(row.key, row.value)
 	}
-	if workers == 1 {
-		return share(0)
+}
+
+// inParallel divides n items into at most so many runs, each of at least grain.
+func inParallel(n, grain, runs int, run func(from, to int) error) error {
+	if runs = min(n/grain, runs); runs <= 1 {
+		return run(0, n)
 	}
 	var group errgroup.Group
-	for worker := range workers {
-		group.Go(func() error { return share(worker) })
+	for i := range runs {
+		group.Go(func() error { return run(n*i/runs, n*(i+1)/runs) })
 	}
 	return group.Wait()
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // load reads the tables that are kept in memory. Accounts and order records
-// stay on disk, so it takes no longer with 15 M accounts than with none.
+// are not waited for, so it takes no longer with 15 M accounts than with none.
 func (m *Machine) load() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -21,7 +21,12 @@ func (m *Machine) load() error {
 	if version > formatVersion {
 		return newerFormat(version)
 	}
-	m.totals, m.policy, m.hosts, m.tail, m.accounts = totals{}, policy{}, nil, nil, newAccountCache()
+	m.totals, m.policy, m.hosts, m.tail = totals{}, policy{}, nil, nil
+	m.preloading.end()
+	if err := m.cache.Reset(); err != nil {
+		return err
+	}
+	m.preloading = m.preload()
 	m.nodes, m.extents, m.byName = map[model.NodeID]*nodeRow{}, map[model.ExtentID]*extentRow{}, map[string]*hostRow{}
 	err := errors.Join(
 		m.db.Get(totalsTable.key(), into(&m.totals)),

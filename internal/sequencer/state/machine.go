@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 // Machine implements consensus.Machine. Its queries are safe for concurrent use.
 type Machine struct {
 	db      *kv.DB
+	cache   *kv.Cache
 	summary atomic.Pointer[Summary]
 
 	mu       sync.RWMutex
@@ -40,12 +42,13 @@ type Machine struct {
 	verdicts map[model.Verdict]uint64
 
 	// The rest belongs to the goroutine that applies.
-	accounts accountCache
-	at       time.Time // of the command being applied
-	write    *kv.Write
-	growing  model.OrderRecord
-	dirty    dirtyRows
-	failure  error // the first read that failed; it stops the node
+	opened     map[string]*account // by the current write
+	preloading preloading
+	at         time.Time // of the command being applied
+	write      *kv.Write
+	growing    model.OrderRecord
+	dirty      dirtyRows
+	failure    error // the first read that failed; it stops the node
 }
 
 // dirtyRows names what the current write must store when it ends.
@@ -59,23 +62,30 @@ type dirtyRows struct {
 
 // Open opens or creates the state in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
-	db, err := kv.Open(fs, dir, log)
+	cache, err := newAccountCache()
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{db: db, verdicts: map[model.Verdict]uint64{}}
+	db, err := kv.Open(fs, dir, log)
+	if err != nil {
+		return nil, errors.Join(err, cache.Close())
+	}
+	m := &Machine{db: db, cache: cache, verdicts: map[model.Verdict]uint64{}}
 	m.dirty = dirtyRows{
-		accounts: map[string]*account{}, settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
+		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
 		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},
 	}
 	if err := m.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())
 	}
 	return m, nil
 }
 
 // Close makes the state durable and releases it.
-func (m *Machine) Close() error { return m.db.Close() }
+func (m *Machine) Close() error {
+	m.preloading.end()
+	return errors.Join(m.db.Close(), m.cache.Close())
+}
 
 // Applied is the index of the last entry applied.
 func (m *Machine) Applied() uint64 { return m.Summary().Applied }
@@ -89,7 +99,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	if err := m.accounts.prefetch(m.db.Reader, commands); err != nil {
+	if err := m.prefetch(commands); err != nil {
 		return err
 	}
 
@@ -113,17 +123,20 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 	if err := m.write.Commit(); err != nil {
 		return err
 	}
+	m.cache.Committed()
 	m.publish()
 	return nil
 }
 
 func decodeAll(entries []consensus.Entry) ([]*Command, error) {
 	commands := make([]*Command, len(entries))
-	return commands, inParallel(len(entries), 2, func(i int) (err error) {
-		if local, ok := entries[i].Local.(*Command); ok {
-			commands[i] = local
-		} else if len(entries[i].Data) > 0 {
-			commands[i], err = decodeCommand(entries[i].Data)
+	return commands, inParallel(len(entries), 4, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
+		for i := from; i < to && err == nil; i++ {
+			if local, ok := entries[i].Local.(*Command); ok {
+				commands[i] = local
+			} else if len(entries[i].Data) > 0 {
+				commands[i], err = decodeCommand(entries[i].Data)
+			}
 		}
 		return err
 	})
@@ -135,9 +148,7 @@ func (m *Machine) storeDirty() {
 	if dirty.policy {
 		w.Set(policyTable.key(), codec.Marshal(&m.policy))
 	}
-	for did, a := range dirty.accounts {
-		w.Set(accountTable.byName(did), codec.Marshal(a))
-	}
+	m.storeAccounts()
 	for h := range dirty.settings {
 		w.Set(hostTable.byNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
 	}
@@ -147,7 +158,6 @@ func (m *Machine) storeDirty() {
 	storeRows(w, extentTable, m.extents, dirty.extents)
 	storeRows(w, nodeTable, m.nodes, dirty.nodes)
 	dirty.policy = false
-	clear(dirty.accounts)
 	clear(dirty.settings)
 	clear(dirty.progress)
 }

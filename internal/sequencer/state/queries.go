@@ -1,22 +1,20 @@
 package state
 
 import (
-	"driftwood.example/driftwood/internal/codec"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
 
-// Accounts are read from the store and not from the cache, so these queries never hold up Apply.
+// Accounts are read without the machine's lock, so these queries never hold up Apply.
 
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
-	accounts := make([]model.Account, len(dids))
-	return accounts, inParallel(len(dids), 32, func(i int) error {
-		var a account
-		err := readAccount(m.db.Reader, dids[i], &a)
-		accounts[i] = a.export(dids[i])
-		return err
-	})
+	stored, err := m.readAccounts(dids)
+	accounts := make([]model.Account, len(stored))
+	for i := range stored {
+		accounts[i] = stored[i].export(dids[i])
+	}
+	return accounts, err
 }
 
 // maxSkipped bounds the work for one page when most accounts have no commit yet.
@@ -27,7 +25,7 @@ func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error)
 	reply, skipped := new(control.AccountPage), 0
 	return reply, m.db.Scan(accountTable.key(), justAfter(page.After), func(did, value []byte) (bool, error) {
 		var a account
-		if err := codec.Unmarshal(value, &a); err != nil {
+		if err := a.decode(value); err != nil {
 			return false, err
 		}
 		if a.hasHead() {

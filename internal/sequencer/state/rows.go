@@ -36,6 +36,10 @@ func (t table) key() []byte               { return []byte{byte(t)} }
 func (t table) byName(name string) []byte { return append(t.key(), name...) }
 func (t table) byNumber(n uint64) []byte  { return append(t.key(), number(n)...) }
 
+func (t table) appendName(dst []byte, name string) []byte {
+	return append(append(dst, byte(t)), name...)
+}
+
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 func markKey(host model.HostID, did string) []byte {
@@ -126,7 +130,6 @@ type hostProgress struct {
 
 // account is the stored form of model.Account.
 type account struct {
-	_        struct{} `cbor:",toarray"`
 	Identity model.Identity
 	Resolved int64 // Unix seconds
 	Fed      int64 // Unix seconds
@@ -152,7 +155,6 @@ type account struct {
 
 // sighting places an event in a host's stream.
 type sighting struct {
-	_     struct{} `cbor:",toarray"`
 	Host  model.HostID
 	Epoch uint32
 	Seq   int64

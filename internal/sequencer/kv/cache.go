@@ -1,0 +1,188 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	ways   = 12
+	shards = 64
+	// chunk is how many slots a shard takes at a time.
+	chunk = 256
+)
+
+// slot takes 256 bytes, and holds a key and then its value.
+type slot struct {
+	write            uint64 // that last changed the row; 0 if it was only read
+	keyLength, total uint8
+	tooLarge         bool
+	data             [245]byte
+}
+
+// bucket takes one line of the processor's cache. The rows used last stand first.
+type bucket struct {
+	slots  [ways]uint32
+	tags   [ways]uint8
+	filled int32
+}
+
+func (b *bucket) promote(way int) {
+	slot, tag := b.slots[way], b.tags[way]
+	copy(b.slots[1:], b.slots[:way])
+	copy(b.tags[1:], b.tags[:way])
+	b.slots[0], b.tags[0] = slot, tag
+}
+
+// shard guards a run of buckets, and their slots.
+type shard struct {
+	sync.Mutex
+	next      uint32 // slot
+	forgotten uint64 // the newest write whose row has been evicted
+	_         [40]byte
+}
+
+// Cache holds rows of the store, in memory that lies outside the collector's heap and
+// is touched only as it fills. It is safe for concurrent use, with one write at a time.
+type Cache struct {
+	place     func(key []byte) uint32
+	seed      maphash.Seed
+	count     int // of buckets
+	buckets   pages[bucket]
+	slots     pages[slot]
+	taken     atomic.Uint32 // slots
+	committed atomic.Uint64 // writes
+	shards    [shards]shard
+}
+
+// NewCache returns a cache of about size bytes. Place spreads keys evenly over all
+// its values; where it also keeps their order, filling from a scan is quicker.
+func NewCache(size int, place func(key []byte) uint32) (*Cache, error) {
+	c := &Cache{place: place, seed: maphash.MakeSeed(), count: max(1, size/int(unsafe.Sizeof(bucket{})+ways*unsafe.Sizeof(slot{})))}
+	return c, c.Reset()
+}
+
+// Capacity is the most rows that the cache can hold.
+func (c *Cache) Capacity() int { return c.count * ways }
+
+// cursor is a key's bucket, with its shard locked.
+type cursor struct {
+	*shard
+	*bucket // nil once the cache is closed
+	tag     uint8
+	row     *slot // nil unless the bucket has the key, which then stands first
+}
+
+func (c *Cache) seek(key []byte) cursor {
+	number := int(uint64(c.place(key)) * uint64(c.count) >> 32)
+	at := cursor{shard: &c.shards[number*shards/c.count], tag: uint8(maphash.Bytes(c.seed, key))}
+	if at.Lock(); c.buckets == nil {
+		return at
+	}
+	at.bucket = &c.buckets[number]
+	for way, tag := range at.tags[:at.filled] {
+		if row := &c.slots[at.slots[way]]; tag == at.tag && bytes.Equal(row.data[:row.keyLength], key) {
+			at.promote(way)
+			at.row = row
+			break
+		}
+	}
+	return at
+}
+
+// Get appends the key's value to dst, if the cache has it.
+func (c *Cache) Get(dst, key []byte) (value []byte, found bool) {
+	at := c.seek(key)
+	defer at.Unlock()
+	if at.row == nil || at.row.tooLarge {
+		return dst, false
+	}
+	return append(dst, at.row.data[at.row.keyLength:at.row.total]...), true
+}
+
+// Set takes a row of the write that is about to commit.
+func (c *Cache) Set(key, value []byte) {
+	at := c.seek(key)
+	defer at.Unlock()
+	c.store(at, key, value, c.committed.Load()+1)
+}
+
+// Committed says that the store now has all that was set.
+func (c *Cache) Committed() { c.committed.Add(1) }
+
+// Moment is what Offer needs. Take it before reading the store.
+func (c *Cache) Moment() uint64 { return c.committed.Load() }
+
+// Offer adds a row that was read after a moment, unless it may have changed since.
+func (c *Cache) Offer(key, value []byte, moment uint64) {
+	at := c.seek(key)
+	defer at.Unlock()
+	if at.row == nil && at.forgotten <= moment {
+		c.store(at, key, value, 0)
+	}
+}
+
+// store gives a slot even to a value that does not fit, so that no older one is offered in its place.
+func (c *Cache) store(at cursor, key, value []byte, write uint64) {
+	if at.bucket == nil || len(key) > len(slot{}.data) {
+		return
+	}
+	row := at.row
+	if row == nil {
+		row = c.vacate(at)
+	}
+	row.write, row.tooLarge = write, len(key)+len(value) > len(row.data)
+	row.keyLength = uint8(copy(row.data[:], key))
+	row.total = row.keyLength + uint8(copy(row.data[row.keyLength:], value))
+}
+
+// vacate returns a fresh slot, or that of the bucket's least recently used row.
+func (c *Cache) vacate(at cursor) *slot {
+	if at.filled == ways {
+		at.forgotten = max(at.forgotten, c.slots[at.slots[ways-1]].write)
+	} else {
+		if at.next%chunk == 0 {
+			at.next = c.taken.Add(chunk) - chunk
+		}
+		at.slots[at.filled] = at.next
+		at.filled, at.next = at.filled+1, at.next+1
+	}
+	at.promote(int(at.filled - 1))
+	at.tags[0] = at.tag
+	return &c.slots[at.slots[0]]
+}
+
+// Reset forgets every row, also those that are still being read.
+func (c *Cache) Reset() error {
+	buckets, err := reserve[bucket](c.count)
+	if err != nil {
+		return err
+	}
+	slots, err := reserve[slot](c.Capacity() + shards*chunk)
+	if err != nil {
+		return errors.Join(err, buckets.free())
+	}
+	preferHugePages(slots.bytes())
+	return c.replace(buckets, slots)
+}
+
+// Close frees the memory. The cache stays empty afterwards.
+func (c *Cache) Close() error { return c.replace(nil, nil) }
+
+func (c *Cache) replace(buckets pages[bucket], slots pages[slot]) error {
+	now := c.committed.Add(1)
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.Lock()
+		defer s.Unlock()
+		s.next, s.forgotten = 0, now
+	}
+	err := errors.Join(c.buckets.free(), c.slots.free())
+	c.buckets, c.slots = buckets, slots
+	c.taken.Store(0)
+	return err
+}

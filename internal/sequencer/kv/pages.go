@@ -1,0 +1,31 @@
+package kv
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// pages is zeroed memory that the collector neither scans nor counts. T must hold no pointers.
+type pages[T any] []T
+
+func reserve[T any](n int) (pages[T], error) {
+	size := n * int(unsafe.Sizeof(*new(T)))
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("reserve %d bytes for the account cache: %w", size, err)
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n), nil
+}
+
+func (p pages[T]) bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&p[0])), len(p)*int(unsafe.Sizeof(p[0])))
+}
+
+func (p pages[T]) free() error {
+	if p == nil {
+		return nil
+	}
+	return unix.Munmap(p.bytes())
+}
