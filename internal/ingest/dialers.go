@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
 // A dial gives up its slot after slotTime and carries on, so slow and dead hosts
@@ -14,14 +16,20 @@ const (
 	dialSlots   = 1024
 	redialSlots = 128
 	slotTime    = 100 * time.Millisecond
+	// deadDials a second and core take a few per cent of it, however many hosts are dead.
+	deadDials = 100
 )
 
 // dialers lets hosts dial in the order in which they ask, which at first is
 // busiest first. Hosts that keep failing queue apart.
-type dialers struct{ healthy, failing *semaphore.Weighted }
+type dialers struct {
+	healthy, failing *semaphore.Weighted
+	dead             *rate.Limiter
+}
 
 func newDialers() *dialers {
-	return &dialers{semaphore.NewWeighted(dialSlots), semaphore.NewWeighted(redialSlots)}
+	perSecond := deadDials * runtime.GOMAXPROCS(0)
+	return &dialers{semaphore.NewWeighted(dialSlots), semaphore.NewWeighted(redialSlots), rate.NewLimiter(rate.Limit(perSecond), perSecond)}
 }
 
 // turn waits for a slot. Call done when the dial has ended.

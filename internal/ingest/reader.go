@@ -30,7 +30,7 @@ type reader struct {
 }
 
 func newReader(h *host, from model.StreamPosition) *reader {
-	return &reader{host: h, tracker: stream.NewTracker(from, time.Now()), passed: from}
+	return &reader{host: h, tracker: stream.NewTracker(from, time.Now()), passed: from, backoff: stream.Backoff{Worked: from.Cursor > 0}}
 }
 
 // run reads the host until ctx ends, dialling again whenever that fails.
@@ -45,14 +45,22 @@ func (r *reader) run(ctx context.Context) {
 		if problem := triage.Describe(err); r.status.fail(problem, time.Now().Add(wait)) {
 			r.session.hostLog.problem(r.name, problem)
 		}
-		select {
-		case <-time.After(wait):
-		case <-r.crawled:
-			r.backoff = stream.Backoff{}
-		case <-ctx.Done():
-			return
+		if r.sleep(ctx, wait) && r.backoff.Dead() {
+			r.sleep(ctx, r.session.dialers.dead.Reserve().Delay())
 		}
 	}
+}
+
+// sleep reports whether a pause ran its length. A request to crawl the host ends it.
+func (r *reader) sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return true
+	case <-r.crawled:
+		r.backoff = stream.Backoff{Worked: r.backoff.Worked}
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // connect reads one connection to its end, and always returns why it ended.

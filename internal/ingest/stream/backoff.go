@@ -9,10 +9,16 @@ const (
 	longestWait = 45 * time.Second
 	// steadyAfter is how long a connection lasts before earlier failures are forgotten.
 	steadyAfter = 10 * time.Second
+	// deadAfter is the wait that a host reaches after about 30 s of failures.
+	deadAfter = 10 * time.Second
 )
 
 // Backoff spaces the attempts to reach a host. The zero value is ready to use.
-type Backoff struct{ wait time.Duration }
+type Backoff struct {
+	wait time.Duration
+	// Worked is set once the host has given events or held a connection.
+	Worked bool
+}
 
 // Attempt is how one connection went.
 type Attempt struct {
@@ -24,6 +30,7 @@ type Attempt struct {
 // Next returns the wait before the next attempt. Jitter is a random number in [0, 1).
 func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 	b.wait = min(max(b.wait*3/2, firstWait), longestWait)
+	b.Worked = b.Worked || last.Advanced || last.Lasted >= steadyAfter
 	switch {
 	case last.Lasted >= steadyAfter:
 		b.wait = firstWait
@@ -35,3 +42,6 @@ func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 
 // Failing reports whether the host has failed several times running.
 func (b *Backoff) Failing() bool { return b.wait > usefulWait }
+
+// Dead reports whether a host that has just failed never worked, or has not for a while.
+func (b *Backoff) Dead() bool { return !b.Worked || b.wait > deadAfter }

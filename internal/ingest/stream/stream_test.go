@@ -96,10 +96,15 @@ func TestBackoff(t *testing.T) {
 	var b Backoff
 	require.Less(t, b.Next(Attempt{}, 0.99), 100*time.Millisecond)
 	require.False(t, b.Failing())
+	require.True(t, b.Dead(), "it has never worked")
+	b.Next(Attempt{Advanced: true}, 0)
+	b.Next(Attempt{}, 0)
+	require.False(t, b.Dead())
 	for range 1000 {
 		require.Less(t, b.Next(Attempt{}, 0.99), time.Minute)
 	}
 	require.True(t, b.Failing())
+	require.True(t, b.Dead())
 	require.Greater(t, b.Next(Attempt{Lasted: time.Second}, 0), 30*time.Second, "opening and closing is no recovery")
 	require.Less(t, b.Next(Attempt{}, 0), b.Next(Attempt{}, 0.9))
 	require.Equal(t, time.Hour, b.Next(Attempt{RetryAfter: time.Hour}, 0))
