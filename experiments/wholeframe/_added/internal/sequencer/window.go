@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/sequencer/state"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // window keeps uncommitted payloads below the amount at which raft drops a proposal.
@@ -22,5 +23,6 @@ func (o *office) proposeBatch(ctx context.Context, b *model.Batch, proposals cha
 		_ = p.raft.Wait(o.ctx) // the session's stream reports it
 		window.Release(size)
 	}()
-	return send(ctx, proposals, p)
+	wait.Send(ctx, proposals, p)
+	return nil
 }
