@@ -21,6 +21,7 @@ type fakeDirectory struct {
 	feed      []string
 	documents map[string][]byte
 	down      bool
+	pollDelay time.Duration
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
 }
@@ -61,6 +62,8 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case r.URL.Path == "/export":
 			after, _ := strconv.Atoi(r.FormValue("after"))
 			body = []byte(strings.Join(d.feed[min(after, len(d.feed)):], "\n"))
+			delay := d.pollDelay
+			wait = func() { time.Sleep(delay) }
 		case document == nil:
 			status = http.StatusNotFound
 		default:

@@ -18,6 +18,8 @@ const (
 	// A round trip this quick ends an outage. A silence this long makes the leader
 	// ask whether another voter would do better.
 	promptTrip = outageAfter / 2
+	// So many slower ones in a row end it too.
+	steadyTrips = 3
 	// lastChance lets a leader that has only stalled read the answer in its socket.
 	lastChance = outageAfter / 8
 	idleTrip   = time.Second
@@ -36,6 +38,7 @@ type fence struct {
 	covered    time.Time // when the last completed round trip began
 	outage     bool
 	catchingUp bool
+	timely     int // round trips in a row that took less than outageAfter
 	changed    chan struct{}
 }
 
@@ -71,7 +74,7 @@ func (f *fence) run() {
 	}
 	for f.o.ctx.Err() == nil {
 		if f.roundTrip(); f.inOutage() {
-			continue // batches are not fenced until a prompt one
+			continue // batches are not fenced until one has ended it
 		}
 		select {
 		case <-f.wanted:
@@ -93,7 +96,11 @@ func (f *fence) roundTrip() {
 	done()
 	f.update(func() {
 		f.covered, f.catchingUp = began, false
-		if f.outage && time.Since(began) < promptTrip {
+		took := time.Since(began)
+		if f.timely++; took > outageAfter {
+			f.timely = 0
+		}
+		if f.outage && (took < promptTrip || f.timely >= steadyTrips) {
 			f.outage = false
 			f.o.Log.Info("the directory answers again")
 		}

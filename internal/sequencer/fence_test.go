@@ -48,6 +48,14 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	call(r, control.GetHost, newHost)
 }
 
+func TestOutageEndsForADirectoryThatIsOnlyFarAway(t *testing.T) {
+	r := newRig(t, Config{})
+	r.directory.do(func() { r.directory.down = true })
+	r.eventually(func() bool { return r.pulse().DirectoryProblem != "" })
+	r.directory.do(func() { r.directory.down, r.directory.pollDelay = false, promptTrip })
+	r.eventually(func() bool { return r.pulse().DirectoryProblem == "" })
+}
+
 func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
 	r := newRig(t, Config{HoldInOutage: true})
 	r.directory.do(func() { r.directory.down = true })
