@@ -15,6 +15,7 @@ import (
 type host struct {
 	session *session
 	name    string
+	added   time.Time
 	source  *triage.Source
 	stop    context.CancelFunc
 	status  status
@@ -32,7 +33,7 @@ type host struct {
 
 func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 	h := &host{
-		session: s, name: assigned.Name, stop: stop, crawls: assigned.Crawls,
+		session: s, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
 		room: make(chan struct{}, 1), crawled: make(chan struct{}, 1),
 	}
 	h.source = s.loop.core.NewSource(assigned, h)

@@ -78,10 +78,22 @@ func (r *reader) connect(ctx context.Context) (stream.Attempt, error) {
 	r.status.connect(conn, opened)
 	r.pace = stream.Pace{}
 	alloc := func(size int) []byte { return r.alloc(ctx, size) }
+	err = r.open(ctx, opened)
 	for err == nil {
 		err = r.next(ctx, conn, alloc)
 	}
 	return stream.Attempt{Lasted: time.Since(opened), Advanced: r.passed.Cursor > from}, r.status.disconnect(err)
+}
+
+// open tells the loop of an epoch that begins with the connection.
+func (r *reader) open(ctx context.Context, now time.Time) error {
+	r.tracker.Opened(now.Sub(r.added))
+	position := r.tracker.Position()
+	if position == r.passed {
+		return nil
+	}
+	r.status.frame(position, false, false, now)
+	return r.pass(ctx, &triage.Item{Source: r.source, Read: now, Cost: triage.ItemOverhead, Position: position})
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {

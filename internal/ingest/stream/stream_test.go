@@ -32,6 +32,7 @@ func TestTracker(t *testing.T) {
 	type (
 		dial  int64
 		wait  time.Duration
+		known time.Duration
 		junk  Action
 		frame struct {
 			ev   *event.Event
@@ -57,11 +58,17 @@ func TestTracker(t *testing.T) {
 			dial(9), frame{outdated, Redial}, dial(10), frame{outdated, Skip}, frame{outdated, Skip}, dial(0), frame{outdated, Skip}, frame{old(50), Take},
 		}, 1, 50},
 		"first read is never outdated": {model.StreamPosition{}, []any{dial(0), frame{outdated, Skip}, frame{old(50), Take}}, 0, 50},
-		"live":                         {model.StreamPosition{Cursor: model.Live}, []any{dial(model.Live), frame{old(70), Take}, dial(69)}, 0, 70},
-		"host ignores the cursor":      {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
-		"reset without an error":       {at10, []any{dial(9), frame{fresh(3), Redial}, dial(0)}, 1, 0},
-		"replay in midstream":          {at10, []any{dial(9), frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
-		"seqs swapped":                 {at10, []any{dial(9), frame{old(12), Take}, frame{fresh(11), Take}, wait(time.Hour), frame{fresh(13), Take}}, 0, 13},
+		"new host":                     {model.StreamPosition{}, []any{dial(0), known(time.Second), frame{outdated, Skip}}, 0, 0},
+		"first events aged out":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
+		"first events are kept":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
+		"live, after a break": {model.StreamPosition{Cursor: model.Live}, []any{
+			dial(model.Live), known(time.Second), dial(model.Live), known(time.Hour), frame{old(70), Take}, dial(69), known(time.Hour),
+		}, 1, 70},
+		"live":                    {model.StreamPosition{Cursor: model.Live}, []any{dial(model.Live), frame{old(70), Take}, dial(69)}, 0, 70},
+		"host ignores the cursor": {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
+		"reset without an error":  {at10, []any{dial(9), frame{fresh(3), Redial}, dial(0)}, 1, 0},
+		"replay in midstream":     {at10, []any{dial(9), frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
+		"seqs swapped":            {at10, []any{dial(9), frame{old(12), Take}, frame{fresh(11), Take}, wait(time.Hour), frame{fresh(13), Take}}, 0, 13},
 		"seqs fall for good": {at10, []any{
 			dial(9), frame{old(10), Skip}, frame{fresh(1), Take}, frame{fresh(2), Take}, wait(fallenFor), frame{fresh(3), Take}, frame{fresh(4), Take},
 		}, 1, 4},
@@ -78,6 +85,8 @@ func TestTracker(t *testing.T) {
 				switch step := step.(type) {
 				case dial:
 					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
+				case known:
+					tracker.Opened(time.Duration(step))
 				case wait:
 					now = now.Add(time.Duration(step))
 				case junk:

@@ -18,6 +18,8 @@ const (
 	poisonTries = 3
 	// fallenFor is how long new events may carry old seqs before those are the new numbering.
 	fallenFor = 10 * time.Second
+	// newFor is how long after a host is added it cannot have lost an event that we should have read.
+	newFor = 10 * time.Second
 )
 
 // Action is what to do with a frame.
@@ -50,6 +52,8 @@ type Tracker struct {
 	dialled int64
 	joined  bool // the stream is known to continue ours
 	fallen  time.Time
+	// unwatched: we have no event of the host's yet, and it is not new.
+	unwatched bool
 }
 
 // NewTracker starts from a committed position.
@@ -70,6 +74,15 @@ func (t *Tracker) Dial() int64 {
 	return t.dialled
 }
 
+// Opened says that the connection is open, and how long ago the host was added.
+// With no event to resume from, only its list of repositories shows what it did meanwhile.
+func (t *Tracker) Opened(known time.Duration) {
+	t.unwatched = t.position.Cursor <= 0 && known > newFor
+	if t.unwatched && t.position.Cursor == model.Live {
+		t.position.Epoch++
+	}
+}
+
 // Frame takes the next well-framed message, valid or not.
 func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 	switch {
@@ -79,7 +92,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		}
 		return Redial
 	case ev.Kind == event.Info:
-		if ev.Name == "OutdatedCursor" && !t.joined {
+		if ev.Name == "OutdatedCursor" && (!t.joined || t.unwatched) {
 			return t.outdated()
 		}
 		return Skip
@@ -150,7 +163,7 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 
 func (t *Tracker) moveTo(ev *event.Event) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
-	t.joined, t.expired, t.strikes, t.fallen = true, false, 0, time.Time{}
+	t.joined, t.expired, t.strikes, t.fallen, t.unwatched = true, false, 0, time.Time{}, false
 	if ev.Time.After(t.newest) {
 		t.newest = ev.Time
 	}
@@ -158,7 +171,7 @@ func (t *Tracker) moveTo(ev *event.Event) {
 
 func (t *Tracker) restart() {
 	t.position = model.StreamPosition{Epoch: t.position.Epoch + 1}
-	t.expired, t.strikes = false, 0
+	t.expired, t.strikes, t.unwatched = false, 0, false
 }
 
 // digest is stored with the cursor, so its definition never changes. It leaves
