@@ -7,4 +7,4 @@ relay:
   flags: [--directory-mirror]
 misbehaviour:
   - {kind: huge_repo, size: 2GB, rate: 2, at: 20s, for: 60s}
-expect: {worst_p99: 250ms, settle: 3m}
+expect: {worst_p99: 250ms, settle: 3m, resyncs: 1, memory_growth: 256MB}

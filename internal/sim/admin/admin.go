@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -87,6 +88,35 @@ func (n Node) Cluster(ctx context.Context) (Cluster, error) {
 		err = json.Unmarshal(answer, &cluster)
 	}
 	return cluster, err
+}
+
+// Host is a node's account of a host.
+type Host struct {
+	Hostname    string `json:"hostname"`
+	Status      string `json:"status"`
+	Problem     string `json:"problem"`
+	LastRefusal struct {
+		DID    string `json:"did"`
+		Reason string `json:"reason"`
+	} `json:"lastRefusal"`
+}
+
+// Hosts lists every host that the relay knows.
+func (n Node) Hosts(ctx context.Context) (hosts []Host, err error) {
+	for query := (url.Values{"limit": {"1000"}}); ; {
+		var page struct {
+			Hosts  []Host `json:"hosts"`
+			Cursor string `json:"cursor"`
+		}
+		answer, err := n.call(ctx, lookTimeout, http.MethodGet, "/admin/hosts?"+query.Encode(), nil)
+		if err == nil {
+			err = json.Unmarshal(answer, &page)
+		}
+		if hosts = append(hosts, page.Hosts...); err != nil || page.Cursor == "" {
+			return hosts, err
+		}
+		query.Set("cursor", page.Cursor)
+	}
 }
 
 // Usage is what one process has used.

@@ -92,7 +92,7 @@ type chain struct {
 	synced  uint64
 	visited []uint64
 	status  *delivery
-	// bridged holds the revs that a #sync passed over because a change of identity overtook the first of them.
+	// bridged holds the revs that a #sync passed over because of a change of identity.
 	bridged []revs
 }
 
@@ -179,7 +179,7 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 	})
 	named := a.find(d, func(e *record.Event) bool { return e.CID == d.CID })
 	genuine := a.head.Rev == d.Rev && a.head.CID == d.CID
-	bridges := h.bridges(a, c.rev, d.Rev)
+	bridge, bridges := h.bridge(a, c.rev, d.Rev)
 	switch {
 	case d.Rev < c.rev || d.Rev == c.rev && d.CID != c.cid:
 		h.blame(Chain, a, "the #sync at seq %d goes back to rev %s, after %s", d.Seq, tid(d.Rev), tid(c.rev))
@@ -197,7 +197,7 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 		h.blame(Resync, a, "seq %d is a #sync that nothing called for", d.Seq)
 	}
 	if bridges {
-		c.bridged = append(c.bridged, revs{c.rev, d.Rev})
+		c.bridged = append(c.bridged, bridge)
 	}
 	c.moveTo(d)
 	c.synced = d.Rev

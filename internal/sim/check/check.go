@@ -30,6 +30,8 @@ const (
 	Resync     Rule = "needless resync"
 	Stuck      Rule = "account not at its host's head"
 	Recovery   Rule = "no recovery from a fault"
+	Bounds     Rule = "over a limit of the scenario"
+	HostStatus Rule = "wrong host status"
 	InvalidRun Rule = "invalid run"
 )
 
@@ -86,6 +88,8 @@ type Input struct {
 	Outages []consumer.Span
 	// Censuses are in order of time.
 	Censuses []Census
+	// Memory holds the resident bytes of the largest node, by Unix second.
+	Memory map[int64]int64
 	// Disturbed says that nodes may have failed, and so cut connections without a word.
 	Disturbed bool
 	Scenario  *scenario.Scenario
@@ -105,6 +109,7 @@ func Judge(in Input, findings *Findings) Measures {
 	m := h.measure()
 	h.judgeLatency("p99", m.All.P99, m.Small.P99, in.Scenario.Expect.P99)
 	h.judgeLatency("worst-10s p99", m.All.WorstP99, m.Small.WorstP99, in.Scenario.Expect.WorstP99)
+	h.judgeLimits(m)
 	return m
 }
 

@@ -195,6 +195,11 @@ func TestAMoveExcusesOnlyWhatItOvertook(t *testing.T) {
 		"a #sync that skips nothing": {func(w *world) { w.feed = slices.Insert(w.feed, last+1, w.sync(w.feed[last])) }, []check.Rule{check.Resync}},
 		"a second #sync":             {func(w *world) { resync(last+5, last+5)(w); resync(last, last)(w) }, needless},
 		"a break with no #sync":      {func(w *world) { w.feed = slices.Delete(w.feed, last, last+1) }, []check.Rule{check.Chain}},
+		"the old host, unknowingly": {func(w *world) {
+			w.ledger.Cutoffs[0].Blind, w.ledger.Events[last+1].Verdict = true, record.May
+			resync(last+2, last+3)(w)
+		}, nil},
+		"the new host, the directory down": {func(w *world) { w.ledger.Cutoffs[0].Blind = true; resync(last+2, last+3)(w) }, needless},
 		"a move during an outage": {func(w *world) {
 			w.outages = []consumer.Span{{From: start + 5e6, To: start + 12e6}}
 			resync(5, last)(w)

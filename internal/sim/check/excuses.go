@@ -29,21 +29,31 @@ func (h *history) excused(a *account, e *record.Event, c *chain) bool {
 		h.cutOff(a, e)
 }
 
-// bridges reports whether a #sync from one rev to another passes over commits of which the first was cut off.
-func (h *history) bridges(a *account, from, to uint64) bool {
+// bridge returns the revs that a #sync from one rev to another accounts for, if a change of identity called for it.
+// Either the change overtook the next commit, or the relay could not know of it, and followed the old host on.
+func (h *history) bridge(a *account, from, to uint64) (revs, bool) {
 	next := slices.IndexFunc(a.sent, func(e *record.Event) bool {
 		return e.Kind == record.Commit && e.Verdict == record.Must && revs{from, to}.hold(e.Rev)
 	})
-	return next >= 0 && h.cutOff(a, a.sent[next])
+	stray := slices.ContainsFunc(a.sent, func(e *record.Event) bool {
+		return e.Kind == record.Commit && e.Verdict == record.May && e.Rev == from
+	})
+	for _, c := range slices.Backward(a.cutoffs) {
+		if stray && c.Blind && c.Through < from {
+			return revs{c.Through, to}, true
+		}
+	}
+	return revs{from, to}, next >= 0 && h.cutOff(a, a.sent[next])
 }
 
 // cutOff reports whether a commit was still on its way when it could no longer be relayed. A change of identity may
-// overtake a commit for as long as the relay has to deliver it. What a host erases, a running relay has already read.
+// overtake a commit for as long as the relay has to deliver it, or to wait for the directory.
+// What a host erases, a running relay has already read.
 func (h *history) cutOff(a *account, e *record.Event) bool {
 	due := h.scheduled(e)
 	return slices.ContainsFunc(a.cutoffs, func(c record.Cutoff) bool {
 		at := c.At - h.HostClocks[e.Host]
 		wasDown := slices.ContainsFunc(h.Outages, func(o consumer.Span) bool { return o.From-inFlight <= due && at < o.To+inFlight })
-		return revs{c.After, c.Through}.hold(e.Rev) && (wasDown || !c.Erased && at-due < inFlight)
+		return revs{c.After, c.Through}.hold(e.Rev) && (wasDown || c.Blind || !c.Erased && at-due < inFlight)
 	})
 }

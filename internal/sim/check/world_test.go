@@ -37,6 +37,7 @@ type world struct {
 	delay    func(i int) time.Duration
 	outages  []consumer.Span
 	censuses []check.Census
+	memory   map[int64]int64
 
 	hostClock, consumerClock int64
 }
@@ -129,7 +130,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Censuses: w.censuses, Scenario: w.scenario,
+		Start: start, Outages: w.outages, Censuses: w.censuses, Memory: w.memory, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

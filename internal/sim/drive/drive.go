@@ -60,6 +60,7 @@ type run struct {
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census
+	hostReports    map[string]check.HostReport
 	// These readings are taken at the edges of the backlog's drain and of the load.
 	beforeCrawl, beforeLoad, afterLoad reading
 
@@ -73,7 +74,7 @@ func Run(ctx context.Context, opts Options) (*report.Report, error) {
 		return nil, errors.New("the scenario has faults, which need a relay that driftsim launches; pass --relay-bin, or --no-faults")
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	r := &run{Options: opts, abort: abort}
+	r := &run{Options: opts, abort: abort, hostReports: map[string]check.HostReport{}}
 	defer func() {
 		abort(nil)
 		for _, cleanUp := range slices.Backward(r.cleanUps) {

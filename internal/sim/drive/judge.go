@@ -40,6 +40,8 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	if err := r.fetchLedgers(ctx, &in); err != nil {
 		return nil, err
 	}
+	in.Memory = r.meter.bySecond()
+	r.judgeHostStatus(ctx, in.Ledger)
 	consumers := slices.Concat(pools...)
 	replays, probes := r.replay(ctx, consumers)
 	in.Records, in.Outages, in.Censuses = slices.Concat(consumers, replays, probes), r.outages(consumers), r.censuses

@@ -186,6 +186,7 @@ func (r *run) watch(ctx context.Context) error {
 			float64(now.sent.Commits-before.sent.Commits)/seconds, float64(now.commits-before.commits)/seconds,
 			now.latency(50), now.latency(99), now.sent.Connected)
 		before = now
+		r.askHostStatus(ctx)
 	}
 	return nil
 }

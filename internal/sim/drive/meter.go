@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -70,6 +71,12 @@ func (m *meter) peaks() []int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.peak)
+}
+
+func (m *meter) bySecond() map[int64]int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.largest)
 }
 
 // largestBetween returns the most memory that one node had between two Unix seconds.

@@ -88,6 +88,8 @@ type Cutoff struct {
 	At int64
 	// Erased says that their host went back to a backup. Otherwise the directory replaced their host or key.
 	Erased bool
+	// Blind says that a relay may have been unable to reach the directory at the time.
+	Blind bool
 }
 
 // Host is one simulated host.

@@ -96,6 +96,18 @@ type Expect struct {
 	Replays int `yaml:"replays"`
 	// Outage says that someone else stops the whole relay once during the run.
 	Outage bool `yaml:"outage"`
+	// ConnectWithin and CaughtUpP99 limit the recovery from each total outage.
+	ConnectWithin time.Duration `yaml:"connect_within"`
+	CaughtUpP99   time.Duration `yaml:"caught_up_p99"`
+	// Resyncs is the most #sync events of the relay's own.
+	Resyncs int `yaml:"resyncs"`
+	// Memory limits each node. MemoryGrowth limits the largest one's rise from the first misbehaviour on.
+	Memory       Bytes `yaml:"memory"`
+	MemoryGrowth Bytes `yaml:"memory_growth"`
+	// KnownIdentities says that the relay has imported the directory, and needs no lookup for an account that is well.
+	KnownIdentities bool `yaml:"known_identities"`
+	// HostStatus has the relay's own account of each host judged.
+	HostStatus bool `yaml:"host_status"`
 }
 
 func defaultRun() Run {
@@ -112,6 +124,9 @@ func (s *Scenario) validateRun() error {
 		within("relay.retention", s.Relay.Retention, time.Second, 365*24*time.Hour),
 		within("expect.p99", s.Expect.P99, 0, time.Hour),
 		within("expect.worst_p99", s.Expect.WorstP99, 0, time.Hour),
+		within("expect.connect_within", s.Expect.ConnectWithin, 0, time.Hour),
+		within("expect.caught_up_p99", s.Expect.CaughtUpP99, 0, time.Hour),
+		within("expect.resyncs", s.Expect.Resyncs, 0, 1<<30),
 		within("expect.settle", s.Expect.Settle, time.Second, maxDuration),
 		within("expect.replays", s.Expect.Replays, 0, 1000),
 	}

@@ -43,7 +43,7 @@ func (a *actor) publish(host string, last mst.TID) (wait func()) {
 	go func() {
 		defer close(done)
 		err = a.stage.Publish(a.ctx, plc.Identity{DID: r.DID, Key: r.Key, Host: host})
-		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro()})
+		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro(), Blind: a.afterChange() == record.May})
 	}()
 	select {
 	case <-done:
