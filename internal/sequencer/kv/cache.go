@@ -104,7 +104,7 @@ func (c *Cache) Get(dst, key []byte) (value []byte, found bool) {
 	return append(dst, at.row.data[at.row.keyLength:at.row.total]...), true
 }
 
-// Set takes a row of the write that is about to commit.
+// Set takes a row of the write that commits next.
 func (c *Cache) Set(key, value []byte) {
 	at := c.seek(key)
 	defer at.Unlock()

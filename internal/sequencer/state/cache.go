@@ -18,7 +18,7 @@ const (
 	memoryShare   = 6
 	maxCacheBytes = 6 << 30
 	cacheGrain    = 256
-	usualRowBytes = 240
+	usualRowBytes = 208
 	// diskReaders is above the number of cores, because a cold read waits for the disk.
 	diskReaders = 64
 )
@@ -67,6 +67,9 @@ func (m *Machine) readAccounts(dids []string) ([]account, error) {
 
 func (m *Machine) readStored(did string, a *account) error {
 	key, moment := accountTable.byName(did), m.cache.Moment()
+	if row := m.unflushed.get(did); row != nil {
+		return a.decode(row)
+	}
 	return m.db.Get(key, func(row []byte) error {
 		m.cache.Offer(key, row, moment)
 		return a.decode(row)
@@ -102,22 +105,24 @@ func (m *Machine) account(did string) open {
 	return open{m.opened[did], did}
 }
 
-// storeAccounts writes in key order, which the store takes fastest.
-func (m *Machine) storeAccounts() {
-	dids := slices.Sorted(maps.Keys(m.dirty.accounts))
-	rows := make([]struct{ key, value []byte }, len(dids))
+// shareAccounts encodes the changed accounts for queries, the next Apply and the next flush.
+func (m *Machine) shareAccounts() {
+	dids := slices.AppendSeq(make([]string, 0, len(m.dirty.accounts)), maps.Keys(m.dirty.accounts))
+	rows := make([][]byte, len(dids))
 	_ = inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) error {
+		var key []byte
 		buffer := make([]byte, 0, (to-from)*usualRowBytes)
 		for i := from; i < to; i++ {
-			key := accountTable.appendName(buffer[len(buffer):], dids[i])
-			buffer = m.dirty.accounts[dids[i]].appendTo(key)
-			rows[i].key, rows[i].value = key, buffer[len(key):]
-			m.cache.Set(rows[i].key, rows[i].value)
+			key, buffer = accountTable.appendName(key[:0], dids[i]), m.dirty.accounts[dids[i]].appendTo(buffer[len(buffer):])
+			m.cache.Set(key, buffer)
+			rows[i] = buffer
 		}
 		return nil
 	})
-	for _, row := range rows {
-		m.write.Blind.Set(row.key, row.value)
+	m.unflushed.Lock()
+	defer m.unflushed.Unlock()
+	for i, did := range dids {
+		m.unflushed.rows[did] = rows[i]
 	}
 }
 

@@ -118,6 +118,7 @@ func TestSealedOrderRecordsAreFoundByTheirChunk(t *testing.T) {
 	}
 	chunk := Chunk{Last: 2, Location: model.Location{Extent: r.must(Command{OpenExtent: &OpenExtent{Node: node}}).Extent.ID, Length: 9}}
 	r.must(Command{SealOrder: &chunk})
+	require.NoError(t, r.flush())
 	require.NoError(t, r.load()) // forgets the records in memory
 	_, _, found, err := r.Order(1, 10)
 	require.NoError(t, err)

@@ -26,9 +26,10 @@ import (
 
 // Machine implements consensus.Machine. Its queries are safe for concurrent use.
 type Machine struct {
-	db      *kv.DB
-	cache   *kv.Cache
-	summary atomic.Pointer[Summary]
+	db        *kv.DB
+	cache     *kv.Cache
+	unflushed unflushed
+	summary   atomic.Pointer[Summary]
 
 	mu       sync.RWMutex
 	totals   totals
@@ -41,23 +42,16 @@ type Machine struct {
 	tail     []model.OrderRecord // the newest records, for live readers
 	verdicts map[model.Verdict]uint64
 
+	write      *kv.Write // nil if the store is up to date
+	writeBytes int
+	dirty      dirtyRows
+	failure    error // the first read or write that failed; it stops the node
+
 	// The rest belongs to the goroutine that applies.
-	opened     map[string]*account // by the current write
+	opened     map[string]*account // by the current Apply
 	preloading preloading
 	at         time.Time // of the command being applied
-	write      *kv.Write
 	growing    model.OrderRecord
-	dirty      dirtyRows
-	failure    error // the first read that failed; it stops the node
-}
-
-// dirtyRows names what the current write must store when it ends.
-type dirtyRows struct {
-	accounts           map[string]*account
-	settings, progress map[*hostRow]bool
-	extents            map[model.ExtentID]bool
-	nodes              map[model.NodeID]bool
-	policy             bool
 }
 
 // Open opens or creates the state in dir.
@@ -71,6 +65,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 		return nil, errors.Join(err, cache.Close())
 	}
 	m := &Machine{db: db, cache: cache, verdicts: map[model.Verdict]uint64{}}
+	m.unflushed.rows = map[string][]byte{}
 	m.dirty = dirtyRows{
 		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
 		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},
@@ -84,7 +79,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 // Close makes the state durable and releases it.
 func (m *Machine) Close() error {
 	m.preloading.end()
-	return errors.Join(m.db.Close(), m.cache.Close())
+	return errors.Join(m.flush(), m.db.Close(), m.cache.Close())
 }
 
 // Applied is the index of the last entry applied.
@@ -105,12 +100,14 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.write = m.db.Begin()
+	if m.write == nil {
+		m.write = m.db.Begin()
+	}
 	if m.totals.Applied == 0 {
 		m.write.Blind.Set(versionTable.key(), codec.Marshal(formatVersion))
 	}
 	for i, c := range commands {
-		m.totals.Applied = entries[i].Index
+		m.totals.Applied, m.writeBytes = entries[i].Index, m.writeBytes+len(entries[i].Data)
 		if c != nil {
 			c.Result = m.execute(c)
 			m.endRecord()
@@ -119,12 +116,11 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 	if m.failure != nil {
 		return m.failure
 	}
-	m.storeDirty()
-	if err := m.write.Commit(); err != nil {
-		return err
-	}
-	m.cache.Committed()
+	m.shareAccounts()
 	m.publish()
+	if len(m.unflushed.rows) >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
+		return m.endWrite()
+	}
 	return nil
 }
 
@@ -142,37 +138,6 @@ func decodeAll(entries []consensus.Entry) ([]*Command, error) {
 	})
 }
 
-func (m *Machine) storeDirty() {
-	w, dirty := m.write.Blind, &m.dirty
-	w.Set(totalsTable.key(), codec.Marshal(&m.totals))
-	if dirty.policy {
-		w.Set(policyTable.key(), codec.Marshal(&m.policy))
-	}
-	m.storeAccounts()
-	for h := range dirty.settings {
-		w.Set(hostTable.byNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
-	}
-	for h := range dirty.progress {
-		w.Set(progressTable.byNumber(uint64(h.ID)), codec.Marshal(&h.hostProgress))
-	}
-	storeRows(w, extentTable, m.extents, dirty.extents)
-	storeRows(w, nodeTable, m.nodes, dirty.nodes)
-	dirty.policy = false
-	clear(dirty.settings)
-	clear(dirty.progress)
-}
-
-func storeRows[ID ~uint64, Row any](w kv.Changes, t table, rows map[ID]*Row, dirty map[ID]bool) {
-	for id := range dirty {
-		if row := rows[id]; row != nil {
-			w.Set(t.byNumber(uint64(id)), codec.Marshal(row))
-		} else {
-			w.Delete(t.byNumber(uint64(id)))
-		}
-	}
-	clear(dirty)
-}
-
 // check keeps the rules free of error paths: after a failed read the write is thrown away.
 func (m *Machine) check(err error) {
 	if m.failure == nil {
@@ -183,7 +148,7 @@ func (m *Machine) check(err error) {
 // Sync makes the state durable up to the index that it returns.
 func (m *Machine) Sync() (uint64, error) {
 	applied := m.Applied()
-	return applied, m.db.Sync()
+	return applied, errors.Join(m.flush(), m.db.Sync())
 }
 
 type snapshot struct {
@@ -195,6 +160,9 @@ func (s snapshot) Index() uint64 { return s.index }
 
 // Snapshot captures the state.
 func (m *Machine) Snapshot() (consensus.Snapshot, error) {
+	if err := m.flush(); err != nil {
+		return nil, err
+	}
 	image, err := m.db.Image()
 	if err != nil {
 		return nil, err
@@ -208,6 +176,9 @@ func (m *Machine) Snapshot() (consensus.Snapshot, error) {
 
 // Restore replaces the state with a snapshot's.
 func (m *Machine) Restore(r io.Reader) error {
+	if err := m.flush(); err != nil {
+		return err
+	}
 	if err := m.db.Restore(r); err != nil {
 		return err
 	}

@@ -107,12 +107,16 @@ func (m *Machine) tick(t *Tick) {
 // Below Bounds.Trimmed it returns neither.
 func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
 	m.mu.RLock()
-	defer m.mu.RUnlock()
-	bounds = m.bounds()
-	switch {
-	case after < bounds.Trimmed || after >= bounds.Head:
-	case len(m.tail) > 0 && after >= m.tail[0].First-1:
-		records = RecordsAfter(m.tail, after, limit)
+	bounds, records, ok := m.recentOrder(after, limit)
+	m.mu.RUnlock()
+	if ok {
+		return bounds, records, nil, nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	bounds, records, ok = m.recentOrder(after, limit)
+	switch err = m.endWrite(); {
+	case ok || err != nil:
 	case after < m.totals.SealedThrough:
 		err = eachRow(m.db.Reader, chunkTable.key(), number(uint64(after+1)), func(_ []byte, c *Chunk) bool {
 			chunk = c
@@ -125,6 +129,17 @@ func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, reco
 		})
 	}
 	return bounds, records, chunk, err
+}
+
+// recentOrder answers for Order where that needs no read from the store.
+func (m *Machine) recentOrder(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, ok bool) {
+	switch bounds = m.bounds(); {
+	case after < bounds.Trimmed || after >= bounds.Head:
+		return bounds, nil, true
+	case len(m.tail) > 0 && after >= m.tail[0].First-1:
+		return bounds, RecordsAfter(m.tail, after, limit), true
+	}
+	return bounds, nil, false
 }
 
 // RecordsAfter returns up to limit of the records, from the one that holds the first seq above after.

@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
-// Accounts are read without the machine's lock, so these queries never hold up Apply.
+// Accounts are read without the machine's lock, so these queries hold up Apply for a flush at most.
 
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
@@ -22,6 +22,9 @@ const maxSkipped = 20_000
 
 // ListAccounts pages through the accounts that have a head, by DID.
 func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error) {
+	if err := m.flush(); err != nil {
+		return nil, err
+	}
 	reply, skipped := new(control.AccountPage), 0
 	return reply, m.db.Scan(accountTable.key(), justAfter(page.After), func(did, value []byte) (bool, error) {
 		var a account
@@ -60,6 +63,9 @@ func (m *Machine) Takedowns(page *control.Page) (*control.AccountPage, error) {
 // indexed reads a page of the accounts whose DIDs follow prefix in an index.
 func (m *Machine) indexed(prefix []byte, page *control.Page) (*control.AccountPage, error) {
 	reply := new(control.AccountPage)
+	if err := m.flush(); err != nil {
+		return reply, err
+	}
 	var dids []string
 	err := m.db.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
 		if dids = append(dids, string(did)); len(dids) >= page.Limit {

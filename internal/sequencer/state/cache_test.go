@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/control"
 )
 
 var plcDigits = base32.NewEncoding(plcAlphabet)
@@ -37,4 +39,17 @@ func TestPreloadFillsTheCacheAndHidesNoWrite(t *testing.T) {
 		require.True(t, cached, did)
 		require.Equal(t, head(max(1, revs[did])), r.get(did).Head)
 	}
+}
+
+func TestUnflushedRowsAreSeenEvenIfTheCacheCannotHoldThem(t *testing.T) {
+	r, did := newRig(t), "did:web:"+strings.Repeat("a", 250)
+	r.resolve(did, hostA, key1)
+	r.submit(r.commit(did, 0, 1))
+	r.submit(r.commit(did, 1, 2))
+	require.NotNil(t, r.write, "nothing has been flushed")
+	require.Equal(t, head(2), r.get(did).Head)
+	page, err := r.ListAccounts(&control.Page{Limit: 10})
+	require.NoError(t, err)
+	require.Len(t, page.Accounts, 1)
+	require.Equal(t, r.get(did), page.Accounts[0])
 }
