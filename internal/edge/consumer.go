@@ -52,7 +52,7 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	if err := c.seek(bounds); err != nil {
 		return err
 	}
-	c.reader = c.edge.feed.Join(bounds.Head, block.CoverOf(c.shard))
+	c.reader = c.edge.feed.Join(bounds.Head, model.CoverOf(c.shard))
 	defer c.reader.Close()
 	c.batch = block.Batch{Shard: c.shard, Limit: c.socket.Appetite()}
 	c.started.Store(true)

@@ -97,7 +97,7 @@ type fakeStores struct {
 	broken atomic.Bool
 }
 
-func (s *fakeStores) Read(_ context.Context, _ []model.NodeID, locations []model.Location, _ rpc.Lane) ([][]byte, error) {
+func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations []model.Location, cover model.Cover, _ rpc.Lane) ([][]byte, error) {
 	s.reads.Add(1)
 	s.log.payloadReads.Add(1)
 	s.log.mu.Lock()
@@ -110,8 +110,12 @@ func (s *fakeStores) Read(_ context.Context, _ []model.NodeID, locations []model
 		if s.broken.Load() || s.log.payloads[at] == nil {
 			return nil, errors.New("no store has the record")
 		}
-		s.log.payloadBytes.Add(int64(at.Length))
-		payloads = append(payloads, s.log.payloads[at])
+		payload := s.log.payloads[at]
+		if len(cover) > 0 {
+			payload, _ = payload.Narrow(cover)
+		}
+		s.log.payloadBytes.Add(int64(len(payload)))
+		payloads = append(payloads, payload)
 	}
 	return payloads, nil
 }

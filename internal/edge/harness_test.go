@@ -19,7 +19,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 )
@@ -93,7 +92,7 @@ type client struct {
 	log    *fakeLog
 	conn   net.Conn
 	input  io.Reader
-	shard  block.Shard
+	shard  model.Shard
 	cursor model.Seq
 }
 

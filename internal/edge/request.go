@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/model"
 )
 
@@ -21,7 +20,7 @@ const (
 // subscription is what a consumer asked for.
 type subscription struct {
 	cursor model.Seq
-	shard  block.Shard
+	shard  model.Shard
 }
 
 // refusal is an answer in place of the upgrade.
@@ -80,7 +79,7 @@ func parseQuery(raw string) (subscription, *refusal) {
 		sub.cursor = model.Seq(cursor)
 	}
 	if query.Has("shard") {
-		if sub.shard, err = block.ParseShard(query.Get("shard")); err != nil {
+		if sub.shard, err = model.ParseShard(query.Get("shard")); err != nil {
 			return sub, invalid("%v", err)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/edge/block"
+	"driftwood.example/driftwood/internal/model"
 )
 
 func TestLiveAndReplayGiveTheSameBytes(t *testing.T) {
@@ -66,7 +66,7 @@ func TestShardsSplitTheFeed(t *testing.T) {
 		var parts []*client
 		for i := range uint32(3) {
 			c := e.connect(t, fmt.Sprintf("cursor=0&shard=%d/3", i), 0)
-			c.shard, parts = block.Shard{Index: i, Of: 3}, append(parts, c)
+			c.shard, parts = model.Shard{Index: i, Of: 3}, append(parts, c)
 			c.expectAll()
 		}
 		e.log.addUneven(100)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -58,24 +59,26 @@ func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
 
 func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	t.Parallel()
-	child := startTree(t, 4)[3]
-	quarter := child.connect(t, "shard=1/4", 0)
-	quarter.shard = block.Shard{Index: 1, Of: 4}
+	edges := startTree(t, 4)
+	child := edges[3]
+	quarter, third := child.connect(t, "shard=1/4", 0), child.connect(t, "shard=1/3", 0)
+	quarter.shard, third.shard = model.Shard{Index: 1, Of: 4}, model.Shard{Index: 1, Of: 3}
+	require.Eventually(t, func() bool { return child.follows(edges[0]) }, deadline, poll)
 	child.log.add(20, 20, 1000)
 	quarter.expectAll()
 
-	received, reader := 0, child.feed.Join(0, block.Cover{quarter.shard})
+	received, reader := 0, child.feed.Join(0, model.Cover{quarter.shard})
 	defer reader.Close()
 	_, err := reader.Read(t.Context(), 0, func(b *block.Block) bool { received += len(b.Events); return true })
 	require.NoError(t, err)
-	require.InDelta(t, 100, received, 80)
+	require.InDelta(t, 200, received, 100)
 	require.Zero(t, child.stores.reads.Load())
 
 	half, whole := child.connect(t, "cursor=7&shard=0/2", 7), child.connect(t, "cursor=0", 0)
-	half.shard = block.Shard{Index: 0, Of: 2}
+	half.shard = model.Shard{Index: 0, Of: 2}
 	for range 5 {
 		child.log.addUneven(20)
-		for _, c := range []*client{quarter, half, whole} {
+		for _, c := range []*client{quarter, third, half, whole} {
 			c.expectAll()
 		}
 	}
@@ -85,6 +88,34 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 		whole.expectAll()
 		return child.stores.reads.Load() == reads
 	}, deadline, poll)
+}
+
+func TestEdgesThatServeOneShardEachReadTheFeedOnceBetweenThem(t *testing.T) {
+	t.Parallel()
+	const shards = 8
+	edges := startTree(t, 16)
+	log := edges[0].log
+	log.addUneven(100) // for history
+	var clients []*client
+	for i, e := range edges[len(edges)-shards:] {
+		c := e.connect(t, fmt.Sprintf("cursor=0&shard=%d/%d", i, shards), 0)
+		c.shard = model.Shard{Index: uint32(i), Of: shards}
+		clients = append(clients, c)
+	}
+	for range 2 {
+		for _, c := range clients {
+			c.expectAll()
+		}
+		log.addUneven(100)
+	}
+	size := 0
+	for _, ev := range log.since(0) {
+		size += len(ev.frame())
+	}
+	require.Less(t, log.payloadBytes.Load(), int64(size)*3/2)
+	for _, e := range edges[:len(edges)-shards] {
+		require.False(t, e.feed.Check(time.Now()).Running, "an edge without consumers carries nothing")
+	}
 }
 
 // parentFaults break a parent while the leader still lists it as up.

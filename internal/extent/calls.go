@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"driftwood.example/driftwood/internal/model"
@@ -56,6 +58,7 @@ type ReadRequest struct {
 	Extent model.ExtentID
 	Offset uint32
 	Limit  uint32
+	Cover  model.Cover `cbor:",omitempty"` // the events wanted, if not all
 }
 
 // ReadReply holds whole records with their headers: at least one, whatever the
@@ -65,6 +68,32 @@ type ReadReply struct {
 	// A live read of records that are still in memory gets their Count Payloads instead.
 	Count    int
 	Payloads [][]byte `cbor:"-"`
+	// Wholes is set if the Payloads are narrowed, and tells what each was cut from.
+	Wholes []model.Location `cbor:",omitempty"`
+}
+
+// Narrow answers a request for some shards, given the answer for all of them.
+// The reader cannot check what it is not sent, so the store sums the very bytes
+// that it cuts from, and the reader compares that with the order record.
+func (r *ReadReply) Narrow(request *ReadRequest) (*ReadReply, error) {
+	if len(request.Cover) == 0 {
+		return r, nil
+	}
+	wholes := r.Payloads
+	for rest := r.Records; len(rest) > 0; {
+		end := HeaderSize + binary.LittleEndian.Uint32(rest)
+		wholes, rest = append(wholes, rest[HeaderSize:end]), rest[end:]
+	}
+	reply, offset := &ReadReply{Count: len(wholes)}, request.Offset
+	for _, whole := range wholes {
+		narrow, err := model.Payload(whole).Narrow(request.Cover)
+		if err != nil {
+			return nil, fmt.Errorf("extent %d at offset %d: %w", request.Extent, offset, err)
+		}
+		at := model.Location{Extent: request.Extent, Offset: offset, Length: HeaderSize + uint32(len(whole)), Checksum: Checksum(whole)}
+		reply.Payloads, reply.Wholes, offset = append(reply.Payloads, narrow), append(reply.Wholes, at), at.End()
+	}
+	return reply, nil
 }
 
 // Attachments implements rpc.Attached.
@@ -82,6 +111,10 @@ func (r *ReadReply) Attachments() []*[]byte {
 // next splits off the payload of the first record, which should be at a location.
 func (r *ReadReply) next(at model.Location) (payload []byte, ok bool) {
 	switch {
+	case len(r.Wholes) > 0 && len(r.Payloads) > 0:
+		payload, ok = r.Payloads[0], r.Wholes[0] == at
+		r.Payloads, r.Wholes = r.Payloads[1:], r.Wholes[1:]
+		return payload, ok
 	case len(r.Payloads) > 0:
 		payload, r.Payloads = r.Payloads[0], r.Payloads[1:]
 	case len(r.Records) >= int(at.Length):

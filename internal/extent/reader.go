@@ -36,6 +36,11 @@ func NewReader(net *rpc.Network, cluster Cluster) *Reader {
 // Adjacent ones are fetched together, and their payloads share memory. It fails
 // once every store has failed for some record; the caller may try again.
 func (r *Reader) Read(ctx context.Context, stores []model.NodeID, locs []model.Location, lane rpc.Lane) ([][]byte, error) {
+	return r.ReadShards(ctx, stores, locs, nil, lane)
+}
+
+// ReadShards is Read, with each payload narrowed to a cover before it is sent.
+func (r *Reader) ReadShards(ctx context.Context, stores []model.NodeID, locs []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error) {
 	for _, at := range locs {
 		if at.Extent != locs[0].Extent || at.Length <= HeaderSize || at.Length > HeaderSize+MaxPayload {
 			return nil, fmt.Errorf("%+v is not the location of a record in extent %d", at, locs[0].Extent)
@@ -43,7 +48,7 @@ func (r *Reader) Read(ctx context.Context, stores []model.NodeID, locs []model.L
 	}
 	payloads := make([][]byte, len(locs))
 	if adjacent(locs) == len(locs) { // as for nearly every live read
-		if err := r.readRun(ctx, stores, locs, payloads, lane); err != nil {
+		if err := r.readRun(ctx, stores, locs, payloads, cover, lane); err != nil {
 			return nil, err
 		}
 		return payloads, nil
@@ -53,7 +58,7 @@ func (r *Reader) Read(ctx context.Context, stores []model.NodeID, locs []model.L
 	for start := 0; start < len(locs); {
 		n := adjacent(locs[start:])
 		run, into := locs[start:start+n], payloads[start:start+n]
-		group.Go(func() error { return r.readRun(ctx, stores, run, into, lane) })
+		group.Go(func() error { return r.readRun(ctx, stores, run, into, cover, lane) })
 		start += n
 	}
 	if err := group.Wait(); err != nil {
@@ -73,9 +78,9 @@ func adjacent(locs []model.Location) int {
 
 // readRun takes from each answer as many records as it has, so that copies which
 // are damaged in different places still add up.
-func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model.Location, into [][]byte, lane rpc.Lane) error {
+func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model.Location, into [][]byte, cover model.Cover, lane rpc.Lane) error {
 	for len(run) > 0 {
-		request := ReadRequest{Extent: run[0].Extent, Offset: run[0].Offset, Limit: run[len(run)-1].End() - run[0].Offset}
+		request := ReadRequest{Extent: run[0].Extent, Offset: run[0].Offset, Limit: run[len(run)-1].End() - run[0].Offset, Cover: cover}
 		n := 0
 		err := r.fetch(ctx, stores, request, lane, func(reply ReadReply) bool {
 			n = unpack(reply, run, into)

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -52,4 +53,24 @@ func (p Payload) Next() (StoredEvent, Payload, error) {
 		return StoredEvent{}, nil, ErrBadPayload
 	}
 	return StoredEvent{Before: body[:slot], After: body[slot:length], ShardKey: binary.LittleEndian.Uint32(p[8:])}, body[length:], nil
+}
+
+// Narrow returns a copy in which the events outside a cover have no frame. They
+// keep their places and their shard keys, so order records fit it as before.
+func (p Payload) Narrow(cover Cover) (Payload, error) {
+	var parts [][]byte
+	var empty [payloadHeader - 4]byte
+	for len(p) > 0 {
+		stored, rest, err := p.Next()
+		if err != nil {
+			return nil, err
+		}
+		if cover.Has(stored.ShardKey) {
+			parts = append(parts, p[:len(p)-len(rest)])
+		} else {
+			parts = append(parts, empty[:], p[len(empty):payloadHeader])
+		}
+		p = rest
+	}
+	return bytes.Join(parts, nil), nil
 }

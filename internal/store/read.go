@@ -14,9 +14,13 @@ const bulkReads = 2
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
 	if payloads, length := s.recent.find(request); length > 0 && s.accept(request.Store) == nil {
 		s.metrics.read.WithLabelValues("live").Add(float64(length))
-		return &extent.ReadReply{Count: len(payloads), Payloads: payloads}, nil
+		return (&extent.ReadReply{Count: len(payloads), Payloads: payloads}).Narrow(request)
 	}
-	return s.read(request, disk.Cached, "live")
+	reply, err := s.read(request, disk.Cached, "live")
+	if err != nil {
+		return nil, err
+	}
+	return reply.Narrow(request)
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
@@ -31,7 +35,10 @@ func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) 
 		}
 		return len(reply.Records), nil
 	})
-	return reply, err
+	if err != nil {
+		return nil, err
+	}
+	return reply.Narrow(request)
 }
 
 func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {

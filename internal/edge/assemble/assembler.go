@@ -25,9 +25,10 @@ const (
 // ErrTrimmed means that the next events have expired.
 var ErrTrimmed = rpc.NewError("the events have expired")
 
-// Payloads reads records of one extent, given in rising order.
+// Payloads reads records of one extent, given in rising order. It may leave
+// out the frames of events outside the cover.
 type Payloads interface {
-	Read(ctx context.Context, stores []model.NodeID, locations []model.Location, lane rpc.Lane) ([][]byte, error)
+	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error)
 }
 
 // Assembler reads the order log and the stores. It is safe for concurrent use.
@@ -52,8 +53,9 @@ func (a *Assembler) Order(ctx context.Context, request control.OrderRequest) (*c
 	return reply, err
 }
 
-// Build reads a plan's payloads, from all their extents at once, and frames them.
-func (a *Assembler) Build(ctx context.Context, plan Plan, lane rpc.Lane) (*block.Block, error) {
+// Build reads a plan's payloads, from all their extents at once, and frames the
+// events in the cover.
+func (a *Assembler) Build(ctx context.Context, plan Plan, cover model.Cover, lane rpc.Lane) (*block.Block, error) {
 	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
 	reads, ctx := errgroup.WithContext(ctx)
@@ -62,7 +64,7 @@ func (a *Assembler) Build(ctx context.Context, plan Plan, lane rpc.Lane) (*block
 	payloads := make(map[model.Location]model.Payload, len(plan.Records))
 	for extent, locations := range byExtent(plan) {
 		reads.Go(func() error {
-			read, err := a.Payloads.Read(ctx, plan.Stores[extent], locations, lane)
+			read, err := a.Payloads.ReadShards(ctx, plan.Stores[extent], locations, cover, lane)
 			if err != nil {
 				return fmt.Errorf("reading extent %d: %w", extent, err)
 			}
@@ -77,7 +79,7 @@ func (a *Assembler) Build(ctx context.Context, plan Plan, lane rpc.Lane) (*block
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	return frame(plan, payloads)
+	return frame(plan, cover, payloads)
 }
 
 // byExtent lists each location that a plan needs once, in rising order.

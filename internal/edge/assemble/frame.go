@@ -3,6 +3,7 @@ package assemble
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"github.com/gobwas/ws"
 
@@ -12,17 +13,21 @@ import (
 )
 
 // frame builds a plan's block. It copies each payload byte once.
-func frame(plan Plan, payloads map[model.Location]model.Payload) (*block.Block, error) {
+func frame(plan Plan, cover model.Cover, payloads map[model.Location]model.Payload) (*block.Block, error) {
 	count := 0
 	for _, record := range plan.Records {
 		count += int(record.Count)
 	}
-	b := &block.Block{After: plan.After, Last: plan.Last, Events: make([]block.Event, 0, count)}
+	count = int(math.Ceil(float64(count) * cover.Share()))
+	b := &block.Block{After: plan.After, Last: plan.Last, Cover: cover, Events: make([]block.Event, 0, count)}
 	parts := make([][]byte, 0, 4*count)
 	const maxSeqSize = 9
 	added := bytes.NewBuffer(make([]byte, 0, count*(ws.MaxHeaderSize+maxSeqSize)))
 	end := 0
 	err := eachEvent(plan, payloads, func(ev block.Event, stored model.StoredEvent) error {
+		if !cover.Has(ev.ShardKey) {
+			return nil
+		}
 		seq := event.AppendSeq(added.AvailableBuffer(), ev.Seq)
 		added.Write(seq)
 		length, start := len(stored.Before)+len(seq)+len(stored.After), added.Len()
@@ -38,6 +43,9 @@ func frame(plan Plan, payloads map[model.Location]model.Payload) (*block.Block, 
 		return nil, err
 	}
 	b.Data = bytes.Join(parts, nil) // unlike make, it does not clear the memory first
+	if len(cover) > 0 {
+		b.Omitted = max(0, int(plan.Bytes)-len(b.Data))
+	}
 	return b, nil
 }
 

@@ -40,11 +40,11 @@ func (u *Update) Attachments() []*[]byte {
 	return data
 }
 
-// Follow delivers the events above after, in order, until a read or a delivery
+// Follow delivers a cover's events above after, in order, until a read or a delivery
 // fails. It asks for the next records while it reads the payloads of earlier ones.
-func (a *Assembler) Follow(ctx context.Context, after model.Seq, deliver func(*Update) error) error {
+func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cover, deliver func(*Update) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	p := pipeline{Assembler: a, tasks: tasks, window: semaphore.NewWeighted(liveWindowBytes), queue: make(chan *step, liveWindowBlocks)}
+	p := pipeline{Assembler: a, cover: cover, tasks: tasks, window: semaphore.NewWeighted(liveWindowBytes), queue: make(chan *step, liveWindowBlocks)}
 	tasks.Go(func() error { return p.plan(ctx, after) })
 	tasks.Go(func() error { return p.drain(ctx, deliver) })
 	return tasks.Wait()
@@ -52,6 +52,7 @@ func (a *Assembler) Follow(ctx context.Context, after model.Seq, deliver func(*U
 
 type pipeline struct {
 	*Assembler
+	cover  model.Cover
 	tasks  *errgroup.Group
 	window *semaphore.Weighted
 	queue  chan *step
@@ -68,7 +69,7 @@ func (p *pipeline) plan(ctx context.Context, after model.Seq) error {
 		if err != nil {
 			return err
 		}
-		seen, plans := time.Now(), Split(after, reply, liveBlockBytes)
+		seen, plans := time.Now(), Split(after, reply, liveBlockBytes*Stretch(p.cover))
 		if len(plans) == 0 {
 			s, err := p.enqueue(ctx, 0)
 			if err != nil {
@@ -86,12 +87,12 @@ func (p *pipeline) plan(ctx context.Context, after model.Seq) error {
 }
 
 func (p *pipeline) start(ctx context.Context, plan Plan, seen time.Time) error {
-	s, err := p.enqueue(ctx, min(plan.Bytes, liveWindowBytes))
+	s, err := p.enqueue(ctx, min(plan.Bytes/Stretch(p.cover), liveWindowBytes))
 	if err != nil {
 		return err
 	}
 	p.tasks.Go(func() error {
-		b, err := p.Build(ctx, plan, rpc.Live)
+		b, err := p.Build(ctx, plan, p.cover, rpc.Live)
 		if err == nil {
 			b.Seen = seen
 			s.update <- &Update{Blocks: []*block.Block{b}}

@@ -47,3 +47,7 @@ func Split(after model.Seq, reply *control.OrderReply, size int64) []Plan {
 	}
 	return plans
 }
+
+// Stretch is how many times longer a stretch of the log a cover can take on for
+// the same memory. It is capped, since one busy account can fill its shard.
+func Stretch(cover model.Cover) int64 { return int64(min(1/cover.Share(), 4)) }

@@ -17,7 +17,7 @@ const (
 // Batch is the messages of one write to one consumer. It refers to blocks and
 // copies nothing. It is reused, and is not safe for concurrent use.
 type Batch struct {
-	Shard Shard
+	Shard model.Shard
 	Limit int // in bytes; a first message may exceed it
 
 	// Seen is that of the first block, and Full is set if an event did not fit.

@@ -15,7 +15,7 @@ type Block struct {
 	After, Last model.Seq
 	Data        []byte `cbor:"-"` // travels as an attachment
 	Events      []Event
-	Cover       Cover
+	Cover       model.Cover
 	Omitted     int // bytes of the events outside Cover
 	// Seen is when this edge learnt of the events.
 	Seen time.Time `cbor:"-"`

@@ -38,7 +38,7 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ring, all := drawLog(t)
 		of := rapid.Uint32Range(1, 3).Draw(t, "of")
-		batch := Batch{Shard: Shard{Index: rapid.Uint32Range(0, of-1).Draw(t, "index"), Of: of}, Limit: rapid.IntRange(1, 200).Draw(t, "limit")}
+		batch := Batch{Shard: model.Shard{Index: rapid.Uint32Range(0, of-1).Draw(t, "index"), Of: of}, Limit: rapid.IntRange(1, 200).Draw(t, "limit")}
 		position := rapid.Int64Range(0, ring.Span().Last).Draw(t, "cursor")
 		var want, got []byte
 		events := 0
@@ -75,18 +75,4 @@ func TestRingKeepsTheNewestBlocksWithoutGaps(t *testing.T) {
 	span, later := ring.Scan(19, func(*Block) bool { t.Error("a reader behind the ring was given a block"); return false })
 	require.Equal(t, Span{After: 20, Last: 40, Appended: 3000}, span)
 	require.Nil(t, later)
-}
-
-func TestACoverHasEveryKeyOfOneThatItIncludes(t *testing.T) {
-	covers := rapid.Map(rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Shard {
-		of := rapid.Uint32Range(1, 6).Draw(t, "of")
-		return Shard{Index: rapid.Uint32Range(0, of-1).Draw(t, "index"), Of: of}
-	}), 1, 3), func(shards []Shard) Cover { return CoverOf(shards...) })
-	rapid.Check(t, func(t *rapid.T) {
-		wide, narrow := covers.Draw(t, "wide"), covers.Draw(t, "narrow")
-		require.True(t, wide.Includes(wide))
-		for key := range uint32(60) {
-			require.False(t, wide.Includes(narrow) && narrow.Has(key) && !wide.Has(key), "key %d", key)
-		}
-	})
 }

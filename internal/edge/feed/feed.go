@@ -37,7 +37,7 @@ type Feed struct {
 
 	mu        sync.Mutex
 	run       *run // nil while idle
-	readers   map[block.Shard]int
+	readers   map[model.Shard]int
 	idleSince time.Time
 }
 
@@ -51,10 +51,10 @@ type Status struct {
 }
 
 // New returns an idle feed.
-func New(config Config) *Feed { return &Feed{config: config, readers: map[block.Shard]int{}} }
+func New(config Config) *Feed { return &Feed{config: config, readers: map[model.Shard]int{}} }
 
 // Join returns a reader of a cover, which must be closed. An idle feed starts above head.
-func (f *Feed) Join(head model.Seq, cover block.Cover) *Reader {
+func (f *Feed) Join(head model.Seq, cover model.Cover) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
@@ -67,16 +67,16 @@ func (f *Feed) Join(head model.Seq, cover block.Cover) *Reader {
 	return &Reader{feed: f, run: f.run, cover: cover}
 }
 
-func (f *Feed) leave(cover block.Cover) {
+func (f *Feed) leave(cover model.Cover) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.count(cover, -1)
 	f.idleSince = time.Now()
 }
 
-func (f *Feed) count(cover block.Cover, change int) {
+func (f *Feed) count(cover model.Cover, change int) {
 	if len(cover) == 0 {
-		cover = block.Cover{{}}
+		cover = model.Cover{{}}
 	}
 	for _, shard := range cover {
 		if f.readers[shard] += change; f.readers[shard] == 0 {
@@ -86,10 +86,10 @@ func (f *Feed) count(cover block.Cover, change int) {
 }
 
 // demand returns what the readers need between them, if there are any.
-func (f *Feed) demand() (block.Cover, bool) {
+func (f *Feed) demand() (model.Cover, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return block.CoverOf(slices.Collect(maps.Keys(f.readers))...), len(f.readers) > 0
+	return model.CoverOf(slices.Collect(maps.Keys(f.readers))...), len(f.readers) > 0
 }
 
 // Check stops a feed that has long had no readers, and returns its status.
@@ -123,7 +123,7 @@ func (f *Feed) Close() {
 type Reader struct {
 	feed  *Feed
 	run   *run
-	cover block.Cover
+	cover model.Cover
 }
 
 // Close lets the feed go idle.
@@ -150,7 +150,8 @@ func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Bl
 	if visited || later != nil {
 		return Found{Later: later}, nil
 	}
-	b, err := r.run.History.Read(ctx, after, span.After)
+	demand, _ := r.feed.demand() // and not this reader's alone, so that readers share blocks
+	b, err := r.run.History.Read(ctx, after, span.After, demand)
 	if err == nil {
 		visit(b)
 	}

@@ -18,7 +18,7 @@ var Relay = rpc.Stream[Request, assemble.Update]{Name: "edge.Relay", Lane: rpc.L
 // asks for those alone.
 type Request struct {
 	After model.Seq
-	Cover block.Cover
+	Cover model.Cover
 }
 
 const (

@@ -26,13 +26,13 @@ type run struct {
 	Config
 	ring   *block.Ring
 	stop   context.CancelFunc
-	demand func() (block.Cover, bool)
+	demand func() (model.Cover, bool)
 
 	// Only follow's goroutine uses these.
 	route  tree.Route
 	view   *model.View
 	lag    pace.Lag
-	cover  block.Cover // what is asked of a parent
+	cover  model.Cover // what is asked of the source
 	needed time.Time   // when the readers last needed all of cover
 
 	mu      sync.Mutex
@@ -77,7 +77,7 @@ func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan ti
 	request := Request{After: r.ring.Span().Last, Cover: r.cover}
 	go func() {
 		if source == tree.Stores {
-			ended <- r.Assembler.Follow(ctx, request.After, r.apply)
+			ended <- r.Assembler.Follow(ctx, request.After, request.Cover, r.apply)
 		} else {
 			ended <- followParent(ctx, r.Net, string(source), request, r.apply)
 		}
@@ -98,10 +98,10 @@ func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan ti
 // watch measures the lag, and reports whether the source should change.
 func (r *run) watch() (rerouted bool) {
 	now := time.Now()
-	if view := r.Assembler.Control.View(); view != r.view {
-		r.view, rerouted = view, r.route.Move(tree.PlaceOf(r.Self, view), now)
+	refitted := r.refit(now)
+	if view := r.Assembler.Control.View(); refitted || view != r.view {
+		r.view, rerouted = view, r.route.Move(tree.PlaceOf(r.Self, view, r.cover.Share()), now) || refitted
 	}
-	rerouted = (r.refit(now) && r.route.Source() != tree.Stores) || rerouted
 	pulse, _ := r.Assembler.Control.Pulse()
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -79,11 +79,11 @@ func (c *Cache) Fit(readers int) int64 {
 	return c.index.size
 }
 
-// Read returns the block that continues from after, and reads ahead as far as
-// until. It returns assemble.ErrTrimmed if the next event has expired.
-func (c *Cache) Read(ctx context.Context, after, until model.Seq) (*block.Block, error) {
+// Read returns a block that continues from after and includes the cover, and reads
+// ahead as far as until. It returns assemble.ErrTrimmed if the next event has expired.
+func (c *Cache) Read(ctx context.Context, after, until model.Seq, cover model.Cover) (*block.Block, error) {
 	for start := time.Now(); ; {
-		b, err := c.try(ctx, after, until)
+		b, err := c.try(ctx, after, until, cover)
 		switch {
 		case b != nil:
 			return b, nil
@@ -101,8 +101,8 @@ func (c *Cache) Read(ctx context.Context, after, until model.Seq) (*block.Block,
 }
 
 // try waits for the block or, if none is planned yet, for a plan.
-func (c *Cache) try(ctx context.Context, after, until model.Seq) (*block.Block, error) {
-	build, planning := c.approach(after, until)
+func (c *Cache) try(ctx context.Context, after, until model.Seq, cover model.Cover) (*block.Block, error) {
+	build, planning := c.approach(after, until, cover)
 	if build == nil {
 		select {
 		case <-planning.done:
@@ -120,7 +120,7 @@ func (c *Cache) try(ctx context.Context, after, until model.Seq) (*block.Block, 
 }
 
 // approach starts whatever a reader at after needs now or soon.
-func (c *Cache) approach(after, until model.Seq) (*build, *planning) {
+func (c *Cache) approach(after, until model.Seq, cover model.Cover) (*build, *planning) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, first := time.Now(), c.index.find(after)
@@ -132,7 +132,7 @@ func (c *Cache) approach(after, until model.Seq) (*build, *planning) {
 		c.index.use(passed, &c.index.spent, now)
 	}
 	starting := passed == nil && first.build == nil
-	c.want(first, now)
+	c.want(first, cover, now)
 	if starting { // reading ahead would delay the first event
 		return first.build, nil
 	}
@@ -143,7 +143,7 @@ func (c *Cache) approach(after, until model.Seq) (*build, *planning) {
 			break
 		}
 		p = next
-		c.want(p, now)
+		c.want(p, cover, now)
 	}
 	return first.build, nil
 }
@@ -171,16 +171,16 @@ func (c *Cache) plan(after model.Seq) *planning {
 	return p
 }
 
-func (c *Cache) want(p *piece, now time.Time) {
+func (c *Cache) want(p *piece, cover model.Cover, now time.Time) {
 	c.index.use(p, &c.index.wanted, now)
-	if p.build != nil {
+	if p.build != nil && p.build.cover.Includes(cover) {
 		return
 	}
-	b := &build{done: make(chan struct{})}
+	b := &build{cover: cover, done: make(chan struct{})}
 	p.build = b
 	c.work.Go(func() {
 		defer close(b.done)
-		b.block, b.err = c.build(p.plan)
+		b.block, b.err = c.build(p.plan, cover)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if b.err != nil {
@@ -192,11 +192,11 @@ func (c *Cache) want(p *piece, now time.Time) {
 	})
 }
 
-func (c *Cache) build(plan assemble.Plan) (*block.Block, error) {
+func (c *Cache) build(plan assemble.Plan, cover model.Cover) (*block.Block, error) {
 	weight := min(plan.Bytes, buildingBytes)
 	if err := c.building.Acquire(c.ctx, weight); err != nil {
 		return nil, err
 	}
 	defer c.building.Release(weight)
-	return c.assembler.Build(c.ctx, plan, rpc.Bulk)
+	return c.assembler.Build(c.ctx, plan, cover, rpc.Bulk)
 }

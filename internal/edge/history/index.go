@@ -23,6 +23,7 @@ type piece struct {
 
 // build has its outcome once done is closed.
 type build struct {
+	cover model.Cover
 	done  chan struct{}
 	block *block.Block
 	err   error

@@ -15,6 +15,10 @@ const (
 	FanOut = 3
 )
 
+// mayAssemble is the largest share of the feed that an edge may take from the
+// stores, by depth. So at most 39 edges assemble, and 14.25 feeds between them.
+var mayAssemble = [...]float64{1, 1.0 / 2, 1.0 / 4}
+
 // Source is an edge's cluster address, or Stores.
 type Source string
 
@@ -23,14 +27,18 @@ const Stores Source = ""
 
 // Place is an edge's position in the tree.
 type Place struct {
-	Depth   int      // 0 for a root
+	Depth   int      // 0 for an edge that assembles
 	Sources []Source // best first; never empty
 }
 
 // PlaceOf lays the edges out level by level, in the order of their ids. Every
 // source has a lower id than its follower, so edges whose views differ still
 // form no cycle.
-func PlaceOf(self model.NodeID, view *model.View) Place {
+//
+// Share is the part of the feed that the edge's readers need. An edge near the
+// top that needs little assembles it itself, or the roots' links would have to
+// carry all the shards of those below them.
+func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	var before []Source
 	for _, n := range view.Nodes {
 		if n.ID < self && n.Takes(model.Edge) {
@@ -42,7 +50,7 @@ func PlaceOf(self model.NodeID, view *model.View) Place {
 	for width := Roots; len(rest) >= width; width *= FanOut {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
-	if depth == 0 {
+	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
 		return Place{Sources: []Source{Stores}}
 	}
 	// Neighbours in a level descend from different roots, so a root's trouble

@@ -23,7 +23,7 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 	for count, depth := range map[int]int{1: 0, 3: 0, 4: 1, 12: 1, 13: 2, 200: 4, 2000: 6} {
 		view, children, deepest := edges(count), map[Source]int{}, 0
 		for _, n := range view.Nodes {
-			place := PlaceOf(n.ID, view)
+			place := PlaceOf(n.ID, view, 1)
 			children[place.Sources[0]]++
 			deepest = max(deepest, place.Depth)
 			require.Equal(t, place.Depth <= 1, slices.Contains(place.Sources, Stores))
@@ -44,8 +44,8 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 func TestOnlyWorkingEdgesAreParents(t *testing.T) {
 	view := edges(7)
 	view.Nodes[0].Down, view.Nodes[1].Resting, view.Nodes[2].Roles = true, true, model.Store
-	require.Equal(t, []Source{Stores}, PlaceOf(6, view).Sources)
-	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view).Sources)
+	require.Equal(t, []Source{Stores}, PlaceOf(6, view, 1).Sources)
+	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view, 1).Sources)
 }
 
 // switches runs a route that has had a calm minute, and returns when it changed source.
@@ -86,4 +86,17 @@ func TestAnEdgeWhoseOwnLinkIsSlowSwitchesEverLessOften(t *testing.T) {
 	times := switches(30*time.Second, func(at time.Duration, _ Source) (silence, lag time.Duration) { return 0, at })
 	require.Less(t, len(times), 10)
 	require.Greater(t, times[len(times)-1]-times[len(times)-2], 4*time.Second)
+}
+
+func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
+	view := edges(500)
+	for share, want := range map[float64]int{1: 3, 0.75: 3, 0.5: 12, 0.25: 39, 0.001: 39} {
+		assembling := 0
+		for _, n := range view.Nodes {
+			if PlaceOf(n.ID, view, share).Sources[0] == Stores {
+				assembling++
+			}
+		}
+		require.Equal(t, want, assembling, "with a share of %v", share)
+	}
 }

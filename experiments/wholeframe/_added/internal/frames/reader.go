@@ -68,8 +68,8 @@ type Reader struct {
 	turn    atomic.Uint64
 }
 
-// Read implements assemble.Payloads.
-func (r *Reader) Read(ctx context.Context, _ []model.NodeID, locations []model.Location, lane rpc.Lane) ([][]byte, error) {
+// ReadShards implements assemble.Payloads. It reads every shard.
+func (r *Reader) ReadShards(ctx context.Context, _ []model.NodeID, locations []model.Location, _ model.Cover, lane rpc.Lane) ([][]byte, error) {
 	voters := slices.DeleteFunc(slices.Clone(r.Control.View().Nodes), func(n model.Node) bool { return !n.Voter || n.Down })
 	if slices.ContainsFunc(voters, func(n model.Node) bool { return n.ID == r.Self }) {
 		if answer, err := read(lane).Call(ctx, r.Net, r.Net.Addr(), &request{locations, true}); err == nil {
