@@ -29,8 +29,9 @@ type reader struct {
 	arrived time.Time
 }
 
-func newReader(h *host, from model.StreamPosition) *reader {
-	return &reader{host: h, tracker: stream.NewTracker(from, time.Now()), passed: from, backoff: stream.Backoff{Worked: from.Cursor > 0}}
+func newReader(h *host, assigned model.Host) *reader {
+	from, now := assigned.Position, time.Now()
+	return &reader{host: h, tracker: stream.NewTracker(from, now), passed: from, backoff: stream.NewBackoff(assigned, now)}
 }
 
 // run reads the host until ctx ends, dialling again whenever that fails.
@@ -45,9 +46,18 @@ func (r *reader) run(ctx context.Context) {
 		if problem := triage.Describe(err); r.status.fail(problem, time.Now().Add(wait)) {
 			r.session.hostLog.problem(r.name, problem)
 		}
-		if r.sleep(ctx, wait) && r.backoff.Dead() {
-			r.sleep(ctx, r.session.dialers.dead.Reserve().Delay())
+		if r.sleep(ctx, wait) {
+			r.awaitPace(ctx)
 		}
+	}
+}
+
+func (r *reader) lane() *lane { return &r.session.dialers[r.backoff.Standing()] }
+
+func (r *reader) awaitPace(ctx context.Context) {
+	if delay := r.lane().pace.Reserve().Delay(); delay > 0 {
+		r.status.postpone(time.Now().Add(delay))
+		r.sleep(ctx, delay)
 	}
 }
 
@@ -57,7 +67,7 @@ func (r *reader) sleep(ctx context.Context, pause time.Duration) bool {
 	case <-time.After(pause):
 		return true
 	case <-r.crawled:
-		r.backoff = stream.Backoff{Worked: r.backoff.Worked}
+		r.backoff.Forgive()
 	case <-ctx.Done():
 	}
 	return false
@@ -97,13 +107,14 @@ func (r *reader) open(ctx context.Context, now time.Time) error {
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
-	done, err := r.session.dialers.turn(ctx, r.backoff.Failing())
+	done, err := r.lane().turn(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer done()
 	r.session.metrics.dials.Inc()
-	return r.session.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())
+	conn, err := r.session.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())
+	done(err != nil)
+	return conn, err
 }
 
 // alloc is called when a frame begins to arrive.

@@ -31,7 +31,7 @@ type session struct {
 func newSession(in *Ingest, id model.Session) *session {
 	return &session{
 		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(),
+		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -97,7 +97,7 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 		reading, stop := context.WithCancel(ctx)
 		h = newHost(s, assigned, stop)
 		s.hosts.put(h)
-		r := newReader(h, assigned.Position)
+		r := newReader(h, assigned)
 		s.readers.Go(func() { r.run(reading) })
 	default:
 		h.update(assigned)

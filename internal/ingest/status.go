@@ -60,6 +60,12 @@ func (s *status) fail(problem string, nextDial time.Time) bool {
 	return changed
 }
 
+func (s *status) postpone(nextDial time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.NextDial = nextDial
+}
+
 func (s *status) begin(next activity, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

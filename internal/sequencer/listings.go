@@ -1,19 +1,15 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/sequencer/state"
 )
-
-const idleAfter = time.Hour
 
 func pageLimit(limit int) int {
 	if limit < 1 || limit > control.MaxPage {
@@ -23,27 +19,13 @@ func pageLimit(limit int) int {
 }
 
 func (o *office) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
-	for _, report := range *reports {
-		o.reports.Store(report.Host, report)
-	}
+	o.reports.put(*reports)
 	return &control.None{}, nil
 }
 
 func (o *office) describe(h model.Host) control.HostInfo {
-	info := control.HostInfo{Host: h, Status: control.HostActive}
-	if report, ok := o.reports.Load(h.ID); ok {
-		info.Report = report.(model.HostReport)
-	}
-	switch {
-	case h.Banned:
-		info.Status, info.Report.Connected = control.HostBanned, false
-	case !info.Report.Connected:
-		info.Status = control.HostOffline
-	case h.Throttled() || (h.Rate() > 0 && info.Report.Paused):
-		info.Status = control.HostThrottled
-	case h.Load == 0 && time.Since(info.Report.LastEvent) > idleAfter:
-		info.Status = control.HostIdle
-	}
+	info := control.HostInfo{Host: h, Status: o.reports.status(&h), Report: o.reports.get(h.ID)}
+	info.Report.Connected = info.Report.Connected && !h.Banned
 	return info
 }
 
@@ -57,25 +39,25 @@ func (o *office) getHost(_ context.Context, name *string) (*control.HostInfo, er
 
 func (o *office) listHosts(_ context.Context, q *control.HostQuery) (*control.HostPage, error) {
 	page, limit := new(control.HostPage), pageLimit(q.Limit)
+	var least *model.Host // a page of hosts at least as busy is in hand
 	keepBusiest := func() {
 		slices.SortStableFunc(page.Hosts, func(a, b control.HostInfo) int { return model.BusiestFirst(a.Host, b.Host) })
 		page.Hosts = page.Hosts[:min(len(page.Hosts), limit)]
 	}
 	o.state.EachHost(q.After, func(h model.Host) bool {
-		if !strings.Contains(h.Name, q.Search) {
-			return true
-		}
-		info := o.describe(h)
 		switch {
-		case info.Status != cmp.Or(q.Status, info.Status):
+		case !strings.Contains(h.Name, q.Search), q.Status != "" && o.reports.status(&h) != q.Status:
+			return true
+		case least != nil && model.BusiestFirst(h, *least) >= 0:
 			return true
 		case !q.Busiest && len(page.Hosts) == limit:
 			page.Next = page.Hosts[limit-1].ID
 			return false
 		case len(page.Hosts) == 2*limit:
 			keepBusiest()
+			least = new(page.Hosts[limit-1].Host)
 		}
-		page.Hosts = append(page.Hosts, info)
+		page.Hosts = append(page.Hosts, o.describe(h))
 		return true
 	})
 	if q.Busiest {

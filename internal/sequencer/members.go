@@ -26,7 +26,7 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 	hosts := map[model.NodeID]int{}
 	o.state.EachHost(0, func(h model.Host) bool {
 		hosts[h.Node]++
-		status.Hosts[o.describe(h).Status]++
+		status.Hosts[o.reports.status(&h)]++
 		status.Accounts, status.Marked = status.Accounts+h.Accounts, status.Marked+h.Marked
 		return true
 	})

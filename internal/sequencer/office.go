@@ -27,7 +27,7 @@ type office struct {
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
 	membership  sync.Mutex
-	reports     sync.Map // model.HostID to model.HostReport
+	reports     hostReports
 	backlogRate atomic.Pointer[float64]
 }
 

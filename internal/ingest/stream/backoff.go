@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/model"
+)
 
 const (
 	firstWait = 40 * time.Millisecond
@@ -11,14 +15,40 @@ const (
 	steadyAfter = 10 * time.Second
 	// deadAfter is the wait that a host reaches after about 30 s of failures.
 	deadAfter = 10 * time.Second
+	// importedFor is how long after its import a host's first dial is in no hurry.
+	importedFor = time.Minute
+)
+
+// Standing is how likely a host is to answer its next dial.
+type Standing int
+
+const (
+	Trusted  Standing = iota // it has not failed, or has only just
+	Imported                 // it comes from a list, and has yet to be dialled
+	Failing                  // it worked a moment ago
+	Lapsed                   // it worked once
+	Dead                     // it has never worked
+	Standings
 )
 
 // Backoff spaces the attempts to reach a host. The zero value is ready to use.
 type Backoff struct {
-	wait time.Duration
-	// Worked is set once the host has given events or held a connection.
-	Worked bool
+	wait     time.Duration
+	imported bool
+	// A host works when it gives events or holds a connection.
+	workedEver, workedLately bool
 }
+
+// NewBackoff starts from what the sequencer knows of a host.
+func NewBackoff(h model.Host, now time.Time) Backoff {
+	return Backoff{
+		imported:   h.Position.Cursor == model.Live && now.Sub(h.Added) < importedFor,
+		workedEver: h.Position.Cursor > 0 || h.Load > 0, workedLately: h.Load > 0,
+	}
+}
+
+// Forgive makes the next dial a trusted one.
+func (b *Backoff) Forgive() { b.wait, b.imported = 0, false }
 
 // Attempt is how one connection went.
 type Attempt struct {
@@ -30,7 +60,9 @@ type Attempt struct {
 // Next returns the wait before the next attempt. Jitter is a random number in [0, 1).
 func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 	b.wait = min(max(b.wait*3/2, firstWait), longestWait)
-	b.Worked = b.Worked || last.Advanced || last.Lasted >= steadyAfter
+	if last.Advanced || last.Lasted >= steadyAfter {
+		b.workedEver, b.workedLately = true, true
+	}
 	switch {
 	case last.Lasted >= steadyAfter:
 		b.wait = firstWait
@@ -40,8 +72,17 @@ func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 	return max(last.RetryAfter, time.Duration(float64(b.wait)*(0.75+jitter/2)))
 }
 
-// Failing reports whether the host has failed several times running.
-func (b *Backoff) Failing() bool { return b.wait > usefulWait }
-
-// Dead reports whether a host that has just failed never worked, or has not for a while.
-func (b *Backoff) Dead() bool { return !b.Worked || b.wait > deadAfter }
+// Standing judges the host by its attempts so far.
+func (b *Backoff) Standing() Standing {
+	switch {
+	case b.wait == 0 && b.imported:
+		return Imported
+	case b.wait == 0, b.workedLately && b.wait <= usefulWait:
+		return Trusted
+	case b.workedLately && b.wait <= deadAfter:
+		return Failing
+	case b.workedEver:
+		return Lapsed
+	}
+	return Dead
+}

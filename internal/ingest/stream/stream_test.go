@@ -104,21 +104,44 @@ func TestTracker(t *testing.T) {
 func TestBackoff(t *testing.T) {
 	var b Backoff
 	require.Less(t, b.Next(Attempt{}, 0.99), 100*time.Millisecond)
-	require.False(t, b.Failing())
-	require.True(t, b.Dead(), "it has never worked")
+	require.Equal(t, Dead, b.Standing(), "it has never worked")
 	b.Next(Attempt{Advanced: true}, 0)
 	b.Next(Attempt{}, 0)
-	require.False(t, b.Dead())
+	require.Equal(t, Trusted, b.Standing())
+	for range 4 {
+		b.Next(Attempt{}, 0)
+	}
+	require.Equal(t, Failing, b.Standing())
 	for range 1000 {
 		require.Less(t, b.Next(Attempt{}, 0.99), time.Minute)
 	}
-	require.True(t, b.Failing())
-	require.True(t, b.Dead())
+	require.Equal(t, Lapsed, b.Standing())
 	require.Greater(t, b.Next(Attempt{Lasted: time.Second}, 0), 30*time.Second, "opening and closing is no recovery")
 	require.Less(t, b.Next(Attempt{}, 0), b.Next(Attempt{}, 0.9))
 	require.Equal(t, time.Hour, b.Next(Attempt{RetryAfter: time.Hour}, 0))
 	require.Equal(t, usefulWait, b.Next(Attempt{Advanced: true}, 0.5))
 	require.Equal(t, firstWait, b.Next(Attempt{Lasted: time.Minute}, 0.5))
+}
+
+func TestOnlyAnImportWaitsForItsFirstDial(t *testing.T) {
+	live, read := model.StreamPosition{Cursor: model.Live}, model.StreamPosition{Cursor: 7}
+	for name, c := range map[string]struct {
+		host         model.Host
+		first, later Standing
+	}{
+		"just imported":     {model.Host{Added: start, Position: live}, Imported, Dead},
+		"imported long ago": {model.Host{Added: start.Add(-time.Hour), Position: live}, Trusted, Dead},
+		"just added":        {model.Host{Added: start}, Trusted, Dead},
+		"quiet":             {model.Host{Position: read}, Trusted, Lapsed},
+		"busy":              {model.Host{Position: read, Load: 1}, Trusted, Trusted},
+	} {
+		b := NewBackoff(c.host, start)
+		require.Equal(t, c.first, b.Standing(), name)
+		b.Next(Attempt{}, 0)
+		require.Equal(t, c.later, b.Standing(), name)
+		b.Forgive()
+		require.Equal(t, Trusted, b.Standing(), name)
+	}
 }
 
 func TestLate(t *testing.T) {

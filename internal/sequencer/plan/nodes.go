@@ -27,6 +27,9 @@ type Contact struct {
 // Nodes returns the nodes whose entry in the view is missing or wrong. A member
 // with no contact has been silent for unheard.
 func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Duration, voters []model.NodeID) (changed []model.Node) {
+	if !anyHeard(contacts) {
+		return nil // the leader misses even its own heartbeats, and nobody could take over
+	}
 	usual := usualSkew(contacts)
 	consider := func(old model.Node) {
 		n := old
@@ -51,6 +54,15 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		}
 	}
 	return changed
+}
+
+func anyHeard(contacts map[model.NodeID]Contact) bool {
+	for _, c := range contacts {
+		if c.Silence <= DownAfter {
+			return true
+		}
+	}
+	return false
 }
 
 func addressTaken(contacts map[model.NodeID]Contact, addr string) bool {

@@ -41,6 +41,11 @@ func TestNodesFollowTheirHeartbeats(t *testing.T) {
 	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil), "node 4 has had its time to call")
 }
 
+func TestALoneNodeIsNeverDown(t *testing.T) {
+	view := cluster(1, 1)
+	require.Empty(t, Nodes(view, map[model.NodeID]Contact{1: {Node: view.Nodes[0], Silence: time.Minute}}, time.Hour, ids{1}))
+}
+
 func TestVoters(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes, voters int

@@ -86,12 +86,12 @@ func (m *Machine) crawl(c *control.Crawl) (added int, refusal error) {
 			if refusal == nil {
 				refusal = err
 			}
-		} else if h := m.byName[name]; h != nil {
-			h.Crawls++
-			m.changeHost(h)
-		} else {
+		} else if h := m.byName[name]; h == nil {
 			m.addHost(name, c.Cursor)
 			added++
+		} else if c.Cursor != model.Live { // a list that is imported again is no sign that its hosts are back
+			h.Crawls++
+			m.changeHost(h)
 		}
 	}
 	return added, refusal
