@@ -50,6 +50,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[i].BlockSize = 16 << 10 // a block costs more to cache than to copy
 	}
 	// Hashes and keys do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
