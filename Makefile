@@ -1,10 +1,14 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build demo test bench faults interop lint release dist
+.PHONY: build shifted demo test bench faults interop lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
+
+# A relay whose wall clock the fault clock_jump can move.
+shifted:
+	test/clock/build.sh bin/driftwood-shifted
 
 # A three-node cluster and a simulated network on loopback, until Ctrl-C.
 demo: build
@@ -18,9 +22,10 @@ bench: build
 	@$(SIMULATE) scenarios/bench.yaml
 
 # Real processes that fail under load. Every scenario runs, even after one has failed.
-faults: build
+faults: build shifted
 	@failed=; for scenario in $(FAULT_SCENARIOS); do \
-		echo "== $$scenario"; $(SIMULATE) $$scenario || failed="$$failed $$scenario"; \
+		relay=bin/driftwood; grep -q 'kind: clock_jump' $$scenario && relay=bin/driftwood-shifted; \
+		echo "== $$scenario"; bin/driftsim run --relay-bin $$relay $$scenario || failed="$$failed $$scenario"; \
 	done; \
 	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
 

@@ -64,6 +64,22 @@ func (n Node) Health(ctx context.Context) error {
 	return err
 }
 
+// Date returns the node's clock, to the second.
+func (n Node) Date(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, n.URL+"/xrpc/_health", nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer response.Body.Close()
+	return http.ParseTime(response.Header.Get("Date"))
+}
+
 // RequestCrawl adds a host.
 func (n Node) RequestCrawl(ctx context.Context, hostname string) error {
 	body, err := json.Marshal(map[string]string{"hostname": hostname})
@@ -78,6 +94,10 @@ type Cluster struct {
 	// Leader is a cluster address.
 	Leader          string `json:"leader"`
 	UnderReplicated int    `json:"underReplicated"`
+	Nodes           []struct {
+		Addr       string   `json:"addr"`
+		Conditions []string `json:"conditions"`
+	} `json:"nodes"`
 }
 
 // Cluster returns the state of the node's cluster.

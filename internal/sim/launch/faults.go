@@ -5,14 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
+	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/internal/sim/pace"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -26,6 +27,14 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 	return eachNode(victims, func(n *node) error {
 		kill := func() error { n.kill(); return nil }
 		start := func() error { return n.start() }
+		// waitNoticed is wait, in which the relay must show that it knows of the fault.
+		waitNoticed := func(shows func(context.Context) error) func() error {
+			return func() error {
+				end := time.Now().Add(fault.For)
+				err := pace.Retry(ctx, noticeLimit, func() error { return shows(ctx) })
+				return errors.Join(blameRelay(err), pace.Until(ctx, end))
+			}
+		}
 		switch fault.Kind {
 		case scenario.Kill:
 			return inTurn(kill, wait, start)
@@ -40,9 +49,17 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 		case scenario.OldDisk:
 			return inTurn(kill, n.copyDisk, start, wait, kill, n.eraseDisk, n.restoreDisk, start)
 		case scenario.FlipByte:
-			return n.flipByte(s.random)
+			flipped, err := n.flipByte(s.random)
+			s.damaged(flipped)
+			return err
 		case scenario.FullDisk:
-			return inTurn(n.terminate, n.startFull, wait, n.terminate, start)
+			return inTurn(n.terminate, n.startFull, waitNoticed(n.showsFull), n.terminate, start)
+		case scenario.ClockJump:
+			shift := func(by time.Duration) func() error { return func() error { return n.shiftClock(ctx, by) } }
+			if len(victims) > 1 || len(s.nodes) < 3 { // no majority can tell whose clock is wrong
+				return inTurn(shift(fault.By), wait, shift(0))
+			}
+			return inTurn(shift(fault.By), waitNoticed(n.showsBadClock), shift(0))
 		default:
 			defer s.links.isolate(n, fault.Kind != scenario.PartitionOut, fault.Kind != scenario.PartitionIn)()
 			return wait()
@@ -107,24 +124,11 @@ func (n *node) startFull() error {
 	return n.start("--max-disk", strconv.FormatInt(max(size, 1), 10))
 }
 
-func (n *node) flipByte(random *rand.Rand) error {
-	paths, _, err := n.extents()
-	if err != nil || len(paths) == 0 {
-		return errors.Join(err, errors.New("the node has no extent to damage"))
+// showsFull fails unless the node's health names its full disk.
+func (n *node) showsFull(ctx context.Context) error {
+	err := n.Health(ctx)
+	if refusal := new(admin.StatusError); errors.As(err, &refusal) && strings.Contains(refusal.Answer, "full") {
+		return nil
 	}
-	file, err := os.OpenFile(pick(random, paths), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	at, b := random.Int64N(max(1, info.Size())), make([]byte, 1)
-	if _, err := file.ReadAt(b, at); err != nil {
-		return err
-	}
-	_, err = file.WriteAt([]byte{^b[0]}, at)
-	return err
+	return errors.Join(err, fmt.Errorf("the health of %s does not say that its disk is full", n.name))
 }

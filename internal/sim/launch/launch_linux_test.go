@@ -57,11 +57,32 @@ func TestFaultsLeaveTheirMarkOnTheDisk(t *testing.T) {
 	}
 }
 
-func TestAFlippedByteChangesAnExtent(t *testing.T) {
+func TestAFlippedByteChangesAnExtentUntilItIsMended(t *testing.T) {
 	cluster, opts := startThree(t, "{kind: flip_byte, target: 1}")
-	require.NoError(t, cluster.RunFaults(t.Context(), opts.Scenario, time.Now(), func(launch.Strike) {}, func(launch.Strike) {}))
+	struck, done := make(chan struct{}), make(chan error, 1)
+	go func() {
+		done <- cluster.RunFaults(t.Context(), opts.Scenario, time.Now(), func(launch.Strike) {}, func(launch.Strike) { close(struck) })
+	}()
+	<-struck
 	assert.NotEqual(t, "intact", disk(t, opts, 1))
 	assert.Len(t, disk(t, opts, 1), len("intact"))
+	require.Never(t, func() bool { return len(done) > 0 }, 500*time.Millisecond, 20*time.Millisecond)
+
+	paths, err := filepath.Glob(filepath.Join(opts.Data, "node1", "extents", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], []byte("intact"), 0o600))
+	assert.NoError(t, <-done)
+}
+
+// The fake relay is always healthy, and its clock cannot be moved.
+func TestAFaultThatDoesNotShowNeverPasses(t *testing.T) {
+	for _, fault := range []string{"{kind: full_disk, target: 0}", "{kind: clock_jump, target: 0, by: -1h}"} {
+		cluster, opts := startThree(t, fault)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		err := cluster.RunFaults(ctx, opts.Scenario, time.Now(), func(launch.Strike) {}, func(launch.Strike) {})
+		cancel()
+		assert.ErrorIs(t, err, context.DeadlineExceeded, fault)
+	}
 }
 
 func disk(t *testing.T, opts launch.Options, node int) string {

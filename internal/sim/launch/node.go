@@ -36,7 +36,7 @@ func (n *node) start(extraFlags ...string) error {
 		command = append([]string{"taskset", "-c", n.cpus}, command...)
 	}
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Env = n.env
+	cmd.Env = append(slices.Clip(n.env), clockVariable+"="+n.clockFile())
 	child, err := StartChild("relay "+n.name, cmd, n.log, n.died)
 	n.child.Store(child)
 	return err

@@ -19,6 +19,7 @@ import (
 const (
 	recoveryLimit = 2 * time.Minute
 	leaderLimit   = 10 * time.Second
+	noticeLimit   = 30 * time.Second
 )
 
 // ErrNoRecovery is wrapped by the error of a run in which the relay did not get well after a fault.
@@ -41,16 +42,21 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 	}
 	group, striking := errgroup.WithContext(ctx)
 	for i, fault := range s.Faults {
-		st := striker{c, rand.New(rand.NewPCG(s.Seed, uint64(i+1))), began, ended}
+		var flipped *damage
+		st := striker{c, rand.New(rand.NewPCG(s.Seed, uint64(i+1))), began, ended, func(d damage) { flipped = &d }}
 		group.Go(func() error {
 			if err := pace.Until(striking, start.Add(fault.At)); err != nil {
 				return err
 			}
-			return st.strike(striking, fault)
+			if err := st.strike(striking, fault); err != nil || flipped == nil {
+				return err
+			}
+			return blameRelay(pace.Retry(striking, recoveryLimit, flipped.mended))
 		})
 	}
 	if s.RandomFaults.Gap > 0 {
-		st := striker{c, rand.New(rand.NewPCG(s.Seed, 0)), began, ended}
+		// A scrub of all that a long run stores can outlast it, so a drawn flip need not be found.
+		st := striker{c, rand.New(rand.NewPCG(s.Seed, 0)), began, ended, func(damage) {}}
 		group.Go(func() error { return st.strikeAtRandom(striking, s.RandomFaults, start.Add(s.Load.Length())) })
 	}
 	if err := group.Wait(); err != nil {
@@ -71,6 +77,11 @@ func (c *Cluster) awaitRecovery(ctx context.Context, copies bool) error {
 			return err
 		})
 	}
+	return blameRelay(err)
+}
+
+// blameRelay makes a wait that ran out a finding against the relay.
+func blameRelay(err error) error {
 	if errors.Is(err, pace.ErrGaveUp) {
 		return fmt.Errorf("%w: %w", ErrNoRecovery, err)
 	}
@@ -82,6 +93,7 @@ type striker struct {
 	*Cluster
 	random       *rand.Rand
 	began, ended func(Strike)
+	damaged      func(damage)
 }
 
 func (s striker) strikeAtRandom(ctx context.Context, plan scenario.RandomFaults, end time.Time) error {

@@ -24,9 +24,13 @@ const (
 	EmptyDisk      FaultKind = "empty_disk"
 	FlipByte       FaultKind = "flip_byte"
 	FullDisk       FaultKind = "full_disk"
+	ClockJump      FaultKind = "clock_jump"
 )
 
-// FaultKinds lists every kind of fault.
+// MinJump is the smallest jump of a clock that a relay must notice.
+const MinJump = 2 * time.Minute
+
+// FaultKinds lists the kinds of fault that can be drawn: all but ClockJump, which needs a special build of the relay.
 var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk}
 
 // Cuts reports whether the fault cuts links between nodes.
@@ -50,6 +54,8 @@ type Fault struct {
 	Target string        `yaml:"target"`
 	At     time.Duration `yaml:"at"`
 	For    time.Duration `yaml:"for"`
+	// By is how far a clock jumps. It may be negative.
+	By time.Duration `yaml:"by"`
 }
 
 // RandomFaults draws faults from the scenario's seed, one after another, until the load ends.
@@ -109,7 +115,10 @@ func (s *Scenario) validateFaults() error {
 }
 
 func (f Fault) validate(name string, nodes int, length time.Duration) error {
-	errs := []error{oneOf(name+"kind", f.Kind, FaultKinds), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	if f.Kind == ClockJump {
+		errs = append(errs, within(name+"by, without its sign,", f.By.Abs(), MinJump, maxDuration))
+	}
 	if number, err := strconv.Atoi(f.Target); err == nil {
 		errs = append(errs, within(name+"target", number, 0, nodes-1))
 	} else if f.Target != "" {
