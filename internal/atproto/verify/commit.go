@@ -78,7 +78,7 @@ func (v *Verifier) Commit(c *Commit, did string, key sig.Key, now time.Time) err
 	if err := c.checkDID(did); err != nil {
 		return err
 	}
-	if at := c.Head.Rev.Time(); at.After(now.Add(MaxRevAhead)) {
+	if at := c.Head.Rev.Time(); v.isFuture(at, now) {
 		return fmt.Errorf("%w: %s is %s", ErrFutureRev, c.Head.Rev, at.Format(time.RFC3339))
 	}
 	if err := v.signatures.Verify(key, c.digest, c.signature); err != nil {

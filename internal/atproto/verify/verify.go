@@ -27,10 +27,17 @@ const (
 // shared, since it caches keys.
 type Verifier struct {
 	signatures *sig.Verifier
+	started    time.Time
 }
 
 // New returns a Verifier.
-func New() *Verifier { return &Verifier{signatures: sig.NewVerifier()} }
+func New() *Verifier { return &Verifier{signatures: sig.NewVerifier(), started: time.Now()} }
+
+// isFuture goes by the monotonic clock as well, so that setting the wall clock back refuses no commit.
+func (v *Verifier) isFuture(rev, now time.Time) bool {
+	steady := v.started.Add(now.Sub(v.started))
+	return rev.Sub(now) > MaxRevAhead && rev.Sub(steady) > MaxRevAhead
+}
 
 // Event checks a #commit or #sync that event.Parse accepted, and returns the
 // head that it proves. It fills in the PrevData of a #commit that has a Since
