@@ -17,8 +17,8 @@ var Beat = rpc.Method[Heartbeat, Pulse]{Name: "sequencer.Beat"}
 // Heartbeat is a node's account of itself.
 type Heartbeat struct {
 	Cluster uint64
-	// Node's ID, Addr, Roles, Retention, Resting, Full and Failing are the
-	// node's to state. The leader admits a node that it does not know.
+	// Node's ID, Addr, Roles, Retention, Resting, Stranded, Full and Failing
+	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
 	Clock       time.Time
 	ViewVersion uint64

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -50,7 +51,7 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	url          string
+	url, addr    string
 	trusted, web *outbound.Client
 	allowPrivate bool
 	log          *slog.Logger
@@ -75,6 +76,7 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{
 		url:          address,
+		addr:         net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
 		trusted:      outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, IdlePerHost: plcLookups}),
 		web:          config.Outbound,
 		allowPrivate: config.AllowPrivate,
@@ -83,6 +85,15 @@ func New(config Config) (*Client, error) {
 		domains:      domains,
 		webSlots:     semaphore.NewWeighted(webLookups),
 	}, nil
+}
+
+// Dial opens a connection to the directory and closes it, which a slow or busy directory does not hold up.
+func (c *Client) Dial(ctx context.Context) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.addr)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 // Resolve looks a DID up. One that is unknown, tombstoned or of another method,

@@ -16,6 +16,7 @@ package ingest
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,7 @@ import (
 // retryPause follows a failed call to the sequencer.
 const retryPause = 25 * time.Millisecond
 
-// Config is what the role needs. Watcher and Metrics may be nil.
+// Config is what the role needs. DialOutside, Watcher and Metrics may be nil.
 type Config struct {
 	Self     model.NodeID
 	Net      *rpc.Network
@@ -41,9 +42,11 @@ type Config struct {
 	Verifier *verify.Verifier
 	// ExtentAge is the longest that one extent is written to.
 	ExtentAge time.Duration
-	Watcher   Watcher
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// DialOutside fails if the node's link to the outside is broken.
+	DialOutside func(context.Context) error
+	Watcher     Watcher
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Watcher hears of each assigned host whenever it changes. It must not block.
@@ -59,10 +62,11 @@ func (nobody) Forget(model.HostID) {}
 
 // Ingest is the role. It is safe for concurrent use.
 type Ingest struct {
-	config  Config
-	metrics *metrics
-	hostLog *hostLog
-	current atomic.Pointer[session]
+	config   Config
+	metrics  *metrics
+	hostLog  *hostLog
+	current  atomic.Pointer[session]
+	lifeline lifeline
 }
 
 // New returns the role, not yet running.
@@ -75,6 +79,9 @@ func New(config Config) *Ingest {
 
 // Run works, one session after another, until ctx ends. It then returns nil.
 func (in *Ingest) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { in.watchLifeline(ctx) })
 	for {
 		id, err := control.Call(ctx, in.config.Control, control.BeginSession, &in.config.Self)
 		if err == nil {
@@ -82,6 +89,7 @@ func (in *Ingest) Run(ctx context.Context) error {
 			in.current.Store(s)
 			err = s.run(ctx)
 			in.current.Store(nil)
+			in.lifeline.storing.Store(0)
 			if ctx.Err() == nil {
 				in.config.Log.Warn("ingest is starting again", "cause", err)
 			}

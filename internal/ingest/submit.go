@@ -126,10 +126,12 @@ func (s *submitter) nextDurable(ctx context.Context) *submission {
 		}
 	}
 	sub := s.storing
+	s.lifeline.storing.Store(sub.batch.Number)
 	location, err := sub.pending.Wait(ctx)
 	if err != nil {
 		return nil
 	}
+	s.lifeline.storing.Store(0)
 	s.storing, sub.pending, sub.message.Location = nil, nil, location
 	s.mu.Lock()
 	defer s.mu.Unlock()

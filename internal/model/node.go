@@ -63,6 +63,7 @@ type Node struct {
 	Down      bool          // not heard from lately
 	Resting   bool          // it is handing its work over before it stops
 	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
+	Stranded  bool          // it cannot reach the outside or the stores, so it reads hosts only if no other node can
 	Full      bool          // its store takes no more data
 	Failing   bool          // its store's disk has not completed a write for long
 	Draining  bool          // an operator is emptying it

@@ -175,6 +175,7 @@ func (n *Node) SkipRecovery() error {
 func (n *Node) heartbeat() control.Heartbeat {
 	beat := control.Heartbeat{Cluster: n.cluster.Load(), Node: n.self}
 	beat.Node.Resting = n.resting.Load()
+	beat.Node.Stranded = n.ingest != nil && n.ingest.Stranded()
 	if n.store != nil {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()

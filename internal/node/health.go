@@ -28,6 +28,8 @@ func (n *Node) Health() (warning string, err error) {
 		return "", fmt.Errorf("the feed waits for the directory: %s", pulse.DirectoryProblem)
 	case pulse.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
+	case self.Stranded:
+		warning = "this node cannot reach the outside or the stores, so others read its hosts"
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	}

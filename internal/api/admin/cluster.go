@@ -132,7 +132,8 @@ func describeNode(n control.NodeStatus) wire.Node {
 		name  string
 	}{
 		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
-		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"}, {n.Vitals.Lagging, "lagging"},
+		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"},
+		{n.Stranded, "stranded"}, {n.Vitals.Lagging, "lagging"},
 	} {
 		if condition.holds {
 			node.Conditions = append(node.Conditions, condition.name)

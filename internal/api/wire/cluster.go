@@ -36,7 +36,7 @@ type Node struct {
 	Roles []string `json:"roles"`
 	Up    bool     `json:"up"`
 	Voter bool     `json:"voter"`
-	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, lagging.
+	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, stranded, lagging.
 	Conditions []string `json:"conditions"`
 	Hosts      int      `json:"hosts"`
 	Extents    int      `json:"extents"`

@@ -41,8 +41,9 @@ func heaviestFirst(a, b HostLoad) int { return cmp.Compare(b.Load, a.Load) }
 func Hosts(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.Assignment) {
 	var readers []*reader
 	byID := map[model.NodeID]*reader{}
+	anyAble := slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Takes(model.Ingest) && !n.Stranded })
 	for _, n := range view.Nodes {
-		if n.Takes(model.Ingest) {
+		if n.Takes(model.Ingest) && (!n.Stranded || !anyAble) {
 			byID[n.ID] = &reader{id: n.ID}
 			readers = append(readers, byID[n.ID])
 		}

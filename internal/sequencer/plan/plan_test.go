@@ -163,3 +163,13 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 	old.Down, successor.ID = true, 2
 	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil))
 }
+
+func TestHostsLeaveAStrandedNodeIfAnotherCanReadThem(t *testing.T) {
+	view, hosts := cluster(2, 0), []HostLoad{{ID: 1, Node: 1}, {ID: 2, Node: 2}}
+	view.Nodes[0].Stranded = true
+	require.Equal(t, []state.Assignment{{Host: 1, Node: 2}}, Hosts(view, hosts, false))
+	view.Nodes[1].Stranded = true
+	require.Empty(t, Hosts(view, hosts, true))
+	view.Nodes[1].Down = true
+	require.Equal(t, []state.Assignment{{Host: 2, Node: 1}}, Hosts(view, hosts, false))
+}
