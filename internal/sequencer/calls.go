@@ -24,7 +24,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Identities, (*office).storedIdentities)
 	serve(s, control.Lookup, (*office).lookup)
 
-	serve(s, control.Accounts, (*office).accounts)
+	serve(s, control.Accounts, current((*office).accounts))
 	serve(s, control.Marked, (*office).marked)
 	serve(s, control.Hosted, (*office).hosted)
 	serve(s, control.Conclude, (*office).conclude)
@@ -33,15 +33,15 @@ func (s *Service) handleCalls() {
 
 	serve(s, control.PlanStore, (*office).planStore)
 	serve(s, control.ReadOrder, (*office).readOrder)
-	serve(s, control.ConfirmBounds, (*office).confirmBounds)
+	serve(s, control.ConfirmBounds, current((*office).confirmBounds))
 
 	serve(s, control.Admissible, (*office).admissible)
 	serve(s, control.CrawlHosts, (*office).crawl)
-	serve(s, control.GetHost, (*office).getHost)
-	serve(s, control.ListHosts, (*office).listHosts)
-	serve(s, control.ListAccounts, (*office).listAccounts)
-	serve(s, control.ListTakedowns, (*office).listTakedowns)
-	serve(s, control.GetPolicy, (*office).policy)
+	serve(s, control.GetHost, current((*office).getHost))
+	serve(s, control.ListHosts, current((*office).listHosts))
+	serve(s, control.ListAccounts, current((*office).listAccounts))
+	serve(s, control.ListTakedowns, current((*office).listTakedowns))
+	serve(s, control.GetPolicy, current((*office).policy))
 	serve(s, control.GetStatus, (*office).status)
 	serve(s, control.Drain, (*office).drain)
 	serve(s, control.Remove, (*office).remove)
@@ -135,9 +135,6 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 	return &control.StorePlan{Extents: extents, Issued: issued}, nil
 }
 
-func (o *office) confirmBounds(ctx context.Context, _ *control.None) (*control.Bounds, error) {
-	if err := o.term.Barrier(ctx); err != nil {
-		return nil, err
-	}
+func (o *office) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
 	return &o.state.Summary().Bounds, nil
 }

@@ -165,6 +165,17 @@ func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*office, c
 	})
 }
 
+// current makes a query reflect all that was committed before it. A leader that
+// was paused or cut off may not know yet that it has been replaced.
+func current[Q, A any](query func(*office, context.Context, *Q) (*A, error)) func(*office, context.Context, *Q) (*A, error) {
+	return func(o *office, ctx context.Context, request *Q) (*A, error) {
+		if err := o.term.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		return query(o, ctx, request)
+	}
+}
+
 // serveCommand answers a method by committing one command.
 func serveCommand[Q any](s *Service, method rpc.Method[Q, control.None], command func(*Q) *state.Command) {
 	serve(s, method, func(o *office, ctx context.Context, request *Q) (*control.None, error) {

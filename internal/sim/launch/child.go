@@ -48,6 +48,12 @@ func StartChild(name string, cmd *exec.Cmd, logPath string, died func(error)) (*
 // signal fails only for a process that has ended, and StartChild reports those.
 func (c *Child) signal(s syscall.Signal) { _ = c.process.Signal(s) }
 
+// Pause freezes the process until resume is called.
+func (c *Child) Pause() (resume func()) {
+	c.signal(syscall.SIGSTOP)
+	return func() { c.signal(syscall.SIGCONT) }
+}
+
 // Kill ends the process at once, and waits until it is gone.
 func (c *Child) Kill() {
 	c.expected.Store(true)

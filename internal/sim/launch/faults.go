@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/admin"
@@ -41,8 +40,7 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 		case scenario.Stop:
 			return inTurn(n.terminate, wait, start)
 		case scenario.Pause:
-			n.child.Load().signal(syscall.SIGSTOP)
-			defer n.child.Load().signal(syscall.SIGCONT)
+			defer n.child.Load().Pause()()
 			return wait()
 		case scenario.EmptyDisk:
 			return inTurn(kill, n.eraseDisk, wait, start)
