@@ -157,10 +157,7 @@ func (l *loop) startChecks(now time.Time) {
 
 func (l *loop) verify() {
 	for group := range l.checks {
-		now := time.Now()
-		for _, it := range group {
-			it.Verify(l.config.Verifier.Event, now)
-		}
+		triage.Verify(group, l.config.Verifier.Events, time.Now())
 		l.verified <- group
 		if len(l.checks) > 0 {
 			// There is a verifier for each core. Unless they give way, everything

@@ -3,6 +3,7 @@ package sig_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -19,10 +20,18 @@ func signAll(curve string, seeds []uint64) []signed {
 	return all
 }
 
+// groupSize is that of a busy relay.
+const groupSize = 16
+
 func verifyAll(b *testing.B, verifier *sig.Verifier, all []signed) {
-	for i := range all {
-		if err := verifier.Verify(all[i].key, all[i].digest, all[i].signature); err != nil {
-			b.Fatal(err)
+	for group := range slices.Chunk(all, groupSize) {
+		checks := make([]sig.Check, len(group))
+		for i, s := range group {
+			checks[i] = sig.Check{Key: s.key, Digest: s.digest, Signature: s.signature}
+		}
+		verifier.VerifyAll(checks)
+		if slices.ContainsFunc(checks, func(c sig.Check) bool { return !c.Valid }) {
+			b.Fatal("a good signature was refused")
 		}
 	}
 }
@@ -46,7 +55,7 @@ func BenchmarkVerify(b *testing.B) {
 		})
 		b.Run(curve+"/cached", func(b *testing.B) {
 			verifier := sig.NewVerifier()
-			verifyAll(b, verifier, append(all, all...))
+			verifyAll(b, verifier, slices.Repeat(all, 4))
 			for b.Loop() {
 				verifyAll(b, verifier, all)
 			}

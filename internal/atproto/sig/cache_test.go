@@ -2,13 +2,14 @@ package sig
 
 import (
 	"crypto/sha256"
+	"hash/maphash"
 	"testing"
 
 	"github.com/bluesky-social/indigo/atproto/atcrypto"
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyASecondValidSignatureCachesAKey(t *testing.T) {
+func TestOnlyRepeatedValidSignaturesCacheAKey(t *testing.T) {
 	private, err := atcrypto.GeneratePrivateKeyK256()
 	require.NoError(t, err)
 	public, err := private.PublicKey()
@@ -19,12 +20,13 @@ func TestOnlyASecondValidSignatureCachesAKey(t *testing.T) {
 	require.NoError(t, err)
 
 	verifier := NewVerifier()
-	for _, cached := range []bool{false, true} {
+	cache := verifier.caches[maphash.Comparable(verifier.seed, key)%cacheShards]
+	for uses := 1; uses <= keepAfter; uses++ {
 		for range 3 {
 			require.ErrorIs(t, verifier.Verify(key, [32]byte{}, signature), ErrInvalid)
 		}
-		require.Zero(t, verifier.cache.Len())
+		require.Zero(t, cache.Len())
 		require.NoError(t, verifier.Verify(key, sha256.Sum256(nil), signature))
-		require.Equal(t, cached, verifier.cache.Contains(key))
+		require.Equal(t, uses == keepAfter, cache.Contains(key))
 	}
 }

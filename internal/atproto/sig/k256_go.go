@@ -7,6 +7,9 @@ import "driftwood.example/driftwood/internal/atproto/sig/k256"
 // Backend names the code that checks k256 signatures in this build.
 const Backend = "go"
 
+// keepAfter is the use of a key from which a larger table pays.
+const keepAfter = 2
+
 func prepareK256(point *[33]byte, keep bool) (publicKey, bool) {
 	if keep {
 		return k256.Parse(point, k256.Often)

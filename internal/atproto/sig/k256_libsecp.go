@@ -24,7 +24,9 @@ static int verify_compact(const secp256k1_pubkey *key, const unsigned char *dige
 */
 import "C"
 
-// Backend names the code that checks k256 signatures in this build.
+import "driftwood.example/driftwood/internal/atproto/sig/k256"
+
+// Backend names the code that checks k256 signatures in this build, but for those of busy keys.
 const Backend = "libsecp256k1"
 
 // The library asks for this before its static context is used.
@@ -32,7 +34,14 @@ func init() { C.secp256k1_selftest() }
 
 type libsecpKey struct{ parsed C.secp256k1_pubkey }
 
-func prepareK256(point *[33]byte, _ bool) (publicKey, bool) {
+// keepAfter is the use of a key from which a table pays: with one, groups are
+// checked faster than the library does it.
+const keepAfter = 4
+
+func prepareK256(point *[33]byte, keep bool) (publicKey, bool) {
+	if keep {
+		return k256.Parse(point, k256.Often)
+	}
 	key := new(libsecpKey)
 	return key, C.parse_key(&key.parsed, (*C.uchar)(&point[0])) == 1
 }

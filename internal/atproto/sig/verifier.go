@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"driftwood.example/driftwood/internal/atproto/sig/k256"
 )
 
 // ErrInvalid means that a signature is malformed, is not low-S, or was not made
@@ -19,14 +21,21 @@ const (
 	// holds under 80 MB.
 	cachedKeys = 32 << 10
 	// rememberedKeys is roughly how many other uncached keys may pass between a
-	// key's two uses for it still to be cached.
+	// key's uses for it still to be cached.
 	rememberedKeys = 32 << 10
+	// cacheShards keep cores from waiting for one lock.
+	cacheShards = 32
+	// usesMask is the part of a remembered hash that counts the key's uses.
+	usesMask = 7
 
 	signatureSize = 64
 )
 
-// publicKey is a key that is ready to check signatures, r then s.
-type publicKey interface {
+// publicKey is a *k256.PublicKey, which checks signatures in groups, or a loneKey.
+type publicKey any
+
+// loneKey checks one signature at a time, r then s.
+type loneKey interface {
 	Verify(digest *[32]byte, signature *[signatureSize]byte) bool
 }
 
@@ -49,10 +58,10 @@ func half(hex string) []byte {
 
 // Verifier checks signatures. It is safe for concurrent use.
 //
-// It keeps a key ready from its second valid signature on, so that neither
+// It keeps a key ready only after several valid signatures, so that neither
 // forgeries nor the many accounts that write rarely push the busy ones out.
 type Verifier struct {
-	cache *lru.Cache[Key, publicKey]
+	caches [cacheShards]*lru.Cache[Key, publicKey]
 	// seen holds hashes of the keys that were last used without being kept.
 	seen [rememberedKeys]atomic.Uint64
 	seed maphash.Seed
@@ -60,37 +69,79 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier.
 func NewVerifier() *Verifier {
-	cache, _ := lru.New[Key, publicKey](cachedKeys) // fails only for a size under 1
-	return &Verifier{cache: cache, seed: maphash.MakeSeed()}
+	v := &Verifier{seed: maphash.MakeSeed()}
+	for i := range v.caches {
+		v.caches[i], _ = lru.New[Key, publicKey](cachedKeys / cacheShards) // fails only for a size under 1
+	}
+	return v
 }
 
-// Verify checks a 64-byte signature of a SHA-256 digest.
+// Check is a 64-byte signature of a SHA-256 digest.
+type Check struct {
+	Key       Key
+	Digest    [32]byte
+	Signature []byte
+	Valid     bool
+
+	hash   uint64
+	public publicKey
+	uses   uint64 // with this one; 0 if the key is cached
+}
+
+// Verify checks one signature.
 func (v *Verifier) Verify(key Key, digest [32]byte, signature []byte) error {
-	curve, ok := curves[key[0]]
-	if !ok || len(signature) != signatureSize || bytes.Compare(signature[signatureSize/2:], curve.halfOrder) > 0 {
+	checks := []Check{{Key: key, Digest: digest, Signature: signature}}
+	if v.VerifyAll(checks); !checks[0].Valid {
 		return ErrInvalid
-	}
-	if public, ok := v.cache.Get(key); ok {
-		return check(public, &digest, signature)
-	}
-	hash := maphash.Comparable(v.seed, key)
-	seen := &v.seen[hash%rememberedKeys]
-	keep := seen.Load() == hash
-	public, ok := curve.prepare(new([33]byte(key[1:])), keep)
-	if !ok || check(public, &digest, signature) != nil {
-		return ErrInvalid
-	}
-	if keep {
-		v.cache.Add(key, public)
-	} else {
-		seen.Store(hash)
 	}
 	return nil
 }
 
-func check(public publicKey, digest *[32]byte, signature []byte) error {
-	if !public.Verify(digest, (*[signatureSize]byte)(signature)) {
-		return ErrInvalid
+// VerifyAll sets each check's Valid. It is faster than one at a time.
+func (v *Verifier) VerifyAll(checks []Check) {
+	group, members := make([]k256.Check, 0, len(checks)), make([]*Check, 0, len(checks))
+	for i := range checks {
+		c := &checks[i]
+		if c.Valid = false; !v.prepare(c) {
+			continue
+		}
+		switch key := c.public.(type) {
+		case *k256.PublicKey:
+			group, members = append(group, k256.Check{Key: key, Digest: &c.Digest, Signature: (*[signatureSize]byte)(c.Signature)}), append(members, c)
+		case loneKey:
+			v.settle(c, key.Verify(&c.Digest, (*[signatureSize]byte)(c.Signature)))
+		}
 	}
-	return nil
+	k256.Verify(group)
+	for i, c := range members {
+		v.settle(c, group[i].Valid)
+	}
+}
+
+// prepare finds a check's key. It reports false if the signature cannot be valid.
+func (v *Verifier) prepare(c *Check) bool {
+	curve, ok := curves[c.Key[0]]
+	if !ok || len(c.Signature) != signatureSize || bytes.Compare(c.Signature[signatureSize/2:], curve.halfOrder) > 0 {
+		return false
+	}
+	c.hash, c.uses = maphash.Comparable(v.seed, c.Key), 0
+	if c.public, ok = v.caches[c.hash%cacheShards].Get(c.Key); ok {
+		return true
+	}
+	c.uses = 1
+	if seen := v.seen[c.hash%rememberedKeys].Load(); seen&^usesMask == c.hash&^usesMask {
+		c.uses += seen & usesMask
+	}
+	c.public, ok = curve.prepare(new([33]byte(c.Key[1:])), c.uses >= keepAfter)
+	return ok
+}
+
+func (v *Verifier) settle(c *Check, valid bool) {
+	switch c.Valid = valid; {
+	case !valid || c.uses == 0:
+	case c.uses >= keepAfter:
+		v.caches[c.hash%cacheShards].Add(c.Key, c.public)
+	default:
+		v.seen[c.hash%rememberedKeys].Store(c.hash&^usesMask | c.uses)
+	}
 }

@@ -41,10 +41,10 @@ func sign(curve string, seed uint64) signed {
 	return signed{public, must(sig.ParseDIDKey(public.DIDKey())), message, sha256.Sum256(message), must(private.HashAndSign(message))}
 }
 
-// requireVerdict asks three times: the key is new, then prepared to be kept,
+// requireVerdict asks so often that the key is new, then prepared to be kept,
 // then cached.
 func requireVerdict(t require.TestingT, verifier *sig.Verifier, valid bool, key sig.Key, digest [32]byte, signature []byte) {
-	for range 3 {
+	for range 5 {
 		require.Equal(t, valid, verifier.Verify(key, digest, signature) == nil)
 	}
 }
@@ -79,6 +79,33 @@ func TestAgreesWithIndigo(t *testing.T) {
 		requireVerdict(t, verifier, false, s.key, s.digest, flipped)
 		requireVerdict(t, verifier, false, s.key, sha256.Sum256(s.digest[:]), s.signature)
 		requireVerdict(t, verifier, false, mirrored, s.digest, s.signature)
+	})
+}
+
+func TestEachSignatureOfAGroupIsJudgedAlone(t *testing.T) {
+	verifier, cases := sig.NewVerifier(), []signed{sign("p256", 0)}
+	for seed := range uint64(8) {
+		cases = append(cases, sign("k256", seed))
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		var checks []sig.Check
+		var valid []bool
+		for _, s := range rapid.SliceOfN(rapid.SampledFrom(cases), 0, 24).Draw(t, "group") {
+			c, flaw := sig.Check{Key: s.key, Digest: s.digest, Signature: bytes.Clone(s.signature), Valid: true}, rapid.IntRange(0, 7).Draw(t, "flaw")
+			switch flaw {
+			case 0:
+				c.Digest[0]++
+			case 1:
+				clear(c.Signature[32:])
+			case 2:
+				c.Signature = nil
+			}
+			checks, valid = append(checks, c), append(valid, flaw > 2)
+		}
+		verifier.VerifyAll(checks)
+		for i, c := range checks {
+			require.Equal(t, valid[i], c.Valid, "signature %d", i)
+		}
 	})
 }
 

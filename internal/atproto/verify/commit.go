@@ -72,17 +72,27 @@ func (c *Commit) checkDID(did string) error {
 	return nil
 }
 
-// Commit checks that a commit is the account's, is not from the future, and was
-// signed with the key.
-func (v *Verifier) Commit(c *Commit, did string, key sig.Key, now time.Time) error {
+// checkClaims checks that a commit is the account's, and is not from the future.
+func (v *Verifier) checkClaims(c *Commit, did string, now time.Time) error {
 	if err := c.checkDID(did); err != nil {
 		return err
 	}
 	if at := c.Head.Rev.Time(); v.isFuture(at, now) {
 		return fmt.Errorf("%w: %s is %s", ErrFutureRev, c.Head.Rev, at.Format(time.RFC3339))
 	}
-	if err := v.signatures.Verify(key, c.digest, c.signature); err != nil {
-		return fmt.Errorf("%w: %w", ErrSignature, err)
+	return nil
+}
+
+var errUnsigned = fmt.Errorf("%w: %w", ErrSignature, sig.ErrInvalid)
+
+// Commit checks that a commit is the account's, is not from the future, and was
+// signed with the key.
+func (v *Verifier) Commit(c *Commit, did string, key sig.Key, now time.Time) error {
+	if err := v.checkClaims(c, did, now); err != nil {
+		return err
+	}
+	if v.signatures.Verify(key, c.digest, c.signature) != nil {
+		return errUnsigned
 	}
 	return nil
 }

@@ -43,25 +43,68 @@ func (v *Verifier) isFuture(rev, now time.Time) bool {
 // head that it proves. It fills in the PrevData of a #commit that has a Since
 // but lacks it. After an error the event is unchanged, and may be tried again.
 func (v *Verifier) Event(ev *event.Event, key sig.Key, now time.Time) (Head, error) {
-	w := workspaces.Get().(*workspace)
-	defer w.release(ev)
-	commit, err := w.open(ev)
-	if err != nil {
-		return Head{}, err
-	}
-	if commit.Head.Rev != ev.Rev {
-		return Head{}, fmt.Errorf("%w: rev %s, but %s was signed", ErrMismatch, ev.Rev, commit.Head.Rev)
-	}
-	// The signature comes first, so that only an account can make us walk its tree.
-	if err := v.Commit(&commit, ev.DID, key, now); err != nil {
-		return Head{}, err
-	}
-	if ev.Kind == event.Commit {
-		if err := w.checkOps(ev, commit.Head.Root); err != nil {
-			return Head{}, err
+	jobs := []Job{{Event: ev, Key: key}}
+	v.Events(jobs, now)
+	return jobs[0].Head, jobs[0].Err
+}
+
+// Job is an event with its key, and then what Verifier.Event would return for them.
+type Job struct {
+	Event *event.Event
+	Key   sig.Key
+	Head  Head
+	Err   error
+
+	workspace *workspace
+	signed    Head
+}
+
+// Events does several jobs, faster than one at a time.
+func (v *Verifier) Events(jobs []Job, now time.Time) {
+	checks := make([]sig.Check, 0, len(jobs))
+	for i := range jobs {
+		job := &jobs[i]
+		job.workspace, job.Head = workspaces.Get().(*workspace), Head{}
+		var commit Commit
+		if commit, job.Err = v.open(job, now); job.Err == nil {
+			job.signed, checks = commit.Head, append(checks, sig.Check{Key: job.Key, Digest: commit.digest, Signature: commit.signature})
 		}
 	}
-	return commit.Head, nil
+	// The signature comes first, so that only an account can make us walk its tree.
+	v.signatures.VerifyAll(checks)
+	for i := range jobs {
+		job := &jobs[i]
+		if job.Err == nil {
+			job.Err, checks = job.finish(checks[0].Valid), checks[1:]
+		}
+		job.workspace.release(job.Event)
+	}
+}
+
+// open makes the checks that come before the signature.
+func (v *Verifier) open(j *Job, now time.Time) (Commit, error) {
+	commit, err := j.workspace.open(j.Event)
+	if err != nil {
+		return Commit{}, err
+	}
+	if commit.Head.Rev != j.Event.Rev {
+		return Commit{}, fmt.Errorf("%w: rev %s, but %s was signed", ErrMismatch, j.Event.Rev, commit.Head.Rev)
+	}
+	return commit, v.checkClaims(&commit, j.Event.DID, now)
+}
+
+// finish makes the checks that come after it.
+func (j *Job) finish(signed bool) error {
+	if !signed {
+		return errUnsigned
+	}
+	if j.Event.Kind == event.Commit {
+		if err := j.workspace.checkOps(j.Event, j.signed.Root); err != nil {
+			return err
+		}
+	}
+	j.Head = j.signed
+	return nil
 }
 
 // Peek returns the head that a #commit or #sync holds, whatever rev its envelope

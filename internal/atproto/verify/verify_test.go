@@ -54,6 +54,24 @@ func dropBlock(ev *event.Event, c cid.CID) {
 	ev.Blocks = atptest.CAR(ev.Commit, slices.DeleteFunc(blocksOf(ev), func(block []byte) bool { return cid.Sum(block) == c })...)
 }
 
+func TestEachJobOfAGroupIsJudgedAlone(t *testing.T) {
+	account, stranger := atptest.NewAccount("verify"), atptest.NewAccount("stranger")
+	var jobs []verify.Job
+	for seq := range 12 {
+		jobs = append(jobs, verify.Job{Event: parse(t, account.Post().Frame(int64(seq+1))), Key: account.Key})
+	}
+	jobs[0].Event.Blocks = nil
+	jobs[2].Key = stranger.Key
+	jobs[3].Event.Rev++
+	jobs[5].Event.Ops = nil
+	wanted := map[int]error{0: car.ErrMalformed, 2: verify.ErrSignature, 3: verify.ErrMismatch, 5: verify.ErrOps}
+	verifier.Events(jobs, time.Now())
+	for i, job := range jobs {
+		require.ErrorIs(t, job.Err, wanted[i], "job %d", i)
+		require.Equal(t, wanted[i] == nil, job.Head.Commit == job.Event.Commit, "job %d", i)
+	}
+}
+
 // drawWrites returns creates, updates and deletes on distinct paths.
 func drawWrites(t *rapid.T, live map[int]bool, span, round int) (writes []atptest.Write) {
 	for _, key := range rapid.SliceOfNDistinct(rapid.IntRange(0, span), 0, 40, rapid.ID).Draw(t, "keys") {

@@ -56,10 +56,17 @@ const (
 
 func (s stage) needsIdentity() bool { return s == unchecked || s == doubted }
 
-// Verify checks an item that NextChecks returned. Call it from any goroutine,
-// and then hand the item to Verified.
-func (it *Item) Verify(check func(*event.Event, sig.Key, time.Time) (verify.Head, error), now time.Time) {
-	it.head, it.Err = check(it.Event, it.key, now)
+// Verify checks a group that NextChecks returned. Call it from any goroutine,
+// and then hand each item to Verified.
+func Verify(group []*Item, check func([]verify.Job, time.Time), now time.Time) {
+	jobs := make([]verify.Job, len(group))
+	for i, it := range group {
+		jobs[i] = verify.Job{Event: it.Event, Key: it.key}
+	}
+	check(jobs, now)
+	for i, it := range group {
+		it.head, it.Err = jobs[i].Head, jobs[i].Err
+	}
 }
 
 func (it *Item) signed() bool {

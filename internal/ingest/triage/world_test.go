@@ -109,7 +109,9 @@ func (h *testHost) send(ev *event.Event, invalid error) {
 }
 
 func (w *world) verified(it *Item) {
-	it.Verify(check, w.now)
+	Verify([]*Item{it}, func(jobs []verify.Job, now time.Time) {
+		jobs[0].Head, jobs[0].Err = check(jobs[0].Event, jobs[0].Key, now)
+	}, w.now)
 	w.core.Verified(it, w.now)
 }
 

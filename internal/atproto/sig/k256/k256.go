@@ -26,10 +26,10 @@ var (
 	// Once is the Shape for a key that checks one signature.
 	Once = Shape{RowBits: halfDigits, Window: 5}
 	// Often is the Shape for a key that is kept. Its table takes 2 KB, and spares
-	// three quarters of the doublings.
-	Often = Shape{RowBits: 33, Window: 5}
-	// generatorShape takes 256 KB, and needs no more doublings than Often.
-	generatorShape = Shape{RowBits: 33, Window: 11}
+	// seven eighths of the doublings.
+	Often = Shape{RowBits: 17, Window: 4}
+	// generatorShape takes 512 KB, and needs no more doublings than Often.
+	generatorShape = Shape{RowBits: 17, Window: 11}
 )
 
 // The curve's endomorphism is lambda * (x, y) = (beta * x, y). It splits a scalar
@@ -74,28 +74,49 @@ func Parse(compressed *[33]byte, shape Shape) (*PublicKey, bool) {
 	return &PublicKey{newTable(&p, shape, halfDigits)}, true
 }
 
-// Verify checks a signature, r then s, of a digest.
-func (k *PublicKey) Verify(digest *[32]byte, signature *[64]byte) bool {
-	var r, s, u1, u2 fr.Element
-	if r.SetBytesCanonical(signature[:32]) != nil || s.SetBytesCanonical(signature[32:]) != nil || r.IsZero() || s.IsZero() {
-		return false
-	}
-	s.Inverse(&s)
-	u1.SetBytes(digest[:]).Mul(&u1, &s)
-	u2.Mul(&r, &s)
-	point := k.combine(&u1, &u2)
-	return hasX(&point, signature[:32])
+// Check is a signature, r then s, of a digest.
+type Check struct {
+	Key       *PublicKey
+	Digest    *[32]byte
+	Signature *[64]byte
+	Valid     bool
 }
 
-// combine returns u1 * G + u2 * the key.
-func (k *PublicKey) combine(u1, u2 *fr.Element) secp256k1.G1Jac {
+var sumsPool = sync.Pool{New: func() any { return new(sums) }}
+
+// Verify sets each check's Valid. The checks share inversions, so a dozen cost
+// less together than apart, but no answer depends on another check.
+func Verify(checks []Check) {
+	scalars := make([]fr.Element, 2*len(checks))
+	r, s := scalars[:len(checks)], scalars[len(checks):]
+	for i := range checks {
+		c := &checks[i]
+		c.Valid = r[i].SetBytesCanonical(c.Signature[:32]) == nil && s[i].SetBytesCanonical(c.Signature[32:]) == nil && !r[i].IsZero() && !s[i].IsZero()
+	}
+	points := sumsPool.Get().(*sums)
+	defer sumsPool.Put(points)
+	points.reset()
+	for i, inverse := range fr.BatchInvert(s) { // which passes over zeros
+		var u1, u2 fr.Element
+		u1.SetBytes(checks[i].Digest[:]).Mul(&u1, &inverse)
+		checks[i].Key.combine(points, &u1, u2.Mul(&r[i], &inverse))
+	}
+	points.prepare()
+	for i := range checks {
+		c := &checks[i]
+		c.Valid = c.Valid && hasX(new(points.total(i)), c.Signature[:32])
+	}
+}
+
+// combine appends the sum u1 * G + u2 * the key.
+func (k *PublicKey) combine(points *sums, u1, u2 *fr.Element) {
 	terms := [...]term{{table: &k.table}, {table: &k.table, timesLambda: true}, {table: generator(), size: *u1}}
 	halves := ecc.SplitScalar(u2.BigInt(new(big.Int)), &lattice)
 	for i := range halves {
 		terms[i].negative = halves[i].Sign() < 0
 		terms[i].size.SetBigInt(halves[i].Abs(&halves[i]))
 	}
-	return sumOf(terms[:])
+	points.append(terms[:])
 }
 
 // hasX reports whether a point's x is r modulo n. It compares X with x * Z^2,

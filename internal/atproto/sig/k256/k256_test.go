@@ -48,18 +48,31 @@ func TestCombineAgreesWithAnotherLibrary(t *testing.T) {
 		u2 := scalars().Draw(t, "u2")
 		var same, opposite fr.Element
 		opposite.Neg(same.Mul(&secret, &u2))
-		for _, shape := range []Shape{Once, Often} {
+		var points sums
+		var wanted []*voi.Point
+		for _, shape := range rapid.SliceOfN(rapid.SampledFrom([]Shape{Once, Often}), 1, 6).Draw(t, "shapes") {
 			key, ok := Parse((*[33]byte)(public.CompressedBytes()), shape)
 			require.True(t, ok)
 			for _, u1 := range []fr.Element{scalars().Draw(t, "u1"), same, opposite} {
-				want := voi.NewIdentityPoint().DoubleScalarMultBasepointVartime(toVoi(u1), toVoi(u2), public)
-				got := key.combine(&u1, &u2)
-				require.Equal(t, want.IsIdentity() == 1, got.Z.IsZero())
-				if !got.Z.IsZero() {
-					x, err := want.XBytes()
-					require.NoError(t, err)
-					require.True(t, hasX(&got, x))
-				}
+				wanted = append(wanted, voi.NewIdentityPoint().DoubleScalarMultBasepointVartime(toVoi(u1), toVoi(u2), public))
+				key.combine(&points, &u1, &u2)
+			}
+		}
+		if rapid.Bool().Draw(t, "with many pairs") { // so that even the smallest sums are added in affine form
+			dense := new(fr.Element).Inverse(new(fr.NewElement(7919)))
+			key, _ := Parse((*[33]byte)(public.CompressedBytes()), Often)
+			for range 8 {
+				key.combine(&points, dense, dense)
+			}
+		}
+		points.prepare()
+		for i, want := range wanted {
+			got := points.total(i)
+			require.Equal(t, want.IsIdentity() == 1, got.Z.IsZero())
+			if !got.Z.IsZero() {
+				x, err := want.XBytes()
+				require.NoError(t, err)
+				require.True(t, hasX(&got, x))
 			}
 		}
 	})

@@ -40,3 +40,13 @@ func add(p *secp256k1.G1Jac, q *secp256k1.G1Affine) {
 	dx3.Mul(&dx3, &p.Y)
 	p.Y.Sub(&dx2, &p.X).Mul(&p.Y, &dy).Sub(&p.Y, &dx3)
 }
+
+// addAffine sets p to p + q, given the reciprocal of q.X - p.X.
+func addAffine(p, q *secp256k1.G1Affine, reciprocal *fp.Element) {
+	var slope, x fp.Element
+	slope.Sub(&q.Y, &p.Y).Mul(&slope, reciprocal)
+	x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
+	p.X.Sub(&p.X, &x).Mul(&p.X, &slope)
+	p.Y.Sub(&p.X, &p.Y)
+	p.X = x
+}

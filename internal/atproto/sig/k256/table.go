@@ -1,11 +1,8 @@
 package k256
 
 import (
-	"math/bits"
-
 	"github.com/consensys/gnark-crypto/ecc/secp256k1"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
-	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 )
 
 // Shape trades a table's size for speed. A multiplication takes RowBits
@@ -63,82 +60,4 @@ func toAffine(points []secp256k1.G1Jac) []secp256k1.G1Affine {
 		affine[i].Y.Mul(&points[i].Y, &square).Mul(&affine[i].Y, &inverse)
 	}
 	return affine
-}
-
-// term is a table's point times a scalar.
-type term struct {
-	table    *table
-	size     fr.Element
-	negative bool
-	// timesLambda applies the curve's endomorphism to the table's points.
-	timesLambda bool
-}
-
-// pick is one of a table's points, to be added with so many doublings still to come.
-type pick struct {
-	point                 secp256k1.G1Affine
-	doublings             int
-	negative, timesLambda bool
-	previous              int // the pick before it with as many doublings, counted from 1
-}
-
-// appendPicks recodes the scalar in windowed non-adjacent form, where each digit is
-// 0 or odd and under 2^(Window-1) in size, and picks a point for each odd one.
-func (t *term) appendPicks(picks []pick, sources []*secp256k1.G1Affine) ([]pick, []*secp256k1.G1Affine) {
-	var limbs [fr.Limbs + 2]uint64
-	size := t.size.Bits()
-	copy(limbs[:], size[:])
-	window, rowBits, carry := t.table.Window, t.table.RowBits, 0
-	for i := 0; i < scalarDigits; {
-		rest := limbs[i/64]>>(i%64) | limbs[i/64+1]<<(64-i%64)
-		if zeros := bits.TrailingZeros64(rest ^ -uint64(carry)); zeros > 0 {
-			i += zeros
-			continue
-		}
-		digit := int(rest&(1<<window-1)) + carry
-		carry = digit >> (window - 1)
-		digit -= carry << window
-		picks = append(picks, pick{doublings: i % rowBits, negative: digit < 0 != t.negative, timesLambda: t.timesLambda})
-		sources = append(sources, &t.table.points[i/rowBits*t.table.rowSize()+max(digit, -digit)/2])
-		i += window
-	}
-	return picks, sources
-}
-
-// usualPicks is more than a signature needs with any of this package's shapes.
-const usualPicks = 80
-
-// sumOf adds terms up, sharing their doublings.
-func sumOf(terms []term) (sum secp256k1.G1Jac) {
-	picks, sources := make([]pick, 0, usualPicks), make([]*secp256k1.G1Affine, 0, usualPicks)
-	for i := range terms {
-		picks, sources = terms[i].appendPicks(picks, sources)
-	}
-	// Tables are seldom in the processor's cache. Fetched together, their misses overlap.
-	var last [scalarDigits]int
-	most := 0
-	for i := range picks {
-		p := &picks[i]
-		p.point, p.previous, last[p.doublings] = *sources[i], last[p.doublings], i+1
-		most = max(most, p.doublings)
-	}
-	for doublings := most; doublings >= 0; doublings-- {
-		if !sum.Z.IsZero() {
-			double(&sum)
-		}
-		for n := last[doublings]; n > 0; n = picks[n-1].previous {
-			picks[n-1].addTo(&sum)
-		}
-	}
-	return sum
-}
-
-func (p *pick) addTo(sum *secp256k1.G1Jac) {
-	if p.negative {
-		p.point.Y.Neg(&p.point.Y)
-	}
-	if p.timesLambda {
-		p.point.X.Mul(&p.point.X, &beta)
-	}
-	add(sum, &p.point)
 }
