@@ -38,6 +38,7 @@ type loop struct {
 	checks, verified chan []*triage.Item
 	news             chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
+	idleLookers      chan *triage.Lookup
 
 	started time.Time // when verifiers were last given work
 	resting bool
@@ -55,6 +56,8 @@ func newLoop(in *Ingest, verifiers int) *loop {
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		news:     make(chan func(time.Time), maxLookups),
 		batches:  make(chan *triage.Batch, batchesBuffer),
+
+		idleLookers: make(chan *triage.Lookup),
 	}
 }
 
@@ -184,7 +187,25 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 		if lookup == nil {
 			break
 		}
-		l.helpers.Go(func() { l.lookUp(ctx, lookup) })
+		select {
+		case l.idleLookers <- lookup:
+		default:
+			l.helpers.Go(func() { l.keepLookingUp(ctx, lookup) })
+		}
+	}
+}
+
+// keepLookingUp stays for further lookups, which then need not grow a new stack.
+func (l *loop) keepLookingUp(ctx context.Context, lookup *triage.Lookup) {
+	for {
+		l.lookUp(ctx, lookup)
+		select {
+		case lookup = <-l.idleLookers:
+		case <-time.After(time.Second):
+			return
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Edges ask for a record some milliseconds after it is written.
 const (
-	recentBytes = 32 << 20
+	recentBytes = 64 << 20
 	recentAge   = time.Second
 )
 

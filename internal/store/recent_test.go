@@ -11,7 +11,7 @@ import (
 )
 
 func TestRecentPayloadsAreBoundedInBytesAndAge(t *testing.T) {
-	const size, length = recentBytes / 16, recentBytes/16 + extent.HeaderSize
+	const size, length = recentBytes / 64, recentBytes/64 + extent.HeaderSize
 	r, now := newRecent(), time.Now()
 	add := func(i uint32) {
 		payload := make([]byte, size)
@@ -25,16 +25,16 @@ func TestRecentPayloadsAreBoundedInBytesAndAge(t *testing.T) {
 		}
 		return firstBytes
 	}
-	for i := range uint32(20) {
+	for i := range uint32(68) {
 		add(i)
 	}
 	require.Empty(t, find(3, 2))
 	require.Equal(t, []byte{4}, find(4, 1))
 	require.Equal(t, []byte{4, 5}, find(4, 2))
-	require.Equal(t, []byte{19}, find(19, 2))
+	require.Equal(t, []byte{67}, find(67, 2))
 
 	now = now.Add(2 * recentAge)
-	add(20)
-	require.Empty(t, find(19, 1))
-	require.Equal(t, []byte{20}, find(20, 1))
+	add(68)
+	require.Empty(t, find(67, 1))
+	require.Equal(t, []byte{68}, find(68, 1))
 }

@@ -54,8 +54,10 @@ func (w *workspace) checkRecord(ops []event.Op, i int) error {
 		return nil
 	}
 	// A record that a later op replaces is in neither tree, so nobody signed it.
-	if slices.ContainsFunc(ops[i+1:], func(later event.Op) bool { return bytes.Equal(later.Path, op.Path) }) {
-		return fmt.Errorf("%w: %s is written and then changed again", ErrOps, op.Path)
+	for later := i + 1; later < len(ops); later++ { // by index, since copying 20,000 ops is slow
+		if bytes.Equal(ops[later].Path, op.Path) {
+			return fmt.Errorf("%w: %s is written and then changed again", ErrOps, op.Path)
+		}
 	}
 	record, ok := w.blocks.Find(op.CID)
 	if len(record) > MaxRecordSize {
