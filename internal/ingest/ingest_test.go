@@ -209,6 +209,31 @@ func TestBacklogWaitsForCreditAndLiveEventsDoNot(t *testing.T) {
 	requireChain(t, behind.awaitCursor(0, 200), a)
 }
 
+func TestWhatAnEarlierReaderClaimedNeedsNoCredit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.locked(func() { c.backlogRate = 0.001 })
+	c.await("the limit is known", func() bool {
+		s := c.ingest.current.Load()
+		return s != nil && s.backlog.limited.Load()
+	})
+	moved := c.newPDS()
+	a, sent := moved.account("alice"), time.Now().Add(-1000*time.Hour)
+	a.Now = func() time.Time { return sent }
+	for range 400 {
+		sent = sent.Add(time.Hour)
+		moved.post(a, 1)
+	}
+	moved.change(func(h *model.Host) { h.Claimed.Cursor = 300 })
+	moved.assign()
+	c.await("the claimed events are read", func() bool {
+		progress, _ := c.ingest.Progress(moved.id)
+		return progress.Read >= 300
+	})
+	progress, _ := c.ingest.Progress(moved.id)
+	require.Less(t, progress.Read, int64(400))
+}
+
 func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

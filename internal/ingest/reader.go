@@ -22,6 +22,7 @@ type reader struct {
 	backoff stream.Backoff
 	pace    stream.Pace
 	passed  model.StreamPosition // the last position that the loop was told
+	claimed model.StreamPosition // by earlier readers
 
 	// The frame being read.
 	frame   *[]byte
@@ -31,7 +32,7 @@ type reader struct {
 
 func newReader(h *host, assigned model.Host) *reader {
 	from, now := assigned.Position, time.Now()
-	return &reader{host: h, tracker: stream.NewTracker(from, now), passed: from, backoff: stream.NewBackoff(assigned, now)}
+	return &reader{host: h, tracker: stream.NewTracker(from, now), passed: from, claimed: assigned.Claimed, backoff: stream.NewBackoff(assigned, now)}
 }
 
 // run reads the host until ctx ends, dialling again whenever that fails.
@@ -203,7 +204,8 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 
 // pass hands an item to the loop, once there is credit and memory for it.
 func (r *reader) pass(ctx context.Context, it *triage.Item) error {
-	if it.Late && it.Event != nil {
+	// What is read a second time reaches no consumer, and live events wait behind it.
+	if it.Late && it.Event != nil && !r.claimed.Covers(it.Position) {
 		r.awaitCredit(ctx, it)
 	}
 	if err := r.pay(ctx, it); err != nil {

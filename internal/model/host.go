@@ -21,6 +21,11 @@ type StreamPosition struct {
 	Digest uint64 // identifies the event at Cursor; 0 if unknown
 }
 
+// Covers reports whether other is in the same epoch, and no further.
+func (p StreamPosition) Covers(other StreamPosition) bool {
+	return other.Epoch == p.Epoch && other.Cursor <= p.Cursor
+}
+
 // Limits slow a host down. They never drop its events. Zero means no limit.
 type Limits struct {
 	EventsPerSecond float64
@@ -40,6 +45,9 @@ type Host struct {
 	Node       NodeID
 	Assignment uint32
 	Position   StreamPosition
+	// Claimed is the furthest event that was judged. One that waits holds Position
+	// back, so a new reader gets all up to here a second time.
+	Claimed StreamPosition
 	// Compared is the newest epoch for which the host's list of repositories has
 	// been compared with our heads.
 	Compared uint32

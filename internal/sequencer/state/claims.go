@@ -59,6 +59,7 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 	if h == nil {
 		return model.StaleAssignment
 	}
+	m.noteClaimed(h, c)
 	a := m.account(c.DID)
 	if a.Identity.Host != h.Name {
 		if a.Identity.Exists() && a.Mark == 0 {

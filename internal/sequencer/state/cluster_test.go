@@ -167,3 +167,17 @@ func TestExtentIDsJumpWithTheSeq(t *testing.T) {
 	r.nextExtent()
 	require.GreaterOrEqual(t, r.extent, model.ExtentID(1000))
 }
+
+func TestHostRemembersItsFurthestClaim(t *testing.T) {
+	r := newRig(t)
+	first, second := r.commit(alice, 0, 1), r.commit(alice, 1, 2)
+	first.HostSeq, second.HostSeq = 9, 7
+	r.must(Command{Batch: r.batch(first, second)})
+	h, _ := r.Host(hostNames[hostA])
+	require.Equal(t, model.StreamPosition{Cursor: 9}, h.Claimed)
+
+	second.Epoch, second.HostSeq = 1, 2
+	r.must(Command{Batch: r.batch(second, first)})
+	h, _ = r.Host(hostNames[hostA])
+	require.Equal(t, model.StreamPosition{Epoch: 1, Cursor: 2}, h.Claimed)
+}

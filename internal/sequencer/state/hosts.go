@@ -121,6 +121,12 @@ func (m *Machine) advance(h *hostRow, to model.StreamPosition) {
 	}
 }
 
+func (m *Machine) noteClaimed(h *hostRow, c *model.Claim) {
+	if at := (model.StreamPosition{Epoch: c.Epoch, Cursor: c.HostSeq}); at.Epoch >= h.Claimed.Epoch && !h.Claimed.Covers(at) {
+		h.Claimed, m.dirty.progress[h] = at, true
+	}
+}
+
 func (m *Machine) noteCompared(c *control.Comparison) {
 	if h := m.host(c.Host); h != nil && c.Epoch > h.Compared {
 		h.Compared = c.Epoch
@@ -154,7 +160,7 @@ func (h *hostRow) load(now time.Duration) uint64 {
 func (h *hostRow) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Compared: h.Compared, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
+		Claimed: h.Claimed, Compared: h.Compared, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now),
 	}
 }

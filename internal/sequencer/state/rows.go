@@ -121,6 +121,7 @@ type hostSettings struct {
 type hostProgress struct {
 	_        struct{} `cbor:",toarray"`
 	Position model.StreamPosition
+	Claimed  model.StreamPosition
 	Accounts int64
 	Marked   int64
 	Parked   int64
