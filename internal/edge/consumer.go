@@ -33,7 +33,7 @@ type consumer struct {
 	userAgent string
 	since     time.Time
 
-	// Only the consumer's own goroutine uses these.
+	// Only the consumer's own goroutine uses these, or the broadcast while that sleeps.
 	socket   *socket.Socket
 	reader   *feed.Reader
 	batch    block.Batch
@@ -119,28 +119,34 @@ func (c *consumer) step(ctx context.Context, pings <-chan time.Time) error {
 	if found.Later != nil {
 		c.slip = 0
 		c.timing.atHead()
+		if c.broadcastable() {
+			return c.edge.broadcast.lend(ctx, c, pings)
+		}
 		return c.await(ctx, found.Later, pings)
 	}
-	start, seen, full := time.Now(), c.batch.Seen, c.batch.Full
-	c.timing.writing(start, seen)
-	progress, waits, whole, err := c.write(ctx)
-	if err != nil {
-		return err
-	}
-	pause := pace.Pause(int(c.edge.roster.count.Load() - c.edge.stalled.Load()))
-	c.timing.wrote(time.Now(), seen, pause)
-	if err := c.advance(progress, waits); err != nil {
-		return err
-	}
+	start, full := time.Now(), c.batch.Full
+	sent, err := c.write(ctx)
 	switch {
+	case err != nil:
+		return err
 	case found.InHistory:
-		return c.edge.payForHistory(ctx, progress.Scanned)
-	case whole && !full:
+		return c.edge.payForHistory(ctx, sent.Scanned)
+	case sent.whole && !full:
 		c.timing.atHead()
-		time.Sleep(pause - time.Since(start))
+		if c.broadcastable() {
+			return c.edge.broadcast.lend(ctx, c, pings)
+		}
+		time.Sleep(c.edge.pause() - time.Since(start))
 	}
 	return nil
 }
+
+// broadcastable reports whether the consumer gains by being written to with others.
+func (c *consumer) broadcastable() bool {
+	return c.socket.Direct() && c.shard.Of <= 1 && c.edge.pause() > 0
+}
+
+func (c *consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }
 
 func (c *consumer) read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (feed.Found, error) {
 	found, err := c.reader.Read(ctx, after, visit)
@@ -155,7 +161,7 @@ func (c *consumer) await(ctx context.Context, more <-chan struct{}, pings <-chan
 	case <-more:
 	case <-ctx.Done():
 	case <-pings:
-		return c.socket.Send(ws.NewPingFrame(nil))
+		return c.ping()
 	}
 	return ctx.Err()
 }

@@ -2,7 +2,7 @@
 //
 // Events flow one way: assemble builds blocks, feed keeps the newest in a ring
 // and history caches older ones, and each consumer copies from either to its
-// socket. The decisions are in pace and tree.
+// socket, or has the broadcast do so. The decisions are in pace and tree.
 package edge
 
 import (
@@ -72,6 +72,7 @@ type Edge struct {
 	metrics   *metrics
 	feed      *feed.Feed
 	history   *history.Cache
+	broadcast *broadcast
 	roster    roster
 	confirmer confirmer
 
@@ -103,6 +104,7 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
 		history:     history.New(assembler, cacheBytes-cacheBytes/3),
+		broadcast:   newBroadcast(),
 		confirmer:   confirmer{control: config.Control},
 		pinned:      semaphore.NewWeighted(tuning.pinnedBytes),
 		historyRate: rate.NewLimiter(rate.Inf, historyBurst),
@@ -125,6 +127,9 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 func (e *Edge) Run(ctx context.Context) error {
 	ticker := time.NewTicker(healthInterval)
 	defer ticker.Stop()
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	rounds.Go(func() { e.broadcast.run(ctx, e.pause) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	for {
 		w.check(time.Now())
@@ -138,6 +143,11 @@ func (e *Edge) Run(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// pause is the least time between writes to a consumer at the head.
+func (e *Edge) pause() time.Duration {
+	return pace.Pause(int(e.roster.count.Load() - e.stalled.Load()))
 }
 
 // Health returns nil if the edge can serve, and otherwise why not.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 )
@@ -59,7 +61,9 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	}
 	e := &testEdge{log: log, stores: &fakeStores{log: log}}
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
-	e.server = httptest.NewUnstartedServer(e.Edge)
+	listener, err := socket.Listen("127.0.0.1:0")
+	require.NoError(tb, err)
+	e.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: e.Edge, ReadHeaderTimeout: deadline}}
 	if s.secure {
 		e.server.StartTLS()
 	} else {

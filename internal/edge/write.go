@@ -4,29 +4,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/edge/feed"
-	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/model"
 )
 
 // write sends the batch, or as many whole messages of it as the socket has room for.
-func (c *consumer) write(ctx context.Context) (progress block.Progress, waits socket.Waits, whole bool, err error) {
+func (c *consumer) write(ctx context.Context) (sent, error) {
+	c.timing.writing(time.Now(), c.batch.Seen)
 	c.socket.Lock()
-	defer c.socket.Unlock()
 	n, err := c.socket.Offer(c.batch.Buffers())
-	if err != nil {
-		return progress, waits, false, err
+	return c.complete(ctx, n, err)
+}
+
+type sent struct {
+	block.Progress
+	whole bool // the socket took the batch at once
+}
+
+// complete takes the outcome of an offer, ends the message in which it stopped,
+// and unlocks the socket. It waits only if some of the batch was left.
+func (c *consumer) complete(ctx context.Context, n int, failure error) (sent, error) {
+	if failure != nil {
+		c.socket.Unlock()
+		return sent{}, failure
 	}
+	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
-	whole = len(tail.Data) == 0
+	whole := len(tail.Data) == 0
 	c.batch.Reset(progress.Through)
-	if err = c.finish(ctx, progress.Through, tail); err != nil {
+	err := c.finish(ctx, progress.Through, tail)
+	if err != nil {
 		c.socket.Abort() // nothing can follow half a message
-		err = fmt.Errorf("within the message of seq %d: %s", progress.Through, err.Error())
 	}
-	return progress, c.socket.TakeWaits(), whole, err
+	waits := c.socket.TakeWaits()
+	c.socket.Unlock()
+	if err != nil {
+		return sent{}, fmt.Errorf("within the message of seq %d: %s", progress.Through, err.Error())
+	}
+	c.timing.wrote(time.Now(), seen, c.edge.pause())
+	return sent{progress, whole}, c.advance(progress, waits)
 }
 
 // finish waits for the socket to take the rest of a message. A small tail is

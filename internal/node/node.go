@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/datadir"
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/ingest"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
@@ -71,7 +72,7 @@ func Open(config Config) (n *Node, err error) {
 func (n *Node) Addr() string { return n.public.Addr().String() }
 
 func (n *Node) listen() (err error) {
-	if n.public, err = net.Listen("tcp", n.Listen); err != nil {
+	if n.public, err = socket.Listen(n.Listen); err != nil {
 		return fmt.Errorf("cannot open the public port: %w; choose another address with --listen", err)
 	}
 	if n.ClusterListen == "" {

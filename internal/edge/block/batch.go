@@ -80,6 +80,26 @@ func (b *Batch) take(block *Block, i int) {
 	b.runs = append(b.runs, run{block, i, i + 1})
 }
 
+// TakeRest makes the batch those events of another, of the whole feed, that are above after.
+func (b *Batch) TakeRest(other *Batch, after model.Seq) {
+	b.Reset(after)
+	p := &b.whole
+	for _, r := range other.runs {
+		if r.from = max(r.from, r.block.firstAbove(after)); r.from >= r.to {
+			continue
+		}
+		if len(b.runs) == 0 {
+			b.Seen = r.block.Seen
+		}
+		b.runs = append(b.runs, r)
+		p.Time, p.Events, p.Bytes = other.whole.Time, p.Events+r.to-r.from, p.Bytes+r.block.offset(r.to)-r.block.offset(r.from)
+	}
+	p.Through, p.Scanned = max(after, other.whole.Through), p.Bytes
+}
+
+// Len is the batch's size in bytes.
+func (b *Batch) Len() int { return b.whole.Bytes }
+
 // Buffers returns the bytes to write. They are valid until Reset.
 func (b *Batch) Buffers() [][]byte {
 	b.buffers = b.buffers[:0]

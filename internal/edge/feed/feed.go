@@ -139,21 +139,26 @@ type Found struct {
 // Read visits one or more blocks that continue from after, until visit returns
 // false. It returns assemble.ErrTrimmed if the next event has expired.
 func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (Found, error) {
-	visited := false
-	span, later := r.run.ring.Scan(after, func(b *block.Block) bool {
-		if !b.Cover.Includes(r.cover) { // it was fetched before this reader came
-			return false
-		}
-		visited = true
-		return visit(b)
-	})
-	if visited || later != nil {
+	if later, held := r.Scan(after, visit); held || later != nil {
 		return Found{Later: later}, nil
 	}
 	demand, _ := r.feed.demand() // and not this reader's alone, so that readers share blocks
-	b, err := r.run.History.Read(ctx, after, span.After, demand)
+	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, demand)
 	if err == nil {
 		visit(b)
 	}
 	return Found{InHistory: true}, err
+}
+
+// Scan is Read for the ring alone, and never waits. It reports whether the ring
+// held the next block, or else when it may; neither, if that block is history.
+func (r *Reader) Scan(after model.Seq, visit func(*block.Block) bool) (later <-chan struct{}, held bool) {
+	_, later = r.run.ring.Scan(after, func(b *block.Block) bool {
+		if !b.Cover.Includes(r.cover) { // it was fetched before this reader came
+			return false
+		}
+		held = true
+		return visit(b)
+	})
+	return later, held
 }

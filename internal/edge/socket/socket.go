@@ -5,9 +5,11 @@ package socket
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -47,6 +49,19 @@ type Waits struct {
 	Longest time.Duration // without the peer taking anything
 }
 
+// Listen opens a port for consumers. On loopback, as behind a proxy on the same
+// machine, there is no link to congest, and its connections do not pace. That has to be
+// set here: one that began with pacing keeps it.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, bound string, raw syscall.RawConn) error {
+		if at, err := netip.ParseAddrPort(bound); err == nil && at.Addr().IsLoopback() {
+			return raw.Control(func(fd uintptr) { stopPacing(int(fd)) })
+		}
+		return nil
+	}}
+	return config.Listen(context.Background(), "tcp", address)
+}
+
 // New takes over an upgraded connection, of which input is the reading side.
 func New(conn net.Conn, input *bufio.Reader) *Socket {
 	s := &Socket{conn: conn, transport: conn, input: input}
@@ -55,16 +70,30 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	}
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
-			// Not every kind of socket has the option, and all work without it.
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-			})
+			_ = raw.Control(func(fd uintptr) { limitUnsent(fd, unsentBytes) })
 			if s.transport == conn {
 				s.direct = raw
 			}
 		}
 	}
 	return s
+}
+
+// limitUnsent may fail: not every kind of socket has the option, and all work without it.
+func limitUnsent(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+}
+
+// Direct reports whether bytes go straight to the kernel.
+func (s *Socket) Direct() bool { return s.direct != nil }
+
+// Widen lets a direct socket queue a whole round of shared pages, or ends that.
+func (s *Socket) Widen(wide bool) {
+	limit := unsentBytes
+	if wide {
+		limit += RoundBytes
+	}
+	_ = s.direct.Control(func(fd uintptr) { limitUnsent(fd, limit) }) // fails only once closed
 }
 
 // Appetite is the most bytes worth offering at once.
@@ -86,8 +115,13 @@ func (s *Socket) Offer(buffers [][]byte) (n int, err error) {
 		}
 		return n, nil
 	}
+	return s.try(func(fd int) (int, error) { return unix.Writev(fd, buffers) })
+}
+
+// try makes one system call, which does not wait.
+func (s *Socket) try(write func(fd int) (int, error)) (n int, err error) {
 	failure := s.direct.Write(func(fd uintptr) bool {
-		n, err = unix.Writev(int(fd), buffers)
+		n, err = write(int(fd))
 		return true
 	})
 	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package socket
+
+import (
+	"errors"
+	"os"
+)
+
+func memoryFile() (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func stopPacing(int) {}
