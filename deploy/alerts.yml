@@ -45,7 +45,7 @@ groups:
           summary: Part of the history has no copy on a live store. Bring back a store that is down.
 
       - alert: DriftwoodTooFewCopies
-        # An extent counts for a moment after it is sealed, so only a lasting shortfall fires.
+        # Copies are made again by themselves, so only a lasting shortfall fires.
         expr: max by (job) (min_over_time(driftwood_cluster_extents_under_replicated[15m])) > 0
         for: 15m
         labels: {severity: warning}

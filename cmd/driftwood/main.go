@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -35,8 +36,13 @@ func (versionCommand) Run() error {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	if len(os.Args) == 1 {
+	switch {
+	case len(os.Args) == 1:
 		os.Args = append(os.Args, "--help")
+	case os.Args[1] == "help":
+		os.Args = append(slices.Delete(os.Args, 1, 2), "--help")
+	case os.Args[1] == "--version":
+		os.Args[1] = "version"
 	}
 	command := kong.Parse(new(commandLine),
 		kong.Name("driftwood"),

@@ -20,7 +20,7 @@ import (
 type serveCommand struct {
 	Data      string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
 	Listen    string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
-	Retention time.Duration `default:"72h" help:"How long events can be replayed."`
+	Retention time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
 	MaxDisk   byteSize      `placeholder:"SIZE" help:"Most that stored events may take, such as 500GB. By default, the whole disk."`
 	FirstSeq  int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 

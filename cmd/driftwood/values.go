@@ -18,6 +18,9 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	if err != nil || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 500GB or 384MiB", text)
 	}
+	if n > 0 && n < humanize.MByte/10 {
+		return fmt.Errorf("%q is only %d bytes: give a unit, as in 500GB or 384MiB", text, n)
+	}
 	*s = byteSize(n)
 	return nil
 }

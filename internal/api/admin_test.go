@@ -18,8 +18,8 @@ import (
 )
 
 func TestNothingUnderAdminIsPublic(t *testing.T) {
-	on, off := newRig(t), newRig(t, func(c *api.Config) { c.AdminPassword = "" })
 	for _, path := range []string{"/", "/assets/main.js", "/metrics", "/debug/pprof/heap", "/consumers/list", "/cluster", "/cluster/init", "/unknown"} {
+		on, off := newRig(t), newRig(t, func(c *api.Config) { c.AdminPassword = "" })
 		for _, wrong := range []option{
 			func(*http.Request) {},
 			func(r *http.Request) { r.SetBasicAuth("admin", "") },
@@ -32,8 +32,21 @@ func TestNothingUnderAdminIsPublic(t *testing.T) {
 		}
 	}
 	for _, path := range []string{"/", "/assets/main.js", "/debug/pprof/heap"} {
-		require.Equal(t, 200, on.get("/admin"+path, asAdmin).Code, path)
+		require.Equal(t, 200, newRig(t).get("/admin"+path, asAdmin).Code, path)
 	}
+}
+
+func TestGuessingLocksOutOnlyTheGuesser(t *testing.T) {
+	r := newRig(t)
+	at := func(addr string) option { return func(r *http.Request) { r.RemoteAddr = addr + ":1" } }
+	for addr, want := range map[string]int{"192.0.2.7": 429, "127.0.0.1": 200} {
+		for range 100 {
+			r.get("/admin/", at(addr), func(r *http.Request) { r.SetBasicAuth("admin", "a guess") })
+			r.get("/admin/", at("192.0.2.8")) // a browser asks without a password first
+		}
+		require.Equal(t, want, r.get("/admin/", at(addr), asAdmin).Code, addr)
+	}
+	require.Equal(t, 200, r.get("/admin/", at("192.0.2.8"), asAdmin).Code)
 }
 
 func TestClusterTokenOpensOnlyTheClusterRoutes(t *testing.T) {

@@ -72,7 +72,7 @@ func New(config Config) *Server {
 	(&admin.API{
 		Control: config.Control, Crawls: crawls, Survey: s.survey, Health: config.Health,
 		Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
-		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret,
+		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)
 	return s
 }

@@ -55,6 +55,7 @@ type Client struct {
 	trusted, web *outbound.Client
 	allowPrivate bool
 	log          *slog.Logger
+	noFeed       sync.Once
 
 	plc      *server
 	domains  *lru.Cache[string, *server]

@@ -53,6 +53,9 @@ func (c *Client) page(ctx context.Context, after place, count int) ([]entry, err
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
 	body, err := c.trusted.Get(ctx, c.url+"/export?"+query.Encode(), maxPageBytes)
 	if after == (place{}) && outbound.Refusal(err).Status == http.StatusNotFound {
+		c.noFeed.Do(func() {
+			c.log.Warn("the directory has no change feed, so a move is seen only when a host shows it: check --plc-url", "url", c.url+"/export")
+		})
 		return nil, nil // a directory with no feed is like one whose feed stays empty
 	}
 	if err != nil {

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // ExtentID is issued by the sequencer in rising order, from 1, and never twice.
 type ExtentID uint64
@@ -17,6 +20,9 @@ type Extent struct {
 	// Length is the end of the last record that the sequencer has accepted.
 	// Once the extent is sealed it is final, and bytes beyond it mean nothing.
 	Length uint32
+	// ReportsDue is the log time by which the stores that it was written to should
+	// have reported it whole. It is 0 once a copy is known to need making.
+	ReportsDue time.Duration
 }
 
 // HeldBy reports whether a store has a copy, or should have one.

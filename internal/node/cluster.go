@@ -102,6 +102,7 @@ func (n *Node) peersCluster(greetings []greeting) (cluster uint64, silent, confl
 // awaitCluster returns once the node has created a cluster or found one. An empty disk never creates one.
 func (n *Node) awaitCluster(ctx context.Context) error {
 	var reminded time.Time
+	var missed bool // the last reminder named nodes that did not answer
 	for n.cluster.Load() == 0 && ctx.Err() == nil {
 		cluster, silent, conflict := n.peersCluster(n.greetPeers(ctx))
 		switch {
@@ -109,9 +110,13 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 			return conflict
 		case cluster != 0:
 			return n.enter(cluster, nil)
-		case time.Since(reminded) > remindAfter:
-			reminded = time.Now()
-			n.Log.Info("waiting for a cluster; to create one, run: driftwood cluster init --url http://"+n.Addr(), "unreachable", silent)
+		case time.Since(reminded) > remindAfter, missed && silent == nil:
+			reminded, missed = time.Now(), silent != nil
+			if silent != nil {
+				n.Log.Warn("waiting for the nodes that --join names", "unreachable", silent)
+			} else {
+				n.Log.Info("waiting for a cluster; to create one, run: driftwood cluster init --url " + n.url())
+			}
 		}
 		wait.Sleep(ctx, helloInterval)
 	}
@@ -121,15 +126,23 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 // watchPeers says why a node that is in a cluster hears from no leader.
 func (n *Node) watchPeers(ctx context.Context) error {
 	for wait.Sleep(ctx, helloTimeout); ctx.Err() == nil; wait.Sleep(ctx, remindAfter) {
-		if n.control.Removed() {
-			return errors.New("this node was removed from its cluster: to add the machine again, empty its data folder")
-		}
 		_, silent, conflict := n.peersCluster(n.greetPeers(ctx))
 		if conflict != nil {
 			n.Log.Error(conflict.Error())
 		}
 		if _, recent := n.control.Pulse(); !recent && ctx.Err() == nil {
 			n.Log.Warn(n.whyNoLeader().Error(), "unreachable", silent)
+		}
+	}
+	return nil
+}
+
+// awaitRemoval stops a node that an operator has removed.
+func (n *Node) awaitRemoval(ctx context.Context) error {
+	for wait.Sleep(ctx, helloInterval) {
+		// It stays a moment, in case the operator's command came through it.
+		if n.control.Removed() && wait.Sleep(ctx, time.Second) {
+			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
 		}
 	}
 	return nil

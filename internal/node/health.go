@@ -13,7 +13,7 @@ func (n *Node) Health() (warning string, err error) {
 	case n.resting.Load():
 		return "", errors.New("the node is stopping")
 	case n.cluster.Load() == 0:
-		return "", errors.New("the node is in no cluster yet: run driftwood cluster init")
+		return "", errors.New("the node is in no cluster yet: for a new one, run driftwood cluster init; otherwise its log says why --join leads to none")
 	case !recent:
 		return "", n.whyNoLeader()
 	case !member || self.Down || !pulse.Formed:
@@ -43,5 +43,5 @@ func (n *Node) whyNoLeader() error {
 	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
 		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
 	}
-	return errors.New("no leader can be reached")
+	return errors.New("no leader can be reached: most voters must be up, and each one's /xrpc/_health says what it waits for")
 }

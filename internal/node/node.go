@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"sync"
 	"sync/atomic"
 
@@ -70,6 +71,18 @@ func Open(config Config) (n *Node, err error) {
 
 // Addr is the address of the public port.
 func (n *Node) Addr() string { return n.public.Addr().String() }
+
+// url is where a command on this machine reaches the node.
+func (n *Node) url() string {
+	u := url.URL{Scheme: "http", Host: n.Addr()}
+	if n.TLS != nil {
+		u.Scheme = "https"
+	}
+	if host, port, _ := net.SplitHostPort(u.Host); net.ParseIP(host).IsUnspecified() {
+		u.Host = net.JoinHostPort("localhost", port)
+	}
+	return u.String()
+}
 
 func (n *Node) listen() (err error) {
 	if n.public, err = socket.Listen(n.Listen); err != nil {

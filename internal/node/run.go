@@ -57,7 +57,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// Stages stop in this order: each needs the ones after it.
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
 	front.start(n.serveHTTP)
-	n.Log.Info("listening", "addr", n.Addr(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr)
+	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr)
 	if err := n.awaitCluster(ctx); err != nil {
 		fail(err)
 	} else if ctx.Err() == nil {
@@ -86,6 +86,7 @@ func (n *Node) startRoles(front, intake, core *stage) {
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
 	core.start(n.watchPeers)
+	core.start(n.awaitRemoval)
 	front.start(n.api.Run)
 	if n.store != nil {
 		core.start(n.store.Run)

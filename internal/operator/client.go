@@ -3,13 +3,16 @@ package operator
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -23,7 +26,18 @@ const maxAnswer = 64 << 20
 // httpClient follows no redirect, which would turn a change into a GET.
 var httpClient = &http.Client{
 	Timeout:       30 * time.Second,
+	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dialPatiently},
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// dialPatiently gives a node that was started a moment ago the time to open its port.
+func dialPatiently(ctx context.Context, network, address string) (net.Conn, error) {
+	for until := time.Now().Add(listenTime); ; {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if !errors.Is(err, syscall.ECONNREFUSED) || time.Now().After(until) || !pause(ctx) {
+			return conn, err
+		}
+	}
 }
 
 // target is the flags of every command.
@@ -123,13 +137,17 @@ func (t *target) unreachable(ctx context.Context, cause error) error {
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
 	}
-	return fmt.Errorf("cannot reach %s (%s): start the node, or set --url to its --listen address", t.URL, printable(cause.Error()))
+	advice := "start the node, or set --url to its --listen address, with https:// if it has --tls-cert"
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](cause); ok {
+		advice = "give --url a name that is in the node's certificate, and name a private authority's file in SSL_CERT_FILE"
+	}
+	return fmt.Errorf("cannot reach %s (%s): %s", t.URL, printable(cause.Error()), advice)
 }
 
 func (t *target) refusal(response *http.Response) error {
 	refusal := &wire.Error{Status: response.StatusCode}
 	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(refusal) != nil || refusal.Message == "" {
-		return fmt.Errorf("%s answered with status %d, and not as a driftwood node does: check --url", t.URL, response.StatusCode)
+		return fmt.Errorf("%s answered with status %d, and not as a driftwood node does: check --url, which needs https:// if the node has --tls-cert", t.URL, response.StatusCode)
 	}
 	refusal.Message = printable(refusal.Message)
 	return refusal

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	pollEvery = 200 * time.Millisecond
-	startTime = 10 * time.Second
+	pollEvery  = 200 * time.Millisecond
+	listenTime = 2 * time.Second
+	startTime  = 10 * time.Second
 )
 
 // pause waits before the next look, and reports whether to take it.
@@ -92,6 +93,8 @@ func (c *clusterDrain) Run(ctx context.Context) error {
 	return c.done("drained", c.Node)
 }
 
+func isNoVoter(n wire.Node) bool { return !n.Voter }
+
 type clusterRemove struct{ nodeCommand }
 
 func (*clusterRemove) Help() string {
@@ -107,6 +110,10 @@ func (c *clusterRemove) Run(ctx context.Context) error {
 	}
 	if err := c.post(ctx, "/admin/cluster/remove", wire.NodeChange{Node: c.Node}, new(wire.Done)); err != nil {
 		return err
+	}
+	c.warn("empty the removed node's data folder, if it still has one")
+	if cluster, err := c.status(ctx); err == nil && len(slices.DeleteFunc(cluster.Nodes, isNoVoter)) == 2 {
+		c.warn("two voters are left, and the feed stops if either does: start a third")
 	}
 	return c.done("removed", c.Node)
 }

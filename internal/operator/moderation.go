@@ -76,15 +76,26 @@ type someAccounts struct {
 	DIDs []string `arg:"" name:"did" help:"An account's DID."`
 }
 
+// warnOfStrangers points out the DIDs that may be mistyped.
+func (c *someAccounts) warnOfStrangers(ctx context.Context) {
+	for _, did := range c.DIDs {
+		if isNamed(c.get(ctx, "/xrpc/com.atproto.sync.getRepoStatus", url.Values{"did": {did}}, new(any)), "RepoNotFound") {
+			c.warn("this relay has never seen %s: check its spelling", did)
+		}
+	}
+}
+
 type accountsTakedown struct{ someAccounts }
 
 func (c *accountsTakedown) Run(ctx context.Context) error {
+	c.warnOfStrangers(ctx)
 	return c.changeEach(ctx, c.DIDs, "took down", inBody("/admin/repo/takeDown", "did"))
 }
 
 type accountsRestore struct{ someAccounts }
 
 func (c *accountsRestore) Run(ctx context.Context) error {
+	c.warnOfStrangers(ctx)
 	return c.changeEach(ctx, c.DIDs, "restored", inBody("/admin/repo/reverseTakedown", "did"))
 }
 

@@ -40,6 +40,9 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
+	if c.Cursor == nil {
+		c.warn("waiting for new events; --cursor 0 starts at the oldest")
+	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if err := c.follow(feed); ctx.Err() == nil {
 		return err
@@ -55,6 +58,7 @@ func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, e
 	var refused error
 	conn, early, _, err := ws.Dialer{
 		Timeout: httpClient.Timeout,
+		NetDial: dialPatiently,
 		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood tail"}},
 		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
 			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil {

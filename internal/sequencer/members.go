@@ -31,7 +31,7 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 		return true
 	})
 	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
-	census := plan.CountCopies(summary.View, extents)
+	census := plan.CountCopies(summary.View, extents, summary.Now)
 	status.Extents, status.Bytes = len(extents), census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	for _, n := range summary.View.Nodes {

@@ -23,6 +23,9 @@ func (r *hostReports) put(reports []model.HostReport) {
 		if missing := int(report.Host) + 1 - len(r.byID); missing > 0 {
 			r.byID = append(r.byID, make([]model.HostReport, missing)...)
 		}
+		if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
+			report.LastRefusal = r.byID[report.Host].LastRefusal
+		}
 		r.byID[report.Host] = report
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/dashboard"
@@ -37,10 +39,14 @@ type API struct {
 	Log                     *slog.Logger
 	AllowPrivate            bool
 	Password, ClusterSecret string
+	TrustedProxies          []netip.Prefix
+
+	guesses *web.Buckets[netip.Prefix]
 }
 
 // Mount adds the routes, all behind authentication.
 func (a *API) Mount(mux *http.ServeMux) {
+	a.guesses = web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses)
 	routes := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
 		"GET /admin/cluster":                web.Handler(a.cluster),

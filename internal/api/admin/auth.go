@@ -5,9 +5,17 @@ import (
 	"crypto/subtle"
 	"net/http"
 	"strings"
+	"time"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/edge"
+)
+
+// An address gets this many wrong passwords, and then one for each guessEvery.
+const (
+	guesses    = 10
+	guessEvery = 5 * time.Second
 )
 
 // guard lets through the admin password, or the cluster token if one is given.
@@ -20,20 +28,34 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		user, password, _ := r.BasicAuth()
 		bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		client := edge.ClientAddress(r, a.TrustedProxies)
 		switch {
 		case crossSite.Check(r) != nil:
 			web.Fail(w, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
+		case a.guesses.Spent(edge.AddressGroup(client)): // even if it is right, or the answer would tell
+			web.Fail(w, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
 		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
 			next.ServeHTTP(w, r)
-		case hasBearer && token != nil:
-			web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
-		case a.Password == "":
-			web.Fail(w, web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set"))
 		default:
-			w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
-			web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
+			// Loopback is spared, so that no stranger can lock the operator out.
+			if r.Header.Get("Authorization") != "" && !client.IsLoopback() {
+				a.guesses.Allow(edge.AddressGroup(client))
+			}
+			a.turnAway(w, hasBearer && token != nil)
 		}
 	})
+}
+
+func (a *API) turnAway(w http.ResponseWriter, triedToken bool) {
+	switch {
+	case triedToken:
+		web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
+	case a.Password == "":
+		web.Fail(w, web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set"))
+	default:
+		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
+		web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
+	}
 }
 
 // matches compares hashes, so that the time taken tells nothing of the secret's text or length.

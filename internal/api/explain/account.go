@@ -63,8 +63,8 @@ func (e Evidence) judgeHomeless(a *model.Account) verdict {
 	case e.Pulse.DirectoryProblem != "":
 		return verdict{false, "The account is new to this relay, and the directory does not answer.", "Any events of it wait, and flow once the directory answers."}
 	}
-	return verdict{false, "This relay has seen no event of the account.",
-		"It is picked up at its next event, if its host is read. Find the host in its DID document, and run `driftwood explain HOST`."}
+	return verdict{false, "This relay has accepted no event of the account.",
+		"It is picked up at its next event, if its host is read and the directory at --plc-url knows it. Find the host in its DID document, and run `driftwood explain HOST`."}
 }
 
 func (e Evidence) nextCheck() string {

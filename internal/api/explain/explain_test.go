@@ -33,7 +33,7 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 			w.Host.Report.LastRefusal = model.Refusal{At: now, DID: w.DID, Reason: "bad signature"}
 		}},
 		{false, "accounts restore", func(w *world) { w.TakenDown, w.Host.Banned = true, true }},
-		{false, "seen no event", func(w *world) { w.Identity = model.Identity{} }},
+		{false, "accepted no event", func(w *world) { w.Identity = model.Identity{} }},
 		{false, "no usable host", func(w *world) { w.Identity, w.Resolved = model.Identity{}, now }},
 		{false, "domains unban example.com", func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"example.com"} }},
 		{false, "hosts unban " + name, func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"ample.com"} }},

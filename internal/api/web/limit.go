@@ -38,5 +38,11 @@ func (b *Buckets[K]) Allow(key K) bool {
 	return bucket.Allow()
 }
 
+// Spent reports whether the next use would be over the limit.
+func (b *Buckets[K]) Spent(key K) bool {
+	bucket, known := b.byKey.Get(key)
+	return known && bucket.Tokens() < 1
+}
+
 // IsLocal reports whether an address is on the operator's own network, and so may be a proxy or a test.
 func IsLocal(addr netip.Addr) bool { return addr.IsLoopback() || addr.IsPrivate() }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"time"
 
 	"driftwood.example/driftwood/internal/model"
 )
@@ -13,8 +14,8 @@ type Census struct {
 	Held                         map[model.NodeID]int
 }
 
-// CountCopies takes a census. Only copies on stores that serve them count.
-func CountCopies(view *model.View, extents []model.Extent) Census {
+// CountCopies takes a census at a log time. Only copies on stores that serve them count.
+func CountCopies(view *model.View, extents []model.Extent, now time.Duration) Census {
 	up, stores := map[model.NodeID]bool{}, 0
 	for _, n := range view.Nodes {
 		up[n.ID] = n.Serves()
@@ -30,7 +31,11 @@ func CountCopies(view *model.View, extents []model.Extent) Census {
 		for _, id := range holders {
 			census.Held[id]++
 		}
-		if e.Sealed && count(e.Whole, isUp) < min(stores, model.Copies) {
+		copies := e.Whole
+		if now < e.ReportsDue {
+			copies = holders
+		}
+		if e.Sealed && count(copies, isUp) < min(stores, model.Copies) {
 			census.UnderReplicated++
 		}
 		if e.Length > 0 && count(holders, isUp) == 0 {

@@ -126,6 +126,9 @@ func (m *Machine) installIdentities(ids *Identities) {
 		if moved && (a.Home != 0 || a.relayed()) {
 			m.followMove(a)
 		}
+		if a.TakenDown {
+			m.announce(a)
+		}
 	}
 }
 
@@ -180,8 +183,8 @@ func (m *Machine) takeDown(did string, down bool) {
 	} else {
 		m.write.Blind.Delete(takedownTable.byName(did))
 	}
-	// Nothing is known of a DID that was never resolved, so its reversal says nothing.
-	if down || a.Resolved != 0 {
+	// A DID that was never resolved may be mistyped. It is announced if it turns up.
+	if a.Resolved != 0 {
 		m.announce(a)
 	}
 }

@@ -207,6 +207,16 @@ func TestEventDatedInTheFutureDoesNotSilenceLaterOnes(t *testing.T) {
 	r.expect("alice identity", `alice status "deactivated"`)
 }
 
+func TestTakedownOfAStrangerIsAnnouncedOnlyIfItTurnsUp(t *testing.T) {
+	const stranger = "did:plc:stranger"
+	r := newRig(t)
+	r.moderate(control.TakeDownAccount, stranger, false)
+	r.expect()
+	r.resolve(stranger, hostA, key1)
+	r.submit(r.commit(stranger, 0, 1))
+	r.expect(`stranger own status "takendown"`)
+}
+
 func TestTakedownStopsIdentityEvents(t *testing.T) {
 	r := newRig(t)
 	r.moderate(control.TakeDownAccount, alice, false)

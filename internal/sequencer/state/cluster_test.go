@@ -26,7 +26,7 @@ func TestNodeThatIsDownLosesItsSessionAndItsExtentIsSealed(t *testing.T) {
 	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles, Down: true}}})
 	require.ErrorIs(t, r.do(Command{Batch: r.batch(r.commit(alice, 1, 2))}).Err, control.ErrSessionOver)
 	extents, _ := r.Extents(func(e *model.Extent) bool { return e.Sealed })
-	require.Equal(t, []model.Extent{{ID: 1, Stores: []model.NodeID{node}, Sealed: true, Length: 100}}, extents)
+	require.Equal(t, []model.Extent{{ID: 1, Stores: []model.NodeID{node}, Sealed: true, Length: 100, ReportsDue: reportTime}}, extents)
 }
 
 func TestClaimsPastASealAreRefused(t *testing.T) {

@@ -3,10 +3,14 @@ package state
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
+
+// reportTime is ample for a store to learn of a seal, and to answer.
+const reportTime = 5 * time.Second
 
 // An extent's lists of stores are replaced, never edited, because queries hand them out.
 
@@ -38,7 +42,7 @@ func (m *Machine) extend(at model.Location) *extentRow {
 func (m *Machine) sealBelow(open []model.ExtentID, limit model.ExtentID) []model.ExtentID {
 	for len(open) > 0 && open[0] < limit {
 		e := m.extents[open[0]]
-		e.Sealed, m.dirty.extents[e.ID] = true, true
+		e.Sealed, e.ReportsDue, m.dirty.extents[e.ID] = true, m.totals.Now+reportTime, true
 		if e.Length == 0 {
 			m.deleteExtent(e.ID)
 		}
@@ -59,7 +63,7 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 			if slices.Contains(e.Whole, report.Node) && !slices.Contains(e.Stores, report.Node) {
 				e.Stores = append(slices.Clip(e.Stores), report.Node)
 			}
-			e.Whole, m.dirty.extents[id] = without(e.Whole, report.Node), true
+			e.Whole, e.ReportsDue, m.dirty.extents[id] = without(e.Whole, report.Node), 0, true
 		}
 	}
 	for _, id := range report.Whole {
@@ -74,7 +78,7 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 func (m *Machine) place(placements []Placement) {
 	for _, p := range placements {
 		if e := m.extents[p.Extent]; e != nil && e.Sealed {
-			e.Stores, m.dirty.extents[e.ID] = p.Stores, true
+			e.Stores, e.ReportsDue, m.dirty.extents[e.ID] = p.Stores, 0, true
 			m.dropSurplus(e)
 		}
 	}
