@@ -3,7 +3,7 @@
 #   - job_name: driftwood
 #     metrics_path: /admin/metrics
 #     basic_auth: {username: admin, password_file: /etc/prometheus/driftwood-password}
-#     static_configs: [{targets: ["node1:2470", "node2:2470", "node3:2470"]}]
+#     static_configs: [{targets: ["relay1:2470", "relay2:2470", "relay3:2470"]}]
 #
 # Every node reports the same cluster gauges, so the rules take their maximum.
 groups:

@@ -1,9 +1,10 @@
-# For many machines: the whole target with everything going wrong. Start the relay with --directory-mirror.
+# For many machines: the whole target with everything going wrong. Start the relay with --directory-mirror --retention 4m.
 # Destroy a machine of each role between 60 s and 240 s. At 270 s cut the power to the whole relay, and start it a minute later.
 name: bad-day
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
 # The small backlog holds the load back until the relay has imported the directory.
 load: {backlog: 30000, rate: 6000, duration: 8m}
+relay: {retention: 4m}
 consumers:
   - {name: live, count: 260}
   - {name: laggard, count: 40, join: 90s, behind: 90s, spread: true}

@@ -135,7 +135,7 @@ func TestMistakesSayWhatToDo(t *testing.T) {
 	for advice, args := range map[string][]string{
 		"add --yes":          {"cluster", "skip-recovery"},
 		"add a node first":   {"cluster", "remove", "local"},
-		"cluster status":     {"cluster", "drain", "node7:2471"},
+		"cluster status":     {"cluster", "drain", "relay7:2471"},
 		"--rate, --accounts": {"hosts", "limit", "pds.example.com"},
 		"is not a DID":       {"accounts", "takedown", "alice.example.com"},
 		"FutureCursor":       {"tail", "--cursor=99"},

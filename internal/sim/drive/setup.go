@@ -26,10 +26,11 @@ const (
 	hostsPerPart = 8000
 	partPort     = 4000
 	// reachLimit is for a worker or a relay to answer at all, and backlogLimit for a part to write its backlog.
-	reachLimit   = time.Minute
-	backlogLimit = 30 * time.Minute
-	exitLimit    = 2 * time.Second
-	shownNodes   = 5
+	reachLimit       = time.Minute
+	backlogLimit     = 30 * time.Minute
+	importPerAccount = 100 * time.Microsecond
+	exitLimit        = 2 * time.Second
+	shownNodes       = 5
 )
 
 func (r *run) setUp(ctx context.Context) error {
@@ -152,8 +153,10 @@ func (r *run) reachRelay(ctx context.Context) error {
 		node := admin.Node{URL: url, Password: r.Password}
 		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < len(r.Edges), Measure: node.Usage})
 	}
+	// A relay that mirrors the directory is healthy only once it has read it.
+	limit := reachLimit + time.Duration(r.Scenario.Network.Accounts)*importPerAccount
 	return forEach(r.nodes, func(node launch.Member) error {
-		return pace.Retry(ctx, reachLimit, func() error { return node.Health(ctx) })
+		return pace.Retry(ctx, limit, func() error { return node.Health(ctx) })
 	})
 }
 
