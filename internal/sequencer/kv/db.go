@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,8 @@ type DB struct {
 	options *pebble.Options
 }
 
+const ifDamaged = "If the state is damaged and other sequencers are running, empty this node's data folder and start it again"
+
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	files := &patientFS{FS: fs}
@@ -47,6 +50,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		Logger:                      logger{log},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger{log}.Fatalf("%s is damaged: %v. %s", info.Path, info.Details, ifDamaged)
+		}},
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
@@ -57,6 +63,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
+		if !errors.As(err, new(syscall.Errno)) {
+			return nil, fmt.Errorf("%s: %w. %s", dir, err, ifDamaged)
+		}
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	files.patient.Store(true)
