@@ -55,6 +55,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	tuneMemory()
+	tuneThreads()
 	n, err := node.Open(config)
 	if err != nil {
 		return err
