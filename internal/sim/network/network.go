@@ -150,6 +150,9 @@ func (n *Network) Hosts() []string {
 // Run sends the load and the misbehaviour, with time zero at start, and returns when both have ended.
 // Call it once. Hosts serve until Close.
 func (n *Network) Run(ctx context.Context, start time.Time) error {
+	if n.directory != nil {
+		n.directory.RestartCounts()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.play(ctx, n.activity.Live(), start) })
 	group.Go(func() error { return n.stage.Run(ctx, start) })

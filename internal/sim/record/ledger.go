@@ -151,7 +151,7 @@ type Ledger struct {
 	Hosts   []Host
 	// WebAccounts maps each did:web to its account.
 	WebAccounts map[string]uint32
-	// Lookups holds the number of directory lookups of each account that had any.
+	// Lookups holds the number of each account's directory lookups since the load began.
 	Lookups map[uint32]uint32
 	Stats   Stats
 }

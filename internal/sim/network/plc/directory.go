@@ -111,7 +111,16 @@ func (d *Directory) Totals() (lookups, repeats int64) {
 	return d.answered, d.repeats
 }
 
-// Lookups returns the number of lookups of each account that had any.
+// RestartCounts sets each account's number of lookups to zero. The totals go on.
+func (d *Directory) RestartCounts() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for account := range d.lookups {
+		d.lookups[account] = 0
+	}
+}
+
+// Lookups returns the number of lookups since RestartCounts, for each account that ever had any.
 func (d *Directory) Lookups() map[uint32]uint32 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -159,8 +168,9 @@ func (d *Directory) lookUp(did string) (Identity, bool) {
 	if !known || id.DID != did {
 		return Identity{}, false
 	}
-	if d.lookups[account]++; d.lookups[account] > 1 {
+	if _, again := d.lookups[account]; again {
 		d.repeats++
 	}
+	d.lookups[account]++
 	return id, id.Host != ""
 }
