@@ -59,6 +59,8 @@ func (p *population) measure(b *testing.B, w workload) {
 	stop := testkit.MeasureOps(b)
 	entries := make(chan consensus.Entry, w.group)
 	var tasks errgroup.Group
+	began, preloaded := time.Now(), make(chan time.Duration, 1)
+	go func(done <-chan struct{}) { <-done; preloaded <- time.Since(began) }(p.preloading.done)
 	tasks.Go(func() error { return p.produce(w, b.N, entries) })
 	p.applyAll(b, w, entries)
 	require.NoError(b, tasks.Wait())
@@ -68,6 +70,7 @@ func (p *population) measure(b *testing.B, w workload) {
 	b.ReportMetric(float64(size)/1e9, "disk-GB")
 	if w.cold {
 		b.ReportMetric(opening.Seconds(), "open-s")
+		b.ReportMetric((<-preloaded).Seconds(), "preload-s")
 	}
 }
 
