@@ -19,8 +19,8 @@ const (
 	maxCacheBytes = 6 << 30
 	cacheGrain    = 256
 	usualRowBytes = 208
-	// diskReaders is above the number of cores, because a cold read waits for the disk.
-	diskReaders = 64
+	// readersPerCore is above 1, because a cold read waits for the disk.
+	readersPerCore = 8
 )
 
 // memoryLimit is the container's, or else the machine's.
@@ -57,7 +57,9 @@ func (m *Machine) readAccounts(dids []string) ([]account, error) {
 			missing = append(missing, i)
 		}
 	}
-	return accounts, inParallel(len(missing), 8, diskReaders, func(from, to int) (err error) {
+	return accounts, inParallel(len(missing), 8, cap(m.readers), func(from, to int) (err error) {
+		m.readers <- struct{}{}
+		defer func() { <-m.readers }()
 		for ; from < to && err == nil; from++ {
 			err = m.readStored(dids[missing[from]], &accounts[missing[from]])
 		}

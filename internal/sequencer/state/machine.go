@@ -28,6 +28,7 @@ import (
 type Machine struct {
 	db        *kv.DB
 	cache     *kv.Cache
+	readers   chan struct{} // bounds the reads of accounts from the store, each of which can hold a thread
 	unflushed unflushed
 	summary   atomic.Pointer[Summary]
 
@@ -64,7 +65,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	if err != nil {
 		return nil, errors.Join(err, cache.Close())
 	}
-	m := &Machine{db: db, cache: cache, verdicts: map[model.Verdict]uint64{}}
+	m := &Machine{db: db, cache: cache, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), verdicts: map[model.Verdict]uint64{}}
 	m.unflushed.rows = map[string][]byte{}
 	m.dirty = dirtyRows{
 		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},

@@ -124,9 +124,9 @@ func (p *population) nextBatch(size int, exponent float64) *model.Batch {
 }
 
 func (p *population) open(b *testing.B) {
-	var err error
-	p.Machine, err = Open(vfs.Default, p.dir, slog.New(slog.DiscardHandler))
+	m, err := Open(vfs.Default, p.dir, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
+	p.Machine = m
 }
 
 // restartCold drops the machine's files from the page cache, and returns how long it then takes to open.
