@@ -16,7 +16,8 @@ const (
 	bulkFloor   = 48 << 20
 	bulkCeiling = 4 << 30
 
-	// A sync is slow if it takes this long, and twice what it does without bulk work.
+	// Syncs are slow if they take this long on average over a period, and twice what
+	// they do without bulk work. Any disk has single slow ones.
 	slowSync = 15 * time.Millisecond
 	// The rate changes at most once in a period.
 	pacePeriod = 100 * time.Millisecond
@@ -30,7 +31,8 @@ type pace struct {
 	baseline time.Duration // moving average of syncs without bulk work
 	since    time.Time     // the start of the period
 	bytes    int           // bulk work in the period
-	hurt     bool          // a sync was slow in the period
+	syncs    int           // in the period
+	syncing  time.Duration // their total
 	active   int           // pieces of bulk work under way
 	lastBulk time.Time
 }
@@ -38,14 +40,14 @@ type pace struct {
 func (p *pace) synced(took time.Duration, now time.Time) {
 	if p.active == 0 && now.Sub(p.lastBulk) > took+pacePeriod {
 		p.baseline += (took - p.baseline) / 16
-	} else if took > max(slowSync, 2*p.baseline) {
-		p.hurt = true
+	} else {
+		p.syncs, p.syncing = p.syncs+1, p.syncing+took
 	}
 }
 
 func (p *pace) began(now time.Time) {
 	if p.active == 0 && now.Sub(p.lastBulk) > 2*pacePeriod { // the last period ended long ago
-		p.since, p.bytes, p.hurt = now, 0, false
+		p.startPeriod(now)
 	}
 	p.active++
 }
@@ -57,14 +59,16 @@ func (p *pace) ended(bytes int, now time.Time) {
 	if elapsed < pacePeriod {
 		return
 	}
-	if p.hurt {
+	if p.syncing > time.Duration(p.syncs)*max(slowSync, 2*p.baseline) {
 		p.rate = min(p.rate, float64(p.bytes)/elapsed.Seconds()) / 2
 	} else {
 		p.rate *= paceGrowth
 	}
 	p.rate = min(max(p.rate, bulkFloor), bulkCeiling)
-	p.since, p.bytes, p.hurt = now, 0, false
+	p.startPeriod(now)
 }
+
+func (p *pace) startPeriod(now time.Time) { p.since, p.bytes, p.syncs, p.syncing = now, 0, 0, 0 }
 
 // pacer holds bulk work to the pace. It is safe for concurrent use.
 type pacer struct {

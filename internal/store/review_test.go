@@ -66,6 +66,12 @@ func TestBulkWorkYieldsToSlowSyncsDownToAFloor(t *testing.T) {
 	run(3*time.Second, 2*time.Millisecond, true)
 	require.Greater(t, p.rate, float64(500<<20))
 
+	for range 20 {
+		run(10*time.Millisecond, 30*time.Millisecond, true)
+		run(90*time.Millisecond, 2*time.Millisecond, true)
+	}
+	require.Greater(t, p.rate, float64(500<<20), "one slow sync in ten is not blamed on bulk work")
+
 	run(2*time.Second, 40*time.Millisecond, false)
 	run(2*time.Second, 50*time.Millisecond, true)
 	require.Greater(t, p.rate, float64(500<<20), "a disk whose syncs are always slow is not blamed on bulk work")

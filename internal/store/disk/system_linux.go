@@ -10,8 +10,12 @@ import (
 // evict drops a range's clean pages from the page cache. A length of 0 reaches to the end.
 func evict(file vfs.File, offset, length uint32) { advise(file, offset, length, unix.FADV_DONTNEED) }
 
-// readOnce keeps reads through file from making its pages look popular.
-func readOnce(file vfs.File) { advise(file, 0, 0, unix.FADV_NOREUSE) }
+// readOnce keeps reads through file from making its pages look popular, and
+// from reading ahead: what follows is as likely to be asked of another copy.
+func readOnce(file vfs.File) {
+	advise(file, 0, 0, unix.FADV_NOREUSE)
+	advise(file, 0, 0, unix.FADV_RANDOM)
+}
 
 func advise(file vfs.File, offset, length uint32, advice int) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
