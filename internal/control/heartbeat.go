@@ -32,6 +32,8 @@ type Vitals struct {
 	// Lagging is set by an edge that is falling behind the head, or most of whose
 	// live consumers are. It makes the leader shrink Pulse.BacklogRate.
 	Lagging bool
+	// Draining is set by an ingest node that uses all of Pulse.BacklogRate.
+	Draining bool
 }
 
 // Pulse is a sequencer's answer to a heartbeat.

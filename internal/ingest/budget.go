@@ -57,6 +57,7 @@ func recycle(frame *[]byte) {
 // backlog hands out the leader's credit for late events, to each host in turn.
 type backlog struct {
 	limited atomic.Bool
+	usedUp  atomic.Bool
 	credit  chan struct{}
 }
 
@@ -74,6 +75,7 @@ func (b *backlog) run(ctx context.Context, leader *control.Client) error {
 		select {
 		case credit <- struct{}{}:
 		case <-ticker.C:
+			b.usedUp.Store(limiter.Tokens() < float64(limiter.Burst())/2)
 			pulse, _ := leader.Pulse()
 			limiter.SetLimit(rate.Limit(max(pulse.BacklogRate, 1)))
 			limiter.SetBurst(1 + int(pulse.BacklogRate/20))
@@ -84,6 +86,12 @@ func (b *backlog) run(ctx context.Context, leader *control.Client) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// Draining reports that the node uses all the backlog credit that it is given.
+func (in *Ingest) Draining() bool {
+	s := in.current.Load()
+	return s != nil && s.backlog.limited.Load() && s.backlog.usedUp.Load()
 }
 
 func (b *backlog) releaseAll() {

@@ -198,6 +198,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 			beat.Vitals.DiskFree = min(usage.DiskFree, max(n.MaxDisk-usage.Stored, 0))
 		}
 	}
+	beat.Vitals.Draining = n.ingest != nil && n.ingest.Draining()
 	if n.edge != nil {
 		beat.Vitals.Consumers, beat.Vitals.Lagging = n.edge.Vitals()
 	}

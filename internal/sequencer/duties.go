@@ -167,11 +167,15 @@ func (o *office) grantCredit() func() error {
 	var credit plan.Credit
 	head, at := o.state.Summary().Bounds.Head, time.Now()
 	return func() error {
-		summary, lagging := o.state.Summary(), false
+		summary := o.state.Summary()
+		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds()}
 		for _, n := range summary.View.Nodes {
-			lagging = lagging || (!n.Down && o.contacts.vitals(n.ID).Lagging)
+			if vitals := o.contacts.vitals(n.ID); !n.Down {
+				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.Draining
+				traffic.Consumers = max(traffic.Consumers, vitals.Consumers)
+			}
 		}
-		credit = credit.Next(lagging, float64(summary.Bounds.Head-head)/max(time.Since(at), creditInterval).Seconds())
+		credit = credit.Next(traffic)
 		head, at = summary.Bounds.Head, time.Now()
 		o.backlogRate.Store(new(float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1))))
 		return nil

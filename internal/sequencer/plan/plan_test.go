@@ -135,17 +135,31 @@ func TestRepairs(t *testing.T) {
 }
 
 func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
-	require.Zero(t, Credit(0).Next(false, 50_000))
-	credit := Credit(0).Next(true, 50_000)
+	require.Zero(t, Credit(0).Next(Traffic{Rate: 50_000}))
+	credit := Credit(0).Next(Traffic{Rate: 50_000, Lagging: true})
 	require.InDelta(t, 35_000, float64(credit), 1)
 	for range 50 {
-		credit = credit.Next(true, 50_000)
+		credit = credit.Next(Traffic{Rate: 50_000, Lagging: true})
 	}
 	require.EqualValues(t, creditFloor, credit)
 	for range 100 {
-		credit = credit.Next(false, 50_000)
+		credit = credit.Next(Traffic{Rate: 50_000})
 	}
 	require.Zero(t, credit)
+}
+
+func TestBeforeACrowdCreditGrowsOnlyWhileItIsUsed(t *testing.T) {
+	var credit Credit
+	after := func(steps int, draining bool) float64 {
+		for range steps {
+			credit = credit.Next(Traffic{Rate: 6000, Consumers: 300, Draining: draining})
+		}
+		return float64(credit)
+	}
+	require.EqualValues(t, creditFloor, after(100, false))
+	require.Less(t, after(4, true), 1.5*creditFloor)
+	require.Greater(t, after(80, true), 50.0*creditFloor)
+	require.EqualValues(t, creditFloor, after(60, false))
 }
 
 func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
