@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/control"
@@ -12,7 +13,28 @@ import (
 	"driftwood.example/driftwood/internal/sequencer/state"
 )
 
+// statusReuse is how many times as long as it took to make that a status is
+// served. Every node asks when its metrics are scraped, and each count walks all hosts.
+const statusReuse = 50
+
+type recentStatus struct {
+	sync.Mutex
+	status *control.ClusterStatus
+	until  time.Time
+}
+
 func (o *office) status(context.Context, *control.None) (*control.ClusterStatus, error) {
+	recent := &o.recentStatus
+	recent.Lock()
+	defer recent.Unlock()
+	if began := time.Now(); !began.Before(recent.until) {
+		recent.status = o.countStatus()
+		recent.until = began.Add(min(statusReuse*time.Since(began), time.Second))
+	}
+	return recent.status, nil
+}
+
+func (o *office) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
@@ -37,7 +59,7 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 	for _, n := range summary.View.Nodes {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
 	}
-	return status, nil
+	return status
 }
 
 func (o *office) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
@@ -63,7 +85,7 @@ func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, e
 	if o.state.Summary().WasRemoved(*id) {
 		return &control.None{}, nil
 	}
-	status, _ := o.status(ctx, nil)
+	status := o.countStatus()
 	i := slices.IndexFunc(status.Nodes, func(n control.NodeStatus) bool { return n.ID == *id })
 	if i < 0 {
 		return nil, fmt.Errorf("node %s: %w", *id, control.ErrNotFound)

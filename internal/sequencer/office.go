@@ -26,9 +26,10 @@ type office struct {
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
-	membership  sync.Mutex
-	reports     hostReports
-	backlogRate atomic.Pointer[float64]
+	membership   sync.Mutex
+	reports      hostReports
+	recentStatus recentStatus
+	backlogRate  atomic.Pointer[float64]
 }
 
 func (s *Service) lead(ctx context.Context, term *consensus.Term) {
