@@ -86,12 +86,12 @@ hosts that had caught up held a p99 of 1.3 s meanwhile.
 ## Dead hosts
 
 An import of 20,000 dead hosts stalled a lone node on two cores, which then declared itself down: each was redialled about 15 times in its first 30 s.
-One run each, of 20,000 closed loopback ports imported under 500 commits/s, with the relay on two cores of a shared 32-core machine under a load of 50 to 100:
+Three runs each, in turn, of 20,000 closed loopback ports imported under 500 commits/s, with the relay on two cores of a shared 32-core machine under a load of 50 to 100:
 
 | Design | p99 in the worst 5 s |
 |---|---|
-| Redials of hosts that never worked capped; first dials not | 797 ms |
-| A queue for each standing, and failed first dials of an import keep their slot for 100 ms (chosen) | 175 ms |
+| Redials of hosts that never worked capped; first dials not | 797, 710, 627 ms |
+| A queue for each standing, and failed first dials of an import keep their slot for 100 ms (chosen) | 175, 76, 115 ms |
 
-Before the import both had 70 to 85 ms. A cap on all first dials would also slow a failover and a restart, so only failures are rationed, and only a fresh import
+In the 5 s before the import the runs had 16 to 171 ms. A cap on all first dials would also slow a failover and a restart, so only failures are rationed, and only a fresh import
 has its first dial in that queue. A host counts as recently working by its stored load, not its cursor: otherwise hosts that died long ago would all get the quick redials at every restart.

@@ -31,7 +31,7 @@ type session struct {
 func newSession(in *Ingest, id model.Session) *session {
 	return &session{
 		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(runtime.GOMAXPROCS(0)),
+		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
 	}
 }
 
