@@ -24,7 +24,8 @@ heartbeat, 1,000 seeds averaged 9.6, and the simulation now fails if a node with
 
 **The limit:** one node at a time may have lost data, until it has caught up. One that left the group never catches up. The first
 version of the simulation counted it as safe, and seed 189 showed why not: it and a second old disk formed, with other former voters, a
-consistent picture of an old membership. The simulation's limit was corrected, not the code. Empty the disk of a node that has left.
+consistent picture of an old membership. The simulation's limit was corrected, not the code. After the later fixes to membership the first,
+stricter rule passed 3,500 seeds, so the simulation uses it again. That is no proof, and the limit stays: empty the disk of a node that has left.
 
 ## Elections
 
@@ -47,7 +48,17 @@ cost 209 to 275 ms until the next commit, with a median of 239 ms.
 
 A short timeout has a price that was missed at first. A vote counts only once it is synced, so with syncs of 450 ms most runs elected nobody
 in 20 s. Now time spent syncing is not silence, and each failed candidacy doubles the next one's time: a median of 2.7 s and at worst 3.9 s
-in 100 seeds. The guess had been under 3 s.
+in 100 seeds. The guess had been under 3 s, and the test's limit was at first raised to 5 s. But the cause was in the timer: a candidate gave up
+after 240 ms on a voter that needed 450 ms to sync, so the first candidacy was nearly always wasted.
+
+| The wait after a node's own sync | Median | Worst |
+|---|---|---|
+| Longer by that sync's time, for any node | 1.6 s | 3.2 s in 200 seeds |
+| For candidates only | 1.6 s | 3.3 s in 500 seeds |
+| And two rivals both cut it short | 1.6 s | 3.3 s in 500 seeds: with skewed clocks they met again |
+| And only the rival with the lower id does (chosen) | 1.6 s | 2.8 s in 500 seeds |
+
+The limit is 3 s again. Each outage is now also run with slow applies, which may add their own length and no more.
 
 ## The log
 

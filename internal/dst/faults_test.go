@@ -9,7 +9,12 @@ import (
 	"driftwood.example/driftwood/internal/model"
 )
 
-const faultTime = 20 * time.Second
+const (
+	faultTime   = 20 * time.Second
+	slowApplies = 0.005 // their share, where there are any
+)
+
+type spell struct{ start, end time.Duration }
 
 // nemesis draws faults, which overlap freely but for one limit: it takes data
 // from only one server at a time, and only while another holds that data too.
@@ -18,6 +23,7 @@ type nemesis struct {
 	names, addrs int
 	plan         *plan
 	slowApplies  float64 // their share
+	slowSpells   []spell // when they were
 	backups      map[model.NodeID]disks
 	// amnesiac has an old disk, and has not yet got back entry owed.
 	amnesiac *server
@@ -54,7 +60,7 @@ func (n *nemesis) begin(w *world, voters int) {
 
 func (n *nemesis) drawFaults() {
 	w := n.world
-	n.slowApplies = 0.005
+	n.slowApplies = slowApplies
 	// The first backups show a lone node, and empty ones.
 	w.after(ms, func() {
 		for _, s := range w.servers {
@@ -198,8 +204,8 @@ func (n *nemesis) isolate(s *server) bool {
 // safe reports whether every server has all that it ever confirmed.
 func (n *nemesis) safe() bool {
 	if s := n.amnesiac; s != nil {
-		// One that has left the group never catches up, and so still counts.
-		if s.up() && !s.sequencer.Core.Status().Recovering && s.sequencer.machine.Applied() >= n.owed {
+		left := n.plan.reached && !slices.Contains(n.plan.voters, s.ID) // and so never catches up
+		if left || s.up() && !s.sequencer.Core.Status().Recovering && s.sequencer.machine.Applied() >= n.owed {
 			n.amnesiac = nil
 		}
 	}

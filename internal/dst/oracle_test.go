@@ -193,8 +193,9 @@ func (w *world) audit() {
 		if _, got := w.serverOf(id).sequencer.export(); !bytes.Equal(got, want) {
 			failf("history split: the states of %d and %d differ", id, leader.node)
 		}
-		if size := w.serverOf(id).logBytes(); size > retention.ForPresent+retention.SyncEvery+segmentBytes {
-			failf("the log of %d has grown to %d bytes", id, size)
+		// A write is never split, so a segment can overrun by one.
+		if s, most := w.serverOf(id), retention.ForPresent+retention.SyncEvery+segmentBytes; s.logBytes() > most+s.largestWrite {
+			failf("the log of %d has grown to %d bytes", id, s.logBytes())
 		}
 	}
 	for i, s := range w.oracle.feed {

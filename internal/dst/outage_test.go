@@ -12,7 +12,7 @@ import (
 )
 
 // TestOutages bounds, in simulated time, how long one fault leaves three voters
-// without a leader that commits.
+// without a leader that commits. A slow apply may add its own length, and no more.
 func TestOutages(t *testing.T) {
 	const forever = time.Hour
 	only := func(s *server) func(model.NodeID) bool { return func(id model.NodeID) bool { return id == s.ID } }
@@ -26,7 +26,7 @@ func TestOutages(t *testing.T) {
 		{"leader does not hear", 1500 * ms, func(w *world, s *server) { w.nemesis.cut(only(s), false, true, forever) }},
 		{"leader's disk stalls", 1500 * ms, func(_ *world, s *server) { s.slowUntil = forever }},
 		{"leader hands over", 100 * ms, func(w *world, s *server) { w.nemesis.handOver(s) }},
-		{"leader dies and all disks are slow", 5 * time.Second, func(w *world, leader *server) {
+		{"leader dies and all disks are slow", 3 * time.Second, func(w *world, leader *server) {
 			for _, s := range w.servers {
 				s.syncTime = 450 * ms
 			}
@@ -44,11 +44,16 @@ func TestOutages(t *testing.T) {
 			var outages []time.Duration
 			eachSteadyGroup(t, func(w *world, leader *server) {
 				began, term := w.now, w.oracle.term
+				w.nemesis.slowSpells = slices.DeleteFunc(w.nemesis.slowSpells, func(s spell) bool { return s.end <= began })
 				c.fault(w, leader)
 				for w.oracle.term == term && w.now < began+20*time.Second {
 					w.runUntil(w.now + ms)
 				}
-				outages = append(outages, w.now-began)
+				outage := w.now - began
+				for _, s := range w.nemesis.slowSpells {
+					outage -= min(s.end, w.now) - max(s.start, began)
+				}
+				outages = append(outages, outage)
 			})
 			slices.Sort(outages)
 			t.Logf("median %v, 99th percentile %v, worst %v", outages[len(outages)/2], outages[len(outages)*99/100], slices.Max(outages))
@@ -73,9 +78,15 @@ func TestAFollowersTroubleCostsNoElection(t *testing.T) {
 }
 
 func eachSteadyGroup(t *testing.T, script func(w *world, leader *server)) {
+	eachGroup(t, 0, script)
+	eachGroup(t, slowApplies, script)
+}
+
+func eachGroup(t *testing.T, share float64, script func(w *world, leader *server)) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		_, err := play(seed, sabotage{}, io.Discard, func(w *world) {
 			w.build(3)
+			w.nemesis.slowApplies = share
 			for !w.nemesis.plan.reached && w.now < faultTime {
 				w.runUntil(w.now + 100*ms)
 			}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"driftwood.example/driftwood/internal/consensus"
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/consensus/wal"
@@ -88,6 +90,7 @@ func (q *sequencer) write(n int) {
 		latency -= q.server.syncTime
 	}
 	q.after(latency, func() {
+		q.server.largestWrite = max(q.server.largestWrite, entryBytes(q.writes[:n]))
 		err := q.Log.Write(q.writes[:n])
 		if wal.IsFull(err) {
 			q.after(100*ms, func() { q.write(n) })
@@ -97,6 +100,15 @@ func (q *sequencer) write(n int) {
 		q.writes, q.writing = q.writes[n:], false
 		q.Core.Written(n)
 	})
+}
+
+func entryBytes(changes []core.Change) (total int) {
+	for _, change := range changes {
+		for _, e := range change.Entries {
+			total += proto.Size(e)
+		}
+	}
+	return total
 }
 
 func (q *sequencer) apply() {
@@ -118,7 +130,9 @@ func (q *sequencer) apply() {
 
 func (q *sequencer) applyLatency() time.Duration {
 	if q.world.chance(q.world.nemesis.slowApplies) {
-		return q.world.between(0, 500*ms)
+		n, latency := &q.world.nemesis, q.world.between(0, 500*ms)
+		n.slowSpells = append(n.slowSpells, spell{q.world.now, q.world.now + latency})
+		return latency
 	}
 	return q.world.between(0, 2*ms)
 }

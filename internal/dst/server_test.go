@@ -28,6 +28,7 @@ type server struct {
 	syncTime             time.Duration
 	restartDelay         time.Duration
 	keepsUnsynced        bool
+	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
 
 	process   *process
@@ -111,17 +112,15 @@ func (s *server) faulty(fs vfs.FS) vfs.FS {
 	}))
 }
 
-// logBytes leaves out the largest segment, which one write after a long pause can make any size.
 func (s *server) logBytes() (total int) {
-	largest := 0
 	names, err := s.disks.log.List(logDir)
 	must(err)
 	for _, name := range names {
 		info, err := s.disks.log.Stat(s.disks.log.PathJoin(logDir, name))
 		must(err)
-		total, largest = total+int(info.Size()), max(largest, int(info.Size()))
+		total += int(info.Size())
 	}
-	return total - largest
+	return total
 }
 
 func (s *server) diskLatency() time.Duration {

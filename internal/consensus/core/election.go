@@ -18,6 +18,7 @@ type election struct {
 	leaseEnds  int
 	campaignAt int
 	failures   int // candidacies since the last leader; each doubles the next one's time
+	writing    int // ticks that this candidacy has spent on its own vote
 	restUntil  int // the node gave its leadership away, and does not want it back
 }
 
@@ -46,6 +47,10 @@ func (c *Core) noteActivity(m *pb.Message) {
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
 			c.restartTimer(electionTicks)
+		} else if status.RaftState == raft.StateCandidate && m.GetFrom() > uint64(c.Self.ID) {
+			// The vote may be split. Only one of the rivals stops waiting, so that they do not meet again.
+			c.election.writing = 0
+			c.restartTimer(electionTicks << c.election.failures)
 		}
 	}
 }
@@ -63,12 +68,19 @@ func (c *Core) tickElection() {
 	}
 	if status.Lead == raft.None && slices.ContainsFunc(c.writes, func(w write) bool { return w.Sync }) {
 		// A vote counts only once it is on disk, so time spent writing is not silence.
-		c.restartTimer(electionTicks << c.election.failures)
+		// A candidate gives the others as long for theirs as it took itself.
+		least := electionTicks << c.election.failures
+		if status.RaftState == raft.StateCandidate {
+			c.election.writing = min(c.election.writing+1, stallTicks)
+			least += c.election.writing
+		}
+		c.restartTimer(least)
 	}
 	if c.now >= c.election.campaignAt && c.able() {
 		if status.RaftState == raft.StateCandidate { // the others' disks may be slow
 			c.election.failures = min(c.election.failures+1, maxDoublings)
 		}
+		c.election.writing = 0
 		c.restartTimer(electionTicks)
 		check(c.raft.Campaign())
 	}
