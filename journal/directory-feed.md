@@ -22,6 +22,21 @@ connection costs less than the second after which the relay declares an outage.
 
 A page shorter than 1,000 is not taken as the last, because a mirror may end pages sooner. Only a page shorter than an earlier one is.
 
+### What it costs a commit
+
+`scenarios/fence.yaml`, three runs alternating with three under `--directory-lag 1s`; the table is in `docs/accounts.md`. On loopback the cost is lost in the noise, at under 1 ms.
+At a round trip of 100 ms the median rises by 155 ms and the p99 by about 200: the leader makes one trip at a time, so a batch waits out the one under way and then its own.
+Overlapping trips would save half a trip at the median, for more pings to the directory; that was not built. So the default fits a p99 of 100 ms only within
+about 35 ms of the directory. It stays the default, since the lag lets an old host through.
+
+### A slow leader is not a cut-off one
+
+The leader used to hand over whenever a trip took 500 ms and another voter's probe was quicker. With 222 moves a second on a busy machine, that happened twice in 2 s.
+Only eight entries of changes could be on their way through the log, so a slow log blocked the feed, and the pongs behind it. A probe applies nothing, so it won, and the
+next leader was no better. Worse, after a second that counted as an outage, which opens the fence.
+
+Now 8,192 changes may be on their way, waiting for the log is never an outage, and the leader hands over only if it has heard nothing at all for 500 ms, and still nothing 125 ms after the probe.
+
 ## Finding "now"
 
 No call gives the newest seq, and a live stream says nothing until the next operation. So the client probes `/export` in growing strides and

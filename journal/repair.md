@@ -50,20 +50,43 @@ of 65,536, so stuck accounts cannot starve the rest.
 A fetch's size is not known in advance. So every fetch starts in a lane of 64 slots for up to 32 MiB, and must win one of two large slots to go
 on. If it cannot, it ends and queues for one: pausing it would let large repositories fill the small lane.
 
-## Results
+## Ten thousand migrations
 
-| Scenario | Result |
-|---|---|
-| `misbehaving-hosts`, 3 nodes | Checker clean; 68 resyncs from 78 exports |
-| The same kinds, 812 strikes in 18 s on 6,000 accounts, 1 node | Checker clean; 276 resyncs from 326 exports |
-| `refetch`, 2 GB at 6,000 commits/s of 5 KB | One `#sync` from 2 exports. Memory went from 956 to 1,034 MB and p99 was at most 74 ms in the 10 s after the gap. The run missed its latency limit in the first 5 s, while the directory was being mirrored |
-| `migrations`, 10,000 unannounced | No old host's commit was delivered. 5,849 resyncs. It missed its latency limit (p99 4.1 s) on the overloaded machine |
+The first runs of `migrations` had a p99 of 4 to 20 s, up to 15,721 connections for 2,000 hosts and 3,152 to 5,849 resyncs, at load averages over 60.
 
-The resyncs in `migrations` are probably the price of the fence. Each old host commits just before the move is published, so that commit can
-reach the sequencer after the move and be refused. It could be kept until the new host's first commit names it as `since`. That was not built.
+**The guess was repair's probes. It was wrong:** 25 s into a run the three nodes had made 136. The logs showed the real causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The lead went round in circles | Five terms ended in 11 s, at least two by handing over. See `directory-feed.md` | Hand over only after silence |
+| Hosts were moved between nodes again and again | 17,787 replayed claims in 25 s, since an old host's event holds its cursor for 30 s | See `failover.md` |
+| An old host's event was looked up about 20 times in its 30 s | 31,505 repeated lookups reached the directory, and more were answered by the leader | One every 10 s. The batched query of the stored identity brings the feed's news anyway |
+| A check that began before the new host's commit was parked waited for a probe | By reading | It begins again, with the parked commit as proof |
+
+The changes were measured together: 2,000 connections, 332 repeated lookups and a worst p99 of 272 and 323 ms, at load averages of 39 to 60.
+
+The resyncs *rose*, to 10,000. Each old host in that scenario commits microseconds before its move is published, so the fence refuses that commit.
+The overloaded relay had probably relayed nothing yet of the other accounts, and so had no chain to mend. `quiet-migrations` leaves that commit out, and costs none.
+
+**Not built:** keeping the refused commit until the new host's first one names it as `since`. It would deliver what an old host may have sent after the move.
+And most real moves change the key, so consumers would refuse the commit and resync by themselves.
+
+## What the checker excuses
+
+It used to excuse any resync after any move or new key. Now the ledger records each change with its time and last rev, and a `#sync` must pass over a commit that the
+change overtook. The first version of that rule blamed a correct relay in `bad-directory`: during an outage it follows the old host, and unknown accounts wait for longer than 2 s. Both are excused now, only near trouble at the directory.
+
+Two earlier excuses were reviewed. Commits that a host erased while the relay was down can reach no relay, so that one stays, but only for the erased revs, and only if
+both sending and erasing lie within 2 s of the outage. A `#sync` of an account's starting rev had become acceptable for any account with a fault, whatever its CID. It is always a violation again.
+
+## A host with no cursor
+
+Killing the relay during other trouble lost an account for good. Its host had sent nothing before, so it was dialled from 0, where `OutdatedCursor` is normal and was ignored.
+A host imported at its newest event had the same hole at every reconnection. Either now starts a comparison, unless the host was added under 10 s ago. The price is a probe and
+a listing whenever such a host is dialled.
 
 ## Known limits
 
-- After a stream reset, an account that the host no longer lists is not noticed: there is no index of accounts by host.
 - Nothing is checked while a host's stream is down, even if its other calls work.
 - 200,000 marks on one host were not run. The test has 768, three times the number that one host may have under way.
+- In `refetch` memory rose by 201 and 213 MB against a limit of 256. About 55 to 90 MB came in the 10 s after the gap. The rest came steadily over the next minute, and was not traced.
