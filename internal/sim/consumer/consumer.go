@@ -146,8 +146,8 @@ func (c *Consumer) address() string {
 		cursor := r.After
 		if r.Frames > 0 {
 			cursor = r.Last
-		} else if r.Connections > 0 && c.spec.Live() && c.spec.EmptyLog {
-			cursor = 0
+		} else if r.Connections > 0 && c.spec.Live() {
+			cursor = 0 // a run begins with an empty log, and no cursor would skip what came meanwhile
 		}
 		if cursor >= 0 {
 			query.Set("cursor", strconv.FormatInt(cursor, 10))

@@ -19,20 +19,18 @@ type Spec struct {
 	Edge int
 	// Witness consumers keep every event's fields. Together they hold the history that all others are compared with.
 	Witness bool
-	// EmptyLog says that the relay had no events before the run, so cursor 0 is a safe place to resume before the first.
-	EmptyLog bool
 	// Events up to After are ignored, and the consumer ends at Until unless that is zero.
 	After, Until int64
 }
 
 // Plan returns a spec for every consumer. The witnesses come first in the first live group, one for each shard.
-func Plan(groups []scenario.ConsumerGroup, emptyLog bool) []Spec {
+func Plan(groups []scenario.ConsumerGroup) []Spec {
 	var specs []Spec
 	witnesses := slices.IndexFunc(groups, scenario.ConsumerGroup.Live)
 	for g, group := range groups {
 		count, shards := max(1, group.Count), max(1, group.Shards)
 		for i := range count {
-			spec := Spec{ConsumerGroup: group, Edge: len(specs), EmptyLog: emptyLog, Witness: g == witnesses && i < shards}
+			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards}
 			spec.Name = fmt.Sprintf("%s-%d", cmp.Or(group.Name, fmt.Sprint("group", g)), i)
 			spec.Shard = frame.Shard{Index: i % shards, Of: shards}
 			if group.Spread {

@@ -176,7 +176,7 @@ func (r *run) startConsumers(ctx context.Context) error {
 	for _, address := range r.Consumers {
 		r.consumers = append(r.consumers, &worker.ConsumersClient{Client: worker.Client{Address: address}})
 	}
-	for i, spec := range consumer.Plan(r.Scenario.Consumers, r.cluster != nil) {
+	for i, spec := range consumer.Plan(r.Scenario.Consumers) {
 		pool := r.consumers[i%len(r.consumers)]
 		pool.Specs = append(pool.Specs, spec)
 	}
