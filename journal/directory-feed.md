@@ -32,8 +32,8 @@ about 35 ms of the directory. It stays the default, since the lag lets an old ho
 ### A slow leader is not a cut-off one
 
 The leader used to hand over whenever a trip took 500 ms and another voter's probe was quicker. With 222 moves a second on a busy machine, that happened twice in 2 s.
-Only eight entries of changes could be on their way through the log, so a slow log blocked the feed, and the pongs behind it. A probe applies nothing, so it won, and the
-next leader was no better. Worse, after a second that counted as an outage, which opens the fence.
+The cause was found by reading. Only eight entries of changes could be on their way through the log, so a slow log blocked the feed, and the pongs behind it. A probe applies nothing, so it won, and the
+next leader was no better. Worse, after a second that would count as an outage, which opens the fence.
 
 Now 8,192 changes may be on their way, waiting for the log is never an outage, and the leader hands over only if it has heard nothing at all for 500 ms, and still nothing 125 ms after the probe.
 

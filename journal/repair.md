@@ -54,12 +54,12 @@ on. If it cannot, it ends and queues for one: pausing it would let large reposit
 
 The first runs of `migrations` had a p99 of 4 to 20 s, up to 15,721 connections for 2,000 hosts and 3,152 to 5,849 resyncs, at load averages over 60.
 
-**The guess was repair's probes. It was wrong:** 25 s into a run the three nodes had made 136. The logs showed the real causes.
+**The guess was repair's probes. It was wrong:** 25 s into a run the three nodes had made 136. The likelier causes are below. The machine was starved too, and their shares were not measured apart.
 
 | Cause | Evidence | Change |
 |---|---|---|
 | The lead went round in circles | Five terms ended in 11 s, at least two by handing over. See `directory-feed.md` | Hand over only after silence |
-| Hosts were moved between nodes again and again | 17,787 replayed claims in 25 s, since an old host's event holds its cursor for 30 s | See `failover.md` |
+| Hosts were moved between nodes again and again | 8,325 connections in that run, and 17,787 replayed claims in 25 s: an old host's event holds its cursor for 30 s | See `failover.md` |
 | An old host's event was looked up about 20 times in its 30 s | 31,505 repeated lookups reached the directory, and more were answered by the leader | One every 10 s. The batched query of the stored identity brings the feed's news anyway |
 | A check that began before the new host's commit was parked waited for a probe | By reading | It begins again, with the parked commit as proof |
 
