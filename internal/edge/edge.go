@@ -81,7 +81,7 @@ type Edge struct {
 	historyRead atomic.Int64
 	trimmed     atomic.Int64
 	children    atomic.Int64
-	stalled     atomic.Int64 // consumers
+	offHead     atomic.Int64 // consumers that are stalled or in history
 	lagging     atomic.Bool
 
 	mu      sync.Mutex
@@ -147,7 +147,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 // pause is the least time between writes to a consumer at the head.
 func (e *Edge) pause() time.Duration {
-	return pace.Pause(int(e.roster.count.Load() - e.stalled.Load()))
+	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load()))
 }
 
 // Health returns nil if the edge can serve, and otherwise why not.

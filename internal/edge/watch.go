@@ -84,7 +84,7 @@ func (w *watcher) balance(now time.Time, status feed.Status) {
 	w.balanced, w.appended = now, status.Span.Appended
 	allowed := w.budget.Observe(load)
 	w.historyRate.SetLimit(rate.Limit(allowed))
-	w.stalled.Store(int64(all.stalled))
+	w.offHead.Store(int64(all.stalled + all.laggards))
 	w.lagging.Store(status.Behind > feedLagging || all.mostlyLate())
 	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
 }

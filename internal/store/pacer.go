@@ -18,7 +18,7 @@ const (
 
 	// Syncs are slow if they take this long on average over a period, and twice what
 	// they do without bulk work. Any disk has single slow ones.
-	slowSync = 15 * time.Millisecond
+	slowSync = 6 * time.Millisecond
 	// The rate changes at most once in a period.
 	pacePeriod = 100 * time.Millisecond
 	paceGrowth = 1.1

@@ -7,7 +7,7 @@ import (
 
 const (
 	// tolerance is how much later than usual live events may go out.
-	tolerance = 8 * time.Millisecond
+	tolerance = 4 * time.Millisecond
 	// Laggards always get catchUp times the live feed each, so that they gain on
 	// it, and minRate between them.
 	catchUp = 2
