@@ -78,7 +78,8 @@ type StoredIdentity struct {
 	Identity model.Identity
 	// Fresh is how much longer it may be used. If that is not positive, call
 	// Lookup, and use Identity only if it exists and the directory gives no answer.
-	Fresh time.Duration
+	Fresh   time.Duration
+	Relayed model.Relayed
 }
 
 // Calls that repair accounts.

@@ -50,6 +50,7 @@ type Account struct {
 	Resolved time.Time // when the directory last stated Identity
 	Fed      time.Time // when its change feed last did
 	Head     Head
+	Relayed  Relayed
 	// HostStatus is what the host last said, and StatusSeq is the seq of the
 	// last #account that was relayed.
 	HostStatus Status
@@ -67,6 +68,21 @@ type Account struct {
 	// Trouble is the last cause of a mark. It outlives the mark.
 	Trouble   string
 	TroubleAt time.Time
+}
+
+// Relayed is how far an account's commits have been taken from a host's stream. It only moves forward.
+type Relayed struct {
+	_     struct{} `cbor:",toarray"`
+	Host  HostID
+	Epoch uint32
+	Seq   int64   // the host's, of the last commit
+	Rev   tid.TID // of the head
+}
+
+// Includes reports whether a commit is old by its place and by its rev, so that claiming it would change nothing.
+// An old rev alone may be a rewind, and an old place alone may be a seq that the host has used twice.
+func (r Relayed) Includes(host HostID, epoch uint32, seq int64, rev tid.TID) bool {
+	return host == r.Host && epoch == r.Epoch && seq <= r.Seq && rev <= r.Rev
 }
 
 // Status is the account's status at this relay.

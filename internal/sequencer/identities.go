@@ -233,7 +233,7 @@ func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control
 	accounts, err := o.state.Accounts(*dids)
 	identities := make([]control.StoredIdentity, len(accounts))
 	for i := range accounts {
-		identities[i] = control.StoredIdentity{Identity: accounts[i].Identity, Fresh: freshness(&accounts[i])}
+		identities[i] = control.StoredIdentity{Identity: accounts[i].Identity, Fresh: freshness(&accounts[i]), Relayed: accounts[i].Relayed}
 	}
 	return &identities, err
 }

@@ -35,7 +35,7 @@ func NewCore(now time.Time) *Core {
 func (c *Core) NewSource(host model.Host, reader Reader) *Source {
 	return &Source{
 		ID: host.ID, Assignment: host.Assignment,
-		name: c.cache.hash(host.Name), reader: reader, ledger: ledger{read: host.Position},
+		name: c.cache.hash(host.Name), reader: reader, claimed: host.Claimed, ledger: ledger{read: host.Position},
 	}
 }
 

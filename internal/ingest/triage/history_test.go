@@ -24,6 +24,7 @@ type history struct {
 
 	unclaimed map[model.HostID]map[int64]string // DIDs by host seq
 	genuine   map[sent]bool                     // events that nothing ever spoke against
+	skippable map[sent]bool                     // commits that an earlier reader relayed
 	lastClaim map[lineKey]int64
 }
 
@@ -40,13 +41,15 @@ func TestRandomHistories(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := &history{
 				world: newWorld(), t: t, random: rand.New(rand.NewPCG(seed, 0)),
-				unclaimed: map[model.HostID]map[int64]string{}, genuine: map[sent]bool{}, lastClaim: map[lineKey]int64{},
+				unclaimed: map[model.HostID]map[int64]string{}, genuine: map[sent]bool{}, skippable: map[sent]bool{}, lastClaim: map[lineKey]int64{},
 			}
 			h.onBatch = h.checkBatch
 			h.active = []*testHost{h.host("a"), h.host("b")}
+			h.active[0].source.claimed.Cursor = int64(seed)
 			for i := range steadyAccounts {
 				h.publish(fmt.Sprint(i), h.active[0], key1)
 			}
+			h.relayed("0", model.Relayed{Host: h.active[0].source.ID, Seq: int64(seed / 2)})
 			for range 1500 {
 				h.step()
 			}
@@ -86,7 +89,7 @@ func (h *history) step() {
 }
 
 func (h *history) sendEvent() {
-	host, account := pick(h, h.active...), h.random.IntN(allAccounts)
+	host, account, skippable := pick(h, h.active...), h.random.IntN(allAccounts), false
 	did, id, genuine := fmt.Sprint(account), host.source.ID, account < steadyAccounts && host.name == "a"
 	switch h.random.IntN(10) {
 	case 0:
@@ -101,11 +104,13 @@ func (h *history) sendEvent() {
 		key := pick(h, key1, key1, key1, key2, forged)
 		host.commit(did, key)
 		genuine = genuine && key == key1
+		skippable = h.stored[did].Relayed.Includes(id, 0, host.seq, 0)
 	}
 	if h.unclaimed[id] == nil {
 		h.unclaimed[id] = map[int64]string{}
 	}
 	h.unclaimed[id][host.seq], h.genuine[sent{id, host.seq}] = did, genuine
+	h.skippable[sent{id, host.seq}] = skippable
 }
 
 func (h *history) startWork() {
@@ -138,7 +143,7 @@ func (h *history) checkBatch(batch *Batch) {
 	}
 	for _, progress := range batch.Progress {
 		for seq := range h.unclaimed[progress.Host] {
-			if seq <= progress.Position.Cursor {
+			if seq <= progress.Position.Cursor && !h.skippable[sent{progress.Host, seq}] {
 				h.t.Fatalf("cursor %d passed unclaimed event %d", progress.Position.Cursor, seq)
 			}
 		}

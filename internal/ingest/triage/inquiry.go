@@ -96,7 +96,9 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 			l.querying = false
 			continue
 		}
+		c.skipRelayed(l, answer[i].Relayed)
 		switch stored := answer[i]; {
+		case l.unsure() == 0:
 		case stored.Fresh > 0:
 			c.learn(l, c.cache.put(l.did, stored.Identity, q.began.Add(stored.Fresh)), now)
 		case l.stall != nil && l.stall.denied:

@@ -46,7 +46,7 @@ func (c *Core) join(it *Item, now time.Time) {
 	l.items = append(l.items, it)
 	l.unchecked++
 	switch id, ok := c.cache.get(l.did, now); {
-	case !ok:
+	case !ok || it.reread():
 		c.query(l)
 	case id == l.identity:
 		c.judge(it, now)

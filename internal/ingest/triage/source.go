@@ -27,8 +27,9 @@ type Source struct {
 	reader  Reader
 	dropped bool
 
-	ledger ledger
-	moved  bool // its position goes in the next batch
+	claimed model.StreamPosition // by earlier readers
+	ledger  ledger
+	moved   bool // its position goes in the next batch
 
 	checks   fifo[*Item]
 	checking bool // it is in a rota of the verifier's

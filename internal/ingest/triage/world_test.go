@@ -132,7 +132,7 @@ func (w *world) answerLookup(l *Lookup) {
 	}
 	id := w.directory[l.DID]
 	if id.Exists() {
-		w.stored[l.DID] = control.StoredIdentity{Identity: id, Fresh: model.IdentityLifetime(l.DID)}
+		w.stored[l.DID] = control.StoredIdentity{Identity: id, Fresh: model.IdentityLifetime(l.DID), Relayed: w.stored[l.DID].Relayed}
 	}
 	w.core.LookedUp(l, id, nil, w.now)
 }

@@ -37,6 +37,7 @@ func (a *account) status() model.Status {
 func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Fed: unixOrZero(a.Fed), Head: a.Head,
+		Relayed:    model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
 		HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}

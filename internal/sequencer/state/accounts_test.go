@@ -19,6 +19,22 @@ func TestChainingCommitsAreSequencedOnceAndMarkNothing(t *testing.T) {
 	require.Empty(t, r.markedOn(hostA))
 }
 
+func TestClaimingWhatRelayedIncludesChangesNothing(t *testing.T) {
+	r := newRig(t)
+	claims := []model.Claim{r.commit(alice, 4, 5), r.commit(alice, 5, 6), r.commit(alice, 7, 8), r.commit(alice, 2, 3)}
+	r.submit(claims...)
+	before := r.get(alice)
+	for i, c := range claims {
+		included := before.Relayed.Includes(c.Host, c.Epoch, c.HostSeq, c.Head.Rev)
+		require.Equal(t, i < 2, included, "the third is parked, and the fourth is a rewind")
+		if included {
+			r.submit(c)
+		}
+	}
+	require.Equal(t, before, r.get(alice))
+	r.expect("alice 4>5", "alice 5>6")
+}
+
 func TestCommitWithTheRightSinceAndAnotherTreeIsParked(t *testing.T) {
 	r := newRig(t)
 	forked := r.commit(alice, 1, 2)
