@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/consensus/wal"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 type (
@@ -67,11 +68,11 @@ type Node struct {
 	status  atomic.Pointer[Status]
 
 	// Only the loop touches the core. Others send it work.
-	events     *queue[func()]
-	proposals  *queue[*Proposal]
-	writes     *queue[core.Change]
-	tasks      *queue[core.Task]
-	syncs      *queue[struct{}]
+	events     *wait.Queue[func()]
+	proposals  *wait.Queue[*Proposal]
+	writes     *wait.Queue[core.Change]
+	tasks      *wait.Queue[core.Task]
+	syncs      *wait.Queue[struct{}]
 	terms      chan *Term // holds the present term until Lead takes it
 	term       *Term
 	loggedTerm uint64
@@ -97,8 +98,8 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		replica: replica, core: replica.Core, log: log, net: config.Net, stopped: make(chan struct{}),
-		events: newQueue[func()](), proposals: newQueue[*Proposal](), writes: newQueue[core.Change](),
-		tasks: newQueue[core.Task](), syncs: newQueue[struct{}](), terms: make(chan *Term, 1),
+		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
+		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
 	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
 	n.status.Store(new(n.core.Status()))
@@ -135,13 +136,13 @@ func (n *Node) loop(ctx context.Context) {
 			return
 		case <-ticker.C:
 			ticked = true
-		case <-n.events.ready:
-		case <-n.proposals.ready:
+		case <-n.events.Ready:
+		case <-n.proposals.Ready:
 		}
-		for _, event := range n.events.take() {
+		for _, event := range n.events.Take() {
 			event()
 		}
-		n.propose(n.proposals.take())
+		n.propose(n.proposals.Take())
 		if ticked {
 			n.core.Tick()
 		}
@@ -149,13 +150,13 @@ func (n *Node) loop(ctx context.Context) {
 }
 
 func (n *Node) dispatch(out core.Output) {
-	n.writes.put(out.Write...)
-	n.tasks.put(out.Apply...)
+	n.writes.Put(out.Write...)
+	n.tasks.Put(out.Apply...)
 	for _, envelope := range out.Send {
 		n.links.send(envelope)
 	}
 	if out.Sync {
-		n.syncs.put(struct{}{})
+		n.syncs.Put(struct{}{})
 	}
 	n.publishStatus()
 	n.followTerm(n.core.Leading())
@@ -177,8 +178,8 @@ func (n *Node) publishStatus() {
 // abandon ends all that waits for the loop.
 func (n *Node) abandon() {
 	n.followTerm(0)
-	n.events.close()
-	n.proposals.close()
+	n.events.Close()
+	n.proposals.Close()
 	status := *n.status.Load()
 	status.Leader = 0
 	n.status.Store(&status)
@@ -205,7 +206,7 @@ func await[T any](ctx context.Context, n *Node, result <-chan T) (value T, err e
 // ask runs f in the loop, and waits for its result.
 func ask[T any](ctx context.Context, n *Node, f func() T) (T, error) {
 	result := make(chan T, 1)
-	n.events.put(func() { result <- f() })
+	n.events.Put(func() { result <- f() })
 	return await(ctx, n, result)
 }
 
@@ -214,4 +215,4 @@ func (n *Node) Status() Status { return *n.status.Load() }
 
 // SkipRecovery makes the node trust its disk. If that is an old one, committed
 // entries can be lost.
-func (n *Node) SkipRecovery() { n.events.put(n.core.SkipRecovery) }
+func (n *Node) SkipRecovery() { n.events.Put(n.core.SkipRecovery) }

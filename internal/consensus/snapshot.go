@@ -86,7 +86,7 @@ func (n *Node) sendSnapshots(members []Member) {
 				case <-time.After(snapshotPause):
 				}
 			}
-			n.events.put(func() {
+			n.events.Put(func() {
 				delete(s.sending, to.ID)
 				n.core.SnapshotSent(to.ID, err == nil)
 			})

@@ -57,7 +57,7 @@ func (t *Term) Propose(data []byte, local any) *Proposal {
 		p.err = err
 		close(p.done)
 	}}
-	t.node.proposals.put(p)
+	t.node.proposals.Put(p)
 	return p
 }
 
@@ -85,7 +85,7 @@ func (p *Proposal) Wait(ctx context.Context) error {
 // all that was committed then is applied.
 func (t *Term) Barrier(ctx context.Context) error {
 	result := make(chan error, 1)
-	t.node.events.put(func() { t.node.core.Barrier(t.number, func(err error) { result <- err }) })
+	t.node.events.Put(func() { t.node.core.Barrier(t.number, func(err error) { result <- err }) })
 	outcome, err := await(ctx, t.node, result)
 	if err != nil {
 		return err

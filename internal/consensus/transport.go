@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -111,7 +112,7 @@ type route struct {
 type link struct {
 	route
 	net    *rpc.Network
-	queue  *queue[core.Envelope]
+	queue  *wait.Queue[core.Envelope]
 	queued atomic.Int64
 	used   time.Time
 	stop   context.CancelFunc
@@ -138,12 +139,12 @@ func (ls *links) send(e core.Envelope) {
 		return
 	}
 	l.queued.Add(weigh(e))
-	l.queue.put(e)
+	l.queue.Put(e)
 }
 
 func (ls *links) lost(e core.Envelope) {
 	if e.Raft.GetType() == pb.MsgApp {
-		ls.node.events.put(func() { ls.node.core.Unreachable(e.To.ID) })
+		ls.node.events.Put(func() { ls.node.core.Unreachable(e.To.ID) })
 	}
 }
 
@@ -156,10 +157,10 @@ func (ls *links) start(r route) *link {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &link{route: r, net: ls.node.net, queue: newQueue[core.Envelope](), stop: stop}
+	l := &link{route: r, net: ls.node.net, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
-		for envelopes := l.queue.wait(ctx); envelopes != nil; envelopes = l.queue.wait(ctx) {
+		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
 			err := l.deliver(ctx, envelopes)
 			for _, e := range envelopes {
 				if l.queued.Add(-weigh(e)); err != nil {

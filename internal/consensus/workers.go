@@ -31,24 +31,24 @@ func (n *Node) withRoom(ctx context.Context, operation func() error) error {
 
 // writeLog lets all changes that gather during one sync share the next.
 func (n *Node) writeLog(ctx context.Context) error {
-	for changes := n.writes.wait(ctx); changes != nil; changes = n.writes.wait(ctx) {
+	for changes := n.writes.Wait(ctx); changes != nil; changes = n.writes.Wait(ctx) {
 		if err := n.withRoom(ctx, func() error { return n.replica.Log.Write(changes) }); err != nil {
 			return fmt.Errorf("writing the sequencer's log: %w", err)
 		}
 		if ctx.Err() == nil {
-			n.events.put(func() { n.core.Written(len(changes)) })
+			n.events.Put(func() { n.core.Written(len(changes)) })
 		}
 	}
 	return nil
 }
 
 func (n *Node) performTasks(ctx context.Context) error {
-	for tasks := n.tasks.wait(ctx); tasks != nil; tasks = n.tasks.wait(ctx) {
+	for tasks := n.tasks.Wait(ctx); tasks != nil; tasks = n.tasks.Wait(ctx) {
 		for _, task := range core.Merge(tasks) {
 			if err := n.perform(ctx, task); err != nil || ctx.Err() != nil {
 				return err
 			}
-			n.events.put(func() { n.core.Applied(task) })
+			n.events.Put(func() { n.core.Applied(task) })
 		}
 	}
 	return nil
@@ -69,7 +69,7 @@ func (n *Node) perform(ctx context.Context, task core.Task) error {
 }
 
 func (n *Node) syncMachine(ctx context.Context) error {
-	for n.syncs.wait(ctx) != nil {
+	for n.syncs.Wait(ctx) != nil {
 		var index uint64
 		err := n.withRoom(ctx, func() (err error) {
 			n.restoring.RLock()
@@ -81,7 +81,7 @@ func (n *Node) syncMachine(ctx context.Context) error {
 			return fmt.Errorf("syncing the sequencer's state: %w", err)
 		}
 		if ctx.Err() == nil {
-			n.events.put(func() { n.core.Synced(index) })
+			n.events.Put(func() { n.core.Synced(index) })
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // FromStart, as a cursor, means the directory's first operation.
@@ -58,10 +59,7 @@ func (f *Feed) Sync(ctx context.Context) error {
 	f.issued++
 	ticket, progress := f.issued, f.progress
 	f.mu.Unlock()
-	select {
-	case f.wake <- struct{}{}:
-	default:
-	}
+	wait.Signal(f.wake)
 	for done := false; !done; {
 		select {
 		case <-ctx.Done():

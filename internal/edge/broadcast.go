@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/edge/pace"
 	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // broadcast writes to the plain, whole-feed consumers that are at the head, in
@@ -44,10 +45,7 @@ func (b *broadcast) lend(ctx context.Context, c *consumer, pings <-chan time.Tim
 	b.mu.Lock()
 	b.seats = append(b.seats, s)
 	b.mu.Unlock()
-	select {
-	case b.joined <- struct{}{}:
-	default:
-	}
+	wait.Signal(b.joined)
 	ping := false
 	select {
 	case <-s.left:

@@ -6,20 +6,21 @@ import (
 
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // link is a writer's stream to one store. It outlasts extents.
 type link struct {
 	store   model.Node
-	outbox  *mailbox[*AppendRequest]
+	outbox  *wait.Queue[*AppendRequest]
 	cancel  context.CancelFunc
 	greeted bool // belongs to Writer.Run
 }
 
 func (w *Writer) dial(ctx context.Context, store model.Node) {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &link{store: store, outbox: newMailbox[*AppendRequest](), cancel: cancel}
-	l.outbox.put(&AppendRequest{Store: store.ID})
+	l := &link{store: store, outbox: wait.NewQueue[*AppendRequest](), cancel: cancel}
+	l.outbox.Put(&AppendRequest{Store: store.ID})
 	w.links[store.ID] = l
 	w.workers.Go(func() {
 		err := w.converse(ctx, l)
@@ -40,7 +41,7 @@ func (w *Writer) hangUp(l *link, reason string) {
 
 // report has Run apply an event, unless it has hung up the link by then.
 func (w *Writer) report(l *link, event func(now time.Time)) {
-	w.events.put(func(now time.Time) {
+	w.events.Put(func(now time.Time) {
 		if w.links[l.store.ID] == l {
 			event(now)
 		}
@@ -73,11 +74,11 @@ func (w *Writer) converse(ctx context.Context, l *link) error {
 func (l *link) transmit(ctx context.Context, pipe *rpc.Pipe[AppendRequest, Synced]) {
 	for {
 		select {
-		case <-l.outbox.ready:
+		case <-l.outbox.Ready:
 		case <-ctx.Done():
 			return
 		}
-		for _, request := range l.outbox.take() {
+		for _, request := range l.outbox.Take() {
 			if pipe.Send(request) != nil {
 				return // Recv tells why
 			}

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/extent/placement"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const writerTick = 25 * time.Millisecond
@@ -33,11 +34,11 @@ type Writer struct {
 	issue   Issuer
 	log     *slog.Logger
 
-	appends *mailbox[*Pending]
+	appends *wait.Queue[*Pending]
 	stopped error // why Run ended; set before appends is closed
 
 	// The rest belongs to Run. Other goroutines send it closures through events.
-	events  *mailbox[func(now time.Time)]
+	events  *wait.Queue[func(now time.Time)]
 	machine *placement.Machine[*Pending]
 	links   map[model.NodeID]*link
 	stop    context.CancelCauseFunc
@@ -78,8 +79,8 @@ func (p *Pending) location(place placement.Placed[*Pending]) model.Location {
 func NewWriter(net *rpc.Network, cluster Cluster, issue Issuer, maxAge time.Duration, log *slog.Logger) *Writer {
 	return &Writer{
 		net: net, cluster: cluster, issue: issue, log: log,
-		appends: newMailbox[*Pending](),
-		events:  newMailbox[func(time.Time)](),
+		appends: wait.NewQueue[*Pending](),
+		events:  wait.NewQueue[func(time.Time)](),
 		machine: placement.New[*Pending](maxAge),
 		links:   map[model.NodeID]*link{},
 	}
@@ -100,7 +101,7 @@ func (w *Writer) Append(payload []byte) *Pending {
 	if len(payload) > 0 {
 		p.at = model.Location{Length: HeaderSize + uint32(len(payload)), Checksum: Checksum(payload)}
 	}
-	if !w.appends.put(p) {
+	if !w.appends.Put(p) {
 		p.resolve(model.Location{}, w.stopped)
 	}
 	return p
@@ -118,26 +119,25 @@ func (w *Writer) Run(ctx context.Context) error {
 		changed := w.cluster.Changed()
 		w.step(ctx, time.Now())
 		select {
-		case <-w.appends.ready:
-		case <-w.events.ready:
+		case <-w.appends.Ready:
+		case <-w.events.Ready:
 		case <-changed:
 		case <-tick.C:
 		case <-ctx.Done():
 		}
 	}
 	w.stopped = context.Cause(ctx)
-	w.appends.close()
-	for _, p := range append(w.machine.Unconfirmed(), w.appends.take()...) {
+	for _, p := range append(w.machine.Unconfirmed(), w.appends.Close()...) {
 		p.resolve(model.Location{}, w.stopped)
 	}
 	return w.stopped
 }
 
 func (w *Writer) step(ctx context.Context, now time.Time) {
-	for _, event := range w.events.take() {
+	for _, event := range w.events.Take() {
 		event(now)
 	}
-	for _, p := range w.appends.take() {
+	for _, p := range w.appends.Take() {
 		w.machine.Append(p, p.at.Length)
 	}
 	w.machine.SetView(w.cluster.View())
@@ -149,7 +149,7 @@ func (w *Writer) step(ctx context.Context, now time.Time) {
 		w.dial(ctx, store)
 	}
 	for _, send := range out.Sends {
-		w.links[send.Store].outbox.put(&AppendRequest{Store: send.Store, At: send.Tag.location(send.Placed), Payload: send.Tag.payload})
+		w.links[send.Store].outbox.Put(&AppendRequest{Store: send.Store, At: send.Tag.location(send.Placed), Payload: send.Tag.payload})
 	}
 	for _, place := range out.Confirmed {
 		place.Tag.resolve(place.Tag.location(place), nil)
@@ -163,11 +163,11 @@ func (w *Writer) fetchExtent(ctx context.Context, avoid []model.NodeID) {
 	issued, err := w.issue(ctx, avoid)
 	switch {
 	case err == nil:
-		w.events.put(func(now time.Time) { w.machine.Issued(issued, now) })
+		w.events.Put(func(now time.Time) { w.machine.Issued(issued, now) })
 	case errors.Is(err, control.ErrSessionOver):
 		w.stop(err)
 	default:
 		w.log.Debug("no extent was issued", "error", err)
-		w.events.put(w.machine.IssueFailed)
+		w.events.Put(w.machine.IssueFailed)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/ingest/triage"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 // host is what a reader shares with the rest of the session. It is a triage.Reader.
@@ -52,14 +53,7 @@ func (h *host) update(assigned model.Host) {
 	}
 	if assigned.Crawls != h.crawls {
 		h.crawls = assigned.Crawls
-		signal(h.crawled)
-	}
-}
-
-func signal(flag chan struct{}) {
-	select {
-	case flag <- struct{}{}:
-	default:
+		wait.Signal(h.crawled)
 	}
 }
 
@@ -94,13 +88,13 @@ func (h *host) pay(ctx context.Context, it *triage.Item) error {
 func (h *host) Release(cost int, late bool) {
 	h.session.budget.of(late).Release(int64(cost))
 	if left := h.inFlight.Add(-int64(cost)); left < hostWindow && left+int64(cost) >= hostWindow {
-		signal(h.room)
+		wait.Signal(h.room)
 	}
 }
 
 func (h *host) Pause(paused bool) {
 	h.paused.Store(paused)
-	signal(h.room)
+	wait.Signal(h.room)
 }
 
 func (h *host) Settled(position model.StreamPosition) { h.status.settle(position) }

@@ -19,6 +19,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/secret"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const maxAnswer = 64 << 20
@@ -34,7 +35,7 @@ var httpClient = &http.Client{
 func dialPatiently(ctx context.Context, network, address string) (net.Conn, error) {
 	for until := time.Now().Add(listenTime); ; {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if !errors.Is(err, syscall.ECONNREFUSED) || time.Now().After(until) || !pause(ctx) {
+		if !errors.Is(err, syscall.ECONNREFUSED) || time.Now().After(until) || !wait.Sleep(ctx, pollEvery) {
 			return conn, err
 		}
 	}

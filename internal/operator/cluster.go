@@ -14,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/secret"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 type clusterCommands struct {
@@ -64,7 +65,7 @@ func (c *clusterInit) Run(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
 	for why := c.ailment(ctx); why != ""; why = c.ailment(ctx) {
-		if meter.update("waiting for the node to serve: %s", why); !pause(waiting) {
+		if meter.update("waiting for the node to serve: %s", why); !wait.Sleep(waiting, pollEvery) {
 			meter.clear()
 			c.warn("the node does not serve yet: %s", why)
 			break

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -14,16 +15,6 @@ const (
 	listenTime = 2 * time.Second
 	startTime  = 10 * time.Second
 )
-
-// pause waits before the next look, and reports whether to take it.
-func pause(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pollEvery):
-		return true
-	}
-}
 
 type nodeCommand struct {
 	clusterConnection
@@ -42,7 +33,7 @@ func (c *nodeCommand) setDraining(ctx context.Context, undo bool) error {
 func (c *nodeCommand) awaitEmpty(ctx context.Context) error {
 	meter := c.meter()
 	defer meter.clear()
-	for ok := true; ok; ok = pause(ctx) {
+	for ok := true; ok; ok = wait.Sleep(ctx, pollEvery) {
 		cluster, err := c.status(ctx)
 		i := slices.IndexFunc(cluster.Nodes, func(n wire.Node) bool { return n.ID == c.Node })
 		switch {

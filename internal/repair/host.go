@@ -170,8 +170,5 @@ func (h *host) finish(did string) {
 	}
 	delete(h.jobs, did)
 	h.metrics.jobs.Dec()
-	select {
-	case h.jobEnded <- struct{}{}:
-	default:
-	}
+	wait.Signal(h.jobEnded)
 }

@@ -57,10 +57,7 @@ func (f *fence) pass(ctx context.Context, arrived time.Time) error {
 			f.o.metrics.fenceWait.Observe(time.Since(arrived).Seconds())
 			return nil
 		}
-		select {
-		case f.wanted <- struct{}{}:
-		default:
-		}
+		wait.Signal(f.wanted)
 		if _, err := wait.Receive(ctx, changed); err != nil {
 			return err
 		}

@@ -33,3 +33,11 @@ func Receive[T any](ctx context.Context, from <-chan T) (item T, err error) {
 		return item, ctx.Err()
 	}
 }
+
+// Signal leaves a token in a channel, unless it is full. It never blocks.
+func Signal(flag chan<- struct{}) {
+	select {
+	case flag <- struct{}{}:
+	default:
+	}
+}

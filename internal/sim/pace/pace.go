@@ -12,9 +12,11 @@ const pollEvery = 100 * time.Millisecond
 
 // Sleep waits for d. It returns the context's cause if that ends first.
 func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
 	}
 	return context.Cause(ctx)
 }

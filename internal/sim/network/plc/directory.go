@@ -14,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/keys"
 	"driftwood.example/driftwood/internal/sim/network/socket"
+	"driftwood.example/driftwood/internal/sim/pace"
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
@@ -81,7 +82,7 @@ func (d *Directory) currentTrouble() Trouble {
 
 // Publish changes an identity. Once it returns nil, every lookup, poll and pong reflects the change.
 func (d *Directory) Publish(ctx context.Context, id Identity) error {
-	if err := pause(ctx, d.currentTrouble().Lag); err != nil {
+	if err := pace.Sleep(ctx, d.currentTrouble().Lag); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -90,18 +91,6 @@ func (d *Directory) Publish(ctx context.Context, id Identity) error {
 	d.changed[id.Key.Account] = id
 	d.wakers.Wake()
 	return nil
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // Totals returns the number of lookups, and of those that repeated an earlier one.
@@ -135,7 +124,7 @@ func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case trouble.Limit != nil && !trouble.Limit.Allow():
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, "too many requests", http.StatusTooManyRequests)
-	case pause(r.Context(), trouble.Slow) == nil:
+	case pace.Sleep(r.Context(), trouble.Slow) == nil:
 		d.mux.ServeHTTP(w, r)
 	default:
 		panic(http.ErrAbortHandler)

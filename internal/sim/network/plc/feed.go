@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/sim/network/socket"
+	"driftwood.example/driftwood/internal/sim/pace"
 )
 
 const (
@@ -105,6 +106,6 @@ func (d *Directory) stream(w http.ResponseWriter, r *http.Request) {
 		}
 		return socket.Continue
 	}
-	slow := func(ctx context.Context) { _ = pause(ctx, d.currentTrouble().Slow) } // The stream sees the context end too.
+	slow := func(ctx context.Context) { _ = pace.Sleep(ctx, d.currentTrouble().Slow) } // The stream sees the context end too.
 	socket.Stream{Fill: fill, Wake: wake, Fenced: true, BeforePong: slow}.Serve(w, r)
 }
