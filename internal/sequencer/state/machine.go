@@ -101,6 +101,9 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.failure != nil { // a query's flush has failed, and released the write
+		return m.failure
+	}
 	if m.write == nil {
 		m.write = m.db.Begin()
 	}
