@@ -42,7 +42,7 @@ func (c *Core) noteActivity(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
-		c.election.failures = 0
+		c.election.failures, c.election.writing = 0, 0
 		c.restartTimer(electionTicks)
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
