@@ -68,6 +68,17 @@ func TestResumesElsewhereAfterSilenceAnErrorAndACut(t *testing.T) {
 	assert.Empty(t, record.Broken)
 }
 
+func TestResumesFromTheStartIfNoEventHasComeYet(t *testing.T) {
+	c := consumer.New(consumer.Spec{Until: 1}, []string{
+		edge(t, "", func(conn net.Conn) { conn.Close() }),
+		edge(t, "0", func(conn net.Conn) { _ = wsutil.WriteServerBinary(conn, event(1, 1)) }),
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c.Run(ctx, time.Now())
+	assert.EqualValues(t, 1, c.Status().Last)
+}
+
 func TestArrivalsAreNeverEarlyAndAtMostAMillisecondLate(t *testing.T) {
 	const begin, step = 1_800_000_000e6, 70
 	record := consumer.NewRecord(consumer.Spec{})
