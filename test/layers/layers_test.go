@@ -1,0 +1,93 @@
+// Package layers checks the import rules of docs/architecture.md, which it reads from that page's table.
+package layers
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const module = "driftwood.example/driftwood/"
+
+var (
+	root      = os.DirFS("../..")
+	quoted    = regexp.MustCompile("`([^`]+)`")
+	roles     = []string{"internal/ingest", "internal/repair", "internal/store", "internal/sequencer", "internal/edge"}
+	simulator = []string{"cmd/driftsim", "internal/sim"}
+)
+
+// table gives the row of each folder in the page's table with that heading.
+func table(t *testing.T, heading string) map[string]int {
+	page, err := fs.ReadFile(root, "docs/architecture.md")
+	require.NoError(t, err)
+	_, text, found := strings.Cut(string(page), "| "+heading+" |")
+	require.True(t, found, heading)
+	text, _, _ = strings.Cut(text, "\n\n")
+	rows := map[string]int{}
+	for row, line := range strings.Split(text, "\n")[2:] {
+		for _, match := range quoted.FindAllStringSubmatch(strings.Split(line, "|")[1], -1) {
+			folder := match[1]
+			if _, err := fs.Stat(root, folder); err != nil {
+				folder = "internal/" + folder
+			}
+			require.DirExists(t, "../../"+folder)
+			rows[folder] = row
+		}
+	}
+	return rows
+}
+
+// folderOf returns the first two steps of a path.
+func folderOf(name string) string { return path.Join(strings.SplitN(name, "/", 3)[:2]...) }
+
+// eachImport visits what a file imports from the module's other folders.
+func eachImport(t *testing.T, file string, visit func(folder string)) {
+	source, err := fs.ReadFile(root, file)
+	require.NoError(t, err)
+	parsed, err := parser.ParseFile(token.NewFileSet(), file, source, parser.ImportsOnly)
+	require.NoError(t, err)
+	for _, spec := range parsed.Imports {
+		name, err := strconv.Unquote(spec.Path.Value)
+		require.NoError(t, err)
+		if name, ours := strings.CutPrefix(name, module); ours && folderOf(name) != folderOf(file) {
+			visit(folderOf(name))
+		}
+	}
+}
+
+func TestImportsFollowTheArchitecturePage(t *testing.T) {
+	relay, outside, imports := table(t, "Folder"), table(t, "Outside the relay"), 0
+	check := func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || strings.Contains(file, "/atptest/") {
+			return err
+		}
+		from := folderOf(file)
+		row, inRelay := relay[from]
+		if !inRelay {
+			assert.Contains(t, outside, from, "the page does not list the folder")
+		}
+		eachImport(t, file, func(to string) {
+			imports++
+			if target, listed := relay[to]; inRelay {
+				assert.True(t, listed && target >= row, "%s imports %s, which is not in its row or below", file, to)
+				assert.False(t, slices.Contains(roles, from) && slices.Contains(roles, to), "%s imports the role %s", file, to)
+			} else if slices.Contains(simulator, from) {
+				assert.Contains(t, simulator, to, "%s is part of the simulator", file)
+			}
+		})
+		return nil
+	}
+	require.NoError(t, fs.WalkDir(root, "cmd", check))
+	require.NoError(t, fs.WalkDir(root, "internal", check))
+	require.Positive(t, imports)
+}
