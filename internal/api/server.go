@@ -19,7 +19,6 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/edge"
-	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair"
 	"driftwood.example/driftwood/internal/rpc"
@@ -30,7 +29,6 @@ type Operator = admin.Operator
 
 // Config describes a Server.
 type Config struct {
-	Self         model.Node
 	Version      string
 	Net          *rpc.Network
 	Control      *control.Client

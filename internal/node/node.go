@@ -136,7 +136,7 @@ func (n *Node) openRoles() (err error) {
 		})
 	}
 	n.api = api.New(api.Config{
-		Self: n.self, Version: n.Version, Net: n.net, Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate,
+		Version: n.Version, Net: n.net, Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate,
 		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
 	})

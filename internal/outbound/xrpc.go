@@ -31,9 +31,8 @@ type Repo struct {
 
 // ListedHost is an entry in a relay's list of hosts, as that relay spells it.
 type ListedHost struct {
-	Hostname     string
-	Status       string
-	AccountCount int64
+	Hostname string
+	Status   string
 }
 
 type repoJSON struct {

@@ -14,8 +14,8 @@ const (
 	cidPrefixSize = len(cid.Prefix)
 )
 
-// MaxHeadSize is the most that an integer, or the head of a string, takes.
-const MaxHeadSize = 9
+// maxHeadSize is the most that an integer, or the head of a string, takes.
+const maxHeadSize = 9
 
 // headSize returns the size of the shortest head that holds the argument.
 func headSize(argument uint64) int {
@@ -29,7 +29,7 @@ func headSize(argument uint64) int {
 	case argument <= math.MaxUint32:
 		return 5
 	}
-	return MaxHeadSize
+	return maxHeadSize
 }
 
 func appendHead(dst []byte, major byte, argument uint64) []byte {

@@ -55,7 +55,7 @@ func head(b []byte) (major byte, argument uint64, size int) {
 		return major, uint64(info), 1
 	}
 	size = 1 + 1<<(info-firstSized)
-	if size > MaxHeadSize || size > len(b) {
+	if size > maxHeadSize || size > len(b) {
 		return 0, 0, 0
 	}
 	for _, c := range b[1:size] {

@@ -8,15 +8,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
-// MaxSeqSize is the most that AppendSeq appends.
-const MaxSeqSize = cbor.MaxHeadSize
-
-// Upper bounds for what a frame and an op take beside their variable content.
-const (
-	frameOverhead = 280
-	opOverhead    = 50
-)
-
 // NewSync returns a #sync that says that an account is at a signed commit.
 func NewSync(did string, rev tid.TID, commitBlock []byte) *Event {
 	return &Event{Kind: Sync, DID: did, Rev: rev, Blocks: car.Single(commitBlock)}
@@ -26,9 +17,6 @@ func NewSync(did string, rev tid.TID, commitBlock []byte) *Event {
 func NewAccount(did string, active bool, status string) *Event {
 	return &Event{Kind: Account, DID: did, Active: active, Status: status}
 }
-
-// NewIdentity returns an #identity without a handle.
-func NewIdentity(did string) *Event { return &Event{Kind: Identity, DID: did} }
 
 // InfoFrame returns a whole #info frame. The message may be "".
 func InfoFrame(name, message string) []byte {
@@ -48,16 +36,6 @@ func appendNotice(dst []byte, key, name, message string) []byte {
 
 // AppendSeq appends the integer that belongs in a canonical frame's slot.
 func AppendSeq(dst []byte, seq int64) []byte { return cbor.AppendInt(dst, seq) }
-
-// CanonicalSize returns an upper bound for what AppendCanonical appends.
-func (ev *Event) CanonicalSize() int {
-	size := frameOverhead + len(ev.DID) + len(ev.Blocks) + len(ev.Handle) + len(ev.Status)
-	for i := range ev.Ops {
-		op := &ev.Ops[i]
-		size += opOverhead + len(op.Path) + len(op.CID) + len(op.Prev)
-	}
-	return size
-}
 
 // AppendCanonical appends the frame of a #commit, #sync, #identity or #account,
 // with every required field and no unknown one, but without the value of seq.

@@ -76,7 +76,6 @@ func canonical(t testing.TB, ev *event.Event) []byte {
 	const earlier = "earlier frames"
 	out, slot := ev.AppendCanonical([]byte(earlier), now)
 	out = out[len(earlier):]
-	require.LessOrEqual(t, len(out), ev.CanonicalSize())
 	return slices.Insert(out, slot, event.AppendSeq(nil, ev.Seq)...)
 }
 
@@ -247,7 +246,7 @@ func TestOwnFrames(t *testing.T) {
 	account.Now = func() time.Time { return now }
 	account.Post()
 	require.Equal(t, account.SyncFrame(0), canonical(t, event.NewSync(account.DID, account.Head.Rev, account.CommitBlock)))
-	require.Equal(t, account.IdentityFrame(0, ""), canonical(t, event.NewIdentity(account.DID)))
+	require.Equal(t, account.IdentityFrame(0, ""), canonical(t, &event.Event{Kind: event.Identity, DID: account.DID}))
 	require.Equal(t, account.AccountFrame(0, true, ""), canonical(t, event.NewAccount(account.DID, true, "")))
 	require.Equal(t, account.AccountFrame(0, false, "takendown"), canonical(t, event.NewAccount(account.DID, false, "takendown")))
 

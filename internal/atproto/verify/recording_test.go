@@ -30,11 +30,6 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 		}
 		require.NoError(t, err, "line %d", line.N)
 
-		held, err := verify.Peek(ev)
-		require.NoError(t, err, "line %d", line.N)
-		require.Equal(t, []string{line.Facts.Rev, line.Facts.Commit, line.Facts.Data},
-			[]string{held.Rev.String(), held.Commit.String(), held.Root.String()}, "line %d", line.N)
-
 		head, err := verifier.Event(ev, keys[line.DID], now)
 		switch {
 		case line.Type == "#sync" && line.Facts.FrameRev != line.Facts.Rev:
@@ -43,7 +38,8 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 			require.ErrorIs(t, err, verify.ErrSignature, "line %d", line.N)
 		default:
 			require.NoError(t, err, "line %d", line.N)
-			require.Equal(t, held, head)
+			require.Equal(t, []string{line.Facts.Rev, line.Facts.Commit, line.Facts.Data},
+				[]string{head.Rev.String(), head.Commit.String(), head.Root.String()}, "line %d", line.N)
 			require.Equal(t, line.Facts.PrevData, ev.PrevData.String(), "line %d", line.N)
 			verdicts["accepted"]++
 			continue

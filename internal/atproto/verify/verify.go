@@ -107,21 +107,6 @@ func (j *Job) finish(signed bool) error {
 	return nil
 }
 
-// Peek returns the head that a #commit or #sync holds, whatever rev its envelope
-// gives. Nothing about it is proved: use it only to recognise a known head.
-func Peek(ev *event.Event) (Head, error) {
-	w := workspaces.Get().(*workspace)
-	defer w.release(ev)
-	commit, err := w.open(ev)
-	if err == nil {
-		err = commit.checkDID(ev.DID)
-	}
-	if err != nil {
-		return Head{}, err
-	}
-	return commit.Head, nil
-}
-
 // workspace is the memory for checking one event.
 type workspace struct {
 	blocks car.Archive

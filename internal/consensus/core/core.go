@@ -269,7 +269,6 @@ func (c *Core) Status() Status {
 		Term:       status.GetTerm(),
 		Leader:     model.NodeID(status.Lead),
 		Voters:     c.located(c.membership.Voters),
-		Learners:   c.located(c.membership.Learners),
 		Applied:    c.applied,
 		Recovering: waiting != "",
 		Waiting:    waiting,

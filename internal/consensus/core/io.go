@@ -117,10 +117,10 @@ type Output struct {
 
 // Status is a node's view of the group.
 type Status struct {
-	Term             uint64
-	Leader           model.NodeID // 0 if none is known
-	Voters, Learners []Member
-	Applied          uint64
+	Term    uint64
+	Leader  model.NodeID // 0 if none is known
+	Voters  []Member
+	Applied uint64
 	// Recovering is set until the node is sure to have all that it ever confirmed.
 	Recovering bool
 	Waiting    string // whom recovery waits for

@@ -22,7 +22,6 @@ func (n *Network) ownHandler() http.Handler {
 	mux := http.NewServeMux()
 	// A failed write means that the client has left, or will see the answer cut short.
 	mux.HandleFunc("GET /sim/ledger", func(w http.ResponseWriter, _ *http.Request) { _ = n.Ledger().Write(w) })
-	mux.HandleFunc("GET /sim/stats", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(n.Stats()) })
 	if n.opts.Control != nil {
 		mux.Handle("/control/", n.opts.Control)
 	}
@@ -58,14 +57,6 @@ func (n *Network) publish(ctx context.Context, id plc.Identity) error {
 // FetchLedger gets the ledger of the part at NAME:PORT.
 func FetchLedger(ctx context.Context, part string) (*record.Ledger, error) {
 	return call(ctx, http.MethodGet, part, "/sim/ledger", nil, record.Read)
-}
-
-// FetchStats gets the totals of the part at NAME:PORT. It fails until that part has started.
-func FetchStats(ctx context.Context, part string) (record.Stats, error) {
-	return call(ctx, http.MethodGet, part, "/sim/stats", nil, func(r io.Reader) (stats record.Stats, err error) {
-		err = json.NewDecoder(r).Decode(&stats)
-		return stats, err
-	})
 }
 
 func call[T any](ctx context.Context, method, part, path string, body []byte, decode func(io.Reader) (T, error)) (none T, err error) {

@@ -281,12 +281,10 @@ func runParts(t *testing.T, yaml string) (*network.Network, *record.Ledger) {
 	}
 	require.NoError(t, group.Wait())
 	merged := new(record.Ledger)
-	for _, part := range parts {
+	for i, part := range parts {
 		ledger, err := network.FetchLedger(t.Context(), part)
 		require.NoError(t, err)
-		stats, err := network.FetchStats(t.Context(), part)
-		require.NoError(t, err)
-		require.Positive(t, stats.Commits)
+		require.Positive(t, networks[i].Stats().Commits)
 		merged.Merge(ledger)
 	}
 	return networks[0], merged
