@@ -47,6 +47,8 @@ type cluster struct {
 	watched     map[model.HostID]bool
 	backlogRate float64
 	loseReceipt func(*model.Batch) bool
+	peers       []model.Node
+	cut         bool // from the directory and the peers
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -60,6 +62,7 @@ func newCluster(t testing.TB) *cluster {
 	client := control.NewClient(network, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
 	c.ingest = New(Config{
 		Self: 1, Net: network, Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}), Verifier: verify.New(),
+		DialDirectory: c.probe, Greet: func(ctx context.Context, _ string) error { return c.probe(ctx) },
 		ExtentAge: time.Minute, Watcher: c, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	var running sync.WaitGroup
@@ -75,6 +78,15 @@ func (c *cluster) locked(f func()) {
 	f()
 }
 
+func (c *cluster) probe(context.Context) (err error) {
+	c.locked(func() {
+		if c.cut {
+			err = rpc.ErrUnreachable
+		}
+	})
+	return err
+}
+
 func (c *cluster) Watch(h model.Host)     { c.locked(func() { c.watched[h.ID] = true }) }
 func (c *cluster) Forget(id model.HostID) { c.locked(func() { delete(c.watched, id) }) }
 
@@ -86,8 +98,9 @@ func answer[Q, A any](c *cluster, network *rpc.Network, method rpc.Method[Q, A],
 }
 
 func (c *cluster) serve(network *rpc.Network) {
-	view := &model.View{Version: 1, SyncCopies: 1, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
+	self := model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}
 	answer(c, network, control.Beat, func(control.Heartbeat) control.Pulse {
+		view := &model.View{Version: uint64(1 + len(c.peers)), SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
 		return control.Pulse{Term: 1, Leading: true, View: view, BacklogRate: c.backlogRate}
 	})
 	answer(c, network, control.BeginSession, func(model.NodeID) model.Session {
@@ -204,6 +217,7 @@ type pds struct {
 	cluster *cluster
 	id      model.HostID
 	name    string
+	server  *httptest.Server
 
 	mu      sync.Mutex
 	frames  [][]byte
@@ -213,9 +227,9 @@ type pds struct {
 
 func (c *cluster) newPDS() *pds {
 	p := &pds{cluster: c}
-	server := httptest.NewServer(p)
-	c.t.Cleanup(func() { server.Close(); p.hangUp() })
-	p.name = strings.Replace(server.URL, "http://127.0.0.1", "localhost", 1)
+	p.server = httptest.NewServer(p)
+	c.t.Cleanup(func() { p.server.Close(); p.hangUp() })
+	p.name = strings.Replace(p.server.URL, "http://127.0.0.1", "localhost", 1)
 	c.locked(func() {
 		p.id = model.HostID(len(c.hosts) + 1)
 		c.hosts = append(c.hosts, model.Host{ID: p.id, Name: p.name})

@@ -33,7 +33,7 @@ import (
 // retryPause follows a failed call to the sequencer.
 const retryPause = 25 * time.Millisecond
 
-// Config is what the role needs. DialOutside, Watcher and Metrics may be nil.
+// Config is what the role needs. Watcher and Metrics may be nil.
 type Config struct {
 	Self     model.NodeID
 	Net      *rpc.Network
@@ -42,11 +42,12 @@ type Config struct {
 	Verifier *verify.Verifier
 	// ExtentAge is the longest that one extent is written to.
 	ExtentAge time.Duration
-	// DialOutside fails if the node's link to the outside is broken.
-	DialOutside func(context.Context) error
-	Watcher     Watcher
-	Log         *slog.Logger
-	Metrics     prometheus.Registerer
+	// DialDirectory and Greet probe the links to the outside and to another node.
+	DialDirectory func(context.Context) error
+	Greet         func(ctx context.Context, addr string) error
+	Watcher       Watcher
+	Log           *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Watcher hears of each assigned host whenever it changes. It must not block.

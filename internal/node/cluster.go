@@ -67,6 +67,11 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 	return nil
 }
 
+func (n *Node) greet(ctx context.Context, addr string) error {
+	_, err := hello.Call(ctx, n.net, addr, &control.None{})
+	return err
+}
+
 // greetPeers says hello to every --join address.
 func (n *Node) greetPeers(ctx context.Context) []greeting {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)

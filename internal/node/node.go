@@ -132,7 +132,7 @@ func (n *Node) openRoles() (err error) {
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,
-			ExtentAge: n.extentAge(), DialOutside: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Greet: n.greet, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/hostname"
 )
 
 // MaxMessage is the protocol's limit on a frame, in bytes.
@@ -48,7 +50,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
 	defer cancel()
-	conn, err := c.dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme])))
+	conn, err := c.dialServer(ctx, u)
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +74,23 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 }
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+func (c *Client) dialServer(ctx context.Context, u *url.URL) (net.Conn, error) {
+	return c.dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme])))
+}
+
+// Dial opens a connection to a host and closes it, which shows only that the way there is open.
+func (c *Client) Dial(ctx context.Context, host string) error {
+	u, err := url.Parse(hostname.URL(host))
+	if err != nil {
+		return err
+	}
+	conn, err := c.dialServer(ctx, u)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
 
 func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 	var refused error
