@@ -19,7 +19,7 @@ did not change the CPU cost (0.48 and 0.50 s/GB).
 
 ## CPU for 300 consumers
 
-The goal was 0.25 CPU-s per GB. **It is missed on this machine.** `BenchmarkFanOut`, with the readers in another process:
+The goal was 0.25 CPU-s per GB. A goroutine for each consumer, calling `writev`, missed it. `BenchmarkFanOut`, with the readers in another process:
 
 | Events/s | GB/s out | CPU-s/GB |
 |---|---|---|
@@ -35,7 +35,7 @@ Tried, all at 6,000/s:
 
 | Variant | CPU-s/GB |
 |---|---|
-| `writev` (kept) | 0.41-0.57 |
+| `writev` | 0.41-0.57 |
 | `writev`, Reno in place of BBR | 0.48-0.53 |
 | `writev`, at most 4 at once | 0.36 (one run); with at most 2 it fell behind |
 | `writev`, all consumers on one tick of twice the length | 0.52 |
@@ -44,9 +44,35 @@ Tried, all at 6,000/s:
 | `sendfile`, Reno, at most 2 at once | 0.26, and 106 ms behind at the end |
 | `sendfile`, Reno, the edge on 2 threads | 0.22 (one run) |
 
-The guess that `sendfile` would remove half of the cost was wrong. It does remove the clearing and the copy, but BBR then arms a pacing timer for most 64 KB pieces (28% of the time), and without
-BBR the cores contend for the reference counts of the shared pages (38%). It wins only with both another congestion control and few cores, neither of which a relay should impose. It is kept in
-`experiments/edge-sendfile`, and deserves a trial on a real network card.
+The guess that `sendfile` alone would remove half of the cost was wrong. It does remove the clearing and the copy, but BBR then arms a pacing timer for most 64 KB pieces (28% of the time), and without
+BBR the cores contend for the reference counts of the shared pages (38%).
+
+A small C program then separated the causes: 300 sockets, 600 KB to each every 20 ms, one run each, load average about 57. CPU-s/GB:
+
+| Writer threads | 2 | 4 | 8 |
+|---|---|---|---|
+| `write`, BBR | 0.41, too slow | 0.41 | 0.39 |
+| `write`, Reno | 0.38, too slow | 0.43 | 0.42 |
+| `sendfile` from one file, Reno | 0.23 | 0.32 | 0.37 |
+| `sendfile` from a file for each thread, BBR | 0.25, too slow | 0.37 | 0.37 |
+| **`sendfile` from a file for each thread, Reno** | 0.21 | 0.24 | 0.25 |
+
+So copying cannot reach the goal here, and sharing can, if no two cores share a page. Writes every 33 ms with 2 MB unsent gave 0.36 for `write`. `MSG_ZEROCOPY` was not tried, since loopback
+copies anyway. A trial of `vmsplice` was spoilt by a pipe that was too small, and shows nothing.
+
+**Chosen.** Consumers at the head lend their sockets to a broadcast. Each round, a few writers each copy the new bytes into a fresh `memfd` and send it to their part of the consumers. The file is closed at
+the end of the round, so there is no mirror to keep. A short write hands the consumer back to its own goroutine, which is the old path.
+
+| `scenarios/fan-out.yaml` | CPU-s/GB | Worst 10 s p99 |
+|---|---|---|
+| 6,000/s, `writev` | 0.36 | 187 ms |
+| 6,000/s, broadcast, Reno set on each accepted socket | 0.29, 0.29 | 118, 171 ms (a busier machine) |
+| 6,000/s, broadcast, Reno set on the listener | 0.21 | 74 ms |
+| 8,000/s, `writev`, alternating with the next row | 0.44, 0.47 | 103, 790 ms |
+| 8,000/s, broadcast | 0.18, 0.21, 0.21 | 62, 61, 71 ms |
+
+Changing the congestion control after `accept` did not stop the pacing: `perf` still showed 19% of the time in timers. A socket that began under BBR goes on pacing. Reno is set only on a loopback
+listener, where there is no link; on a network the operator's choice stands, so the last 0.08 is a gain for loopback alone. At 1,000/s the broadcast gained nothing (0.69-0.71 against 0.62-0.63, both with pacing).
 
 ## History is assembled from extents
 
@@ -62,10 +88,25 @@ Blocks that a reader has passed are dropped before those that one is about to re
 
 ## The budget for history
 
-A fixed rate is wrong on every machine but one. The budget grows by 15% every 100 ms, and falls by 30% when live events go out 8 ms later than usual, beyond their usual jitter. Its floor is twice the live rate for each
+A fixed rate is wrong on every machine but one. The budget grows by 15% every 100 ms, and falls by 30% when live events go out 4 ms later than usual, beyond their usual jitter. Its floor is twice the live rate for each
 laggard, so that one who is an hour behind is live within an hour.
 
 The first version took "usual" to be nearly the lowest delay seen. On a busy machine that blamed history for all noise: in `scenarios/laggards.yaml` the budget sat at its floor, about 340 MB/s, for 25 s.
+
+With a tolerance of 8 ms, and laggards counted in the pause between writes, forty of them took the worst second's p99 from 29 ms to 58 ms (and from 30 to 57 on a busier machine). With 4 ms, and not counted,
+it went to 42 ms while they read, in both runs. What is left has no single cause: the mean sync goes from 0.8 to about 2 ms, and both nodes collect garbage several times a second.
+
+**The stores' pacer had the same fault.** One sync over 15 ms in a period halved the rate, and seven good periods were needed to win that back. With live writes, on a machine at load 150, it sat at its floor, and a replay from three
+stores ran at 29,000-35,000 events/s, warm or cold. The guess had been too little read-ahead. It now judges the mean sync of a period. Bulk reads also turn off the kernel's read-ahead, which was 8 MB here, while the next range goes
+to any of three copies. Cold replays with no writes, alternating, in thousands of events/s: 112, 112, 141, 162, 52, 76 before, and 160, 181, 167, 152, 87, 144 after.
+
+## Backlog credit
+
+Credit began with no limit, and fell by 30% every 250 ms once most live consumers were 500 ms late. In `scenarios/drain.yaml` that was too late: 300 consumers were 3.5 s behind, and took 15 s to get back under 2 s (load average 90).
+The readers' own socket buffers also hide lag from the edge.
+
+Cutting sooner or harder would cost every drain its speed, also where few consumers keep up with ease. So only a cluster with a crowd on one edge starts at the floor, and its credit grows only while some ingest node uses all of its
+share. The worst p99 became 1.47 s and 0.95 s (load 76 and 47). It cannot go much lower while the signal is "500 ms late".
 
 ## Too slow
 
@@ -80,10 +121,13 @@ stores; otherwise trouble in the stores would bring every edge to them.
 `BenchmarkTree`, 200 edges in one process with a consumer each: the stores and the order log are read exactly 3 times for each batch. `BenchmarkMend`, mean of 5: the next event arrives 26 ms after the
 parent dies or stops, and 600 ms after it goes on answering but stops moving.
 
-A child asks only for the shards that its readers use. A root still reads whole payloads, since a payload mixes all shards under one checksum. So a root's link limits the feed, however it is
-sharded; lifting that needs stores that filter.
+A child asks only for the shards that its readers use. At first a root still read whole payloads, since a payload mixes all shards under one checksum, so a root's link limited the feed however it was sharded.
 
-## With the whole relay
+Now a store filters. It sums the bytes that it cuts from, and the reader compares that with the order record. An event that is left out keeps a 12-byte header, so seqs are found as before. Filtering alone would not do:
+a root with three children of different shards needs their union, and deeper trees soon need everything. So an edge near the top that needs a small share assembles it itself. The share that is allowed halves with each level, which bounds
+the assembling edges at 39 and the stores' output at 14.25 feeds. The price is one read of each batch by each such edge, however few of its events it gets.
+
+## With the whole relay, before the broadcast
 
 `driftsim run`, with the relay, the network and every consumer on the same machine. Other work held its load average at 55 to 140, so the latencies are upper bounds.
 No run lost, repeated or reordered an event.
@@ -99,4 +143,4 @@ No run lost, repeated or reordered an event.
 | One replay, warm | 117,000-186,000 events/s; first event after 12-15 ms |
 | 14 edges, 13 of them in turn killed, paused or cut off | worst p99 1.5 s, where a pause came soon after a partition; otherwise about 0.6 s for a pause and 1.1 s for a partition |
 
-So it is not shown that forty laggards raise the live p99 by under 20 ms, nor that a cold replay holds 100,000 events/s. Both need a quiet machine.
+The present figures are in [docs/fan-out.md](../docs/fan-out.md).
