@@ -51,6 +51,7 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 		c.discard(it)
 		return
 	}
+	s.clock = it.Event.Time
 	c.serial++
 	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
 	c.join(it, now)

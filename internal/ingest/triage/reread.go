@@ -1,7 +1,9 @@
 package triage
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/model"
 )
@@ -23,4 +25,23 @@ func (c *Core) skipRelayed(l *line, relayed model.Relayed) {
 		c.discard(it)
 		return true
 	})
+}
+
+// endOldDoubts refuses the events that have had their patience under an earlier reader. Otherwise
+// each move would begin the wait again, and a host that moves often would never advance its cursor.
+// Ages come from the host's clock alone, which need not be right. An unknown account gets the whole
+// wait again, since nothing would mark it.
+func (l *line) endOldDoubts(now time.Time) {
+	s := l.source
+	for _, it := range l.items {
+		if !s.claimed.Covers(it.Position) {
+			return
+		}
+		if it.stage != doubted || it.deniedAt.IsZero() || it.Event.Time.IsZero() || errors.Is(it.doubt, errUnknownDID) {
+			continue
+		}
+		if lastDenial := s.clock.Add(l.stall.answered.Sub(now)); lastDenial.Sub(it.Event.Time) >= patience {
+			it.refuse(it.doubt)
+		}
+	}
 }

@@ -28,6 +28,7 @@ type Source struct {
 	dropped bool
 
 	claimed model.StreamPosition // by earlier readers
+	clock   time.Time            // the time on its last event
 	ledger  ledger
 	moved   bool // its position goes in the next batch
 

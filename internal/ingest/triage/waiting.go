@@ -141,6 +141,7 @@ func (c *Core) visit(l *line, now time.Time) {
 	if st := l.stall; l.doubted > 0 && retryDue(st.lastDoubt, st.queried, now) {
 		c.query(l)
 	}
+	l.endOldDoubts(now)
 	c.shed(l, now)
 	c.trim(l, now)
 	c.pursue(l, now)
