@@ -2,16 +2,29 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"driftwood.example/driftwood/internal/atproto/atptest"
+	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/testkit"
 )
 
 // BenchmarkOneHostsBacklog drains 3 KB commits from a single host into a store
 // and a sequencer that do next to nothing. The host runs in the same process.
-func BenchmarkOneHostsBacklog(b *testing.B) {
-	p := newCluster(b).newPDS()
+func BenchmarkOneHostsBacklog(b *testing.B) { drain(b, newCluster(b).newPDS()) }
+
+// BenchmarkOneHostReadAgain does the same with commits that an earlier reader has relayed.
+func BenchmarkOneHostReadAgain(b *testing.B) {
+	c := newCluster(b)
+	p := c.newPDS()
+	p.change(func(h *model.Host) {
+		h.Claimed.Cursor, c.relayed = int64(b.N), model.Relayed{Host: p.id, Seq: int64(b.N), Rev: math.MaxInt64}
+	})
+	drain(b, p)
+}
+
+func drain(b *testing.B, p *pds) {
 	commits := make([]*atptest.Commit, 200)
 	for i := range commits {
 		a := p.account(fmt.Sprint(i))

@@ -47,6 +47,7 @@ type cluster struct {
 	watched     map[model.HostID]bool
 	backlogRate float64
 	loseReceipt func(*model.Batch) bool
+	relayed     model.Relayed // of every account
 	peers       []model.Node
 	cut         bool // from the directory and the peers
 }
@@ -111,7 +112,9 @@ func (c *cluster) serve(network *rpc.Network) {
 		c.extents++
 		return model.Extent{ID: c.extents, Stores: []model.NodeID{1}}
 	})
-	answer(c, network, control.Identities, func(dids []string) []control.StoredIdentity { return make([]control.StoredIdentity, len(dids)) })
+	answer(c, network, control.Identities, func(dids []string) []control.StoredIdentity {
+		return slices.Repeat([]control.StoredIdentity{{Relayed: c.relayed}}, len(dids))
+	})
 	answer(c, network, control.Lookup, func(did string) model.Identity { return c.directory[did] })
 	answer(c, network, control.ReportHosts, func(reports []model.HostReport) control.None {
 		for _, report := range reports {

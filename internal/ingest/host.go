@@ -92,6 +92,8 @@ func (h *host) Release(cost int, late bool) {
 	}
 }
 
+func (h *host) Recycle(frame *[]byte) { recycle(frame) }
+
 func (h *host) Pause(paused bool) {
 	h.paused.Store(paused)
 	wait.Signal(h.room)

@@ -21,6 +21,8 @@ func (c *Core) skipRelayed(l *line, relayed model.Relayed) {
 		if !it.stage.needsIdentity() || !it.reread() || !relayed.Includes(l.source.ID, it.Position.Epoch, it.Event.Seq, it.Event.Rev) {
 			return false
 		}
+		l.source.reader.Recycle(it.Frame)
+		it.Event, it.Frame = nil, nil
 		it.enter(ready)
 		c.discard(it)
 		return true

@@ -10,6 +10,8 @@ import (
 type Reader interface {
 	// Release gives back the cost of an item.
 	Release(cost int, late bool)
+	// Recycle gives back the frame of an item that no batch will carry.
+	Recycle(frame *[]byte)
 	// Pause asks for no more events until it is called with false.
 	Pause(bool)
 	// Settled reports a position that has a receipt.

@@ -47,6 +47,7 @@ type testHost struct {
 }
 
 func (h *testHost) Release(cost int, _ bool)       { h.owed -= cost }
+func (h *testHost) Recycle(*[]byte)                {}
 func (h *testHost) Pause(paused bool)              { h.paused = paused }
 func (h *testHost) Settled(p model.StreamPosition) { h.settled = p }
 func (h *testHost) Refused(_, label, _ string)     { h.refused[label]++ }
