@@ -30,3 +30,21 @@ The runs alternated, and the checker was clean in all six.
 
 At that load the ranges of rate and latency overlap, and loopback has no link that a leader could fill, so these runs choose nothing. They show that both designs work, that whole frames
 took a little less CPU at 6,000/s in each pair, and that they took nearly twice the memory.
+
+## On separate machines
+Release builds on 2-core virtual machines, run side by side on groups that were swapped between runs; the method is that of
+[docs/scaling.md](../docs/scaling.md). On twelve machines the whole-frame design had three for its voters alone, to keep the leader free, and the product's voters also read and stored.
+
+| Machines | Design | Drain, commits/s | p50 at 6,000/s, ms | Worst-10-s p99, ms |
+|---|---|---|---|---|
+| 3 | Product | 12,100; 11,500; 15,300; 11,800 | 26; 28; 24; 22 | 90; 93; 52; 320 |
+| 3 | Whole frames | 9,400; 8,800; 8,700 | 34; 23; 35 | 242; 120; 611 |
+| 12 | Product | 36,500; 32,800; 28,900 | 36; 30; 34 | 79; 53; 72 |
+| 12 | Whole frames | 11,000; 6,200; 7,900 | 39; 45; 32 | 168; 166; 178 |
+
+**The product stays.** Whole frames do not grow with machines, as calculated, and they stop near 9,000 commits/s, below the 13,000 to 45,000 that the arithmetic allowed.
+The guess that was wrong is that one durable step would at least buy lower latency at 6,000/s. It did not: that is two thirds of its capacity, so its leader is already queueing.
+At low rates it may well be quicker; that was not measured.
+
+Two earlier runs on three machines, one of each design, ended with the checker missing events from the first moments. In the one that was examined the relay had sequenced them all. A simulated
+consumer had reconnected before its first event, with no cursor, and so had asked for the live head. Those runs are left out of the table.

@@ -1,0 +1,19 @@
+# What would limit it at 100 times the load
+
+600,000 commits/s, 1.5 billion accounts, 3 million hosts: 3.2 GB/s in, and 820 TB for one copy of 72 hours. This is arithmetic from the measured figures, in the order in which the limits would come.
+
+| At about | Limit | Why | What would lift it |
+|---|---|---|---|
+| 4 times | A whole-feed connection | One link of a small VM carried 70 to 125 MB/s, which is 14,000 to 25,000 events/s | Shards, which exist. At 100 times, 32 or more |
+| 7 times | The host table | It is in every voter's memory, is scanned for placement, and takes no more than 200,000 hosts from strangers | Placement by groups of hosts |
+| 10 times | The extent table | 64,000 extents today, and each store's plan scans them all, so the work is stores × extents | An index by store, and larger extents |
+| 15 to 30 times | **One sequencer** | It applies about 100,000 to 250,000 claims/s on 8 cores, in one order, and 15 M accounts already take 3.9 GB of memory on a voter. At 1.5 billion most reads would go to disk | See below |
+| 20 times | Reading for shards | Each assembling edge makes a call for each batch, and the store reads the whole record to filter it | Batches laid out by shard, with a checksum for each part |
+| Any | Fan-out | 300 whole feeds would be 950 GB/s | Nothing but money: consumers take shards |
+
+Ingest and stores do not appear. They share nothing, so they need only be multiplied: at 4,500 commits/s for each 2-core machine, about 130 machines for the rate, and far more for the disks.
+
+## The sequencer
+Chains are by account, so the checks divide by the hash of the DID with no coordination. Only two things are global: the seq, and a host's cursor, which moves with claims for many accounts.
+The shape that follows is several Raft groups, each with its share of the accounts and its own order log, and one small group that interleaves those logs by ranges, a few hundred entries a second.
+A host's cursor would then be the lowest that all groups have confirmed. That adds one more commit to each event's path, about 5 ms, and each group needs its own fence.
