@@ -59,6 +59,7 @@ type ReadRequest struct {
 	Offset uint32
 	Limit  uint32
 	Cover  model.Cover `cbor:",omitempty"` // the events wanted, if not all
+	Repair bool        `cbor:",omitempty"`
 }
 
 // ReadReply holds whole records with their headers: at least one, whatever the

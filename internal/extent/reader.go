@@ -111,7 +111,7 @@ func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
 // no locations.
 func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
 	var sound []byte
-	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit}, rpc.Bulk, func(reply ReadReply) bool {
+	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true}, rpc.Bulk, func(reply ReadReply) bool {
 		sound, _ = SoundPrefix(id, offset, reply.Records) // what follows damage is asked for again
 		return len(sound) > 0
 	})

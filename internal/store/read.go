@@ -7,7 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/store/disk"
 )
 
-// bulkReads is how many run at once. It bounds the disk's queue, behind which a
+// bulkReads is how many of each kind run at once. It bounds the disk's queue, behind which a
 // live sync must wait.
 const bulkReads = 2
 
@@ -24,10 +24,15 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	if err := s.bulkTurns.Acquire(ctx, 1); err != nil {
+	// Repair queues apart, or dozens of replays would leave it almost nothing.
+	turns := s.historyTurns
+	if request.Repair {
+		turns = s.repairTurns
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.bulkTurns.Release(1)
+	defer turns.Release(1)
 	var reply *extent.ReadReply
 	err := s.pacer.do(ctx, func() (n int, err error) {
 		if reply, err = s.read(request, disk.Once, "bulk"); err != nil {

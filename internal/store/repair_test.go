@@ -68,6 +68,16 @@ func TestCopyMovesToANewStoreAndTheOldOneIsDeleted(t *testing.T) {
 	require.Empty(t, names)
 }
 
+func TestRepairDoesNotQueueBehindReplays(t *testing.T) {
+	t.Parallel()
+	c, id, _ := sealedCluster(t, 4)
+	c.nodes[2].stop()
+	c.nodes[3].stop()
+	c.eventually(c.nodes[1].BlockHistory)
+	c.edit(id, func(e *model.Extent) { e.Stores, e.Whole = []model.NodeID{4}, []model.NodeID{1} })
+	c.awaitWhole(id, 1, 4)
+}
+
 func TestOldDiskIsRecountedAndCompleted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

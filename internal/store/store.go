@@ -47,19 +47,19 @@ type Usage = disk.Usage
 
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
-	self      model.NodeID
-	control   *control.Client
-	log       *slog.Logger
-	disk      *disk.Disk
-	recent    *recent
-	reader    *extent.Reader
-	pacer     *pacer
-	bulkTurns *semaphore.Weighted
-	chores    *chores
-	metrics   *metrics
-	stopped   chan struct{}
-	failAfter time.Duration
-	troubled  atomic.Pointer[time.Time] // when the first probe since the last good one began
+	self                      model.NodeID
+	control                   *control.Client
+	log                       *slog.Logger
+	disk                      *disk.Disk
+	recent                    *recent
+	reader                    *extent.Reader
+	pacer                     *pacer
+	historyTurns, repairTurns *semaphore.Weighted
+	chores                    *chores
+	metrics                   *metrics
+	stopped                   chan struct{}
+	failAfter                 time.Duration
+	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -69,17 +69,18 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
 	s := &Store{
-		self:      config.Self,
-		control:   config.Control,
-		log:       cmp.Or(config.Log, slog.Default()),
-		disk:      d,
-		recent:    newRecent(),
-		reader:    extent.NewReader(config.Net, config.Control),
-		pacer:     newPacer(),
-		bulkTurns: semaphore.NewWeighted(bulkReads),
-		chores:    newChores(),
-		stopped:   make(chan struct{}),
-		failAfter: cmp.Or(config.FailAfter, defaultFailAfter),
+		self:         config.Self,
+		control:      config.Control,
+		log:          cmp.Or(config.Log, slog.Default()),
+		disk:         d,
+		recent:       newRecent(),
+		reader:       extent.NewReader(config.Net, config.Control),
+		pacer:        newPacer(),
+		historyTurns: semaphore.NewWeighted(bulkReads),
+		repairTurns:  semaphore.NewWeighted(bulkReads),
+		chores:       newChores(),
+		stopped:      make(chan struct{}),
+		failAfter:    cmp.Or(config.FailAfter, defaultFailAfter),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
