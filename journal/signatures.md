@@ -3,6 +3,8 @@
 All figures: a shared 32-core Xeon VM, Go 1.26. The first two tables were taken while it was idle, one run of 300 ms each.
 The later ones ran beside other jobs (load average 14 to 25), so compare only within a table.
 
+Checking in groups came later, and changed the kept key's table and the release build: see [single-machine.md](single-machine.md).
+
 ## The problem
 
 A k256 check is most of a commit's cost, and Go's standard library lacks the curve. On 8 cores, 60,000 commits/s leaves
