@@ -112,3 +112,16 @@ Rules were also removed from the source one at a time, with `go test -overlay`, 
 | Votes only in later terms; the move of 1,000 terms; waiting for `--join`; comparing a confirmed entry's term | 0 each |
 
 The last four need races that random faults seldom stage. Staged tests in `core` fail without each of them.
+
+## Health while a voter is replaced
+
+`faults/mixed.yaml` on 2 cores ended with no leader in two runs of two. A disk was emptied, its new node reported health, and all three were killed
+1 to 2 s after it had started. The lost voter still had its seat, so the others waited for its answer, as they do for any dead voter. The guess had been that a node
+which can serve is also safe to follow with the next restart.
+
+| Option | |
+|---|---|
+| Take another node at the lost voter's address as proof that it is gone | Not chosen. The voter may have moved, and may hold the only other copy of what an old disk has forgotten |
+| Report health only once the lost voter has left the group (chosen) | A black-box test that hung without it passes |
+
+A restart of another voter before that, or a power cut, still needs `cluster skip-recovery`.

@@ -3,12 +3,17 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/model"
 )
 
 // Health returns an error while the node cannot serve, and a warning while it serves with a caveat.
 func (n *Node) Health() (warning string, err error) {
 	pulse, recent := n.control.Pulse()
-	self, member := n.control.View().Node(n.self.ID)
+	view := n.control.View()
+	self, member := view.Node(n.self.ID)
+	replaced := func(old model.Node) bool { return old.Voter && old.Addr == self.Addr && old.ID != self.ID }
 	switch {
 	case n.resting.Load():
 		return "", errors.New("the node is stopping")
@@ -18,6 +23,8 @@ func (n *Node) Health() (warning string, err error) {
 		return "", n.whyNoLeader()
 	case !member || self.Down || !pulse.Formed:
 		return "", errors.New("the node is joining the cluster")
+	case slices.ContainsFunc(view.Nodes, replaced):
+		return "", errors.New("the node is replacing a lost voter: restart no other voter until that is done")
 	case self.Draining:
 		return "", errors.New("the node is being drained")
 	case self.Failing:

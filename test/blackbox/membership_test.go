@@ -147,3 +147,17 @@ func TestDeadNodeIsReplacedAtAnotherAddress(t *testing.T) {
 	destroy(t, nodes[2])
 	require.Equal(t, before, w.flow(nodes[:2]...)[:len(before)])
 }
+
+// While the lost voter keeps its seat, the others would wait for it after a restart.
+func TestAllMayRestartOnceAReplacementIsHealthy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3)
+	awaitWhole(t, nodes...)
+	before := w.flow(nodes...)
+	destroy(t, nodes[0])
+	nodes[0].Start(t)
+	harness.AwaitHealth(t, nodes[0])
+	restart(t, nodes...)
+	require.Equal(t, before, w.flow(nodes...)[:len(before)])
+}
