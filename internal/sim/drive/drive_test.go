@@ -70,15 +70,22 @@ consumers:
 
 func TestABrokenRelayIsCaught(t *testing.T) {
 	t.Parallel()
+	commits := 0
 	for name, c := range map[string]struct {
 		relay *fakeRelay
 		want  check.Rule
 	}{
-		"drops a commit": {&fakeRelay{accept: func(seq int, _ body) bool { return seq != 5 }}, check.Lost},
+		"drops a commit": {&fakeRelay{accept: func(event body) bool {
+			if _, isCommit := event["ops"]; !isCommit {
+				return true
+			}
+			commits++
+			return commits != 5
+		}}, check.Lost},
 		"skips in replays": {&fakeRelay{serve: func(r *http.Request, seq int) bool {
 			return r.FormValue("cursor") != "0" || seq != 5
 		}}, check.NoSkip},
-		"changes the ops": {&fakeRelay{accept: func(_ int, event body) bool {
+		"changes the ops": {&fakeRelay{accept: func(event body) bool {
 			event["ops"] = []any{}
 			return true
 		}}, check.Chain},

@@ -25,12 +25,11 @@ type body = map[string]any
 // fakeRelay renumbers its hosts' events and checks nothing, which is right for a healthy network.
 type fakeRelay struct {
 	// accept may change an event or, by returning false, drop it. serve may do the same for one consumer.
-	accept func(seq int, event body) bool
+	accept func(event body) bool
 	serve  func(request *http.Request, seq int) bool
 
-	mu   sync.Mutex
-	seen int
-	log  []fakeEvent
+	mu  sync.Mutex
+	log []fakeEvent
 }
 
 type fakeEvent struct {
@@ -88,7 +87,7 @@ func (f *fakeRelay) crawl(ctx context.Context, host string) {
 func (f *fakeRelay) add(envelope, event body) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.seen++; f.accept != nil && !f.accept(f.seen, event) {
+	if f.accept != nil && !f.accept(event) {
 		return
 	}
 	event["seq"] = len(f.log) + 1

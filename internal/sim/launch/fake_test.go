@@ -1,10 +1,12 @@
 package launch_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,11 +50,13 @@ func serveFake(args []string) error {
 	heard := map[string]time.Time{}
 	http.HandleFunc("/xrpc/_health", func(http.ResponseWriter, *http.Request) {})
 	http.HandleFunc("/admin/cluster", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"leader":%q}`, peers[1]) })
-	http.HandleFunc("/hello", func(_ http.ResponseWriter, r *http.Request) {
-		mu.Lock()
-		defer mu.Unlock()
-		heard[r.FormValue("from")] = time.Now()
-	})
+	hear := func(conn net.Conn) {
+		for lines := bufio.NewScanner(conn); lines.Scan(); {
+			mu.Lock()
+			heard[lines.Text()] = time.Now()
+			mu.Unlock()
+		}
+	}
 	http.HandleFunc("/heard", func(w http.ResponseWriter, _ *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -60,14 +64,33 @@ func serveFake(args []string) error {
 	})
 	for _, peer := range peers {
 		go func() {
-			client := http.Client{Timeout: 200 * time.Millisecond}
-			for range time.Tick(20 * time.Millisecond) {
-				if response, err := client.Get("http://" + peer + "/hello?from=" + filepath.Base(*value["data"])); err == nil {
-					response.Body.Close()
-				}
+			// A cut must hold new connections too. Each costs it a read of all the machine's sockets, so they grow rare.
+			for gap := 100 * time.Millisecond; ; gap *= 2 {
+				go greet(peer, filepath.Base(*value["data"]))
+				time.Sleep(gap)
 			}
 		}()
 	}
-	go func() { log.Fatal(http.ListenAndServe(*value["cluster-listen"], nil)) }()
+	listener, err := net.Listen("tcp", *value["cluster-listen"])
+	if err != nil {
+		return err
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go hear(conn)
+		}
+	}()
 	return http.ListenAndServe(*value["listen"], nil)
+}
+
+// greet repeats a name on one connection, for as long as that lasts.
+func greet(peer, name string) {
+	conn, err := net.Dial("tcp", peer)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	for ; err == nil; time.Sleep(20 * time.Millisecond) {
+		_, err = fmt.Fprintln(conn, name)
+	}
 }
