@@ -28,7 +28,7 @@ An ingest node that lost its link to the outside, or to the stores, went on answ
 - **Chosen: the node says that it is stranded.** That is when no host is heard and the directory cannot be dialled, or when one batch waits while the head moves.
   The directory gets a bare TCP dial, so a slow one strands nobody. If every node is stranded, hosts stay where they are.
 
-Without the outside, p99 fell to 0.5 to 0.6 s for a follower and 2.3 to 4.9 s for the leader. Without the stores it is 4.1 to 5.3 s: a node that has nearly all hosts sees the head move too seldom.
+Without the outside, p99 fell to 0.5 to 0.6 s for a follower and 2.3 to 4.9 s for the leader. Without the stores it is 4.1 to 5.3 s: a node that has nearly all hosts sees the head move too seldom. Both were mended later (`failover.md`).
 
 ## Replays that waited for credit
 
@@ -39,8 +39,8 @@ The first guess was that the edge was slow. Latency by second showed that the de
 - **Exempt everything under 40 s old.** That would also uncap the drain after a short outage. Not built.
 - **Chosen: the sequencer keeps each host's furthest claim**, and a new reader needs no credit up to there.
 
-The replays are still read, verified and stored, which took a failover or a drain to a p99 of 2.0 to 3.1 s. Dropping those whose rev is not above the
-stored head, before verifying them, should remove most of that. It is not built. With the machine saturated (load average 148), a starved node was declared down again and again, each move repeated
+The replays were still read, verified and stored, which took a failover or a drain to a p99 of 2.0 to 3.1 s. They are now skipped (`failover.md`).
+With the machine saturated (load average 148), a starved node was declared down again and again, each move repeated
 that work, and p99 reached 43 s. Nothing was lost.
 
 ## Old answers
