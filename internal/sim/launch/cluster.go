@@ -99,7 +99,7 @@ func (c *Cluster) layOut(opts Options) error {
 		if err := errors.Join(err, clusterErr); err != nil {
 			return err
 		}
-		name := fmt.Sprint("node", i)
+		name := fmt.Sprint("relay", i)
 		n := &node{
 			Node: admin.Node{URL: "http://" + public, Password: c.Password}, name: name, group: group,
 			listen: cluster, advertise: cluster, cpus: group.CPUs, died: opts.Died,

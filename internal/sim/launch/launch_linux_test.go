@@ -68,7 +68,7 @@ func TestAFlippedByteChangesAnExtentUntilItIsMended(t *testing.T) {
 	assert.Len(t, disk(t, opts, 1), len("intact"))
 	require.Never(t, func() bool { return len(done) > 0 }, 500*time.Millisecond, 20*time.Millisecond)
 
-	paths, err := filepath.Glob(filepath.Join(opts.Data, "node1", "extents", "*"))
+	paths, err := filepath.Glob(filepath.Join(opts.Data, "relay1", "extents", "*"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(paths[0], []byte("intact"), 0o600))
 	assert.NoError(t, <-done)
@@ -86,7 +86,7 @@ func TestAFaultThatDoesNotShowNeverPasses(t *testing.T) {
 }
 
 func disk(t *testing.T, opts launch.Options, node int) string {
-	folder := filepath.Join(opts.Data, fmt.Sprint("node", node), "extents")
+	folder := filepath.Join(opts.Data, fmt.Sprint("relay", node), "extents")
 	entries, err := os.ReadDir(folder)
 	require.NoError(t, err)
 	var contents []string
@@ -106,7 +106,7 @@ func TestPartitionsCutOnlyTheirOwnDirections(t *testing.T) {
 			reach := func(in, out bool) func() bool {
 				return func() bool {
 					zero, one := heard(cluster.Members()[0].URL), heard(cluster.Members()[1].URL)
-					return zero["node1"] == in && one["node0"] == out && one["node2"]
+					return zero["relay1"] == in && one["relay0"] == out && one["relay2"]
 				}
 			}
 			require.Eventually(t, reach(true, true), 30*time.Second, 20*time.Millisecond)
@@ -144,6 +144,6 @@ func TestANodeThatExitsIsReportedWithItsLog(t *testing.T) {
 	defer abort(nil)
 	opts.Died = abort
 	_, err := launch.Start(ctx, opts)
-	assert.ErrorContains(t, err, "relay node0 ended unexpectedly (exit status 2)")
+	assert.ErrorContains(t, err, "relay0 ended unexpectedly (exit status 2)")
 	assert.ErrorContains(t, err, "no-such-flag")
 }

@@ -37,7 +37,7 @@ func (n *node) start(extraFlags ...string) error {
 	}
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env = append(slices.Clip(n.env), clockVariable+"="+n.clockFile())
-	child, err := StartChild("relay "+n.name, cmd, n.log, n.died)
+	child, err := StartChild(n.name, cmd, n.log, n.died)
 	n.child.Store(child)
 	return err
 }
