@@ -83,7 +83,7 @@ Three small fixes came from their profiles. None was timed before and after on t
 
 ## What is missed, and what was not tried
 
-The release build misses 90,000 commits/s and 80 µs; [docs/performance.md](../docs/performance.md) has the figures.
+The release build misses 90,000 commits/s and 80 µs. On this benchmark it is no faster than pure Go, and in the last comparison it was 4% slower.
 The last profile has signatures at 38%, the other checks at 19%, system calls at 13% and copies at 5%. So everything but the signature costs about 60 µs, against a goal of 40.
 
 - **Field arithmetic of our own** is still the largest gain left, and is still refused for the reason in [signatures.md](signatures.md).
