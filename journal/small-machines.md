@@ -24,6 +24,16 @@ Touching all memory beforehand was tried, and did not help.
 - **One slow pair of machines spoils a p99 over 300 consumers.** In the first run, four consumers on one edge and one reader machine fell minutes behind, while the others were live.
   Which of the two was slow was not found; both were taken out, and that run was stopped without a verdict. A real consumer would have been closed after slipping ten minutes.
 
+## The bad day
+The first run was stopped without a verdict, after showing three things.
+
+- **Repair starved behind replays.** Forty laggards kept every store's queue of bulk reads full, and a destroyed store's copies came back at about 5 MB/s on each store that fetched them: 8 of 31 extents
+  were still short after 130 s. Repair now has a queue of its own at the store that is read.
+- **Six stores cannot feed forty laggards on forty edges.** They gave about 530 MB/s in all, and the laggards needed 1,200 MB/s just to keep pace. The guess that the edge's cache would
+  share their reads was wrong for the plain reason that each was alone on its edge. The second run had 28 stores.
+- **After the power cut, the consumers all landed on a few edges:** 138, 62 and 41 on three of the 48. Those gave each consumer about 1,000 events/s, and their lag held the backlog credit at its floor.
+  The second run set `--max-consumers 9`. An edge could shed consumers by itself when it lags and has far more than its share, but a consumer that knows only that edge would then be locked out, so it was not done in haste.
+
 ## Capacity
 With 24 machines and the edge role on eight of those that also read and stored, the drain stopped near 50,000/s. Five of those eight had no idle time, most others were over half idle,
 and the leader had cut the backlog credit to its floor because the edges lagged. With the eight as edges alone, the same machines drain 55,000 to 63,000/s.
