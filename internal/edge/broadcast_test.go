@@ -15,13 +15,19 @@ func (e *testEdge) crowd(t *testing.T) []*client {
 	for range 16 {
 		clients = append(clients, e.connect(t, "", 0))
 	}
-	e.log.add(1, 1, 100)
 	e.awaitSeats(t, len(clients))
 	return clients
 }
 
+// awaitSeats keeps events coming, since a consumer that waits by itself looks for a seat only after one.
 func (e *testEdge) awaitSeats(t *testing.T, n int) {
-	require.Eventually(t, func() bool { seats, _ := e.broadcast.present(); return len(seats) == n }, deadline, poll)
+	require.Eventually(t, func() bool {
+		seats, _ := e.broadcast.present()
+		if len(seats) != n {
+			e.log.add(1, 1, 100)
+		}
+		return len(seats) == n
+	}, deadline, 4*poll)
 }
 
 func TestABroadcastGivesEachConsumerWhatItLacks(t *testing.T) {
@@ -38,6 +44,8 @@ func TestABroadcastGivesEachConsumerWhatItLacks(t *testing.T) {
 		}
 	}
 	e.awaitSeats(t, len(clients))
+	clients[0].expectAll()
+	clients[1].expectAll()
 	clients[0].send(ws.NewPingFrame([]byte("there?")))
 	require.Equal(t, "there?", string(clients[0].frame().Payload))
 	e.stop()
