@@ -113,7 +113,8 @@ func (n *Network) build(ctx context.Context) error {
 	}
 	n.stage = &trouble.Stage{
 		Store: n.store, Shape: n.shape, Length: n.scenario.Load.Length(),
-		Directory: n.directory, DirectoryTroubled: n.directoryTroubled, Publish: n.publish, RequestCrawl: n.opts.RequestCrawl,
+		Directory: n.directory, DirectoryTroubled: n.directoryTroubled, DirectoryUnreachable: plan.DirectoryUnreachable(),
+		Publish: n.publish, RequestCrawl: n.opts.RequestCrawl,
 	}
 	n.stage.Prepare()
 	return errors.Join(n.play(ctx, n.activity.Backlog(), time.Time{}), n.frames.Err())

@@ -149,11 +149,22 @@ func (p *Plan) Free(account uint32) bool {
 // Unborn reports whether an account exists only once its strike has created it.
 func (p *Plan) Unborn(account uint32) bool { return p.accounts[account].Variant == "signup" }
 
-// DirectoryTroubled reports whether a relay may be unable to reach the directory at a time from the start of the load.
-// The margins cover an event's way to the relay, and the relay's wait before it tries again.
+// DirectoryTroubled reports whether a lookup may be slow or fail at a time from the start of the load.
+// The margin covers the relay's wait before it tries again.
 func (p *Plan) DirectoryTroubled() func(time.Duration) bool {
-	const before, after = 2 * time.Second, 10 * time.Second
-	strikes := slices.DeleteFunc(slices.Clone(p.Strikes), func(s Strike) bool { return s.Target != Directory || s.Variant == "lagging" })
+	return p.directoryStruck(10*time.Second, func(s Strike) bool { return s.Variant != "lagging" })
+}
+
+// DirectoryUnreachable reports whether a relay may have had to go on without the change feed at a time from the start of the load.
+func (p *Plan) DirectoryUnreachable() func(time.Duration) bool {
+	const tooSlow = 500 * time.Millisecond
+	return p.directoryStruck(2*time.Second, func(s Strike) bool { return s.Variant == "down" || s.Variant == "slow" && s.Delay >= tooSlow })
+}
+
+// directoryStruck begins each strike early by an event's way to the relay.
+func (p *Plan) directoryStruck(after time.Duration, counts func(Strike) bool) func(time.Duration) bool {
+	const before = 2 * time.Second
+	strikes := slices.DeleteFunc(slices.Clone(p.Strikes), func(s Strike) bool { return s.Target != Directory || !counts(s) })
 	return func(at time.Duration) bool {
 		return slices.ContainsFunc(strikes, func(s Strike) bool { return at >= s.At-before && at <= s.At+s.For+after })
 	}

@@ -59,7 +59,7 @@ func (a *actor) hostName() string { return a.stage.Store.Names[a.Host] }
 
 // afterChange is the verdict on an event that a published change forbids. A relay cut off from the directory cannot know.
 func (a *actor) afterChange() record.Verdict {
-	if a.stage.DirectoryTroubled(time.Since(a.start)) {
+	if a.stage.DirectoryUnreachable(time.Since(a.start)) {
 		return record.May
 	}
 	return record.WrongHost

@@ -50,10 +50,10 @@ type Stage struct {
 	Shape  repo.Shape
 	Length time.Duration
 	// Directory is nil in all parts but the first.
-	Directory         *plc.Directory
-	DirectoryTroubled func(time.Duration) bool
-	Publish           func(context.Context, plc.Identity) error
-	RequestCrawl      func(ctx context.Context, host string) error
+	Directory                               *plc.Directory
+	DirectoryTroubled, DirectoryUnreachable func(time.Duration) bool
+	Publish                                 func(context.Context, plc.Identity) error
+	RequestCrawl                            func(ctx context.Context, host string) error
 }
 
 func (s *Stage) owns(strike layout.Strike) bool {
