@@ -30,6 +30,10 @@ type Drain struct {
 	SteadyRate float64 `json:"steady_per_s"`
 	// MeanwhileP99 is the latency of hosts that had caught up while others had not.
 	MeanwhileP99 Latency `json:"caught_up_hosts_p99_ms"`
+	// The lag is that of all live consumers behind the first, during a drain that follows an outage.
+	LagP50 Latency `json:"consumer_lag_p50_ms"`
+	LagP99 Latency `json:"consumer_lag_p99_ms"`
+	LagMax Latency `json:"consumer_lag_max_ms"`
 
 	// untimed is the span whose commits are left out of the run's latencies.
 	untimed consumer.Span
@@ -94,7 +98,7 @@ func (h *history) measureDrain(start, end int64) Drain {
 	meanwhile := newHistogram()
 	for _, e := range timely {
 		if due := h.scheduled(e.source); due < last {
-			addLatency(meanwhile, e.arrived-due)
+			addLatencies(meanwhile, e.arrived-due, 1)
 		}
 	}
 	d.MeanwhileP99 = percentile(meanwhile, 99)

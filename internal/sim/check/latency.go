@@ -42,8 +42,8 @@ const (
 // newHistogram returns a histogram that is right to within 1%.
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, neverTicks, 2) }
 
-func addLatency(h *hdrhistogram.Histogram, micros int64) {
-	_ = h.RecordValue(min(max(micros/tick+1, 1), neverTicks)) // the value is in range
+func addLatencies(h *hdrhistogram.Histogram, micros, count int64) {
+	_ = h.RecordValues(min(max(micros/tick+1, 1), neverTicks), count) // the value is in range
 }
 
 func percentile(h *hdrhistogram.Histogram, p float64) Latency {
@@ -68,7 +68,10 @@ type recorder struct {
 	held   *second
 }
 
-func (r *recorder) add(index int32, micros int64) {
+func (r *recorder) add(index int32, micros int64) { addLatencies(r.at(index), micros, 1) }
+
+// at returns a second's histogram, which is the caller's until the recorder's next use.
+func (r *recorder) at(index int32) *hdrhistogram.Histogram {
 	if s := &r.series[index]; s != r.held {
 		r.release()
 		s.Lock()
@@ -76,7 +79,7 @@ func (r *recorder) add(index int32, micros int64) {
 			s.latencies = newHistogram()
 		}
 	}
-	addLatency(r.held.latencies, micros)
+	return r.held.latencies
 }
 
 func (r *recorder) release() {

@@ -25,6 +25,9 @@ type Measures struct {
 	// All covers healthy hosts, and Small those of them with ten accounts or fewer.
 	All   Latencies `json:"latency"`
 	Small Latencies `json:"small_host_latency"`
+	// First times each commit of All only to the first consumer that got it.
+	First      Latencies   `json:"first_receipt_latency"`
+	Stragglers []Straggler `json:"live_consumers"`
 	// Untimed counts the delivered commits that are left out of the latencies.
 	Untimed  int      `json:"untimed_commits"`
 	Drains   []Drain  `json:"drains"`
@@ -40,36 +43,42 @@ type Window struct {
 	P50       Latency `json:"p50_ms"`
 	P99       Latency `json:"p99_ms"`
 	SmallP99  Latency `json:"small_host_p99_ms"`
+	FirstP99  Latency `json:"first_receipt_p99_ms"`
+	LagP99    Latency `json:"consumer_lag_p99_ms"`
 }
 
 // timed is a commit that counts towards latency.
 type timed struct {
-	seq, scheduled int64
-	did            uint64
-	second         int32
-	small          bool
+	seq, scheduled   int64
+	did              uint64
+	second, position int32
+	small            bool
 }
 
 // meter counts a run's commits by second.
 type meter struct {
 	*history
-	drains             []Drain
-	all, small         series
-	offered, delivered []int
-	commits            []timed
+	drains                 []Drain
+	front                  front
+	all, small, first, lag series
+	offered, delivered     []int
+	commits                []timed
 }
 
 func (h *history) measure() Measures {
 	seconds := max(1, int(math.Ceil(h.Scenario.Load.Length().Seconds())))
 	m := meter{
 		history: h, drains: h.measureDrains(), all: make(series, seconds), small: make(series, seconds),
+		first: make(series, seconds), lag: make(series, seconds),
 		offered: make([]int, seconds), delivered: make([]int, seconds),
 	}
 	out := m.count()
 	live := slices.DeleteFunc(slices.Clone(h.Records), func(r *consumer.Record) bool { return !r.Spec.Live() })
 	inParallel(live, m.timeReceipts)
 	m.timeLosses(live)
-	out.All, out.Small, out.Drains = m.all.summary(), m.small.summary(), m.drains
+	m.front = h.front(live)
+	out.Stragglers = m.timeFanOut(live)
+	out.All, out.Small, out.First, out.Drains = m.all.summary(), m.small.summary(), m.first.summary(), m.drains
 	whole := m.window(0, seconds)
 	out.Offered, out.Delivered = whole.Offered, whole.Delivered
 	step := 5 * ((seconds-1)/(5*maxWindows) + 1)
@@ -86,7 +95,7 @@ func (m *meter) count() Measures {
 			m.tally(m.offered, m.scheduled(e))
 		}
 	}
-	for _, d := range m.events {
+	for i, d := range m.events {
 		if d.Kind == record.Sync && d.source == nil {
 			out.Resyncs++
 		}
@@ -96,7 +105,7 @@ func (m *meter) count() Measures {
 		out.Commits++
 		m.tally(m.delivered, d.arrived)
 		if t, counts := m.timing(d.source); counts && !slices.ContainsFunc(m.drains, func(o Drain) bool { return o.covers(t.scheduled) }) {
-			t.seq, t.did = d.Seq, d.DID
+			t.seq, t.did, t.position = d.Seq, d.DID, int32(i)
 			m.commits = append(m.commits, t)
 		}
 	}
@@ -115,8 +124,12 @@ func (m *meter) timing(e *record.Event) (timed, bool) {
 		return timed{}, false
 	}
 	host, scheduled := m.hosts[e.Host], m.scheduled(e)
-	second := min(max(0, (scheduled-m.Start)/1e6), int64(len(m.all)-1))
-	return timed{scheduled: scheduled, second: int32(second), small: host.Small()}, host.Healthy()
+	return timed{scheduled: scheduled, second: m.second(scheduled), small: host.Small()}, host.Healthy()
+}
+
+// second returns the second of the load that is nearest to a moment.
+func (m *meter) second(moment int64) int32 {
+	return int32(min(max(0, (moment-m.Start)/1e6), int64(len(m.all)-1)))
 }
 
 // timeReceipts adds the latency of every timed commit at one consumer.
@@ -160,6 +173,7 @@ func (m *meter) timeLosses(live []*consumer.Record) {
 func (m *meter) window(from, to int) Window {
 	all := m.all[from:to].merged()
 	w := Window{From: from, To: to, P50: percentile(all, 50), P99: percentile(all, 99), SmallP99: percentile(m.small[from:to].merged(), 99)}
+	w.FirstP99, w.LagP99 = percentile(m.first[from:to].merged(), 99), percentile(m.lag[from:to].merged(), 99)
 	for second := from; second < to; second++ {
 		w.Offered += float64(m.offered[second]) / float64(to-from)
 		w.Delivered += float64(m.delivered[second]) / float64(to-from)

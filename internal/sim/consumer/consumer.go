@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strconv"
@@ -42,9 +43,14 @@ type Consumer struct {
 	recent [recentSample]Span
 }
 
-// New returns a consumer of the relay whose edges are at these http or https URLs.
+// New returns a consumer of the relay whose edges are at these http or https URLs. After its first edge it
+// tries the others in an order of its own, so that those who leave one edge scatter, as behind a load balancer.
 func New(spec Spec, urls []string) *Consumer {
-	return &Consumer{spec: spec, urls: urls, edge: spec.Edge, record: NewRecord(spec), hangUp: func() {}}
+	first := spec.Edge % len(urls)
+	urls = slices.Concat(urls[first:], urls[:first])
+	rest := urls[1:]
+	rand.New(rand.NewPCG(uint64(spec.Edge), 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return &Consumer{spec: spec, urls: urls, record: NewRecord(spec), hangUp: func() {}}
 }
 
 // Status returns the totals so far.
@@ -136,9 +142,11 @@ func (c *Consumer) connect(ctx context.Context, patience time.Duration, use func
 		return err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	c.update(func(*Record) { c.hangUp = cancel })
+	c.update(func(r *Record) { c.hangUp, r.Edge = cancel, c.url() })
 	return use(&socket{ctx: ctx, conn: conn, early: early, patience: patience})
 }
+
+func (c *Consumer) url() string { return c.urls[c.edge%len(c.urls)] }
 
 func (c *Consumer) address() string {
 	query := url.Values{}
@@ -156,7 +164,7 @@ func (c *Consumer) address() string {
 	if shard := c.spec.Shard; shard.Of > 1 {
 		query.Set("shard", fmt.Sprintf("%d/%d", shard.Index, shard.Of))
 	}
-	return "ws" + strings.TrimPrefix(c.urls[c.edge%len(c.urls)], "http") + "/xrpc/com.atproto.sync.subscribeRepos?" + query.Encode()
+	return "ws" + strings.TrimPrefix(c.url(), "http") + "/xrpc/com.atproto.sync.subscribeRepos?" + query.Encode()
 }
 
 func (c *Consumer) consume(s *socket) error {

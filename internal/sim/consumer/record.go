@@ -73,6 +73,8 @@ type Record struct {
 	Dialled, FirstAt, EndedAt int64
 	// LongestGap is the longest time between losing a connection and the next event.
 	LongestGap Span
+	// Edge is the URL that it last connected to, and Worker the address of the process that ran it.
+	Edge, Worker string
 	// TooSlow counts ConsumerTooSlow errors.
 	TooSlow int
 	// Broken holds examples of frames that were unreadable or out of order.

@@ -26,6 +26,11 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("mean frame: %.0f bytes", r.MeanFrame)
 	line("offered: %.0f commits/s", r.Offered)
 	line("delivered: %.0f commits/s", r.Delivered)
+	if len(r.Stragglers) > 1 {
+		s := r.Stragglers[0]
+		line("slowest consumer: %s at %s, on %s: behind the first by p99 %v, max %v", s.Name, s.Worker, s.Edge, s.P99, s.Max)
+		line("first receipt: p50 %v, p99 %v", r.First.P50, r.First.P99)
+	}
 	for i, l := range []check.Latencies{r.All, r.Small} {
 		if name := []string{"latency", "small-host latency"}[i]; l.Receipts > 0 {
 			line("%s: p50 %v, p99 %v, worst-10s p99 %v (from %d s)", name, l.P50, l.P99, l.WorstP99, l.WorstAt)
@@ -38,6 +43,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, orDash(d.MeanwhileP99))
 		line("drain: %d commits, %.0f commits/s overall, %.0f commits/s steady", d.Commits, d.Rate, d.SteadyRate)
+		if d.LagMax > 0 && len(r.Stragglers) > 1 {
+			line("consumers behind the first meanwhile: p50 %v, p99 %v, max %v", d.LagP50, d.LagP99, d.LagMax)
+		}
 	}
 	for _, replay := range r.Replays {
 		line("replay: %.0f events/s, first byte %v (%d events from %s)", replay.Rate, replay.FirstByte, replay.Events, replay.Edge)
@@ -63,7 +71,7 @@ func (r *Report) WriteText(w io.Writer) error {
 
 func (r *Report) writeTimeline(text *strings.Builder) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nseconds\toffered/s\tdelivered/s\tp50\tp99\tsmall p99\tmemory\t  faults")
+	fmt.Fprintln(table, "\nseconds\toffered/s\tdelivered/s\tp50\tp99\tsmall p99\tfirst p99\tlag p99\tmemory\t  faults")
 	for i, w := range r.Timeline {
 		var faults []string
 		for _, f := range r.Faults {
@@ -75,7 +83,8 @@ func (r *Report) writeTimeline(text *strings.Builder) {
 		if r.Usage != nil {
 			memory = fmt.Sprintf("%.0f MB", megabytes(r.Usage.Memory[i]))
 		}
-		fmt.Fprintf(table, "%d-%d\t%.0f\t%.0f\t%v\t%v\t%v\t%s\t  %s\n", w.From, w.To, w.Offered, w.Delivered, orDash(w.P50), orDash(w.P99), orDash(w.SmallP99), memory, strings.Join(faults, "; "))
+		fmt.Fprintf(table, "%d-%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%s\t  %s\n", w.From, w.To, w.Offered, w.Delivered,
+			orDash(w.P50), orDash(w.P99), orDash(w.SmallP99), orDash(w.FirstP99), orDash(w.LagP99), memory, strings.Join(faults, "; "))
 	}
 	fmt.Fprintln(table)
 	table.Flush()

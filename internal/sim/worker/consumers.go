@@ -105,7 +105,7 @@ func (c *ConsumersClient) Finish(ctx context.Context) ([]*consumer.Record, error
 		return nil, errors.New(c.Address + " answered for other consumers than it was given")
 	}
 	for i, r := range records {
-		r.Spec, r.Clock = c.Specs[i], c.Clock
+		r.Spec, r.Clock, r.Worker = c.Specs[i], c.Clock, c.Address
 	}
 	return records, err
 }
