@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -81,10 +83,7 @@ func (n *Node) sendSnapshots(members []Member) {
 			err := n.sendSnapshot(ctx, to)
 			if err != nil && ctx.Err() == nil {
 				n.log.Warn("could not send a snapshot", "to", to, "error", err)
-				select {
-				case <-ctx.Done():
-				case <-time.After(snapshotPause):
-				}
+				wait.Sleep(ctx, snapshotPause)
 			}
 			n.events.Put(func() {
 				delete(s.sending, to.ID)
@@ -152,8 +151,8 @@ func (w chunkWriter) exchange(c *chunk) error {
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; rest = rest[min(len(rest), chunkBytes):] {
-		if err := w.pipe.Send(&chunk{Data: bytes.Clone(rest[:min(len(rest), chunkBytes)])}); err != nil {
+	for part := range slices.Chunk(data, chunkBytes) {
+		if err := w.pipe.Send(&chunk{Data: bytes.Clone(part)}); err != nil {
 			_, cause := w.pipe.Recv()
 			return 0, errors.Join(err, cause)
 		}

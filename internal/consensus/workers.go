@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const fullDiskPause = 100 * time.Millisecond
@@ -19,10 +20,8 @@ func (n *Node) withRoom(ctx context.Context, operation func() error) error {
 		n.log.Error("the sequencer's disk is full; waiting for room", "error", err)
 	}
 	for wal.IsFull(err) {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, fullDiskPause) {
 			return nil
-		case <-time.After(fullDiskPause):
 		}
 		err = operation()
 	}

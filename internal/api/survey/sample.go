@@ -7,6 +7,8 @@ import (
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
+
+	"driftwood.example/driftwood/internal/wait"
 )
 
 const (
@@ -16,13 +18,8 @@ const (
 
 // Run samples this node until ctx ends. Nodes sample at the same moments, so that their steps line up.
 func (s *Survey) Run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))):
-			s.history.add(s.sample())
-		}
+	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
+		s.history.add(s.sample())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 )
@@ -48,8 +49,8 @@ func (s *spill) isEmpty(partition int) bool {
 
 func (s *spill) scan(partition, entrySize int, visit func(entry []byte)) error {
 	visitAll := func(entries []byte) {
-		for ; len(entries) > 0; entries = entries[entrySize:] {
-			visit(entries[:entrySize])
+		for entry := range slices.Chunk(entries, entrySize) {
+			visit(entry)
 		}
 	}
 	visitAll(s.parts[partition].tail)
