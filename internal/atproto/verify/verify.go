@@ -39,16 +39,7 @@ func (v *Verifier) isFuture(rev, now time.Time) bool {
 	return rev.Sub(now) > MaxRevAhead && rev.Sub(steady) > MaxRevAhead
 }
 
-// Event checks a #commit or #sync that event.Parse accepted, and returns the
-// head that it proves. It fills in the PrevData of a #commit that has a Since
-// but lacks it. After an error the event is unchanged, and may be tried again.
-func (v *Verifier) Event(ev *event.Event, key sig.Key, now time.Time) (Head, error) {
-	jobs := []Job{{Event: ev, Key: key}}
-	v.Events(jobs, now)
-	return jobs[0].Head, jobs[0].Err
-}
-
-// Job is an event with its key, and then what Verifier.Event would return for them.
+// Job is an event with its key, and then the head that it proves or why it is refused.
 type Job struct {
 	Event *event.Event
 	Key   sig.Key
@@ -59,7 +50,9 @@ type Job struct {
 	signed    Head
 }
 
-// Events does several jobs, faster than one at a time.
+// Events checks #commit and #sync events that event.Parse accepted, faster together
+// than apart. It fills in the PrevData of a #commit that has a Since but lacks it.
+// After an error the event is unchanged, and may be tried again.
 func (v *Verifier) Events(jobs []Job, now time.Time) {
 	checks := make([]sig.Check, 0, len(jobs))
 	for i := range jobs {
