@@ -18,6 +18,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/secret"
 	"driftwood.example/driftwood/internal/wait"
 )
@@ -142,7 +143,7 @@ func (t *target) unreachable(ctx context.Context, cause error) error {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](cause); ok {
 		advice = "give --url a name that is in the node's certificate, and name a private authority's file in SSL_CERT_FILE"
 	}
-	return fmt.Errorf("cannot reach %s (%s): %s", t.URL, printable(cause.Error()), advice)
+	return fmt.Errorf("cannot reach %s (%s): %s", t.URL, outbound.Printable(cause.Error()), advice)
 }
 
 func (t *target) refusal(response *http.Response) error {
@@ -150,7 +151,7 @@ func (t *target) refusal(response *http.Response) error {
 	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(refusal) != nil || refusal.Message == "" {
 		return fmt.Errorf("%s answered with status %d, and not as a driftwood node does: check --url, which needs https:// if the node has --tls-cert", t.URL, response.StatusCode)
 	}
-	refusal.Message = printable(refusal.Message)
+	refusal.Message = outbound.Printable(refusal.Message)
 	return refusal
 }
 

@@ -174,7 +174,7 @@ func trimCell(text string) string { return strings.Trim(strings.TrimSpace(text),
 func complain(problems []string) error {
 	var text string
 	for _, problem := range problems[:min(len(problems), maxComplaints)] {
-		text += "\n" + printable(problem)
+		text += "\n" + outbound.Printable(problem)
 	}
 	return errors.New(text)
 }

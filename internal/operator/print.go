@@ -14,17 +14,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
-)
 
-// printable keeps outside text from moving the cursor, starting a line or reversing one.
-func printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
-			return r
-		}
-		return ' '
-	}, text)
-}
+	"driftwood.example/driftwood/internal/outbound"
+)
 
 // printJSON writes one line, and escapes the controls that JSON itself lets through.
 func (t *target) printJSON(value any) error {
@@ -55,7 +47,7 @@ func (t *target) show(value any, rows ...[]string) error {
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, cells := range rows {
 		for i := range cells {
-			cells[i] = printable(cells[i])
+			cells[i] = outbound.Printable(cells[i])
 		}
 		fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
 	}
@@ -98,7 +90,7 @@ func (t *target) done(outcome, subject string) error {
 
 // warn writes to standard error, which --json leaves alone.
 func (t *target) warn(format string, args ...any) {
-	fmt.Fprintln(t.progress, printable(fmt.Sprintf(format, args...)))
+	fmt.Fprintln(t.progress, outbound.Printable(fmt.Sprintf(format, args...)))
 }
 
 // meter shows progress: in place on a terminal, and elsewhere as at most a line a second.
@@ -115,7 +107,7 @@ func (t *target) meter() *meter {
 }
 
 func (m *meter) update(format string, args ...any) {
-	text := printable(fmt.Sprintf(format, args...))
+	text := outbound.Printable(fmt.Sprintf(format, args...))
 	if m.inPlace {
 		fmt.Fprint(m.out, "\r\x1b[K", text)
 	} else if text != m.text && time.Since(m.at) >= time.Second {

@@ -17,6 +17,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/outbound"
 )
 
 // opsShown is how many of a commit's ops fit on its line.
@@ -84,14 +85,14 @@ func (c *tailCommand) follow(feed io.ReadWriter) error {
 	for shown := uint64(0); c.Count == 0 || shown < c.Count; {
 		frame, err := wsutil.ReadServerBinary(feed)
 		if err != nil {
-			return fmt.Errorf("the feed ended (%s)%s", printable(err.Error()), resume)
+			return fmt.Errorf("the feed ended (%s)%s", outbound.Printable(err.Error()), resume)
 		}
 		ev, err := event.Parse(frame)
 		switch {
 		case err != nil:
 			c.warn("passed over a frame: %s", err)
 		case ev.Kind == event.Error:
-			return fmt.Errorf("the relay ended the feed: %s", printable(ev.Name+": "+ev.Message))
+			return fmt.Errorf("the relay ended the feed: %s", outbound.Printable(ev.Name+": "+ev.Message))
 		case ev.Kind == event.Info:
 			c.warn("%s: %s", ev.Name, ev.Message)
 		case len(c.DID) == 0 || slices.Contains(c.DID, ev.DID):

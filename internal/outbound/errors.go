@@ -103,11 +103,14 @@ func isRelay(serverHeader string) bool {
 }
 
 // clean makes a stranger's text one short, printable line.
-func clean(text string) string {
+func clean(text string) string { return Printable(fmt.Sprintf("%.*s", maxErrorText, text)) }
+
+// Printable keeps outside text from moving the cursor, starting a line or reversing one.
+func Printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return ' '
-	}, fmt.Sprintf("%.*s", maxErrorText, text))
+	}, text)
 }

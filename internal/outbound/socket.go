@@ -17,11 +17,12 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/hostname"
 )
 
 // MaxMessage is the protocol's limit on a frame, in bytes.
-const MaxMessage = 5_000_000
+const MaxMessage = event.MaxFrameSize
 
 const writeTimeout = 10 * time.Second
 
