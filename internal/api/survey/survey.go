@@ -181,5 +181,5 @@ func describeJob(job repair.Job) wire.Repair {
 	}
 }
 
-// validText shortens outside text and makes it UTF-8, without which another node could not decode the answer.
+// validText shortens outside text and makes it UTF-8.
 func validText(text string) string { return string([]rune(fmt.Sprintf("%.300s", text))) }

@@ -32,11 +32,12 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxBody)
 	answer, err := h(r)
-	if other, ok := answer.(http.Handler); ok && err == nil {
-		other.ServeHTTP(w, r)
-	} else if err != nil {
+	switch other, writesItself := answer.(http.Handler); {
+	case err != nil:
 		Fail(w, err)
-	} else if answer != nil {
+	case writesItself:
+		other.ServeHTTP(w, r)
+	case answer != nil:
 		Send(w, http.StatusOK, answer)
 	}
 }
