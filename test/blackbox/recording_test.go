@@ -16,14 +16,6 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-// line is a line of the recording: a DID document, a frame or an export.
-type line struct {
-	N                             int
-	Kind, DID, Host, File, Expect string
-	Doc                           json.RawMessage
-	Frame                         []byte
-}
-
 func TestRecordingOfReferenceHosts(t *testing.T) {
 	t.Parallel()
 	var final struct{ Heads map[string]harness.Head }
@@ -33,15 +25,9 @@ func TestRecordingOfReferenceHosts(t *testing.T) {
 			t.Skipf("skipped: the recording was made at %v, and a relay refuses revs from the future", made)
 		}
 	}
-	var lines []line
-	for text := range bytes.Lines(atptest.SharedFile(t, "reference-pds/timeline.jsonl")) {
-		var l line
-		require.NoError(t, json.Unmarshal(text, &l))
-		lines = append(lines, l)
-	}
 
 	p := newPlayer(t)
-	p.play(t, lines)
+	p.play(t, atptest.Recording(t))
 	history := p.feed.History()
 	require.NoError(t, history.Check())
 	for did, head := range final.Heads {
@@ -53,7 +39,7 @@ func TestRecordingOfReferenceHosts(t *testing.T) {
 
 // played is a frame that a host has sent.
 type played struct {
-	line
+	line atptest.RecordedLine
 	harness.Event
 }
 
@@ -61,10 +47,10 @@ type played struct {
 func (p played) allows(e harness.Event) bool {
 	same := assert.ObjectsAreEqual(p.Content, e.Content)
 	resynced := e.Type == harness.Sync && e.Head == p.Head
-	return map[string]bool{"deliver": same, "optional": resynced, "resync": resynced, "deliver-or-resync": same || resynced}[p.Expect]
+	return map[string]bool{"deliver": same, "optional": resynced, "resync": resynced, "deliver-or-resync": same || resynced}[p.line.Expect]
 }
 
-func (p played) mustShow() bool { return p.Expect != "drop" && p.Expect != "optional" }
+func (p played) mustShow() bool { return p.line.Expect != "drop" && p.line.Expect != "optional" }
 
 // match pairs an account's frames with the relay's events, in order. It returns the first of each that is left over.
 func match(frames []played, events harness.History) (unmet *played, extra harness.History) {
@@ -82,7 +68,7 @@ func requireVerdicts(t *testing.T, frames []played, events harness.History) {
 	t.Helper()
 	unmet, extra := match(frames, events)
 	if unmet != nil {
-		t.Fatalf("line %d (%v) has the verdict %s, and the relay went on with %v", unmet.N, unmet.Event, unmet.Expect, extra)
+		t.Fatalf("line %d (%v) has the verdict %s, and the relay went on with %v", unmet.line.N, unmet.Event, unmet.line.Expect, extra)
 	}
 	require.Empty(t, extra, "no frame accounts for these events")
 }
@@ -106,7 +92,7 @@ func newPlayer(t *testing.T) *player {
 	return p
 }
 
-func (p *player) play(t *testing.T, lines []line) {
+func (p *player) play(t *testing.T, lines []atptest.RecordedLine) {
 	for i, l := range lines {
 		switch l.Kind {
 		case "doc":
@@ -122,7 +108,7 @@ func (p *player) play(t *testing.T, lines []line) {
 }
 
 // send returns once the relay has emitted what it must. Until then the host stays at this frame, as its export does.
-func (p *player) send(t *testing.T, l line, export []byte) {
+func (p *player) send(t *testing.T, l atptest.RecordedLine, export []byte) {
 	before := len(p.feed.History())
 	frame := played{l, p.hosts[l.Host].Send(t, l.Frame, export)}
 	p.played[l.DID] = append(p.played[l.DID], frame)
@@ -132,10 +118,10 @@ func (p *player) send(t *testing.T, l line, export []byte) {
 }
 
 // publish first lets the relay finish with the account's last frame, which the new document might make valid.
-func (p *player) publish(t *testing.T, l line) {
-	if frames := p.played[l.DID]; len(frames) > 0 && frames[len(frames)-1].Expect == "drop" {
+func (p *player) publish(t *testing.T, l atptest.RecordedLine) {
+	if frames := p.played[l.DID]; len(frames) > 0 && frames[len(frames)-1].line.Expect == "drop" {
 		last := frames[len(frames)-1]
-		p.relay.AwaitCursor(t, p.hosts[last.Host].URL, last.Seq)
+		p.relay.AwaitCursor(t, p.hosts[last.line.Host].URL, last.Seq)
 	}
 	document := l.Doc
 	for recorded, host := range p.hosts {

@@ -15,12 +15,14 @@ type RecordedLine struct {
 	N      int
 	Kind   string // doc, frame or repo
 	DID    string
-	Key    string // doc
-	File   string // repo
-	Type   string // frame
-	Expect string // frame
-	Seq    int64  // frame
-	Frame  []byte // frame
+	Key    string          // doc
+	Doc    json.RawMessage // doc
+	Host   string          // frame
+	File   string          // repo
+	Type   string          // frame
+	Expect string          // frame
+	Seq    int64           // frame
+	Frame  []byte          // frame
 	Facts  struct {
 		RecordedFacts
 		Status string
