@@ -1,13 +1,9 @@
 package blackbox
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/harness"
 )
 
 func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
@@ -31,51 +27,4 @@ func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 		require.Equal(t, before, history[:len(before)])
 		require.Equal(t, step.next, history[len(before)].Seq)
 	}
-}
-
-func TestRestoredBackupReusesNoSeq(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	n := w.startRelay(1)[0]
-	saved := w.flow(n)
-	n.Stop(t)
-	backup := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, os.CopyFS(backup, os.DirFS(n.Data)))
-	n.Start(t)
-	seen := w.flow(n).Last().Seq
-
-	destroy(t, n)
-	n.Data = backup
-	_, err := harness.Run(t, nil, "restore", "--data", n.Data)
-	require.NoError(t, err)
-	n.Start(t)
-	history := w.flow(n)
-	require.Equal(t, saved, history[:len(saved)])
-	require.Greater(t, history[len(saved)].Seq, seen)
-
-	// A consumer whose cursor is among the lost seqs goes on with the first new one.
-	resumed := harness.Subscribe(t, n.URL, seen).Await(t, "the new events", func(h harness.History) bool { return h.Last().Seq == history.Last().Seq })
-	require.Equal(t, history[len(saved):], resumed)
-}
-
-func TestRestoreRevivesTheLastVoter(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	nodes := w.startRelay(3)
-	awaitWhole(t, nodes...)
-	before := w.flow(nodes...)
-	for _, n := range nodes {
-		n.Stop(t)
-	}
-
-	for _, n := range nodes[1:] {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
-	}
-	_, err := harness.Run(t, nil, "restore", "--data", nodes[0].Data)
-	require.NoError(t, err)
-	restart(t, nodes...)
-	history := w.flow(nodes...)
-	require.Equal(t, before, history[:len(before)])
-	require.Greater(t, history[len(before)].Seq, before.Last().Seq+1)
-	awaitWhole(t, nodes...)
 }

@@ -1,7 +1,10 @@
 package blackbox
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +78,54 @@ func (w *world) flow(nodes ...*harness.Node) harness.History {
 	}
 	harness.RequireReplay(w.t, history, nodes[1:]...)
 	return history
+}
+
+// awaitWhole waits until just these nodes are up, all of them vote, and no copy is missing.
+func awaitWhole(t *testing.T, nodes ...*harness.Node) {
+	t.Helper()
+	var wanted []string
+	for _, n := range nodes {
+		wanted = append(wanted, n.ClusterAddr)
+	}
+	slices.Sort(wanted)
+	harness.Await(t, func() error {
+		output, err := nodes[0].Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		var status struct {
+			UnderReplicated int
+			Nodes           []struct {
+				Addr      string
+				Up, Voter bool
+			}
+		}
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		var voters []string
+		for _, n := range status.Nodes {
+			if n.Up && n.Voter {
+				voters = append(voters, n.Addr)
+			}
+		}
+		if slices.Sort(voters); !slices.Equal(voters, wanted) || status.UnderReplicated > 0 {
+			return fmt.Errorf("the cluster is not whole: %s", output)
+		}
+		return nil
+	})
+}
+
+func destroy(t *testing.T, n *harness.Node) {
+	n.Kill()
+	require.NoError(t, os.RemoveAll(n.Data))
+}
+
+// restart leaves nothing in memory, so that what is replayed afterwards comes from the disks.
+func restart(t *testing.T, nodes ...*harness.Node) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		n.Start(t)
+	}
+	harness.AwaitHealth(t, nodes...)
 }
