@@ -83,12 +83,13 @@ type history struct {
 
 // New returns a Repairer that watches no host yet.
 func New(config Config) *Repairer {
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // the program runs more threads than cores
 	r := &Repairer{
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches),
-		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*runtime.GOMAXPROCS(0)), exportBurst),
+		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*cores), exportBurst),
 		hosts:      map[model.HostID]*host{},
 	}
 	r.histories, _ = lru.New[string, history](histories) // fails only for a size below 1
