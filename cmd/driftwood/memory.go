@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"driftwood.example/driftwood/internal/machine"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 // pass through at high rates.
 func tuneMemory() {
 	// If the size of memory is unknown, there is no limit.
-	limit, _ := memlimit.Set(memlimit.WithRatio(memoryShare), memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	limit, _ := memlimit.Set(memlimit.WithRatio(memoryShare), memlimit.WithProvider(machine.Memory))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

@@ -35,7 +35,7 @@ type serveCommand struct {
 	TrustedProxies    []prefix `group:"Public port" placeholder:"CIDR" help:"Proxies whose X-Forwarded-For is believed."`
 	MaxConsumers      int      `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
 	MaxPerAddress     int      `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
-	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: 384MiB."`
+	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: 384MiB, and up to an eighth of memory more while consumers are behind."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
 
 	ClusterListen     string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`

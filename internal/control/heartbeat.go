@@ -28,12 +28,19 @@ type Heartbeat struct {
 // Vitals are a node's own figures.
 type Vitals struct {
 	DiskFree, DiskTotal, Stored int64
-	Consumers                   int
+	Audience
+	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.
+	CreditUsed bool `cbor:"Draining"`
+}
+
+// Audience is an edge's consumers.
+type Audience struct {
+	Consumers int
+	// Live ones have lately been at the head, and the Late ones among them are not now.
+	Live, Late int
 	// Lagging is set by an edge that is falling behind the head, or most of whose
 	// live consumers are. It makes the leader shrink Pulse.BacklogRate.
 	Lagging bool
-	// Draining is set by an ingest node that uses all of Pulse.BacklogRate.
-	Draining bool
 }
 
 // Pulse is a sequencer's answer to a heartbeat.
@@ -49,6 +56,8 @@ type Pulse struct {
 	// BacklogRate is how many late events a second each ingest node may read;
 	// 0 means no limit.
 	BacklogRate float64
+	// EdgeShare is how many consumers each edge would have if all had as many.
+	EdgeShare int
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -15,7 +15,6 @@ import (
 	"driftwood.example/driftwood/internal/edge/assemble"
 	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/edge/feed"
-	"driftwood.example/driftwood/internal/edge/pace"
 	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/model"
 )
@@ -32,12 +31,13 @@ type consumer struct {
 	address   netip.Addr
 	userAgent string
 	since     time.Time
+	// end stops the stream. It is set before started.
+	end context.CancelCauseFunc
 
 	// Only the consumer's own goroutine uses these, or the broadcast while that sleeps.
 	socket   *socket.Socket
 	reader   *feed.Reader
 	batch    block.Batch
-	slip     pace.Slip
 	informed bool // that its start is not the log's first event
 
 	started       atomic.Bool
@@ -117,7 +117,6 @@ func (c *consumer) step(ctx context.Context, pings <-chan time.Time) error {
 		return err
 	}
 	if found.Later != nil {
-		c.slip = 0
 		c.timing.atHead()
 		if c.broadcastable() {
 			return c.edge.broadcast.lend(ctx, c, pings)
@@ -173,13 +172,14 @@ func (c *consumer) advance(progress block.Progress, waits socket.Waits) error {
 	c.bytes.Add(int64(progress.Bytes))
 	c.edge.metrics.events.Add(float64(progress.Events))
 	c.edge.metrics.bytes.Add(float64(progress.Bytes))
+	var slip time.Duration
 	if progress.Time > 0 {
-		c.slip = c.slip.After(waits.Total, progress.Time-time.Duration(c.logTime.Swap(int64(progress.Time))))
+		slip = c.timing.slipped(waits.Total, progress.Time-time.Duration(c.logTime.Swap(int64(progress.Time))))
 	}
 	switch patience := c.edge.tuning.patience; {
 	case waits.Longest > patience.Stall:
 		return tooSlow("nothing was read for %s", waits.Longest.Round(time.Second))
-	case time.Duration(c.slip) > patience.Slip:
+	case slip > patience.Slip:
 		return tooSlow("the connection has fallen a further %s behind; read faster, or split the feed with ?shard=i/n", patience.Slip)
 	}
 	return nil

@@ -46,6 +46,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// CacheBytes, 384 MiB by default, is a third for the newest events and the rest for history.
 	CacheBytes int64
+	// SpareBytes more hold the newest events for as long as a consumer has yet to read them.
+	SpareBytes int64
 }
 
 // tuning holds the values that tests cannot wait for or fill.
@@ -82,7 +84,7 @@ type Edge struct {
 	trimmed     atomic.Int64
 	children    atomic.Int64
 	offHead     atomic.Int64 // consumers that are stalled or in history
-	lagging     atomic.Bool
+	vitals      atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
 	problem error
@@ -113,6 +115,7 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 			consumers: map[uint64]*consumer{}, byAddress: map[netip.Prefix]int{},
 		},
 	}
+	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
 		RingBytes: cacheBytes / 3, Linger: tuning.linger,

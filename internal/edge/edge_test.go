@@ -60,7 +60,7 @@ func TestConnectionLimits(t *testing.T) {
 		status, _ := e.refused(t, http.MethodGet, "", true)
 		require.Equal(t, want, status)
 		first.conn.Close()
-		require.Eventually(t, func() bool { n, _ := e.Vitals(); return n == 1 }, deadline, poll)
+		require.Eventually(t, func() bool { return e.Audience().Consumers == 1 }, deadline, poll)
 		e.connect(t, "", 0)
 	}
 }

@@ -19,8 +19,8 @@ import (
 
 // fakeLog stands in for the sequencer and the stores.
 type fakeLog struct {
-	orderReads, payloadReads, payloadBytes atomic.Int64
-	silent                                 atomic.Bool // no leader answers
+	orderReads, payloadReads, payloadBytes, edgeShare atomic.Int64
+	silent                                            atomic.Bool // no leader answers
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -49,7 +49,7 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.Pulse {
-		return &control.Pulse{Term: 1, Leading: true, View: l.view, Bounds: l.bounds}
+		return &control.Pulse{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)

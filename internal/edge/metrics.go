@@ -11,10 +11,10 @@ import (
 )
 
 type metrics struct {
-	events, bytes, historyBytes           prometheus.Counter
-	refusals, disconnects                 *prometheus.CounterVec
-	consumers, source                     *prometheus.GaugeVec
-	children, behind, delay, cached, rate prometheus.Gauge
+	events, bytes, historyBytes                 prometheus.Counter
+	refusals, disconnects                       *prometheus.CounterVec
+	consumers, source                           *prometheus.GaugeVec
+	children, behind, delay, ring, cached, rate prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		children:     with.NewGauge(gauge("children", "Edges that follow this one.")),
 		behind:       with.NewGauge(gauge("feed_lag_seconds", "How long the edge has lacked an event that it knows of.")),
 		delay:        with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
+		ring:         with.NewGauge(gauge("ring_bytes", "Size of the newest events in memory. It grows while consumers are behind.")),
 		cached:       with.NewGauge(gauge("history_cache_bytes", "Size of the history cache.")),
 		rate:         with.NewGauge(gauge("history_budget_bytes_per_second", "How fast history may be read.")),
 	}
@@ -58,6 +59,7 @@ func (m *metrics) observe(all census, children int, status feed.Status, cached i
 	m.children.Set(float64(children))
 	m.behind.Set(status.Behind.Seconds())
 	m.delay.Set(all.delay().Seconds())
+	m.ring.Set(float64(status.Span.Size))
 	m.cached.Set(float64(cached))
 	m.rate.Set(allowed)
 }

@@ -63,8 +63,9 @@ func (e *Edge) newest() (model.Seq, time.Duration) {
 	return head, span.Time
 }
 
-// Vitals returns how many consumers are connected, and whether the edge, or
-// most of its live consumers, are falling behind the head.
-func (e *Edge) Vitals() (consumers int, lagging bool) {
-	return int(e.roster.count.Load()), e.lagging.Load()
+// Audience returns how many consumers are connected, and how well they keep up.
+func (e *Edge) Audience() control.Audience {
+	audience := *e.vitals.Load()
+	audience.Consumers = int(e.roster.count.Load())
+	return audience
 }

@@ -83,20 +83,21 @@ func (e *Edge) serve(w http.ResponseWriter, r *http.Request) *refusal {
 
 // attend runs the connection from the upgrade to its end.
 func (c *consumer) attend(shift context.Context, bounds control.Bounds) {
-	ctx, end := context.WithCancel(shift)
-	defer end()
+	ctx, end := context.WithCancelCause(shift)
+	defer end(nil)
+	c.end = end
 	defer context.AfterFunc(shift, func() { time.AfterFunc(evictionGrace, c.socket.Abort) })()
 	listening, stopListening := context.WithCancel(context.Background())
 	peerGone := make(chan struct{})
 	go func() {
 		defer close(peerGone)
 		_ = c.socket.Listen(listening) // whatever the cause, the peer has gone
-		end()
+		end(nil)
 		c.socket.Abort()
 	}()
 
 	err := c.stream(ctx, bounds)
-	reason := c.dismiss(shift, err)
+	reason := c.dismiss(ctx, shift, err)
 	c.edge.metrics.disconnects.WithLabelValues(reason).Inc()
 	c.edge.config.Log.Debug("a consumer left", "address", c.address, "cursor", c.position.Load(), "reason", reason, "error", err)
 	select {
@@ -110,7 +111,7 @@ func (c *consumer) attend(shift context.Context, bounds control.Bounds) {
 
 // dismiss tells the consumer why its stream ended, if it can still be told, and
 // returns the reason. The code is never 1000, which stops common clients for good.
-func (c *consumer) dismiss(shift context.Context, cause error) (reason string) {
+func (c *consumer) dismiss(stream, shift context.Context, cause error) (reason string) {
 	var named *streamError
 	switch {
 	case errors.As(cause, &named):
@@ -120,6 +121,9 @@ func (c *consumer) dismiss(shift context.Context, cause error) (reason string) {
 	case shift.Err() != nil:
 		_ = c.socket.SendClose(ws.StatusGoingAway, context.Cause(shift).Error())
 		return "GoingAway"
+	case errors.Is(context.Cause(stream), errCrowded):
+		_ = c.socket.SendClose(ws.StatusGoingAway, errCrowded.Error())
+		return "Crowded"
 	case errors.Is(cause, errUnreadable):
 		c.edge.config.Log.Warn("a consumer was closed", "cursor", c.position.Load(), "error", cause)
 		_ = c.socket.SendClose(ws.StatusInternalServerError, errUnreadable.Error())

@@ -210,7 +210,7 @@ func TestWhatAClientSendsIsBounded(t *testing.T) {
 	polite := e.connect(t, "", 0)
 	polite.send(ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
 	polite.expectClose(polite.frame(), ws.StatusNormalClosure)
-	require.Eventually(t, func() bool { n, _ := e.Vitals(); return n == 0 }, deadline, poll)
+	require.Eventually(t, func() bool { return e.Audience().Consumers == 0 }, deadline, poll)
 }
 
 // It measures the heap, so it does not run in parallel with other tests.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"driftwood.example/driftwood/internal/edge/pace"
 )
 
 const (
@@ -24,12 +26,13 @@ type timing struct {
 	owedSince time.Time // zero at the head
 	busySince time.Time // zero between writes
 	delay     time.Duration
+	slip      pace.Slip
 }
 
 func (t *timing) atHead() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.wasLive, t.inHistory, t.owedSince = true, false, time.Time{}
+	t.wasLive, t.inHistory, t.owedSince, t.slip = true, false, time.Time{}, 0
 }
 
 // writing takes when the edge learnt of the first event, or zero for history.
@@ -53,6 +56,23 @@ func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
 	}
 }
 
+// slipped takes the arguments of Slip.After, and returns the slip so far.
+func (t *timing) slipped(waited, passed time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.slip = t.slip.After(waited, passed)
+	return time.Duration(t.slip)
+}
+
+// standing is how a consumer is getting on.
+type standing uint8
+
+const (
+	keepingUp standing = iota // or catching up
+	fallingBehind
+	stalled
+)
+
 // census sums up the consumers over one period.
 type census struct {
 	live, late, laggards, stalled int
@@ -60,7 +80,7 @@ type census struct {
 }
 
 // count adds a consumer, and starts its next period.
-func (c *census) count(t *timing, now time.Time) {
+func (c *census) count(t *timing, now time.Time) standing {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delay := t.delay
@@ -68,20 +88,25 @@ func (c *census) count(t *timing, now time.Time) {
 	older := func(since time.Time, age time.Duration) bool { return !since.IsZero() && now.Sub(since) > age }
 	if older(t.busySince, stalledAfter) {
 		c.stalled++
-		return
+		return stalled
 	}
 	if t.inHistory {
 		c.laggards++
 	}
-	if !t.wasLive || older(t.owedSince, notLiveAfter) {
-		return
+	if t.wasLive && !older(t.owedSince, notLiveAfter) {
+		c.live++
+		if older(t.owedSince, lateAfter) {
+			c.late++
+			return fallingBehind
+		}
+		if delay > 0 {
+			c.delays = append(c.delays, delay)
+		}
 	}
-	c.live++
-	if older(t.owedSince, lateAfter) {
-		c.late++
-	} else if delay > 0 {
-		c.delays = append(c.delays, delay)
+	if time.Duration(t.slip) > lateAfter {
+		return fallingBehind
 	}
+	return keepingUp
 }
 
 func (c *census) mostlyLate() bool { return 2*c.late > c.live }

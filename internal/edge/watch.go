@@ -1,12 +1,15 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/edge/feed"
 	"driftwood.example/driftwood/internal/edge/pace"
 )
@@ -31,6 +34,7 @@ var (
 	errStopping = errors.New("the node is stopping")
 	errNoLeader = errors.New("the node is cut off from the cluster's leader")
 	errCutOff   = errors.New("the node cannot keep up with the head of the feed")
+	errCrowded  = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
 )
 
 // watcher is the state of Run's goroutine.
@@ -38,6 +42,7 @@ type watcher struct {
 	*Edge
 	failures int
 	budget   pace.Budget
+	shedder  pace.Shedder
 	balanced time.Time
 	appended int64
 }
@@ -63,16 +68,28 @@ func (w *watcher) check(now time.Time) {
 	}
 	w.setHealth(problem, w.failures >= limit)
 	if now.Sub(w.balanced) >= balanceInterval {
-		w.balance(now, status)
+		w.balance(now, status, pulse.EdgeShare)
 	}
 }
 
 // balance divides the edge between live consumers and laggards.
-func (w *watcher) balance(now time.Time, status feed.Status) {
+func (w *watcher) balance(now time.Time, status feed.Status, share int) {
 	var all census
-	for _, c := range w.roster.streaming() {
-		all.count(&c.timing, now)
+	var behind []*consumer
+	consumers, needed := w.roster.streaming(), status.Span.Last
+	for _, c := range consumers {
+		standing := all.count(&c.timing, now)
+		if position := c.position.Load(); standing != stalled && position >= status.Span.After {
+			needed = min(needed, position)
+		}
+		if standing == fallingBehind {
+			behind = append(behind, c)
+		}
 	}
+	// A consumer that left the ring would have to be fed by the stores, just when it is short of time.
+	w.feed.Keep(needed, w.config.SpareBytes)
+	reading := len(consumers) - all.stalled
+	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, share))
 	seconds, children := now.Sub(w.balanced).Seconds(), int(w.children.Load())
 	load := pace.Load{
 		Live:        all.live + children,
@@ -85,8 +102,20 @@ func (w *watcher) balance(now time.Time, status feed.Status) {
 	allowed := w.budget.Observe(load)
 	w.historyRate.SetLimit(rate.Limit(allowed))
 	w.offHead.Store(int64(all.stalled + all.laggards))
-	w.lagging.Store(status.Behind > feedLagging || all.mostlyLate())
+	w.vitals.Store(&control.Audience{Live: all.live, Late: all.late, Lagging: status.Behind > feedLagging || all.mostlyLate()})
 	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
+}
+
+// shed closes up to surplus of the consumers that are falling behind, the newest first.
+func (w *watcher) shed(behind []*consumer, surplus int) {
+	if surplus = min(surplus, len(behind)); surplus == 0 {
+		return
+	}
+	w.config.Log.Info("closing some consumers, so that they move", "consumers", surplus, "cause", errCrowded)
+	slices.SortFunc(behind, func(a, b *consumer) int { return cmp.Compare(b.id, a.id) })
+	for _, c := range behind[:surplus] {
+		c.end(errCrowded)
+	}
 }
 
 // payForHistory waits until the budget covers bytes that have been read.

@@ -88,8 +88,8 @@ func (b *backlog) run(ctx context.Context, leader *control.Client) error {
 	}
 }
 
-// Draining reports that the node uses all the backlog credit that it is given.
-func (in *Ingest) Draining() bool {
+// CreditUsed reports that the node uses all the backlog credit that it is given.
+func (in *Ingest) CreditUsed() bool {
 	s := in.current.Load()
 	return s != nil && s.backlog.limited.Load() && s.backlog.usedUp.Load()
 }

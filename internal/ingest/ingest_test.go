@@ -204,12 +204,12 @@ func TestBacklogWaitsForCreditAndLiveEventsDoNot(t *testing.T) {
 	c.await("the host is reported as behind", func() bool { return c.reports[behind.id].Behind })
 	progress, _ := c.ingest.Progress(behind.id)
 	require.Less(t, progress.Read, int64(100))
-	c.await("the node says that it uses its credit", c.ingest.Draining)
+	c.await("the node says that it uses its credit", c.ingest.CreditUsed)
 
 	c.locked(func() { c.backlogRate = 0 })
 	requireChain(t, behind.awaitCursor(0, 200), a)
 	c.locked(func() { c.backlogRate = 1000 })
-	c.await("unused credit is not asked for", func() bool { return c.ingest.current.Load().backlog.limited.Load() && !c.ingest.Draining() })
+	c.await("unused credit is not asked for", func() bool { return c.ingest.current.Load().backlog.limited.Load() && !c.ingest.CreditUsed() })
 }
 
 func TestWhatAnEarlierReaderClaimedNeedsNoCredit(t *testing.T) {

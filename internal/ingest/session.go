@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/extent"
+	"driftwood.example/driftwood/internal/machine"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/wait"
 )
@@ -31,7 +32,7 @@ type session struct {
 func newSession(in *Ingest, id model.Session) *session {
 	return &session{
 		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
+		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(machine.Cores()),
 	}
 }
 

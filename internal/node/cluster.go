@@ -203,9 +203,9 @@ func (n *Node) heartbeat() control.Heartbeat {
 			beat.Vitals.DiskFree = min(usage.DiskFree, max(n.MaxDisk-usage.Stored, 0))
 		}
 	}
-	beat.Vitals.Draining = n.ingest != nil && n.ingest.Draining()
+	beat.Vitals.CreditUsed = n.ingest != nil && n.ingest.CreditUsed()
 	if n.edge != nil {
-		beat.Vitals.Consumers, beat.Vitals.Lagging = n.edge.Vitals()
+		beat.Vitals.Audience = n.edge.Audience()
 	}
 	return beat
 }

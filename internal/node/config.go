@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"driftwood.example/driftwood/internal/machine"
 	"driftwood.example/driftwood/internal/model"
 )
 
@@ -42,6 +43,15 @@ type Config struct {
 	Retention time.Duration
 	MaxDisk   int64
 	FirstSeq  model.Seq
+}
+
+// edgeSpare is what an edge may take for consumers that fall behind, unless the operator has sized its memory.
+func (c *Config) edgeSpare() int64 {
+	memory, err := machine.Memory()
+	if c.EdgeCache > 0 || err != nil {
+		return 0
+	}
+	return int64(min(memory/8, 2<<30))
 }
 
 // extentAge is how long an extent is written to. Data outlives the retention by up to this much.

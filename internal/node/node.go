@@ -121,7 +121,8 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
-			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, TrustedProxies: n.TrustedProxies, CacheBytes: n.EdgeCache,
+			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, TrustedProxies: n.TrustedProxies,
+			CacheBytes: n.EdgeCache, SpareBytes: n.edgeSpare(),
 		})
 	}
 	if n.Roles.Has(model.Ingest) {

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +19,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/machine"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
 	"driftwood.example/driftwood/internal/repair/policy"
@@ -83,13 +83,12 @@ type history struct {
 
 // New returns a Repairer that watches no host yet.
 func New(config Config) *Repairer {
-	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // the program runs more threads than cores
 	r := &Repairer{
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches),
-		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*cores), exportBurst),
+		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*machine.Cores()), exportBurst),
 		hosts:      map[model.HostID]*host{},
 	}
 	r.histories, _ = lru.New[string, history](histories) // fails only for a size below 1

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSpareThreadsDoNotRaiseTheExportRate(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU() + 2))
-	require.EqualValues(t, exportRatePerCore*runtime.NumCPU(), New(Config{}).exportRate.Limit())
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores + 2))
+	require.EqualValues(t, exportRatePerCore*cores, New(Config{}).exportRate.Limit())
 }

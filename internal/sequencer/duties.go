@@ -168,14 +168,15 @@ func (o *office) grantCredit() func() error {
 	head, at := o.state.Summary().Bounds.Head, time.Now()
 	return func() error {
 		summary := o.state.Summary()
-		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds()}
+		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds(), Edges: summary.View.Taking(model.Edge)}
 		for _, n := range summary.View.Nodes {
 			if vitals := o.contacts.vitals(n.ID); !n.Down {
-				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.Draining
-				traffic.Consumers = max(traffic.Consumers, vitals.Consumers)
+				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.CreditUsed
+				traffic.Consumers, traffic.Live, traffic.Late = traffic.Consumers+vitals.Consumers, traffic.Live+vitals.Live, traffic.Late+vitals.Late
 			}
 		}
 		credit = credit.Next(traffic)
+		o.edgeShare.Store(int64(traffic.Share()))
 		head, at = summary.Bounds.Head, time.Now()
 		o.backlogRate.Store(new(float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1))))
 		return nil

@@ -30,6 +30,7 @@ type office struct {
 	reports      hostReports
 	recentStatus recentStatus
 	backlogRate  atomic.Pointer[float64]
+	edgeShare    atomic.Int64
 }
 
 func (s *Service) lead(ctx context.Context, term *consensus.Term) {

@@ -145,7 +145,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 	}
 	if o := s.office.Load(); o != nil && o.ctx.Err() == nil {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
-		pulse.Formed, pulse.BacklogRate = summary.Formed, *o.backlogRate.Load()
+		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare = summary.Formed, *o.backlogRate.Load(), int(o.edgeShare.Load())
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
 	}
 	return pulse

@@ -62,6 +62,22 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 	})
 }
 
+func TestRingGrowsForANeededEventOnlyWithinItsSpareBytes(t *testing.T) {
+	ring, last := NewRing(0, 2500), model.Seq(0)
+	oldestAfter := func(blocks int) model.Seq {
+		for range blocks {
+			require.True(t, ring.Append(&Block{After: last, Last: last + 10, Data: make([]byte, 1000)}))
+			last += 10
+		}
+		return ring.Span().After
+	}
+	ring.Keep(15, 4000)
+	require.EqualValues(t, 10, oldestAfter(6))
+	require.EqualValues(t, 30, oldestAfter(2))
+	ring.Keep(80, 4000)
+	require.EqualValues(t, 70, oldestAfter(1))
+}
+
 func TestRingKeepsTheNewestBlocksWithoutGaps(t *testing.T) {
 	block := func(after, last model.Seq) *Block { return &Block{After: after, Last: last, Data: make([]byte, 1000)} }
 	ring := NewRing(10, 2500)
@@ -73,6 +89,6 @@ func TestRingKeepsTheNewestBlocksWithoutGaps(t *testing.T) {
 	require.True(t, ring.Append(block(20, 30)))
 	require.True(t, ring.Append(block(30, 40)))
 	span, later := ring.Scan(19, func(*Block) bool { t.Error("a reader behind the ring was given a block"); return false })
-	require.Equal(t, Span{After: 20, Last: 40, Appended: 3000}, span)
+	require.Equal(t, Span{After: 20, Last: 40, Appended: 3000, Size: 2256}, span)
 	require.Nil(t, later)
 }

@@ -15,9 +15,11 @@ type Ring struct {
 
 	mu     sync.RWMutex
 	blocks []*Block
-	size   int64
 	span   Span
 	grown  chan struct{}
+	// The blocks above needed are kept beyond the capacity, within spare more bytes.
+	needed model.Seq
+	spare  int64
 }
 
 // Span describes a ring: it holds the events above After, up to Last.
@@ -25,6 +27,7 @@ type Span struct {
 	After, Last model.Seq
 	Time        time.Duration // log time of the newest event; 0 before the first
 	Appended    int64         // bytes of the whole feed, ever
+	Size        int64         // of the blocks held
 }
 
 // NewRing returns an empty ring for the events above after.
@@ -39,6 +42,13 @@ func (r *Ring) Span() Span {
 	return r.span
 }
 
+// Keep lets the ring grow by up to spare bytes, rather than drop an event above after.
+func (r *Ring) Keep(after model.Seq, spare int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.needed, r.spare = after, spare
+}
+
 // Append adds a block that continues the ring, and drops the oldest ones to
 // make room. It reports false, and does nothing, for any other block.
 func (r *Ring) Append(b *Block) bool {
@@ -47,13 +57,13 @@ func (r *Ring) Append(b *Block) bool {
 	if b.After > r.span.Last || b.Last <= r.span.Last {
 		return false
 	}
-	r.blocks, r.size = append(r.blocks, b), r.size+b.Size()
+	r.blocks, r.span.Size = append(r.blocks, b), r.span.Size+b.Size()
 	r.span.Last, r.span.Appended = b.Last, r.span.Appended+int64(len(b.Data)+b.Omitted)
 	if n := len(b.Events); n > 0 {
 		r.span.Time = b.Events[n-1].Time
 	}
-	for r.size > r.capacity && len(r.blocks) > 1 {
-		r.size, r.span.After = r.size-r.blocks[0].Size(), r.blocks[0].Last
+	for len(r.blocks) > 1 && r.span.Size > r.capacity && (r.blocks[0].Last <= r.needed || r.span.Size > r.capacity+r.spare) {
+		r.span.Size, r.span.After = r.span.Size-r.blocks[0].Size(), r.blocks[0].Last
 		r.blocks[0], r.blocks = nil, r.blocks[1:]
 	}
 	close(r.grown)

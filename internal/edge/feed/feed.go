@@ -107,6 +107,15 @@ func (f *Feed) Check(now time.Time) Status {
 	return f.run.status()
 }
 
+// Keep is the ring's Keep. An idle feed ignores it.
+func (f *Feed) Keep(after model.Seq, spare int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.run != nil {
+		f.run.ring.Keep(after, spare)
+	}
+}
+
 // Close stops the feed. Call it once every reader is closed.
 func (f *Feed) Close() {
 	f.mu.Lock()

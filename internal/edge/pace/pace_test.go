@@ -23,6 +23,32 @@ func TestSlipCountsOnlyTheSocket(t *testing.T) {
 	require.Equal(t, Slip(time.Second), slip.After(time.Second, 4*time.Second))
 }
 
+func TestShedder(t *testing.T) {
+	var s Shedder
+	now := time.Unix(0, 0)
+	// during returns when consumers were closed, counted from its start.
+	during := func(length time.Duration, overloaded bool, consumers, share int) (moments []time.Duration) {
+		for start := now; now.Sub(start) < length; now = now.Add(100 * time.Millisecond) {
+			if surplus := s.Surplus(now, overloaded, consumers, share); surplus > 0 {
+				require.Equal(t, consumers-share, surplus)
+				moments = append(moments, now.Sub(start))
+			}
+		}
+		return moments
+	}
+	require.Empty(t, during(time.Minute, false, 100, 10), "a crowd that keeps up")
+	require.Empty(t, during(time.Minute, true, 10, 10), "no other edge is better off")
+	require.Empty(t, during(time.Minute, true, 10, 0), "the share is unknown")
+	require.Empty(t, during(200*time.Millisecond, true, 100, 10), "a hiccup")
+	during(time.Second, false, 100, 10)
+	const ms = time.Millisecond
+	require.Equal(t, []time.Duration{300 * ms, 1300 * ms, 3300 * ms, 7300 * ms}, during(10*time.Second, true, 100, 10))
+	during(time.Hour, true, 100, 10)
+	require.Len(t, during(time.Hour, true, 100, 10), 12, "those who keep coming back are seldom disturbed")
+	during(time.Hour, false, 10, 10)
+	require.Len(t, during(2*time.Second, true, 100, 10), 2, "a new overload is met quickly")
+}
+
 func TestLag(t *testing.T) {
 	var lag Lag
 	for _, step := range []struct{ at, head, position, behind, stuck int64 }{

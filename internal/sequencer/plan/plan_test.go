@@ -162,6 +162,28 @@ func TestBeforeACrowdCreditGrowsOnlyWhileItIsUsed(t *testing.T) {
 	require.EqualValues(t, creditFloor, after(60, false))
 }
 
+func TestTheFloorSinksAsMoreOfACrowdIsLate(t *testing.T) {
+	for want, traffic := range map[float64]Traffic{
+		creditFloor: {Live: 10, Late: 10},
+		1800:        {Live: 300, Late: 15},
+		crowdFloor:  {Live: 300, Late: 200},
+	} {
+		traffic.Rate, traffic.Lagging, traffic.Consumers = 8000, true, traffic.Live
+		for _, credit := range []Credit{0, crowdFloor, 50_000} {
+			for range 100 {
+				credit = credit.Next(traffic)
+			}
+			require.InDelta(t, want, float64(credit), 1)
+		}
+	}
+}
+
+func TestAnEdgesShareIsRoundedUp(t *testing.T) {
+	require.Equal(t, 7, Traffic{Edges: 49, Consumers: 300}.Share())
+	require.Equal(t, 300, Traffic{Edges: 1, Consumers: 300}.Share())
+	require.Zero(t, Traffic{}.Share())
+}
+
 func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
 	view := cluster(3, 0)
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}, ReportsDue: time.Second}}

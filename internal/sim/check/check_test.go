@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/record"
+	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
 func TestBrokenHistories(t *testing.T) {
@@ -142,6 +143,22 @@ func TestAShortStallShowsInTheWorstWindow(t *testing.T) {
 	assert.Equal(t, 16, m.All.WorstAt)
 	assert.Equal(t, m.All, m.Small)
 	assert.InDelta(t, 1, m.Delivered, 0.001)
+}
+
+func TestASlowConsumerIsToldFromASlowRelay(t *testing.T) {
+	w := newWorld(t)
+	slow := consumer.NewRecord(consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Name: "slow"}})
+	for i, data := range w.frames() {
+		_, err := slow.Add(data, start+int64(i)*1e6+310_000)
+		require.NoError(t, err)
+	}
+	_, m := w.judge(slow)
+	assertLatency(t, 310*time.Millisecond, m.All.P99)
+	assertLatency(t, 10*time.Millisecond, m.First.P99)
+	assertLatency(t, 300*time.Millisecond, m.Timeline[3].LagP99)
+	assert.Equal(t, "slow", m.Stragglers[0].Name)
+	assertLatency(t, 300*time.Millisecond, m.Stragglers[0].P99)
+	assert.Less(t, time.Duration(m.Stragglers[1].Max), time.Millisecond)
 }
 
 func TestClocksAreCorrected(t *testing.T) {
