@@ -118,10 +118,11 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
-		RingBytes: cacheBytes / 3, Linger: tuning.linger,
+		Hedges: e.metrics.hedges, RingBytes: cacheBytes / 3, Linger: tuning.linger,
 	})
 	e.shift, e.endShift = context.WithCancelCause(context.Background())
 	feed.Relay.Handle(config.Net, e.serveChild)
+	feed.Head.Handle(config.Net, e.feed.ServeHead)
 	return e
 }
 

@@ -84,7 +84,7 @@ func TestRingKeepsTheNewestBlocksWithoutGaps(t *testing.T) {
 	_, later := ring.Scan(10, nil)
 	require.False(t, ring.Append(block(11, 20)), "a gap")
 	require.True(t, ring.Append(block(5, 20)), "an overlap, as a new parent sends")
-	require.False(t, ring.Append(block(10, 20)), "a repeat")
+	require.True(t, ring.Append(block(10, 20)), "a repeat, as the slower of two parents sends")
 	<-later
 	require.True(t, ring.Append(block(20, 30)))
 	require.True(t, ring.Append(block(30, 40)))

@@ -50,12 +50,12 @@ func (r *Ring) Keep(after model.Seq, spare int64) {
 }
 
 // Append adds a block that continues the ring, and drops the oldest ones to
-// make room. It reports false, and does nothing, for any other block.
+// make room. It ignores a repeat, and reports false for a block that would leave a gap.
 func (r *Ring) Append(b *Block) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if b.After > r.span.Last || b.Last <= r.span.Last {
-		return false
+		return b.After <= r.span.Last
 	}
 	r.blocks, r.span.Size = append(r.blocks, b), r.span.Size+b.Size()
 	r.span.Last, r.span.Appended = b.Last, r.span.Appended+int64(len(b.Data)+b.Omitted)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"driftwood.example/driftwood/internal/edge/assemble"
 	"driftwood.example/driftwood/internal/edge/block"
 	"driftwood.example/driftwood/internal/edge/history"
@@ -25,6 +27,7 @@ type Config struct {
 	Assembler *assemble.Assembler
 	History   *history.Cache
 	Log       *slog.Logger
+	Hedges    prometheus.Counter
 	RingBytes int64
 	// Linger is how long the feed goes on without readers, in case they return.
 	Linger time.Duration
@@ -59,9 +62,10 @@ func (f *Feed) Join(head model.Seq, cover model.Cover) *Reader {
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, demand: f.demand}
+		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, sent: head, demand: f.demand}
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
+		f.runs.Go(func() { r.watchStandby(ctx) })
 	}
 	f.count(cover, 1)
 	return &Reader{feed: f, run: f.run, cover: cover}

@@ -29,16 +29,19 @@ type run struct {
 	demand func() (model.Cover, bool)
 
 	// Only follow's goroutine uses these.
-	route  tree.Route
-	view   *model.View
-	lag    pace.Lag
-	cover  model.Cover // what is asked of the source
-	needed time.Time   // when the readers last needed all of cover
+	route tree.Route
+	view  *model.View
+	// lag is the ring's. The source is judged by its own, which a hedge does not hide.
+	lag, sourceLag pace.Lag
+	cover          model.Cover // what is asked of the source
+	needed         time.Time   // when the readers last needed all of cover
 
 	mu      sync.Mutex
 	state   Status
 	heard   time.Time
 	reached model.Seq
+	sent    model.Seq // how far the source has come
+	standby standby
 }
 
 func (r *run) status() Status {
@@ -75,6 +78,9 @@ func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan ti
 	defer cancel()
 	ended := make(chan error, 1)
 	request := Request{After: r.ring.Span().Last, Cover: r.cover}
+	r.mu.Lock()
+	r.sent = request.After
+	r.mu.Unlock()
 	go func() {
 		if source == tree.Stores {
 			ended <- r.Assembler.Follow(ctx, request.After, request.Cover, r.apply)
@@ -106,8 +112,9 @@ func (r *run) watch() (rerouted bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.state.Behind, r.state.Stuck = r.lag.Observe(now, pulse.Bounds.Head, max(r.reached, r.ring.Span().Last))
-	rerouted = r.route.Observe(now, r.heard, r.state.Behind) || rerouted
-	r.state.Source = r.route.Source()
+	behind, _ := r.sourceLag.Observe(now, pulse.Bounds.Head, max(r.reached, r.sent))
+	rerouted = r.route.Observe(now, r.heard, behind) || rerouted
+	r.state.Source, r.standby = r.route.Source(), standby{r.route.Standby(), r.cover}
 	return rerouted
 }
 
@@ -123,16 +130,33 @@ func (r *run) refit(now time.Time) bool {
 	return !enough || spare
 }
 
+// apply takes an update from the source.
 func (r *run) apply(update *assemble.Update) error {
-	for _, b := range update.Blocks {
-		if !r.ring.Append(b) {
-			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, r.ring.Span().Last)
-		}
+	if err := r.append(update.Blocks); err != nil {
+		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard, r.reached = time.Now(), max(r.reached, update.Reached)
+	if n := len(update.Blocks); n > 0 {
+		r.sent = update.Blocks[n-1].Last
+	}
 	return nil
+}
+
+func (r *run) append(blocks []*block.Block) error {
+	for _, b := range blocks {
+		if !r.ring.Append(b) {
+			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, r.ring.Span().Last)
+		}
+	}
+	return nil
+}
+
+func (r *run) progress() (_ standby, sent model.Seq) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.standby, r.sent
 }
 
 func (r *run) reachedHead() model.Seq {

@@ -29,6 +29,8 @@ const Stores Source = ""
 type Place struct {
 	Depth   int      // 0 for an edge that assembles
 	Sources []Source // best first; never empty
+	// Peer is, for a root, the next root. It is no source, so it makes no cycle.
+	Peer Source
 }
 
 // PlaceOf lays the edges out level by level, in the order of their ids. Every
@@ -39,10 +41,12 @@ type Place struct {
 // top that needs little assembles it itself, or the roots' links would have to
 // carry all the shards of those below them.
 func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
-	var before []Source
+	var before, after []Source
 	for _, n := range view.Nodes {
 		if n.ID < self && n.Takes(model.Edge) {
 			before = append(before, Source(n.Addr))
+		} else if n.ID > self && n.Takes(model.Edge) && len(before)+len(after) < Roots-1 {
+			after = append(after, Source(n.Addr))
 		}
 	}
 	var above []Source // the level above ours
@@ -51,7 +55,11 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
-		return Place{Sources: []Source{Stores}}
+		place := Place{Sources: []Source{Stores}}
+		if peers := append(after, before...); depth == 0 && len(peers) > 0 {
+			place.Peer = peers[0]
+		}
+		return place
 	}
 	// Neighbours in a level descend from different roots, so a root's trouble
 	// never reaches all three choices. Siblings scatter when their parent fails.

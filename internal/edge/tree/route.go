@@ -31,9 +31,20 @@ type Route struct {
 // Source is the present choice.
 func (r *Route) Source() Source { return r.place.Sources[r.choice] }
 
+// Standby is the edge to hedge with, or Stores if there is none.
+func (r *Route) Standby() Source {
+	for _, source := range slices.Concat(r.place.Sources[r.choice+1:], r.place.Sources[:r.choice]) {
+		if source != Stores {
+			return source
+		}
+	}
+	return r.place.Peer
+}
+
 // Move takes a new place, and reports whether the source changed.
 func (r *Route) Move(place Place, now time.Time) bool {
 	if slices.Equal(place.Sources, r.place.Sources) {
+		r.place = place
 		return false
 	}
 	changed := r.place.Sources == nil || r.Source() != place.Sources[0]
