@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -60,8 +59,6 @@ type Client struct {
 	plc      *server
 	domains  *lru.Cache[string, *server]
 	webSlots *semaphore.Weighted
-	// seeking is set while a feed looks for "now", and closed after each attempt.
-	seeking atomic.Pointer[chan struct{}]
 }
 
 // New checks the configuration. It makes no request.
@@ -125,15 +122,6 @@ func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error
 }
 
 func (c *Client) resolvePLC(ctx context.Context, did string) (model.Identity, error) {
-	// A change made after this lookup, but before the feed has found its place,
-	// would be in neither.
-	if attempt := c.seeking.Load(); attempt != nil {
-		select {
-		case <-*attempt:
-		case <-ctx.Done():
-			return model.Identity{}, ctx.Err()
-		}
-	}
 	body, err := c.plc.call(ctx, func() ([]byte, error) {
 		return c.trusted.Get(ctx, c.url+"/"+url.PathEscape(did), maxDocument)
 	})

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -107,24 +106,6 @@ func TestSlowWebHostHoldsUpNobodyElse(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, domainLookups, stuck.Load())
 	require.Same(t, client.domain("a.example.com"), client.domain("b.example.com"))
-}
-
-func TestLookupsWaitUntilTheFeedHasItsPlace(t *testing.T) {
-	found := make(chan struct{})
-	client := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/export" {
-			<-found
-		}
-		http.NotFound(w, r)
-	}))
-	follow(t, client, "")
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_, early := client.Resolve(ctx, "did:plc:a")
-	close(found)
-	require.ErrorIs(t, early, context.DeadlineExceeded)
-	_, err := client.Resolve(t.Context(), "did:plc:a")
-	require.NoError(t, err)
 }
 
 func TestEveryTypeOfOperation(t *testing.T) {

@@ -39,9 +39,8 @@ type Feed struct {
 	heard          time.Time
 }
 
-// Follow reads changes after a cursor, or from now if that is "", until ctx
-// ends. It calls emit serially and in order, and emit may block. A feed from now
-// emits its cursor before any Sync returns.
+// Follow reads changes after a cursor, until ctx ends. "" is Before(time.Now()).
+// It calls emit serially and in order, and emit may block.
 //
 // If the cursor is another directory's, or the directory has lost its feed, the
 // place is found again by time, and recent changes are repeated in their order.

@@ -45,13 +45,13 @@ func TestMirrorReadsEachOperationOnce(t *testing.T) {
 	})
 }
 
-func TestNowIsFoundInALongFeedAndSurvivesARestart(t *testing.T) {
+func TestEndIsFoundInALongFeedAndSurvivesARestart(t *testing.T) {
 	const ops = 100_000_123
 	eachKind(t, ops, func(t *testing.T, feed *fakeFeed, client *Client) {
 		if feed.perMilli > 0 {
 			feed.perMilli, feed.pageCap = 1, 50
 		}
-		first := follow(t, client, "")
+		first := follow(t, client, Before(genesis.AddDate(200, 0, 0)))
 		seen, cursor := first.sync(t)
 		first.stop()
 		require.LessOrEqual(t, len(seen), int(feed.perMilli*overlap.Milliseconds()))

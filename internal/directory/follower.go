@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"hash/crc32"
 	"maps"
-	"math"
 	"time"
 
 	"driftwood.example/driftwood/internal/outbound"
@@ -20,15 +19,25 @@ const (
 	// overlap is read again in a feed that pages by time, where an operation can
 	// appear after one with a later time.
 	overlap = time.Second
-	// rewind is read again when the place is found by time.
+	// rewind is read again when the place is found by time. It covers the
+	// difference between two clocks, and what a cache hides from lookups.
 	rewind = time.Hour
-	now    = math.MaxInt64
 )
 
 // cursor is the stored form of a place. Seqs mean nothing at another directory.
 type cursor struct {
 	Directory uint32 `json:"directory"`
 	place
+}
+
+func (c cursor) encode() string {
+	text, _ := json.Marshal(c) // numbers always encode
+	return string(text)
+}
+
+// Before returns a cursor that lies safely before a moment, at any directory.
+func Before(moment time.Time) string {
+	return cursor{place: place{Millis: moment.UnixMilli()}}.encode()
 }
 
 // follower is the one goroutine that reads the feed. It polls until a stream has
@@ -59,8 +68,7 @@ func newFollower(c *Client, feed *Feed, text string, emit func(Update)) *followe
 	var saved cursor
 	switch {
 	case text == "":
-		f.seekTo = now
-		c.seeking.Store(new(make(chan struct{})))
+		f.seekTo = time.Now().Add(-rewind).UnixMilli()
 	case text == FromStart:
 	case json.Unmarshal([]byte(text), &saved) != nil:
 		c.log.Warn("the directory's cursor is unreadable; reading its feed from the start", "cursor", text)
@@ -76,7 +84,6 @@ func (f *follower) directoryID() uint32 { return crc32.ChecksumIEEE([]byte(f.url
 
 func (f *follower) run(ctx context.Context) {
 	defer f.trusted.CloseIdle()
-	defer f.releaseLookups(nil)
 	timer := time.NewTimer(0)
 	for {
 		var arrivals <-chan arrival
@@ -158,22 +165,11 @@ func (f *follower) findPlace(ctx context.Context) error {
 	}
 	at, err := f.seek(ctx, f.seekTo)
 	if err != nil {
-		if f.seekTo == now {
-			f.releaseLookups(new(make(chan struct{})))
-		}
 		return err
 	}
 	f.at, f.seekTo = at, 0
 	f.publish(nil)
-	f.releaseLookups(nil)
 	return nil
-}
-
-// releaseLookups lets waiting lookups go on, and gives later ones next to wait for.
-func (f *follower) releaseLookups(next *chan struct{}) {
-	if attempt := f.seeking.Swap(next); attempt != nil {
-		close(*attempt)
-	}
 }
 
 // catchUp polls until the directory has no more.
@@ -236,7 +232,6 @@ func (f *follower) apply(entries []entry) {
 }
 
 func (f *follower) publish(changes []Change) {
-	text, _ := json.Marshal(cursor{f.directoryID(), f.at}) // numbers always encode
 	f.feed.hear()
-	f.emit(Update{Changes: changes, Cursor: string(text)})
+	f.emit(Update{Changes: changes, Cursor: cursor{f.directoryID(), f.at}.encode()})
 }

@@ -21,6 +21,7 @@ type fakeDirectory struct {
 	feed      []string
 	documents map[string][]byte
 	down      bool
+	feedDown  bool
 	pollDelay time.Duration
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
@@ -57,7 +58,7 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	status, body, wait := http.StatusOK, []byte(nil), func() {}
 	d.do(func() {
 		switch document := d.documents[r.URL.Path[1:]]; {
-		case d.down:
+		case d.down, d.feedDown && r.URL.Path == "/export":
 			status = http.StatusServiceUnavailable
 		case r.URL.Path == "/export":
 			after, _ := strconv.Atoi(r.FormValue("after"))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
@@ -39,7 +38,7 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	require.Equal(t, model.Sequenced, <-r.send())
 	require.Contains(t, r.pulse().DirectoryProblem, "503")
 	require.False(t, r.pulse().Held)
-	_, err := try(r, control.Lookup, atptest.NewAccount("bob").DID)
+	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 
 	r.directory.do(func() { r.directory.down = false })
@@ -95,7 +94,7 @@ func TestOwnStallIsNoOutage(t *testing.T) {
 
 func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
 	r := newRig(t, Config{})
-	bob, feed := atptest.NewAccount("bob"), r.office.Load().fence.feed
+	feed := r.office.Load().fence.feed
 	r.directory.cache(bob, oldHost)
 	r.directory.do(func() {
 		r.directory.beforeAnswer = sync.OnceFunc(func() {

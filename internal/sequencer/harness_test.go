@@ -48,7 +48,9 @@ type rig struct {
 }
 
 // newRig starts with alice known at the old host.
-func newRig(t *testing.T, config Config) *rig {
+func newRig(t *testing.T, config Config) *rig { return newRigWith(t, config, func(*fakeDirectory) {}) }
+
+func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *rig {
 	t.Parallel()
 	r := &rig{t: t, config: config, directory: newFakeDirectory(t), storeDisk: vfs.NewMem()}
 	r.config.Self = model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Retention: time.Hour}
@@ -61,6 +63,7 @@ func newRig(t *testing.T, config Config) *rig {
 		}
 		return nil
 	}))
+	beforeStart(r.directory)
 	r.start()
 	t.Cleanup(func() { r.stop() })
 	r.directory.cache(alice, oldHost)

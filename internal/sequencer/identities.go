@@ -2,12 +2,12 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/control"
@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// For this long the change feed's word outranks a lookup, which a cache may answer.
-	feedTrust     = time.Minute
-	recentChanges = 1 << 16
 	// installDelay lets lookups share an entry.
 	installDelay = time.Millisecond
 	// backlogPage is more changes than the live feed brings at once.
@@ -39,15 +36,10 @@ type identities struct {
 	heldUp atomic.Bool // the feed waits for the log
 
 	mu        sync.Mutex
-	recent    *simplelru.LRU[string, fedIdentity]
+	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup
 	unsent    *install
 	backlogAt time.Time // when the feed last brought a backlog
-}
-
-type fedIdentity struct {
-	identity model.Identity
-	at       time.Time
 }
 
 // lookup is one request to the directory, shared by all who ask meanwhile.
@@ -66,14 +58,17 @@ type install struct {
 }
 
 func newIdentities(o *office) *identities {
-	recent, _ := simplelru.NewLRU[string, fedIdentity](recentChanges, nil) // fails only for a size below 1
-	return &identities{o: o, recent: recent, lookups: map[string]*lookup{}}
+	return &identities{o: o, unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 }
 
 func (ids *identities) follow() *directory.Feed {
 	cursor := ids.o.state.Summary().DirectoryCursor
-	if cursor == "" && ids.o.MirrorDirectory {
-		cursor = directory.FromStart
+	if cursor == "" {
+		if cursor = directory.Before(time.Now()); ids.o.MirrorDirectory {
+			cursor = directory.FromStart
+		}
+		// It goes ahead of every lookup's answer, so that no later leader starts later.
+		ids.absorb(directory.Update{Cursor: cursor})
 	}
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
@@ -89,6 +84,7 @@ func (ids *identities) follow() *directory.Feed {
 		go func() {
 			defer room.Release(weight)
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
+			ids.applied(update)
 		}()
 	})
 }
@@ -96,13 +92,13 @@ func (ids *identities) follow() *directory.Feed {
 func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	now := time.Now()
 	if len(update.Changes) >= backlogPage {
-		ids.backlogAt = now
+		ids.backlogAt = time.Now()
 	}
 	group := ids.group()
-	for _, c := range update.Changes {
-		ids.recent.Add(c.DID, fedIdentity{c.Identity, now})
+	for i := range update.Changes {
+		c := &update.Changes[i]
+		ids.unapplied[c.DID] = &c.Identity
 		if l := ids.lookups[c.DID]; l != nil {
 			l.fed = &c.Identity
 		}
@@ -110,6 +106,16 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	}
 	ids.flush(update.Cursor)
 	return group.proposal
+}
+
+func (ids *identities) applied(update directory.Update) {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	for i := range update.Changes {
+		if c := &update.Changes[i]; ids.unapplied[c.DID] == &c.Identity {
+			delete(ids.unapplied, c.DID)
+		}
+	}
 }
 
 // inBacklog reports whether the feed is late for having much to bring, or for
@@ -180,26 +186,33 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	return identity, readErr
 }
 
+// ask lets the change feed's recent word outrank a lookup, which a cache may answer.
 func (ids *identities) ask(did string) (model.Identity, error) {
-	if fed := ids.lastFed(did); time.Since(fed.at).Abs() < feedTrust && !ids.o.fence.inOutage() {
-		return fed.identity, nil
+	fed, err := ids.latelyFed(did)
+	if err != nil {
+		return model.Identity{}, err
+	}
+	if fed != nil && !ids.o.fence.inOutage() {
+		return *fed, nil
 	}
 	ids.o.metrics.lookups.Inc()
 	ctx, cancel := context.WithTimeout(ids.o.ctx, lookupTimeout)
 	defer cancel()
-	return ids.o.Directory.Resolve(ctx, did)
+	identity, err := ids.o.Directory.Resolve(ctx, did)
+	if err == nil && fed != nil && identity != *fed {
+		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
+	}
+	return identity, err
 }
 
-// lastFed is the feed's last word on a DID: to this leader or, if the account is known, to an earlier one.
-func (ids *identities) lastFed(did string) fedIdentity {
+func (ids *identities) latelyFed(did string) (*model.Identity, error) {
 	ids.mu.Lock()
-	fed, ok := ids.recent.Peek(did)
+	fed := ids.unapplied[did]
 	ids.mu.Unlock()
-	if ok {
-		return fed
+	if fed != nil {
+		return fed, nil
 	}
-	stored, _ := ids.o.state.Accounts([]string{did}) // the caller reads it again, and reports a failure
-	return fedIdentity{stored[0].Identity, stored[0].Fed}
+	return ids.o.state.LatelyFed(did)
 }
 
 // isNews reports whether an answer is worth an entry.

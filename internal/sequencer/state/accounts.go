@@ -36,7 +36,7 @@ func (a *account) status() model.Status {
 
 func (a *account) export(did string) model.Account {
 	return model.Account{
-		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Fed: unixOrZero(a.Fed), Head: a.Head,
+		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed:    model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
 		HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
@@ -114,6 +114,9 @@ func (m *Machine) installIdentities(ids *Identities) {
 		m.totals.DirectoryCursor = ids.Cursor
 	}
 	for _, change := range ids.Changes {
+		if change.Fed {
+			m.noteFed(&change)
+		}
 		a := m.account(change.DID)
 		if a.Resolved == 0 && (!change.Create || !change.Identity.Exists()) {
 			continue
@@ -121,9 +124,6 @@ func (m *Machine) installIdentities(ids *Identities) {
 		moved := a.Identity.Host != change.Identity.Host
 		m.change(a)
 		a.Identity, a.Resolved = change.Identity, m.at.Unix()
-		if change.Fed {
-			a.Fed = a.Resolved
-		}
 		if moved && (a.Home != 0 || a.relayed()) {
 			m.followMove(a)
 		}

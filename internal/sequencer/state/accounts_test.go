@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,6 +10,31 @@ import (
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
+
+func TestFeedsWordOnAnyDIDIsKeptForAMinuteOrTwo(t *testing.T) {
+	r := newRig(t)
+	feed := func(identity model.Identity) {
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, Fed: true}}}})
+	}
+	expectAfter := func(elapsed time.Duration, want *model.Identity) {
+		r.must(Command{Tick: &Tick{Elapsed: elapsed}})
+		for range 2 {
+			got, err := r.LatelyFed("did:plc:x")
+			require.NoError(t, err)
+			require.Equal(t, want, got)
+			require.NoError(t, r.flush())
+		}
+	}
+	expectAfter(fedPeriod-1, nil)
+	moved := model.Identity{Host: "c.example.com", Key: key1}
+	feed(moved)
+	expectAfter(fedPeriod, &moved)
+	feed(model.Identity{})
+	expectAfter(0, &model.Identity{})
+	expectAfter(fedPeriod, &model.Identity{})
+	expectAfter(1, nil)
+	require.NotContains(t, string(image(t, r.Machine)), "did:plc:x")
+}
 
 func TestChainingCommitsAreSequencedOnceAndMarkNothing(t *testing.T) {
 	r := newRig(t)

@@ -27,10 +27,11 @@ type dirtyRows struct {
 	policy             bool
 }
 
-// unflushed holds the account rows that the store lacks. The cache may have let them go.
+// unflushed holds rows that the store lacks, for those who read without the machine's lock.
 type unflushed struct {
 	sync.RWMutex
-	rows map[string][]byte // by DID; changed only under the machine's lock as well
+	rows map[string][]byte // accounts by DID, which the cache may have let go; changed only under the machine's lock as well
+	fed  map[string][]byte // by key
 }
 
 func (u *unflushed) get(did string) []byte {
@@ -60,6 +61,7 @@ func (m *Machine) endWrite() error {
 	m.unflushed.Lock()
 	defer m.unflushed.Unlock()
 	m.unflushed.rows = make(map[string][]byte, len(m.unflushed.rows))
+	clear(m.unflushed.fed)
 	return nil
 }
 

@@ -82,6 +82,7 @@ func (m *Machine) sealOrder(chunk *Chunk) error {
 
 func (m *Machine) tick(t *Tick) {
 	m.totals.Now += t.Elapsed
+	m.expireFed(m.totals.Now - t.Elapsed)
 	if t.Trim > m.totals.Trimmed {
 		m.check(eachRow(m.write.Reader, chunkTable.key(), number(uint64(m.totals.Trimmed)), func(_ []byte, chunk *Chunk) bool {
 			if chunk.Last <= t.Trim {

@@ -20,7 +20,8 @@ func (a *account) pack(p *codec.Packer) {
 	p.Text(&a.Identity.Host)
 	p.Fixed(a.Identity.Key[:])
 	codec.Number(p, &a.Resolved)
-	codec.Number(p, &a.Fed)
+	var unused int64 // format 1 has a place for it
+	codec.Number(p, &unused)
 	codec.Number(p, &a.Home)
 	a.Head.Pack(p)
 	a.LastCommit.pack(p)
