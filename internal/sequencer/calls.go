@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/control"
@@ -64,19 +63,6 @@ func (o *office) beginSession(ctx context.Context, node *model.NodeID) (*model.S
 	return &result.Session, nil
 }
 
-func (o *office) openExtent(ctx context.Context, r *control.ExtentRequest) (*model.Extent, error) {
-	open, _ := o.state.Extents(func(e *model.Extent) bool { return !e.Sealed })
-	stores := o.stores().NewExtent(r.Node, r.Avoid, open)
-	if stores == nil {
-		return nil, control.ErrNoStores
-	}
-	result, err := o.commit(ctx, &state.Command{OpenExtent: &state.OpenExtent{Node: r.Node, Session: r.Session, Stores: stores}})
-	if err != nil {
-		return nil, err
-	}
-	return &result.Extent, nil
-}
-
 func (o *office) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -86,7 +72,9 @@ func (o *office) assignments(ctx context.Context, r *control.AssignmentsRequest)
 		if err != nil || r.Since == 0 || len(reply.Hosts)+len(reply.Gone) > 0 {
 			return reply, err
 		}
-		if o.await(ctx, func(s *state.Summary) bool { return s.HostsVersion != seen.HostsVersion || s.View != seen.View }) != nil {
+		select {
+		case <-seen.HostsOutdated:
+		case <-ctx.Done():
 			return reply, nil
 		}
 	}
@@ -117,22 +105,6 @@ func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account
 		return nil, err
 	}
 	return &result.Account, nil
-}
-
-func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*control.StorePlan, error) {
-	// The store deletes what the plan leaves out, so a deposed leader must not answer.
-	err := o.term.Barrier(ctx)
-	if err == nil && len(r.Whole)+len(r.Lost) > 0 {
-		_, err = o.commit(ctx, &state.Command{Copies: r})
-	}
-	if err != nil {
-		return nil, err
-	}
-	if _, member := o.state.Summary().View.Node(r.Node); !member {
-		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
-	}
-	extents, issued := o.state.Extents(func(e *model.Extent) bool { return e.HeldBy(r.Node) })
-	return &control.StorePlan{Extents: extents, Issued: issued}, nil
 }
 
 func (o *office) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {

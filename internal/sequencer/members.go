@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,9 +51,8 @@ func (o *office) countStatus() *control.ClusterStatus {
 		status.Accounts, status.Marked = status.Accounts+h.Accounts, status.Marked+h.Marked
 		return true
 	})
-	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
-	census := plan.CountCopies(summary.View, extents, summary.Now)
-	status.Extents, status.Bytes = len(extents), census.Bytes
+	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
+	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	for _, n := range summary.View.Nodes {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
@@ -82,19 +80,18 @@ func (o *office) drain(ctx context.Context, change *control.NodeChange) (*contro
 func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, error) {
 	o.membership.Lock()
 	defer o.membership.Unlock()
-	if o.state.Summary().WasRemoved(*id) {
+	summary := o.state.Summary()
+	n, member := summary.View.Node(*id)
+	switch {
+	case summary.WasRemoved(*id):
 		return &control.None{}, nil
-	}
-	status := o.countStatus()
-	i := slices.IndexFunc(status.Nodes, func(n control.NodeStatus) bool { return n.ID == *id })
-	if i < 0 {
+	case !member:
 		return nil, fmt.Errorf("node %s: %w", *id, control.ErrNotFound)
-	}
-	switch n := status.Nodes[i]; {
 	case !n.Draining:
 		return nil, fmt.Errorf("%w: drain %s first", control.ErrUnsafe, n.Addr)
-	case n.Voter || n.Extents > 0 || n.Hosts > 0:
-		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, n.Extents, n.Hosts, n.Voter)
+	}
+	if extents, hosts := o.state.Holdings(*id); n.Voter || extents > 0 || hosts > 0 {
+		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, extents, hosts, n.Voter)
 	}
 	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
 	o.contacts.forget(*id)

@@ -55,7 +55,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{watchInterval, o.watchNodes()},
 		{watchInterval, o.placeHosts()},
 		{voterInterval, o.seatVoters},
-		{repairInterval, o.placeCopies},
+		{repairInterval, o.watchCopies()},
 		{creditInterval, o.grantCredit()},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.order.trim},

@@ -36,6 +36,7 @@ type orderLog struct {
 	reader *extent.Reader
 	chunks *lru.Cache[model.Location, []model.OrderRecord]
 	oldest atomic.Int64 // the log time of the oldest record
+	sealAt uint64       // until Summary.Records reaches this, there are too few to seal
 }
 
 func newOrderLog(o *office) *orderLog {
@@ -128,12 +129,16 @@ func (l *orderLog) seal() error {
 				return err
 			}
 		}
-		if summary.Bounds.Head-summary.SealedThrough < model.Seq(2*size) {
+		if summary.Bounds.Head-summary.SealedThrough < model.Seq(2*size) || summary.Records < l.sealAt {
 			return nil
 		}
 		_, records, _, err := l.o.state.Order(summary.SealedThrough, 2*size)
-		if len(records) < 2*size {
+		if err != nil {
 			return err
+		}
+		if missing := 2*size - len(records); missing > 0 {
+			l.sealAt = summary.Records + uint64(missing)
+			return nil
 		}
 		if err := l.store(firstChunk(records[:size])); err != nil {
 			return err

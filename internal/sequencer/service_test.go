@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,15 @@ func TestDrainAndRemoveRefuseWhatIsNeeded(t *testing.T) {
 	call(r, control.Remove, edge.Node.ID)
 	require.True(t, r.Beat(edge).Removed)
 	require.Len(t, r.Beat(edge).View.Nodes, 1)
+}
+
+func TestExtentThatLacksAStoreGetsOneThoughNoStoreHasChanged(t *testing.T) {
+	r := newSealedRig(t)
+	id := collect(r.state.Catalog().SealedSince(0))[0].ID
+	time.Sleep(2 * repairInterval) // the first round looks at every extent anyway
+	_, err := r.office.Load().commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
+	require.NoError(t, err)
+	r.eventually(func() bool { return slices.Equal(r.state.StoresOf(id), []model.NodeID{r.Self.ID}) })
 }
 
 func TestFullDiskPushesBackAndRecovers(t *testing.T) {

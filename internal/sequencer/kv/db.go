@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -17,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/consensus/wal"
 )
 
 const (
@@ -98,6 +101,15 @@ func (d *DB) Close() error {
 	}
 	return d.db.Close()
 }
+
+// Frozen reads the store as it was at one moment.
+type Frozen struct{ Reader }
+
+// Freeze captures the store.
+func (d *DB) Freeze() Frozen { return Frozen{Reader{d.db.NewSnapshot()}} }
+
+// Close releases what was captured.
+func (f Frozen) Close() error { return f.source.Close() }
 
 // Reader reads keys. The slices that it passes on are valid only during the call.
 type Reader struct{ source pebble.Reader }
@@ -189,6 +201,14 @@ func (l logger) Errorf(format string, args ...any) {
 	l.log.Error("state store", "problem", fmt.Sprintf(format, args...))
 }
 
+// Fatalf must not return. The log is trimmed only after a Sync, so it has all that the store lacks.
 func (l logger) Fatalf(format string, args ...any) {
-	pebble.DefaultLogger.Fatalf("the sequencer's state cannot be written or read: "+format, args...)
+	message := "stopping: the sequencer's state cannot be written or read"
+	for _, arg := range args {
+		if err, ok := arg.(error); ok && wal.IsFull(err) {
+			message = "stopping: the disk ran out of room while the sequencer's state was being synced. Nothing is lost: make room and start the node again"
+		}
+	}
+	l.log.Error(message, "problem", fmt.Sprintf(format, args...))
+	os.Exit(1)
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"iter"
 	"time"
 
 	"driftwood.example/driftwood/internal/model"
@@ -10,12 +11,13 @@ import (
 // Census counts the copies of extents.
 type Census struct {
 	Bytes                        int64 // of one copy
+	Extents                      int
 	UnderReplicated, Unavailable int
 	Held                         map[model.NodeID]int
 }
 
 // CountCopies takes a census at a log time. Only copies on stores that serve them count.
-func CountCopies(view *model.View, extents []model.Extent, now time.Duration) Census {
+func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Duration) Census {
 	up, stores := map[model.NodeID]bool{}, 0
 	for _, n := range view.Nodes {
 		up[n.ID] = n.Serves()
@@ -25,7 +27,8 @@ func CountCopies(view *model.View, extents []model.Extent, now time.Duration) Ce
 	}
 	isUp := func(id model.NodeID) bool { return up[id] }
 	census := Census{Held: map[model.NodeID]int{}}
-	for _, e := range extents {
+	for e := range extents {
+		census.Extents++
 		census.Bytes += int64(e.Length)
 		holders := e.Holders()
 		for _, id := range holders {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,17 +166,17 @@ func TestBeforeACrowdCreditGrowsOnlyWhileItIsUsed(t *testing.T) {
 func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
 	view := cluster(3, 0)
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}, ReportsDue: time.Second}}
-	require.Zero(t, CountCopies(view, extents, 0).UnderReplicated)
-	require.Equal(t, 1, CountCopies(view, extents, time.Second).UnderReplicated)
+	require.Zero(t, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), time.Second).UnderReplicated)
 	view.Nodes[2].Down = true
-	require.Equal(t, 1, CountCopies(view, extents, 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
 }
 
 func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	s := Stores{View: cluster(4, 0)}
 	s.View.Nodes[0].Failing = true
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
-	require.Equal(t, 1, CountCopies(s.View, extents, 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.Repairs(extents)[0].Stores)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }

@@ -25,7 +25,8 @@ func (m *Machine) openExtent(o *OpenExtent) (model.Extent, error) {
 	}
 	m.totals.LastExtent++
 	e := &extentRow{Extent: model.Extent{ID: m.totals.LastExtent, Stores: o.Stores}}
-	m.extents[e.ID], m.dirty.extents[e.ID] = e, true
+	m.extents[e.ID] = e
+	m.changeExtent(e)
 	*owned = append(*owned, e.ID)
 	return e.Extent, nil
 }
@@ -34,7 +35,7 @@ func (m *Machine) openExtent(o *OpenExtent) (model.Extent, error) {
 func (m *Machine) extend(at model.Location) *extentRow {
 	e := m.extents[at.Extent]
 	e.Length, e.Used = max(e.Length, at.End()), m.totals.Now
-	m.dirty.extents[e.ID] = true
+	m.changeExtent(e)
 	return e
 }
 
@@ -42,7 +43,8 @@ func (m *Machine) extend(at model.Location) *extentRow {
 func (m *Machine) sealBelow(open []model.ExtentID, limit model.ExtentID) []model.ExtentID {
 	for len(open) > 0 && open[0] < limit {
 		e := m.extents[open[0]]
-		e.Sealed, e.ReportsDue, m.dirty.extents[e.ID] = true, m.totals.Now+reportTime, true
+		e.Sealed, e.ReportsDue = true, m.totals.Now+reportTime
+		m.changeExtent(e)
 		if e.Length == 0 {
 			m.deleteExtent(e.ID)
 		}
@@ -52,8 +54,8 @@ func (m *Machine) sealBelow(open []model.ExtentID, limit model.ExtentID) []model
 }
 
 func (m *Machine) deleteExtent(id model.ExtentID) {
+	m.changeExtent(m.extents[id])
 	delete(m.extents, id)
-	m.dirty.extents[id] = true
 }
 
 func (m *Machine) noteCopies(report *control.StoreReport) {
@@ -63,13 +65,14 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 			if slices.Contains(e.Whole, report.Node) && !slices.Contains(e.Stores, report.Node) {
 				e.Stores = append(slices.Clip(e.Stores), report.Node)
 			}
-			e.Whole, e.ReportsDue, m.dirty.extents[id] = without(e.Whole, report.Node), 0, true
+			e.Whole, e.ReportsDue = without(e.Whole, report.Node), 0
+			m.changeExtent(e)
 		}
 	}
 	for _, id := range report.Whole {
 		if e := m.extents[id]; e != nil && e.Sealed && slices.Contains(e.Stores, report.Node) {
 			e.Whole = append(without(e.Whole, report.Node), report.Node)
-			m.dirty.extents[id] = true
+			m.changeExtent(e)
 			m.dropSurplus(e)
 		}
 	}
@@ -78,7 +81,8 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 func (m *Machine) place(placements []Placement) {
 	for _, p := range placements {
 		if e := m.extents[p.Extent]; e != nil && e.Sealed {
-			e.Stores, e.ReportsDue, m.dirty.extents[e.ID] = p.Stores, 0, true
+			e.Stores, e.ReportsDue = p.Stores, 0
+			m.changeExtent(e)
 			m.dropSurplus(e)
 		}
 	}
@@ -91,7 +95,8 @@ func (m *Machine) dropSurplus(e *extentRow) {
 		return !slices.Contains(e.Whole, id) || (n != nil && !n.Serves())
 	}
 	if len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, doubtful) {
-		e.Whole, m.dirty.extents[e.ID] = e.Stores, true
+		e.Whole = e.Stores
+		m.changeExtent(e)
 	}
 }
 
@@ -99,19 +104,35 @@ func without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
 }
 
-// Extents lists the extents that match, by id, and the next id to be issued.
-func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model.ExtentID) {
-	var extents []model.Extent
-	m.mu.RLock()
-	for _, e := range m.extents {
-		if match(&e.Extent) {
-			extents = append(extents, e.Extent)
+// tendExtents deletes the extents that have expired, and the copies that are no longer needed.
+func (m *Machine) tendExtents(retention time.Duration) {
+	m.fileChanges()
+	catalog := m.Catalog()
+	for surplus := range catalog.walk(surplusShelf, 0, 0) {
+		m.dropSurplus(m.extents[surplus.ID])
+	}
+	for expired := range catalog.walk(expiryShelf, 0, uint64(m.totals.Trimmed)) {
+		if e := m.extents[expired.ID]; e.Pins <= 0 || m.totals.Now-e.Used >= retention+pinLimit {
+			m.deleteExtent(e.ID)
 		}
 	}
-	next := m.totals.LastExtent + 1
-	m.mu.RUnlock()
-	slices.SortFunc(extents, func(a, b model.Extent) int { return cmp.Compare(a.ID, b.ID) })
-	return extents, next
+}
+
+// Extents lists the extents that match, by id, and the next id to be issued. It looks at every one.
+func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model.ExtentID) {
+	var matched []*model.Extent
+	catalog := m.Catalog()
+	for e := range catalog.All() {
+		if match(e) {
+			matched = append(matched, e)
+		}
+	}
+	slices.SortFunc(matched, func(a, b *model.Extent) int { return cmp.Compare(a.ID, b.ID) })
+	extents := slices.Grow([]model.Extent(nil), len(matched))
+	for _, e := range matched {
+		extents = append(extents, *e)
+	}
+	return extents, catalog.Issued
 }
 
 // StoresOf returns where to look for an extent, whole copies first.

@@ -46,6 +46,7 @@ func (m *Machine) load() error {
 		return true
 	})
 	m.news = newHostNews(m.totals.Applied)
+	m.fileAll()
 	m.publish()
 	return err
 }

@@ -30,6 +30,7 @@ type Machine struct {
 	cache     *kv.Cache
 	readers   chan struct{} // bounds the reads of accounts from the store, each of which can hold a thread
 	unflushed unflushed
+	catalog   cataloguer
 	summary   atomic.Pointer[Summary]
 
 	mu       sync.RWMutex
@@ -41,6 +42,7 @@ type Machine struct {
 	byName   map[string]*hostRow
 	news     hostNews
 	tail     []model.OrderRecord // the newest records, for live readers
+	records  uint64              // made by this process
 	verdicts map[model.Verdict]uint64
 
 	write      *kv.Write // nil if the store is up to date
@@ -121,6 +123,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 		return m.failure
 	}
 	m.shareAccounts()
+	m.fileChanges()
 	m.publish()
 	if len(m.unflushed.rows) >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
 		return m.endWrite()

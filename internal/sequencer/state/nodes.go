@@ -53,10 +53,11 @@ func (m *Machine) removeNode(r *RemoveNode) {
 		m.policy.Removed, m.dirty.policy = append(slices.Clip(m.policy.Removed), r.ID), true
 		m.totals.SyncCopies = m.possibleSyncCopies()
 	}
-	for _, e := range m.extents {
-		if e.HeldBy(r.ID) {
-			e.Stores, e.Whole, m.dirty.extents[e.ID] = without(e.Stores, r.ID), without(e.Whole, r.ID), true
-		}
+	m.fileChanges()
+	for held := range m.Catalog().HeldBy(r.ID) {
+		e := m.extents[held.ID]
+		e.Stores, e.Whole = without(e.Stores, r.ID), without(e.Whole, r.ID)
+		m.changeExtent(e)
 	}
 }
 

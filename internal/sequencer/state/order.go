@@ -3,11 +3,9 @@ package state
 import (
 	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"driftwood.example/driftwood/internal/codec"
-	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/model"
 )
 
@@ -23,7 +21,7 @@ func (m *Machine) sequence(at spot) model.Seq {
 	m.totals.Head++
 	e := m.extents[at.Location.Extent]
 	e.LastSeq, e.Used = m.totals.Head, m.totals.Now
-	m.dirty.extents[e.ID] = true
+	m.changeExtent(e)
 	if r := &m.growing; r.Count > 0 && r.Location == at.Location && r.Skip+r.Count == at.Index {
 		r.Count++
 	} else {
@@ -55,6 +53,7 @@ func (m *Machine) endRecord() {
 		m.tail = slices.Clone(m.tail[tailRecords/2:])
 	}
 	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
+	m.records++
 }
 
 // dropRecords deletes the order records through a seq, which ends one of them.
@@ -93,58 +92,5 @@ func (m *Machine) tick(t *Tick) {
 		m.totals.Trimmed = t.Trim
 		m.dropRecords(t.Trim)
 	}
-	for _, e := range m.extents {
-		pinned := e.Pins > 0 && m.totals.Now-e.Used < t.Retention+pinLimit
-		if e.Sealed && e.LastSeq <= m.totals.Trimmed && !pinned {
-			m.deleteExtent(e.ID)
-		} else {
-			m.dropSurplus(e)
-		}
-	}
-}
-
-// Order returns up to limit records, from the one that holds the first seq above
-// after. If those have been moved to the stores it returns their chunk instead.
-// Below Bounds.Trimmed it returns neither.
-func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
-	m.mu.RLock()
-	bounds, records, ok := m.recentOrder(after, limit)
-	m.mu.RUnlock()
-	if ok {
-		return bounds, records, nil, nil
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	bounds, records, ok = m.recentOrder(after, limit)
-	switch err = m.endWrite(); {
-	case ok || err != nil:
-	case after < m.totals.SealedThrough:
-		err = eachRow(m.db.Reader, chunkTable.key(), number(uint64(after+1)), func(_ []byte, c *Chunk) bool {
-			chunk = c
-			return false
-		})
-	default:
-		err = eachRow(m.db.Reader, orderTable.key(), number(uint64(after+1)), func(_ []byte, r *model.OrderRecord) bool {
-			records = append(records, *r)
-			return len(records) < limit
-		})
-	}
-	return bounds, records, chunk, err
-}
-
-// recentOrder answers for Order where that needs no read from the store.
-func (m *Machine) recentOrder(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, ok bool) {
-	switch bounds = m.bounds(); {
-	case after < bounds.Trimmed || after >= bounds.Head:
-		return bounds, nil, true
-	case len(m.tail) > 0 && after >= m.tail[0].First-1:
-		return bounds, RecordsAfter(m.tail, after, limit), true
-	}
-	return bounds, nil, false
-}
-
-// RecordsAfter returns up to limit of the records, from the one that holds the first seq above after.
-func RecordsAfter(records []model.OrderRecord, after model.Seq, limit int) []model.OrderRecord {
-	records = records[sort.Search(len(records), func(i int) bool { return records[i].Last() > after }):]
-	return slices.Clip(records[:min(limit, len(records))])
+	m.tendExtents(t.Retention)
 }

@@ -51,7 +51,7 @@ func (m *Machine) countParked(a open, at spot, delta int) {
 	m.dirty.progress[h] = true
 	if e := m.extents[at.Location.Extent]; e != nil {
 		e.Pins += delta
-		m.dirty.extents[e.ID] = true
+		m.changeExtent(e)
 	}
 }
 

@@ -109,6 +109,20 @@ func (m *Machine) EachHost(after model.HostID, visit func(model.Host) bool) {
 	}
 }
 
+// Holdings counts the extents that a node holds, and the hosts that it reads.
+func (m *Machine) Holdings(id model.NodeID) (extents, hosts int) {
+	for range m.Catalog().HeldBy(id) {
+		extents++
+	}
+	m.EachHost(0, func(h model.Host) bool {
+		if h.Node == id {
+			hosts++
+		}
+		return true
+	})
+	return extents, hosts
+}
+
 // Admissible tells why anyone's request to crawl a host would be refused.
 func (m *Machine) Admissible(name string) error {
 	m.mu.RLock()

@@ -97,6 +97,9 @@ type extentRow struct {
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
+
+	filed   *filing // nil until the catalog has it
+	unfiled bool    // it has changed since
 }
 
 type hostRow struct {

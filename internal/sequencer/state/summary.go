@@ -20,12 +20,15 @@ type Summary struct {
 	Sealing         bool // extents are open for order records
 	View            *model.View
 	Removed         []model.NodeID
-	HostsVersion    uint64 // rises when a host's settings change
+	hostsVersion    uint64
+	Records         uint64 // order records that this process has made
 	Unassigned      uint64 // rises when a host may need a reader
 	DirectoryCursor string
 	Formed          bool
 	// Outdated is closed when there is a newer summary.
 	Outdated chan struct{}
+	// HostsOutdated is closed only when the view or a host's settings change, so that an entry need not wake every node's call.
+	HostsOutdated chan struct{}
 }
 
 // Summary returns the newest summary.
@@ -35,7 +38,7 @@ func (m *Machine) publish() {
 	t, old := &m.totals, m.Summary()
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
-		Removed: m.policy.Removed, HostsVersion: m.news.version, Unassigned: m.news.unassigned(),
+		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
 		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
 		Outdated: make(chan struct{}),
 	}
@@ -48,9 +51,17 @@ func (m *Machine) publish() {
 		}
 		slices.SortFunc(s.View.Nodes, func(a, b model.Node) int { return cmp.Compare(a.ID, b.ID) })
 	}
+	if old != nil && old.View == s.View && old.hostsVersion == s.hostsVersion {
+		s.HostsOutdated = old.HostsOutdated
+	} else {
+		s.HostsOutdated = make(chan struct{})
+	}
 	m.summary.Store(s)
-	if old != nil {
-		close(old.Outdated)
+	if old == nil {
+		return
+	}
+	if close(old.Outdated); old.HostsOutdated != s.HostsOutdated {
+		close(old.HostsOutdated)
 	}
 }
 
