@@ -1,13 +1,14 @@
 package kv
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/consensus/wal"
 )
 
 const roomPause = 100 * time.Millisecond
@@ -22,12 +23,11 @@ type patientFS struct {
 }
 
 func (fs *patientFS) withRoom(operation func() error) error {
-	isFull := func(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 	err := operation()
-	if isFull(err) && fs.patient.Load() {
+	if wal.IsFull(err) && fs.patient.Load() {
 		fs.waiting.Add(1)
 		defer fs.waiting.Add(-1)
-		for isFull(err) {
+		for wal.IsFull(err) {
 			time.Sleep(roomPause)
 			err = operation()
 		}

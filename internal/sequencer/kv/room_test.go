@@ -2,6 +2,8 @@ package kv
 
 import (
 	"log/slog"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,4 +45,39 @@ func TestFullDiskFailsSyncsUntilThereIsRoom(t *testing.T) {
 		require.NoError(t, after.Close())
 		require.NoError(t, db.Close())
 	}
+}
+
+func TestSyncThatFindsNoRoomEndsTheProcessAndLosesNothingSynced(t *testing.T) {
+	const childDir = "DRIFTWOOD_TEST_FULL_STATE"
+	if dir := os.Getenv(childDir); dir != "" {
+		var full atomic.Bool
+		db, err := Open(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && strings.Contains(op.Path, "MANIFEST") && op.Kind == errorfs.OpFileSync {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), dir, slog.Default())
+		require.NoError(t, err)
+		for _, key := range []string{"synced", "unsynced"} {
+			write := db.Begin()
+			write.Blind.Set([]byte(key), []byte("value"))
+			require.NoError(t, write.Commit())
+			require.NoError(t, db.Sync())
+			full.Store(true)
+		}
+		return
+	}
+	dir := t.TempDir()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), childDir+"="+dir)
+	output, err := child.CombinedOutput()
+	require.EqualError(t, err, "exit status 1")
+	require.Contains(t, string(output), "make room and start the node again")
+
+	db, err := Open(vfs.Default, dir, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	var found string
+	require.NoError(t, db.Get([]byte("synced"), func(value []byte) error { found = string(value); return nil }))
+	require.Equal(t, "value", found)
+	require.NoError(t, db.Close())
 }
