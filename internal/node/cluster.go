@@ -144,13 +144,18 @@ func (n *Node) watchPeers(ctx context.Context) error {
 
 // awaitRemoval stops a node that an operator has removed.
 func (n *Node) awaitRemoval(ctx context.Context) error {
-	for wait.Sleep(ctx, helloInterval) {
-		// It stays a moment, in case the operator's command came through it.
-		if n.control.Removed() && wait.Sleep(ctx, time.Second) {
-			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
+	for changed := n.control.Changed(); !n.control.Removed(); changed = n.control.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
 		}
 	}
-	return nil
+	// It stays a moment, in case the operator's command came through it.
+	if !wait.Sleep(ctx, time.Second) {
+		return nil
+	}
+	return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
 }
 
 // InitCluster creates a cluster of this node and its --join peers, all of which must answer.
@@ -198,10 +203,6 @@ func (n *Node) heartbeat() control.Heartbeat {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
-		if n.MaxDisk > 0 {
-			beat.Vitals.DiskTotal = min(usage.DiskTotal, n.MaxDisk)
-			beat.Vitals.DiskFree = min(usage.DiskFree, max(n.MaxDisk-usage.Stored, 0))
-		}
 	}
 	beat.Vitals.Draining = n.ingest != nil && n.ingest.Draining()
 	if n.edge != nil {

@@ -85,9 +85,13 @@ func (d *Disk) Measure() error {
 	return nil
 }
 
-// Usage returns the present figures.
+// Usage returns the present figures, as if the disk were no larger than the limit.
 func (d *Disk) Usage() Usage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.space.Usage
+	usage := d.space.Usage
+	if limit := d.space.limit; limit > 0 {
+		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
+	}
+	return usage
 }
