@@ -15,7 +15,11 @@ Three nodes on one 400 MB tmpfs, at 100 commits/s, had the disk filled for 62 s.
 delivered with no resync, and the backlog was gone within 5 s of the room coming back.
 
 A first trial, with 12 s of a full disk, passed before the fix: it was too short to include a flush of the state.
-ENOSPC from an fsync of the manifest still ends the process, since repeating a failed fsync is not safe.
+
+ENOSPC from an fsync of the manifest still ends the process, since repeating a failed fsync is not safe. The store's reserve cannot prevent it:
+that keeps only the store from filling the disk. Preallocating the manifest was not built, since the file systems that find out only at the sync,
+such as NFS and those that copy on write, need not honour it. So the exit says that the disk is full and what to do. The Raft log is trimmed only after
+a sync has succeeded, so it holds all that the state lacks.
 
 ## A disk that fails while its node is up
 

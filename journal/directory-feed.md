@@ -37,14 +37,39 @@ next leader was no better. Worse, after a second that would count as an outage, 
 
 Now 8,192 changes may be on their way, waiting for the log is never an outage, and the leader hands over only if it has heard nothing at all for 500 ms, and still nothing 125 ms after the probe.
 
-## Finding "now"
+## Where to start
 
-No call gives the newest seq, and a live stream says nothing until the next operation. So the client probes `/export` in growing strides and
-then halves them: under 100 requests for 100 M operations. The same search by time finds our place again when the operator changes the
-directory's URL, or the directory answers `FutureCursor`, since seqs then mean nothing.
+No call gives the seq at a time, and a live stream says nothing until the next operation. So the client probes `/export` in growing strides and
+then halves them: under 100 requests for 100 M operations. That search finds our place at the first start, when the operator changes the
+directory's URL, and when the directory answers `FutureCursor`. Each time it goes an hour back.
 
-A lookup made before that search ends could miss a change that the feed then skips, and the stale identity would last 30 days. Starting a minute
-early would depend on two clocks. Lookups wait for the search instead.
+The first start used to seek the feed's end, with lookups waiting for that, so as not to compare two clocks. That was wrong twice, as the table
+below shows. Now the first leader commits a cursor of "an hour before now" ahead of any lookup's answer, and lookups wait for nothing.
+The price is an hour of operations read once, and a clock that is less than an hour ahead of the directory's.
+
+## A cached lookup against the feed
+
+A cache in front of the directory can answer a lookup with the identity from before a change that the feed has already brought. Nothing corrects that
+for 30 days, unless the true host speaks. One case was known. Reading the code found five more, and each failed a test in `identities_test.go`:
+
+| The change | Why the lookup won |
+|---|---|
+| was to an unknown account, and the leader changed | Only the old leader's memory had it |
+| was to an unknown account, which was then looked up, and the leader changed | The stored identity did not say that it came from the feed |
+| was to an unknown account, and 65,536 others followed | The leader's memory had evicted it |
+| came just before an outage of the feed | Lookups were trusted in an outage |
+| came just before the first start | The feed began after it |
+| came after a first lookup, while the feed had never answered | The feed began at its end once it did |
+
+| Option for the first three | Outcome |
+|---|---|
+| Store every DID that the feed names | Not built. Anyone could grow the state for good |
+| Each new leader applies the last minute again | Not built. An account with two changes would move back and forth, and lose its parked commits |
+| Each new leader reads the last minute into memory | Not built. Lookups would wait for that after every election, and the memory has no bound |
+| A table of all changes, by minute of log time, dropped by range | Chosen. It covers known accounts too, and needs no wall clock |
+
+Only the leader reads that table, so replicas that applied an entry under an older program still agree on all else. In an outage, a lookup that differs from the table
+may be older or newer, so it counts as no answer and events wait. A cache that is over a minute stale still wins.
 
 ## Speed
 

@@ -73,3 +73,33 @@ matters more. The rate stays, for disks on which even two reads hurt. Its floor 
 One reader replays from a cold cache at 890 to 960 MB/s on the store's own node (2 threads, 1.7 to 2.0 CPU-s/GB). The host of the
 virtual disk may have had the data cached. Over one connection, with both ends on the same 2 threads and 9 reads allowed at once,
 it got 365 to 403 MB/s.
+
+## The leader's work for each extent
+
+Each store's poll scanned every extent under the state's lock, and the placing of copies copied them all once a second. Reading on showed
+three more: each tick scanned them on every replica, so did each new extent, and the check for sealing decoded up to 32,768 order records
+once a second under the exclusive lock. Commits waited for all of these.
+
+`go test -bench Duties ./internal/sequencer/state` has 30 stores, 150 nodes and 30,000 hosts. The figures are milliseconds, as the range of three
+alternating runs on 8 cores of a shared AMD EPYC machine, whose load average was 70 at the end.
+
+| | Extents | Before | Of that, locked | After | Locked |
+|---|---|---|---|---|---|
+| A store's extents | 64,000 | 3.4 to 8.4 | 3.6 to 8.2 | 0.13 to 0.19 | under 0.1 |
+| | 640,000 | 110 to 120 | 103 to 106 | 2.7 to 5.9 | under 0.1 |
+| A tick | 64,000 | 1.4 to 3.1 | 1.3 to 2.3 | 0.01 | under 0.1 |
+| | 640,000 | 52 to 61 | 47 to 49 | 0.01 | under 0.1 |
+| The open extents | 64,000 | 0.9 to 3.3 | 0.7 to 3.8 | under 0.01 | under 0.1 |
+| | 640,000 | 41 to 47 | 41 to 47 | under 0.01 | under 0.1 |
+| The extents to place: all before, and ten changed ones after | 64,000 | 22 to 32 | 7.9 to 9.9 | under 0.01 | under 0.1 |
+| | 640,000 | 269 to 293 | 96 to 114 | under 0.01 | under 0.1 |
+| 32,768 order records | either | 12 to 16 | 9.5 to 17 | 10 to 16 | under 0.1 |
+
+The lock is timed in separate calls, so it can exceed the mean beside it.
+
+An index in maps would have cut the work, but a store's 64,000 extents would still be copied under the lock. So the extents are listed
+several ways in one copy-on-write B-tree, which a reader clones and walks with no lock. It is rebuilt at each start: 71 ms for 64,000 extents,
+and 0.82 s for 640,000, in one run. All extents are still walked, without the lock, for the status and when the view changes.
+
+The hosts were suspected too, and were not at fault: a walk over 30,000 holds the lock for about 0.5 ms at a time, and a node's whole list for 0.1 to 0.2 ms.
+Applying and storing 2,048 changed accounts holds it for 3 ms. That is the commit path's own work, and was left.
