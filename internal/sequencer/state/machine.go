@@ -30,6 +30,7 @@ type Machine struct {
 	cache     *kv.Cache
 	readers   chan struct{} // bounds the reads of accounts from the store, each of which can hold a thread
 	unflushed unflushed
+	catalog   cataloguer
 	summary   atomic.Pointer[Summary]
 
 	mu       sync.RWMutex
@@ -41,6 +42,7 @@ type Machine struct {
 	byName   map[string]*hostRow
 	news     hostNews
 	tail     []model.OrderRecord // the newest records, for live readers
+	records  uint64              // made by this process
 	verdicts map[model.Verdict]uint64
 
 	write      *kv.Write // nil if the store is up to date
@@ -66,7 +68,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 		return nil, errors.Join(err, cache.Close())
 	}
 	m := &Machine{db: db, cache: cache, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), verdicts: map[model.Verdict]uint64{}}
-	m.unflushed.rows = map[string][]byte{}
+	m.unflushed.rows, m.unflushed.fed = map[string][]byte{}, map[string][]byte{}
 	m.dirty = dirtyRows{
 		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
 		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},
@@ -121,6 +123,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 		return m.failure
 	}
 	m.shareAccounts()
+	m.fileChanges()
 	m.publish()
 	if len(m.unflushed.rows) >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
 		return m.endWrite()

@@ -19,6 +19,7 @@ const (
 	accountTable  table = 'a' // DID: account
 	progressTable table = 'c' // host id: hostProgress
 	extentTable   table = 'e' // extent id: extentRow
+	fedTable      table = 'f' // period, DID: model.Identity
 	totalsTable   table = 'g' // totals
 	hostTable     table = 'h' // host id: hostSettings
 	homeTable     table = 'i' // host id, DID: nothing
@@ -96,6 +97,9 @@ type extentRow struct {
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
+
+	filed   *filing // nil until the catalog has it
+	unfiled bool    // it has changed since
 }
 
 type hostRow struct {
@@ -133,7 +137,6 @@ type hostProgress struct {
 type account struct {
 	Identity model.Identity
 	Resolved int64 // Unix seconds
-	Fed      int64 // Unix seconds
 	// Home is the host that counts the account, and under which it is marked;
 	// 0 until that host has spoken for it.
 	Home model.HostID
