@@ -126,6 +126,7 @@ type StoreReport struct {
 	Node  model.NodeID
 	Whole []model.ExtentID // sealed extents of which it now holds every byte, synced
 	Lost  []model.ExtentID // listed as whole, but missing, short or damaged
+	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
 }
 
 // StorePlan lists every extent whose Stores or Whole names the store. It may
@@ -133,6 +134,10 @@ type StoreReport struct {
 type StorePlan struct {
 	Extents []model.Extent
 	Issued  model.ExtentID // the next id to be issued
+	Tag     uint64
+	// Partial means that Extents and Gone, both by id, are only what differs from the plan that the store has.
+	Partial bool
+	Gone    []model.ExtentID
 }
 
 // Calls of the edge role.

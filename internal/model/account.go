@@ -48,7 +48,6 @@ type Account struct {
 	DID      string
 	Identity Identity
 	Resolved time.Time // when the directory last stated Identity
-	Fed      time.Time // when its change feed last did
 	Head     Head
 	Relayed  Relayed
 	// HostStatus is what the host last said, and StatusSeq is the seq of the

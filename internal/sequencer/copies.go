@@ -65,5 +65,5 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
 	}
 	catalog := o.state.Catalog()
-	return &control.StorePlan{Extents: collect(catalog.HeldBy(r.Node)), Issued: catalog.Issued}, nil
+	return o.storePlans.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued), nil
 }

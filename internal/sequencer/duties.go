@@ -20,7 +20,7 @@ const (
 	// A node that returns from a partition answers heartbeats some seconds before
 	// its other connections recover, so it is not handed hosts at once.
 	probation     = 5 * time.Second
-	maxPlacements = 10_000 // in one entry
+	maxPlacements = 1000 // in one entry
 )
 
 // watchNodes keeps the view in step with the heartbeats.

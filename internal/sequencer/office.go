@@ -29,6 +29,7 @@ type office struct {
 	membership   sync.Mutex
 	reports      hostReports
 	recentStatus recentStatus
+	storePlans   storePlans
 	backlogRate  atomic.Pointer[float64]
 	edgeShare    atomic.Int64
 }

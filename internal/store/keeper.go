@@ -12,7 +12,7 @@ import (
 
 const (
 	minPlanInterval = 500 * time.Millisecond
-	// planTimePerExtent keeps the leader's work for a store level as it fills.
+	// planTimePerExtent keeps the work of reviewing level as a store fills.
 	planTimePerExtent = time.Second / 5000
 	planTimeout       = 30 * time.Second
 )
@@ -23,9 +23,10 @@ func (s *Store) followPlan(ctx context.Context) {
 	var unwanted []model.ExtentID
 	for {
 		report := Review(s.self, plan, s.disk.Copies()).Report
+		report.Has = plan.Tag
 		next, err := s.exchange(ctx, report)
 		if err == nil {
-			plan = next
+			plan = next.Complete(plan)
 			findings := Review(s.self, plan, s.disk.Copies())
 			s.chores.set(findings)
 			s.remove(ctx, unwanted, findings.Unwanted)
