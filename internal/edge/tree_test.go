@@ -151,3 +151,25 @@ func TestTheTreeMendsWhenAParent(t *testing.T) {
 		})
 	}
 }
+
+func TestALateSourceIsHedgedWithAnEdgeThatHasTheEvents(t *testing.T) {
+	t.Parallel()
+	edges := startTree(t, 4)
+	root, peer := edges[0], edges[1]
+	clients := []*client{root.connect(t, "", 0), peer.connect(t, "", 0)}
+	root.stores.broken.Store(true) // a root has no other source to turn to
+	for range 3 {
+		root.log.addUneven(30)
+		for _, c := range clients {
+			c.expectAll()
+		}
+	}
+	require.False(t, edges[2].feed.Check(time.Now()).Running, "being a standby starts no feed")
+
+	root.stores.broken.Store(false)
+	require.Eventually(t, func() bool {
+		root.log.add(1, 5, 100)
+		clients[0].expectAll()
+		return peer.children.Load() == 0
+	}, deadline, 50*time.Millisecond, "the hedge ends once the source keeps up")
+}

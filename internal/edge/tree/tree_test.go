@@ -100,3 +100,40 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 		require.Equal(t, want, assembling, "with a share of %v", share)
 	}
 }
+
+func TestEveryEdgeOfTwoOrMoreHasAStandbyOtherThanItsSource(t *testing.T) {
+	for _, count := range []int{1, 2, 3, 4, 50} {
+		view, asked := edges(count), map[Source]int{}
+		for _, n := range view.Nodes {
+			var route Route
+			route.Move(PlaceOf(n.ID, view, 1), time.Time{})
+			asked[route.Standby()]++
+			for range route.place.Sources {
+				require.Equal(t, count == 1, route.Standby() == route.Source())
+				require.NotEqual(t, Source(n.Addr), route.Standby())
+				route.Fail(time.Time{})
+			}
+		}
+		for _, n := range asked {
+			require.LessOrEqual(t, n, 2*FanOut)
+		}
+	}
+}
+
+func TestHedgesTakeABoundedShareOfTheTime(t *testing.T) {
+	var hedge Hedge
+	now := time.Unix(0, 0)
+	hedged := func(length time.Duration, late bool) (total time.Duration) {
+		for range length / HedgeAfter {
+			if now = now.Add(HedgeAfter); hedge.Observe(now, late) {
+				total += HedgeAfter
+			}
+		}
+		return total
+	}
+	require.Zero(t, hedged(time.Minute, false))
+	require.Equal(t, 2*time.Second, hedged(2*time.Second, true))
+	require.InDelta(t, 20, hedged(100*time.Second, true).Seconds(), 1)
+	require.Zero(t, hedged(10*time.Second, false))
+	require.Equal(t, 2*time.Second, hedged(2*time.Second, true))
+}

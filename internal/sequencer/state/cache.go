@@ -5,11 +5,10 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/machine"
 	"driftwood.example/driftwood/internal/sequencer/kv"
 )
 
@@ -23,11 +22,8 @@ const (
 	readersPerCore = 8
 )
 
-// memoryLimit is the container's, or else the machine's.
-var memoryLimit = sync.OnceValues(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem))
-
 func newAccountCache() (*kv.Cache, error) {
-	limit, err := memoryLimit()
+	limit, err := machine.Memory()
 	if err != nil {
 		return nil, fmt.Errorf("find the size of memory: %w", err)
 	}
