@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/edge/block"
+	"driftwood.example/driftwood/internal/model"
 )
 
 // throttled is a link that carries about 2 MB/s.
@@ -59,10 +60,17 @@ func TestTheRingGrowsForAConsumerThatFallsBehind(t *testing.T) {
 	c := e.connect(t, "", 0)
 	e.log.add(1, 1, 100)
 	c.expectAll()
-	time.Sleep(3 * balanceInterval) // the ring learns of its readers once in an interval
-	e.log.add(20, 100, 5000)
+	require.Eventually(t, func() bool { return e.Audience().Live == 1 }, deadline, poll)
+	payloads := make([]model.Payload, 16) // made beforehand, lest the consumer count as stalled meanwhile
+	for i := range payloads {
+		payloads[i] = e.log.payload(5, 100_000)
+	}
+	for _, payload := range payloads {
+		e.log.sequence(payload, 0, 5)
+	}
 	span := func() block.Span { return e.feed.Check(time.Now()).Span }
 	require.Eventually(t, func() bool { return span().Last == e.log.head() }, deadline, poll)
+	require.Greater(t, span().Size, int64(2<<20))
 	reads := e.stores.reads.Load()
 	c.expectAll()
 	require.Equal(t, reads, e.stores.reads.Load(), "the stores were read again")
