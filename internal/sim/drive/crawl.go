@@ -12,25 +12,33 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/worker"
 )
+
+// fanOut bounds the crawl requests that are under way at once.
+const fanOut = 128
 
 // crawl tells the relay of every host that is there from the start.
 func (r *run) crawl(ctx context.Context) error {
-	hosts, err := r.parts[0].Hosts(ctx)
+	answers, err := ask(ctx, r, r.parts[:1], func(part *worker.PartClient) ([]string, error) { return part.Hosts(ctx) })
 	if err != nil {
 		return err
 	}
+	hosts := answers[0]
+	r.say("asking the relay to crawl %d hosts", len(hosts))
 	r.meter, r.offeredHosts = startMeter(ctx, r.nodes), len(hosts)
 	r.beforeCrawl, r.crawled = reading{cpu: r.meter.read(ctx)}, time.Now()
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	_ = forEach(hosts, func(host string) error { // the first failure is the context's cause
-		if err := r.requestCrawl(ctx, host); err != nil {
-			giveUp(fmt.Errorf("ask the relay to crawl %s: %w", host, err))
-		}
-		return nil
-	})
-	return context.Cause(ctx)
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(fanOut)
+	for _, host := range hosts {
+		requests.Go(func() error {
+			if err := r.requestCrawl(ctx, host); err != nil {
+				return fmt.Errorf("ask the relay to crawl %s: %w", host, err)
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
 }
 
 // passOnCrawls sends the crawl requests that hosts make during the run, until ctx ends. Some are meant to be refused.

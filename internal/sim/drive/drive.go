@@ -10,17 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/report"
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/internal/sim/worker"
 )
-
-// fanOut bounds the calls that are under way at once.
-const fanOut = 128
 
 // Options say where the parts of a run are.
 type Options struct {
@@ -66,6 +61,11 @@ type run struct {
 
 	mu      sync.Mutex
 	strikes []launch.Strike
+	// lost holds the addresses of the workers that the run goes on without.
+	lost map[string]bool
+	// waiting counts the calls that are being retried, and saidWaiting is when that was last shown.
+	waiting     int
+	saidWaiting time.Time
 }
 
 // Run carries out a scenario. An error means that there is no verdict; a relay that breaks its promises gives a report.
@@ -74,7 +74,7 @@ func Run(ctx context.Context, opts Options) (*report.Report, error) {
 		return nil, errors.New("the scenario has faults, which need a relay that driftsim launches; pass --relay-bin, or --no-faults")
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	r := &run{Options: opts, abort: abort, hostReports: map[string]check.HostReport{}}
+	r := &run{Options: opts, abort: abort, hostReports: map[string]check.HostReport{}, lost: map[string]bool{}}
 	defer func() {
 		abort(nil)
 		for _, cleanUp := range slices.Backward(r.cleanUps) {
@@ -104,23 +104,4 @@ func (r *run) say(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fmt.Fprintf(r.Progress, format+"\n", args...)
-}
-
-// gather calls get for every item, several at once, and returns the results in order.
-func gather[T, R any](items []T, get func(T) (R, error)) ([]R, error) {
-	results := make([]R, len(items))
-	var group errgroup.Group
-	group.SetLimit(fanOut)
-	for i, item := range items {
-		group.Go(func() (err error) {
-			results[i], err = get(item)
-			return err
-		})
-	}
-	return results, group.Wait()
-}
-
-func forEach[T any](items []T, do func(T) error) error {
-	_, err := gather(items, func(item T) (struct{}, error) { return struct{}{}, do(item) })
-	return err
 }

@@ -29,11 +29,12 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	if err := r.awaitConsumers(ctx, in.Records); err != nil {
 		return nil, err
 	}
-	drifts, err := gather(r.workers(), func(c *worker.Client) (time.Duration, error) { return c.ResyncClock(ctx) })
+	r.say("collecting the records")
+	drifts, err := ask(ctx, r, r.workers(), func(c *worker.Client) (time.Duration, error) { return c.ResyncClock(ctx) })
 	if err != nil {
 		return nil, err
 	}
-	pools, err := gather(r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Finish(ctx) })
+	pools, err := ask(ctx, r, r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Finish(ctx) })
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +47,7 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	replays, probes := r.replay(ctx, consumers)
 	in.Records, in.Outages, in.Censuses = slices.Concat(consumers, replays, probes), r.outages(consumers), r.censuses
 
+	r.say("judging")
 	result := r.describe(in, consumers, replays)
 	result.ClockDrift = check.Latency(slices.Max(drifts))
 	result.Measures = check.Judge(in, &r.findings)

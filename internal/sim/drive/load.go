@@ -17,8 +17,9 @@ import (
 
 const (
 	lookEvery = 200 * time.Millisecond
-	// lead is the time that the workers get to hear of the start.
-	lead = 500 * time.Millisecond
+	// lead is the time that the workers get to hear of the start. Among many, one is more likely to hear late.
+	lead          = 500 * time.Millisecond
+	leadPerWorker = 4 * time.Millisecond
 	// absentPatience is how long the load waits for one more host or its backlog, since some hosts are meant to be away.
 	absentPatience = 3 * time.Second
 )
@@ -35,24 +36,22 @@ type look struct {
 	statuses               []consumer.Status
 }
 
-// look asks every worker, and bears with one that is out of reach for a while.
-func (r *run) look(ctx context.Context) (l look, err error) {
-	err = pace.Retry(ctx, reachLimit, func() error { l, err = r.lookOnce(ctx); return err })
-	r.censuses = append(r.censuses, check.Census{At: time.Now().UnixMicro(), Connected: l.sent.Connected, Connections: l.sent.Connections})
-	return l, err
-}
-
-func (r *run) lookOnce(ctx context.Context) (look, error) {
+// look asks every worker.
+func (r *run) look(ctx context.Context) (look, error) {
 	l := look{at: time.Now(), done: true}
-	parts, err := gather(r.parts, func(part *worker.PartClient) (worker.PartStatus, error) { return part.Status(ctx) })
-	for _, part := range parts {
+	parts, err := ask(ctx, r, r.parts, func(part *worker.PartClient) (worker.PartStatus, error) { return part.Status(ctx) })
+	if err != nil {
+		return l, err
+	}
+	for i, part := range parts {
 		l.sent.Add(part.Stats)
-		l.done = l.done && part.Done
+		l.done = l.done && (part.Done || r.isLost(r.parts[i]))
 		if part.Failure != "" {
-			r.abort(fmt.Errorf("the simulated network failed: %s", part.Failure))
+			r.abort(fmt.Errorf("the network part at %s failed: %s", r.parts[i], part.Failure))
 		}
 	}
-	pools, poolErr := gather(r.consumers, func(pool *worker.ConsumersClient) (consumer.Progress, error) { return pool.Progress(ctx) })
+	r.censuses = append(r.censuses, check.Census{At: time.Now().UnixMicro(), Connected: l.sent.Connected, Connections: l.sent.Connections})
+	pools, err := ask(ctx, r, r.consumers, func(pool *worker.ConsumersClient) (consumer.Progress, error) { return pool.Progress(ctx) })
 	for p, pool := range pools {
 		l.recent = append(l.recent, pool.Recent...)
 		for i, status := range pool.Consumers {
@@ -64,7 +63,7 @@ func (r *run) lookOnce(ctx context.Context) (look, error) {
 		}
 	}
 	slices.Sort(l.recent)
-	return l, errors.Join(err, poolErr)
+	return l, err
 }
 
 // await looks at the run until finished says so, or until progress has stood still for as long as patience.
@@ -99,7 +98,7 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 		r.say("draining the backlog")
 	}
 	patience, commits := r.Scenario.Expect.Settle, func(l look) int64 { return l.commits }
-	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, 1) }); err != nil {
+	if err := r.await(ctx, patience+r.importLimit(), commits, func(l look) bool { return l.commits >= min(backlog, 1) }); err != nil {
 		return err
 	}
 	if len(r.Scenario.Misbehaviour) > 0 {
@@ -117,8 +116,9 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
-	r.start = time.Now().Add(lead)
-	if err := forEach(r.workers(), func(c *worker.Client) error { return c.Begin(ctx, r.start) }); err != nil {
+	r.start = time.Now().Add(lead + time.Duration(len(r.workers()))*leadPerWorker)
+	r.say("starting the load")
+	if err := tell(ctx, r, r.workers(), func(c *worker.Client) error { return c.Begin(ctx, r.start) }); err != nil {
 		return err
 	}
 	go r.passOnCrawls(ctx)
@@ -173,7 +173,7 @@ func (r *run) watch(ctx context.Context) error {
 			return err
 		}
 		if r.endedEarly() {
-			if err := forEach(r.parts, func(part *worker.PartClient) error { return part.StopLoad(ctx) }); err != nil {
+			if err := tell(ctx, r, r.parts, func(part *worker.PartClient) error { return part.StopLoad(ctx) }); err != nil {
 				return err
 			}
 		}

@@ -28,12 +28,15 @@ const (
 
 // fetchLedgers puts the merged truth of all parts into in.
 func (r *run) fetchLedgers(ctx context.Context, in *check.Input) error {
-	ledgers, err := gather(r.parts, func(part *worker.PartClient) (*record.Ledger, error) { return network.FetchLedger(ctx, part.Address) })
+	ledgers, err := ask(ctx, r, r.parts, func(part *worker.PartClient) (*record.Ledger, error) { return network.FetchLedger(ctx, part.Address) })
 	if err != nil {
 		return err
 	}
 	in.Ledger, in.HostClocks = &record.Ledger{}, map[uint32]int64{}
 	for i, ledger := range ledgers {
+		if ledger == nil { // the part is lost
+			continue
+		}
 		for _, host := range ledger.Hosts {
 			in.HostClocks[host.Index] = r.parts[i].Clock
 		}
@@ -53,7 +56,7 @@ func (r *run) settle(ctx context.Context, in *check.Input) error {
 		if err := r.await(ctx, quiet, frames, func(l look) bool { seen = l.frames; return false }); err != nil {
 			return err
 		}
-		records, err := gather(r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Witnesses(ctx) })
+		records, err := ask(ctx, r, r.consumers, func(pool *worker.ConsumersClient) ([]*consumer.Record, error) { return pool.Witnesses(ctx) })
 		if err != nil {
 			return err
 		}

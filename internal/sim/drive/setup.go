@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,10 +15,10 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/network"
-	"driftwood.example/driftwood/internal/sim/pace"
 	"driftwood.example/driftwood/internal/sim/worker"
 )
 
@@ -40,7 +41,7 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	r.Data = data
 	r.onExit(func() { os.RemoveAll(data) })
-	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.startRelay, r.startConsumers, r.crawl} {
+	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.startRelay, r.startConsumers, r.crawl} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -88,20 +89,29 @@ func (r *run) reachParts(ctx context.Context) error {
 		r.parts = append(r.parts, &worker.PartClient{Client: worker.Client{Address: address}})
 	}
 	r.onExit(r.dismissWorkers)
+	limit := reachLimit
+	if r.Scenario.Load.Backlog > 0 {
+		limit = backlogLimit
+	}
 	return forEach(r.parts, func(part *worker.PartClient) error {
-		limit := reachLimit
-		if r.Scenario.Load.Backlog > 0 {
-			limit = backlogLimit
-		}
 		var status worker.PartStatus
-		if err := pace.Retry(ctx, limit, func() (err error) { status, err = part.Status(ctx); return err }); err != nil {
+		if err := r.retry(ctx, limit, func() (err error) { status, err = part.Status(ctx); return err }); err != nil {
 			return fmt.Errorf("reach the network part at %s: %w", part.Address, err)
 		}
 		if status.Fingerprint != worker.Fingerprint(r.Scenario, slices.Index(r.parts, part), len(r.parts)) {
-			return fmt.Errorf("the part at %s runs another network; give it the same scenario, --rate, --duration, --seed and --parts", part.Address)
+			// No other part is worth waiting for.
+			r.abort(fmt.Errorf("the part at %s runs another network; give it the same scenario, --rate, --duration, --seed and --parts", part.Address))
 		}
-		return nil
+		return context.Cause(ctx)
 	})
+}
+
+// reachConsumers shows a missing worker before the wait for the relay, which can be long.
+func (r *run) reachConsumers(ctx context.Context) error {
+	for _, address := range r.Consumers {
+		r.consumers = append(r.consumers, &worker.ConsumersClient{Client: worker.Client{Address: address}})
+	}
+	return tell(ctx, r, r.consumers, func(pool *worker.ConsumersClient) error { _, err := pool.Time(ctx); return err })
 }
 
 func (r *run) workers() []*worker.Client {
@@ -115,7 +125,11 @@ func (r *run) workers() []*worker.Client {
 	return clients
 }
 
+// dismissWorkers leaves them for another coordinator if the load has not begun.
 func (r *run) dismissWorkers() {
+	if r.start.IsZero() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), exitLimit)
 	defer cancel()
 	_ = forEach(r.workers(), func(c *worker.Client) error { return c.Exit(ctx) }) // a worker may exit before it answers
@@ -153,11 +167,14 @@ func (r *run) reachRelay(ctx context.Context) error {
 		node := admin.Node{URL: url, Password: r.Password}
 		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < len(r.Edges), Measure: node.Usage})
 	}
-	// A relay that mirrors the directory is healthy only once it has read it.
-	limit := reachLimit + time.Duration(r.Scenario.Network.Accounts)*importPerAccount
 	return forEach(r.nodes, func(node launch.Member) error {
-		return pace.Retry(ctx, limit, func() error { return node.Health(ctx) })
+		return r.retry(ctx, reachLimit+r.importLimit(), func() error { return node.Health(ctx) })
 	})
+}
+
+// importLimit is for a relay that mirrors the directory to read it. Until then it is not healthy, and relays nothing.
+func (r *run) importLimit() time.Duration {
+	return time.Duration(r.Scenario.Network.Accounts) * importPerAccount
 }
 
 func (r *run) startConsumers(ctx context.Context) error {
@@ -166,32 +183,27 @@ func (r *run) startConsumers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.Consumers = []string{listener.Addr().String()}
+		r.consumers = []*worker.ConsumersClient{{Client: worker.Client{Address: listener.Addr().String()}}}
 		go func() {
 			if err := worker.ServeConsumers(ctx, listener, r.Edges); err != nil {
 				r.abort(err)
 			}
 		}()
 	}
-	for _, address := range r.Consumers {
-		r.consumers = append(r.consumers, &worker.ConsumersClient{Client: worker.Client{Address: address}})
-	}
 	for i, spec := range consumer.Plan(r.Scenario.Consumers) {
 		pool := r.consumers[i%len(r.consumers)]
 		pool.Specs = append(pool.Specs, spec)
 	}
 	// Clocks are compared now, while the machines are idle.
-	if err := forEach(r.workers(), func(c *worker.Client) error {
-		return pace.Retry(ctx, reachLimit, func() error { return c.SyncClock(ctx) })
-	}); err != nil {
+	if err := tell(ctx, r, r.workers(), func(c *worker.Client) error { return c.SyncClock(ctx) }); err != nil {
 		return err
 	}
-	return forEach(r.consumers, func(pool *worker.ConsumersClient) error {
-		if err := pool.Open(ctx); err != nil {
-			return err
-		}
-		return pace.Retry(ctx, reachLimit, func() error { return liveConsumersConnected(ctx, pool) })
-	})
+	worst := slices.MaxFunc(r.workers(), func(a, b *worker.Client) int { return cmp.Compare(a.ClockError, b.ClockError) })
+	r.say("clocks: known to within %v, at %s", check.Latency(worst.ClockError), worst)
+	if err := tell(ctx, r, r.consumers, func(pool *worker.ConsumersClient) error { return pool.Open(ctx) }); err != nil {
+		return err
+	}
+	return tell(ctx, r, r.consumers, func(pool *worker.ConsumersClient) error { return liveConsumersConnected(ctx, pool) })
 }
 
 func liveConsumersConnected(ctx context.Context, pool *worker.ConsumersClient) error {

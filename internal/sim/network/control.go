@@ -56,7 +56,11 @@ func (n *Network) publish(ctx context.Context, id plc.Identity) error {
 
 // FetchLedger gets the ledger of the part at NAME:PORT.
 func FetchLedger(ctx context.Context, part string) (*record.Ledger, error) {
-	return call(ctx, http.MethodGet, part, "/sim/ledger", nil, record.Read)
+	ledger, err := call(ctx, http.MethodGet, part, "/sim/ledger", nil, record.Read)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the ledger of %s: %w", part, err)
+	}
+	return ledger, nil
 }
 
 func call[T any](ctx context.Context, method, part, path string, body []byte, decode func(io.Reader) (T, error)) (none T, err error) {

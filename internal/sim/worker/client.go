@@ -6,20 +6,25 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"time"
 )
 
 const (
-	maxRequest  = 64 << 20
-	clockProbes = 16
-	callTimeout = 5 * time.Minute
+	maxRequest = 64 << 20
+	// callTimeout leaves a stuck connection for a new one, long before TCP would. bulkTimeout is for records.
+	callTimeout = 10 * time.Second
+	bulkTimeout = 5 * time.Minute
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{}, Timeout: callTimeout}
+var httpClient = &http.Client{Transport: &http.Transport{}}
+
+// ErrRefused is wrapped by the error of a call that the worker answered and would not carry out.
+// A call that failed in any other way may be made again.
+var ErrRefused = errors.New("refused")
 
 // nothing is the body of a call or an answer that has none.
 type nothing bool
@@ -55,9 +60,19 @@ type Client struct {
 	Address string
 	// Clock is how far the worker's clock is ahead of ours, in microseconds, as of the last SyncClock.
 	Clock int64
+	// ClockError is the most by which that measurement can be wrong.
+	ClockError time.Duration
 }
 
-func call[Answer any](ctx context.Context, c *Client, name string, request any) (answer Answer, err error) {
+func (c *Client) String() string { return c.Address }
+
+func call[Answer any](ctx context.Context, c *Client, name string, request any) (Answer, error) {
+	return callWithin[Answer](ctx, callTimeout, c, name, request)
+}
+
+func callWithin[Answer any](ctx context.Context, timeout time.Duration, c *Client, name string, request any) (answer Answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return answer, err
@@ -73,7 +88,7 @@ func call[Answer any](ctx context.Context, c *Client, name string, request any) 
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
-		return answer, fmt.Errorf("%s refused %s: %s", c.Address, name, bytes.TrimSpace(text))
+		return answer, fmt.Errorf("%s %w %s: %s", c.Address, ErrRefused, name, bytes.TrimSpace(text))
 	}
 	if err := gob.NewDecoder(response.Body).Decode(&answer); err != nil {
 		return answer, fmt.Errorf("read the answer of %s to %s: %w", c.Address, name, err)
@@ -84,31 +99,6 @@ func call[Answer any](ctx context.Context, c *Client, name string, request any) 
 func (c *Client) tell(ctx context.Context, name string, request any) error {
 	_, err := call[nothing](ctx, c, name, request)
 	return err
-}
-
-// SyncClock sets Clock from the quickest of several round trips. It is wrong by at most half of that trip.
-func (c *Client) SyncClock(ctx context.Context) error {
-	quickest := time.Duration(math.MaxInt64)
-	for range clockProbes {
-		sent := time.Now()
-		theirs, err := call[int64](ctx, c, "clock", nothing(false))
-		if err != nil {
-			return err
-		}
-		if trip := time.Since(sent); trip < quickest {
-			quickest, c.Clock = trip, theirs-sent.Add(trip/2).UnixMicro()
-		}
-	}
-	return nil
-}
-
-// ResyncClock measures the clock again after a run, and sets Clock to the mean of the two. It returns how far they differed.
-func (c *Client) ResyncClock(ctx context.Context) (time.Duration, error) {
-	before := c.Clock
-	err := c.SyncClock(ctx)
-	drift := c.Clock - before
-	c.Clock = before + drift/2
-	return (time.Duration(drift) * time.Microsecond).Abs(), err
 }
 
 // Begin starts the worker's schedule, with time zero at start on our clock.

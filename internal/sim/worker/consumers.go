@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"reflect"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ func ServeConsumers(ctx context.Context, listener net.Listener, urls []string) e
 	w := &consumers{}
 	mux := newMux(exit)
 	handle(mux, "open", func(specs []wireSpec) (nothing, error) { return false, w.open(ctx, specs, urls) })
-	handle(mux, "begin", withPool(w, func(p *consumer.Pool, start int64) nothing { p.Begin(time.UnixMicro(start)); return false }))
+	handle(mux, "begin", withPool(w, w.begin))
 	handle(mux, "progress", withPool(w, func(p *consumer.Pool, _ nothing) consumer.Progress { return p.Progress() }))
 	handle(mux, "witnesses", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { return p.Records(true) }))
 	handle(mux, "finish", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { p.Close(); return p.Records(false) }))
@@ -46,11 +47,17 @@ func ServeConsumers(ctx context.Context, listener net.Listener, urls []string) e
 type consumers struct {
 	mu   sync.Mutex
 	pool *consumer.Pool
+	// opened and begun let a coordinator repeat a call.
+	opened []wireSpec
+	begun  bool
 }
 
 func (w *consumers) open(ctx context.Context, wire []wireSpec, urls []string) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.pool != nil && !w.begun && reflect.DeepEqual(wire, w.opened) {
+		return nil
+	}
 	if w.pool != nil {
 		return errors.New("these consumers have already been used; start them again for another run")
 	}
@@ -58,8 +65,16 @@ func (w *consumers) open(ctx context.Context, wire []wireSpec, urls []string) er
 	for _, spec := range wire {
 		specs = append(specs, spec.spec())
 	}
-	w.pool = consumer.NewPool(ctx, specs, urls)
+	w.pool, w.opened = consumer.NewPool(ctx, specs, urls), wire
 	return nil
+}
+
+func (w *consumers) begin(pool *consumer.Pool, start int64) nothing {
+	if !w.begun {
+		pool.Begin(time.UnixMicro(start))
+	}
+	w.begun = true
+	return false
 }
 
 func withPool[Request, Answer any](w *consumers, serve func(*consumer.Pool, Request) Answer) func(Request) (Answer, error) {
@@ -95,12 +110,12 @@ func (c *ConsumersClient) Progress(ctx context.Context) (consumer.Progress, erro
 
 // Witnesses returns the witnesses' records so far.
 func (c *ConsumersClient) Witnesses(ctx context.Context) ([]*consumer.Record, error) {
-	return call[[]*consumer.Record](ctx, &c.Client, "witnesses", nothing(false))
+	return callWithin[[]*consumer.Record](ctx, bulkTimeout, &c.Client, "witnesses", nothing(false))
 }
 
 // Finish ends the consumers and returns their records, in the order of Specs.
 func (c *ConsumersClient) Finish(ctx context.Context) ([]*consumer.Record, error) {
-	records, err := call[[]*consumer.Record](ctx, &c.Client, "finish", nothing(false))
+	records, err := callWithin[[]*consumer.Record](ctx, bulkTimeout, &c.Client, "finish", nothing(false))
 	if err == nil && len(records) != len(c.Specs) {
 		return nil, errors.New(c.Address + " answered for other consumers than it was given")
 	}

@@ -42,7 +42,7 @@ type Part struct {
 
 	mu     sync.Mutex
 	ready  bool
-	begun  bool
+	start  time.Time
 	status PartStatus
 }
 
@@ -86,10 +86,13 @@ func whenReady[Request, Answer any](p *Part, serve func(Request) (Answer, error)
 }
 
 func (p *Part) begin(ctx context.Context, start time.Time) error {
-	if p.begun {
+	if p.start.Equal(start) {
+		return nil // the first answer was lost
+	}
+	if !p.start.IsZero() {
 		return errors.New("the part has already run its load; start it again for another run")
 	}
-	p.begun = true
+	p.start = start
 	p.loading.Go(func() {
 		err := p.Run(ctx, start)
 		p.mu.Lock()
