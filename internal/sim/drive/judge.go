@@ -44,12 +44,15 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	in.Memory = r.meter.bySecond()
 	r.judgeHostStatus(ctx, in.Ledger)
 	consumers := slices.Concat(pools...)
-	replays, probes := r.replay(ctx, consumers)
-	in.Records, in.Outages, in.Censuses = slices.Concat(consumers, replays, probes), r.outages(consumers), r.censuses
+	readers, replays, err := r.replay(ctx, consumers)
+	if err != nil {
+		return nil, err
+	}
+	in.Records, in.Outages, in.Censuses = slices.Concat(consumers, readers), r.outages(consumers), r.censuses
 
 	r.say("judging")
-	result := r.describe(in, consumers, replays)
-	result.ClockDrift = check.Latency(slices.Max(drifts))
+	result := r.describe(in, consumers)
+	result.Replays, result.ClockDrift = replays, check.Latency(slices.Max(drifts))
 	result.Measures = check.Judge(in, &r.findings)
 	directory := &identity.BaseDirectory{PLCURL: r.directoryURL(), HTTPClient: http.Client{Timeout: reachLimit}, SkipHandleVerification: true}
 	result.Verified = check.VerifySamples(ctx, in, directory, &r.findings)
@@ -81,7 +84,7 @@ func (r *run) outages(consumers []*consumer.Record) []consumer.Span {
 	return spans
 }
 
-func (r *run) describe(in check.Input, consumers, replays []*consumer.Record) *report.Report {
+func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Report {
 	stats := in.Ledger.Stats
 	result := &report.Report{
 		Scenario: r.Scenario.Name, Seed: r.Scenario.Seed, Setup: r.setup(),
@@ -105,12 +108,6 @@ func (r *run) describe(in check.Input, consumers, replays []*consumer.Record) *r
 		}
 	}
 	result.MeanFrame = ratio(float64(bytes), frames)
-	for _, c := range replays {
-		result.Replays = append(result.Replays, report.Replay{
-			Edge: c.Spec.Name, Events: c.Frames, Rate: ratio(float64(c.Frames)*1e6, c.LastMark.Time-c.Dialled),
-			FirstByte: check.Latency(time.Duration(max(0, c.FirstAt-c.Dialled)) * time.Microsecond),
-		})
-	}
 	for _, s := range r.strikes {
 		result.Faults = append(result.Faults, report.Fault{What: s.What, From: s.From.Sub(r.start).Seconds(), To: s.To.Sub(r.start).Seconds()})
 	}

@@ -94,6 +94,8 @@ type Expect struct {
 	Settle time.Duration `yaml:"settle"`
 	// Replays is the most edges that the log is replayed from at the end.
 	Replays int `yaml:"replays"`
+	// ReplayReaders, if set, makes that one replay, which up to so many processes of consumers share.
+	ReplayReaders int `yaml:"replay_readers"`
 	// Outage says that someone else stops the whole relay once during the run.
 	Outage bool `yaml:"outage"`
 	// ConnectWithin and CaughtUpP99 limit the recovery from each total outage.
@@ -129,6 +131,7 @@ func (s *Scenario) validateRun() error {
 		within("expect.resyncs", s.Expect.Resyncs, 0, 1<<30),
 		within("expect.settle", s.Expect.Settle, time.Second, maxDuration),
 		within("expect.replays", s.Expect.Replays, 0, 1000),
+		within("expect.replay_readers", s.Expect.ReplayReaders, 0, 1000),
 	}
 	for i, group := range s.Consumers {
 		errs = append(errs, group.validate(fmt.Sprintf("consumers[%d].", i)))

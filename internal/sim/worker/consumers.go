@@ -36,6 +36,7 @@ func ServeConsumers(ctx context.Context, listener net.Listener, urls []string) e
 	handle(mux, "progress", withPool(w, func(p *consumer.Pool, _ nothing) consumer.Progress { return p.Progress() }))
 	handle(mux, "witnesses", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { return p.Records(true) }))
 	handle(mux, "finish", withPool(w, func(p *consumer.Pool, _ nothing) []*consumer.Record { p.Close(); return p.Records(false) }))
+	handle(mux, "read", func(r Range) (*consumer.Record, error) { return r.Read(ctx, urls), nil })
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
