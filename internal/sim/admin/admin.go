@@ -22,7 +22,7 @@ const (
 	crawlTimeout = 20 * time.Second
 )
 
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 2 * time.Second}}
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second}}
 
 // Node is one node's public address.
 type Node struct{ URL, Password string }

@@ -26,7 +26,7 @@ func (r *run) crawl(ctx context.Context) error {
 	}
 	hosts := answers[0]
 	r.say("asking the relay to crawl %d hosts", len(hosts))
-	r.meter, r.offeredHosts = startMeter(ctx, r.nodes), len(hosts)
+	r.meter, r.offeredHosts = startMeter(ctx, r.nodes, r.meterInterval()), len(hosts)
 	r.beforeCrawl, r.crawled = reading{cpu: r.meter.read(ctx)}, time.Now()
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(fanOut)

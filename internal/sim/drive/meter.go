@@ -12,7 +12,11 @@ import (
 	"driftwood.example/driftwood/internal/sim/pace"
 )
 
-const meterEvery = 500 * time.Millisecond
+const (
+	meterEvery = 500 * time.Millisecond
+	// scrapeGap spaces out the scrapes of a large relay. Each makes its node ask the leader about all the others.
+	scrapeGap = 40 * time.Millisecond
+)
 
 // cpuSeconds is the CPU time of all nodes, and of the edges among them.
 type cpuSeconds struct{ all, edges float64 }
@@ -31,18 +35,26 @@ type meter struct {
 	cpu  cpuSeconds
 	last []float64
 	peak []int64
-	// largest holds the memory of the largest node, by Unix second.
+	// largest holds the memory of the largest node, by Unix second. A reading stands until the next.
 	largest map[int64]int64
+	readAt  int64
 }
 
-func startMeter(ctx context.Context, nodes []launch.Member) *meter {
+func startMeter(ctx context.Context, nodes []launch.Member, every time.Duration) *meter {
 	m := &meter{nodes: nodes, last: make([]float64, len(nodes)), peak: make([]int64, len(nodes)), largest: map[int64]int64{}}
 	go func() {
-		for pace.Sleep(ctx, meterEvery) == nil {
+		for pace.Sleep(ctx, every) == nil {
 			m.read(ctx)
 		}
 	}()
 	return m
+}
+
+func (r *run) meterInterval() time.Duration {
+	if r.cluster != nil { // its nodes are not scraped
+		return meterEvery
+	}
+	return max(meterEvery, time.Duration(len(r.nodes))*scrapeGap)
 }
 
 // read measures every node that answers, and returns the CPU time so far.
@@ -51,6 +63,10 @@ func (m *meter) read(ctx context.Context) cpuSeconds {
 	defer m.mu.Unlock()
 	usages, _ := gather(m.nodes, func(node launch.Member) (admin.Usage, error) { return node.Measure(ctx) })
 	now := time.Now().Unix()
+	for second := m.readAt + 1; m.readAt > 0 && second < now; second++ {
+		m.largest[second] = m.largest[m.readAt]
+	}
+	m.readAt = now
 	for i, usage := range usages {
 		if usage.Memory == 0 {
 			continue
