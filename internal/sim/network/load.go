@@ -17,6 +17,10 @@ import (
 // turnsQueued bounds each writer's queue. A full queue holds the schedule back, which shows as lag.
 const turnsQueued = 256
 
+// drawAhead bounds a run of other parts' turns that is drawn without a pause. A quiet part would
+// otherwise draw seconds' worth just after each of its own, on the core that has yet to send that one.
+const drawAhead = 100 * time.Millisecond
+
 // play makes this part's share of the turns, each when it is due. With a zero start they are backlog, and all due now.
 // An account always goes to the same writer, so its turns stay in order.
 func (n *Network) play(ctx context.Context, turns iter.Seq[layout.Turn], start time.Time) error {
@@ -35,10 +39,13 @@ func (n *Network) play(ctx context.Context, turns iter.Seq[layout.Turn], start t
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var reached time.Duration
 	for turn := range turns {
-		if n.store.Hosts[n.store.Plan.Home(turn.Account)] == nil {
+		ours := n.store.Hosts[n.store.Plan.Home(turn.Account)] != nil
+		if !ours && turn.Due < reached+drawAhead {
 			continue
 		}
+		reached = turn.Due
 		if wait := time.Until(start.Add(turn.Due)); wait > 0 {
 			timer.Reset(wait)
 			select {
@@ -49,7 +56,9 @@ func (n *Network) play(ctx context.Context, turns iter.Seq[layout.Turn], start t
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		queues[int(turn.Account%accounts.Shards)%len(queues)] <- turn
+		if ours {
+			queues[int(turn.Account%accounts.Shards)%len(queues)] <- turn
+		}
 	}
 	return nil
 }
