@@ -14,7 +14,6 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/drive"
-	"driftwood.example/driftwood/internal/sim/network"
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/internal/sim/worker"
 )
@@ -32,6 +31,13 @@ func options(t *testing.T, relay *fakeRelay, text string) drive.Options {
 	}
 }
 
+func serveConsumers(t *testing.T, opts drive.Options) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = worker.ServeConsumers(t.Context(), listener, opts.Edges) }()
+	return listener.Addr().String()
+}
+
 func TestACorrectRelayIsClean(t *testing.T) {
 	t.Parallel()
 	opts := options(t, &fakeRelay{}, small+`
@@ -43,12 +49,7 @@ consumers:
   - {cursor: 0, never_reads: true}
   - {cursor: 0, read_rate: 50kB}
 `)
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		go func() { _ = worker.ServeConsumers(t.Context(), listener, opts.Edges) }()
-		opts.Consumers = append(opts.Consumers, listener.Addr().String())
-	}
+	opts.Consumers = []string{serveConsumers(t, opts), serveConsumers(t, opts)}
 	result, err := drive.Run(t.Context(), opts)
 	require.NoError(t, err)
 	assert.Empty(t, result.Violations)
@@ -114,10 +115,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	assert.ErrorContains(t, err, "--relay-bin")
 
 	other := options(t, &fakeRelay{}, small+"seed: 2")
-	part, err := worker.StartPart(t.Context(), other.Scenario, network.Options{Dir: t.TempDir()}, func() {})
-	require.NoError(t, err)
-	defer part.Close()
-	opts.Parts = []string{strings.TrimPrefix(part.DirectoryURL(), "http://")}
+	opts.Parts = []string{servePart(t, other)}
 	_, err = drive.Run(t.Context(), opts)
 	assert.ErrorContains(t, err, "runs another network")
 }
