@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -102,6 +103,22 @@ func TestABrokenRelayIsCaught(t *testing.T) {
 			assert.Contains(t, rules, c.want)
 		})
 	}
+}
+
+func TestTheLoadWaitsForARelayThatTurnsUnhealthy(t *testing.T) {
+	t.Parallel()
+	const edges, failures = 2, 10
+	var checks atomic.Int64
+	relay := &fakeRelay{healthy: func() bool { n := checks.Add(1); return n <= edges || n > edges+failures }}
+	relay.accept = func(body) bool {
+		if afterBacklog := len(relay.log) > 60; afterBacklog {
+			assert.Greater(t, checks.Load(), int64(edges+failures))
+		}
+		return true
+	}
+	result, err := drive.Run(t.Context(), options(t, relay, small))
+	require.NoError(t, err)
+	assert.Equal(t, 130, result.Commits)
 }
 
 func TestMistakesAreNamed(t *testing.T) {

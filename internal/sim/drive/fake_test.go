@@ -27,6 +27,8 @@ type fakeRelay struct {
 	// accept may change an event or, by returning false, drop it. serve may do the same for one consumer.
 	accept func(event body) bool
 	serve  func(request *http.Request, seq int) bool
+	// healthy is asked for each health check.
+	healthy func() bool
 
 	mu  sync.Mutex
 	log []fakeEvent
@@ -40,7 +42,11 @@ type fakeEvent struct {
 // edge returns the URL of one more server of the relay's log.
 func (f *fakeRelay) edge(t *testing.T) string {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/xrpc/_health", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("/xrpc/_health", func(w http.ResponseWriter, _ *http.Request) {
+		if f.healthy != nil && !f.healthy() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
 	mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", func(w http.ResponseWriter, r *http.Request) { f.subscribe(t.Context(), w, r) })
 	mux.HandleFunc("POST /admin/pds/requestCrawl", func(w http.ResponseWriter, r *http.Request) {
 		var request struct{ Hostname string }

@@ -90,6 +90,23 @@ func (r *run) takeReading(ctx context.Context) (reading, error) {
 
 // warmUp waits for the hosts to be connected and the backlog to be delivered.
 func (r *run) warmUp(ctx context.Context) (err error) {
+	if err := r.awaitBacklog(ctx); err != nil {
+		return err
+	}
+	// A relay that was up before its directory passes for healthy until its import begins.
+	if r.cluster == nil && forEach(r.nodes, func(node launch.Member) error { return node.Health(ctx) }) != nil {
+		if err := r.awaitHealth(ctx); err != nil {
+			return err
+		}
+		if err := r.awaitBacklog(ctx); err != nil {
+			return err
+		}
+	}
+	r.beforeLoad, err = r.takeReading(ctx)
+	return err
+}
+
+func (r *run) awaitBacklog(ctx context.Context) error {
 	hosts, backlog := int64(r.offeredHosts), int64(r.Scenario.Load.Backlog)
 	if err := r.await(ctx, absentPatience, func(l look) int64 { return l.sent.Connected }, func(l look) bool { return l.sent.Connected >= hosts }); err != nil {
 		return err
@@ -98,17 +115,13 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 		r.say("draining the backlog")
 	}
 	patience, commits := r.Scenario.Expect.Settle, func(l look) int64 { return l.commits }
-	if err := r.await(ctx, patience+r.importLimit(), commits, func(l look) bool { return l.commits >= min(backlog, 1) }); err != nil {
+	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, 1) }); err != nil {
 		return err
 	}
 	if len(r.Scenario.Misbehaviour) > 0 {
 		patience = absentPatience
 	}
-	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
-		return err
-	}
-	r.beforeLoad, err = r.takeReading(ctx)
-	return err
+	return r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) })
 }
 
 // load runs the load and the faults to their end.

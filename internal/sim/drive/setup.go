@@ -167,14 +167,15 @@ func (r *run) reachRelay(ctx context.Context) error {
 		node := admin.Node{URL: url, Password: r.Password}
 		r.nodes = append(r.nodes, launch.Member{Node: node, Edge: i < len(r.Edges), Measure: node.Usage})
 	}
-	return forEach(r.nodes, func(node launch.Member) error {
-		return r.retry(ctx, reachLimit+r.importLimit(), func() error { return node.Health(ctx) })
-	})
+	return r.awaitHealth(ctx)
 }
 
-// importLimit is for a relay that mirrors the directory to read it. Until then it is not healthy, and relays nothing.
-func (r *run) importLimit() time.Duration {
-	return time.Duration(r.Scenario.Network.Accounts) * importPerAccount
+// awaitHealth allows for a relay that mirrors the directory, which is not healthy while it reads it.
+func (r *run) awaitHealth(ctx context.Context) error {
+	limit := reachLimit + time.Duration(r.Scenario.Network.Accounts)*importPerAccount
+	return forEach(r.nodes, func(node launch.Member) error {
+		return r.retry(ctx, limit, func() error { return node.Health(ctx) })
+	})
 }
 
 func (r *run) startConsumers(ctx context.Context) error {
