@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -119,6 +121,28 @@ func TestTheLoadWaitsForARelayThatTurnsUnhealthy(t *testing.T) {
 	result, err := drive.Run(t.Context(), options(t, relay, small))
 	require.NoError(t, err)
 	assert.Equal(t, 130, result.Commits)
+}
+
+func TestTheLoadWaitsUntilEveryLiveConsumerHasTheBacklog(t *testing.T) {
+	t.Parallel()
+	relay := &fakeRelay{}
+	opts := options(t, relay, small+"consumers: [{count: 2}]\nexpect: {p99: 0s, replays: 0}")
+	hold := sync.OnceFunc(func() {
+		time.Sleep(500 * time.Millisecond)
+		before := len(relay.snapshot())
+		time.Sleep(time.Second)
+		assert.Zero(t, len(relay.snapshot())-before, "events were sent while a consumer lacked the backlog")
+	})
+	relay.serve = func(r *http.Request, seq int) bool {
+		// The second consumer is held on its own edge, and on the one that it moves to.
+		if seq == 30 && ("http://"+r.Host == opts.Edges[1] || r.URL.Query().Has("cursor")) {
+			hold()
+		}
+		return true
+	}
+	result, err := drive.Run(t.Context(), opts)
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
 }
 
 func TestMistakesAreNamed(t *testing.T) {

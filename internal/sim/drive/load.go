@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/pace"
 	"driftwood.example/driftwood/internal/sim/record"
@@ -121,7 +122,26 @@ func (r *run) awaitBacklog(ctx context.Context) error {
 	if len(r.Scenario.Misbehaviour) > 0 {
 		patience = absentPatience
 	}
-	return r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) })
+	if err := r.await(ctx, patience, commits, func(l look) bool { return l.commits >= min(backlog, l.sent.Commits) }); err != nil {
+		return err
+	}
+	return r.await(ctx, patience, func(l look) int64 { return l.bytes }, look.level)
+}
+
+// level reports whether every live consumer has got as far as the witness of its shard, if there is one.
+func (l look) level() bool {
+	heads := map[frame.Shard]int64{}
+	for i, spec := range l.specs {
+		if spec.Witness {
+			heads[spec.Shard] = l.statuses[i].Last
+		}
+	}
+	for i, spec := range l.specs {
+		if spec.Live() && l.statuses[i].Last < heads[spec.Shard] {
+			return false
+		}
+	}
+	return true
 }
 
 // load runs the load and the faults to their end.
