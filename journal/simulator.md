@@ -65,6 +65,31 @@ Where timing decides, as with a commit sent just before a move, the ledger excus
 One script was wrong at first. It made an incomplete proof by dropping the proof's last node, and indigo accepted the result in two runs of three:
 a proof covers both neighbours of a key, and inversion often needs less. The script now sends eight ops with the root alone.
 
+## A thousand machines
+
+One run on 1,000 machines could not be repeated, so it was rehearsed as 1,000 processes on 12 cores: 130 relay nodes, 300 consumers, 569 parts and the coordinator,
+with 30,000 hosts and 15 M accounts at 100 commits/s. Repositories had 50 records, to fit in memory. Each figure is from one run.
+
+The guesses were that the parts' start, the polling and the directory would be the trouble. None was. A part starts in 0.1 s of CPU time and 98 MB, and the coordinator
+polls 869 workers with 0.12 cores. The trouble was in what happens when something is late:
+
+| Problem | How it was found | Change |
+|---|---|---|
+| Only the status poll was retried, for all workers together, after a timeout of five minutes | Reading | Each call is retried by itself, and may be repeated. Two workers paused for 14 s cost nothing |
+| One dead worker cost every figure | Reading | The run goes on and is invalid. Tried by killing a consumer, and a part |
+| The relay is healthy until its import begins, and the coordinator took that for ready | It happened, with starts spread over 30 s | Health is checked again before the load. A long `settle` had hidden this, at the price of ten idle minutes for any lost event |
+| The load waited only for the witness to have the backlog | Edges shed consumers during the backlog's burst | It waits for every live consumer |
+| A quiet part drew seconds of other parts' turns right after its own, on its one core | Reading. Three such parts had a median lag of 3.0, 4.9 and 7.2 ms | Turns are drawn at the load's pace: 1.0, 0.8 and 1.0 ms |
+| The final replay would be 18 GB through one link | Arithmetic | `replay_readers`. Every seq is still read again and compared, but no one connection reads them all |
+| Each scrape makes a node ask the leader about all nodes | Reading | 25 scrapes a second at most, on average |
+
+Judging was timed with 3.6 M real commits of 1.2 KB, and one consumer's record copied to make 300. From the end of the load it took 15 s to settle, 5 s to collect,
+5 s to replay and 7 s to judge, on 8 cores. That was left alone.
+
+The import of 15 M identities took 196 s, with three sequencers on 8 cores. The directory used 0.56 of its 4 cores, so it was left alone too.
+Nearly half of the leader's time went on Pebble's `Get` for accounts that do not exist yet, which skips the last level's filters.
+With one iterator for each run of keys, and `UseL6Filters`, it took 126 s.
+
 ## What is not realistic
 
 - A `did:plc` holds the account's number instead of a hash of its first operation, and directory operations are neither signed nor linked.
