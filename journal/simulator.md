@@ -68,7 +68,7 @@ a proof covers both neighbours of a key, and inversion often needs less. The scr
 ## A thousand machines
 
 One run on 1,000 machines could not be repeated, so it was rehearsed as 1,000 processes on 12 cores: 130 relay nodes, 300 consumers, 569 parts and the coordinator,
-with 30,000 hosts and 15 M accounts at 100 commits/s. Repositories had 50 records, to fit in memory. Each figure is from one run.
+with 30,000 hosts and 15 M accounts at 100 commits/s. Repositories had 50 records, to fit in memory. Each figure is from one run, unless two are given.
 
 The guesses were that the parts' start, the polling and the directory would be the trouble. None was. A part starts in 0.1 s of CPU time and 98 MB, and the coordinator
 polls 869 workers with 0.12 cores. The trouble was in what happens when something is late:
@@ -86,9 +86,9 @@ polls 869 workers with 0.12 cores. The trouble was in what happens when somethin
 Judging was timed with 3.6 M real commits of 1.2 KB, and one consumer's record copied to make 300. From the end of the load it took 15 s to settle, 5 s to collect,
 5 s to replay and 7 s to judge, on 8 cores. That was left alone.
 
-The import of 15 M identities took 196 s, with three sequencers on 8 cores. The directory used 0.56 of its 4 cores, so it was left alone too.
+The import of 15 M identities took 196 and 195 s, with three sequencers on 8 cores. The directory used 0.6 of its 4 cores, so it was left alone too.
 Nearly half of the leader's time went on Pebble's `Get` for accounts that do not exist yet, which skips the last level's filters.
-With one iterator for each run of keys, and `UseL6Filters`, it took 126 s.
+With one iterator for each run of keys, and `UseL6Filters`, it took 126 and 116 s.
 
 ## What is not realistic
 
