@@ -7,14 +7,16 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/drive"
-	"driftwood.example/driftwood/internal/sim/network"
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/internal/sim/worker"
 )
@@ -32,6 +34,13 @@ func options(t *testing.T, relay *fakeRelay, text string) drive.Options {
 	}
 }
 
+func serveConsumers(t *testing.T, opts drive.Options) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = worker.ServeConsumers(t.Context(), listener, opts.Edges) }()
+	return listener.Addr().String()
+}
+
 func TestACorrectRelayIsClean(t *testing.T) {
 	t.Parallel()
 	opts := options(t, &fakeRelay{}, small+`
@@ -43,12 +52,7 @@ consumers:
   - {cursor: 0, never_reads: true}
   - {cursor: 0, read_rate: 50kB}
 `)
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		go func() { _ = worker.ServeConsumers(t.Context(), listener, opts.Edges) }()
-		opts.Consumers = append(opts.Consumers, listener.Addr().String())
-	}
+	opts.Consumers = []string{serveConsumers(t, opts), serveConsumers(t, opts)}
 	result, err := drive.Run(t.Context(), opts)
 	require.NoError(t, err)
 	assert.Empty(t, result.Violations)
@@ -103,6 +107,44 @@ func TestABrokenRelayIsCaught(t *testing.T) {
 	}
 }
 
+func TestTheLoadWaitsForARelayThatTurnsUnhealthy(t *testing.T) {
+	t.Parallel()
+	const edges, failures = 2, 10
+	var checks atomic.Int64
+	relay := &fakeRelay{healthy: func() bool { n := checks.Add(1); return n <= edges || n > edges+failures }}
+	relay.accept = func(body) bool {
+		if afterBacklog := len(relay.log) > 60; afterBacklog {
+			assert.Greater(t, checks.Load(), int64(edges+failures))
+		}
+		return true
+	}
+	result, err := drive.Run(t.Context(), options(t, relay, small))
+	require.NoError(t, err)
+	assert.Equal(t, 130, result.Commits)
+}
+
+func TestTheLoadWaitsUntilEveryLiveConsumerHasTheBacklog(t *testing.T) {
+	t.Parallel()
+	relay := &fakeRelay{}
+	opts := options(t, relay, small+"consumers: [{count: 2}]\nexpect: {p99: 0s, replays: 0}")
+	hold := sync.OnceFunc(func() {
+		time.Sleep(500 * time.Millisecond)
+		before := len(relay.snapshot())
+		time.Sleep(time.Second)
+		assert.Zero(t, len(relay.snapshot())-before, "events were sent while a consumer lacked the backlog")
+	})
+	relay.serve = func(r *http.Request, seq int) bool {
+		// The second consumer is held on its own edge, and on the one that it moves to.
+		if seq == 30 && ("http://"+r.Host == opts.Edges[1] || r.URL.Query().Has("cursor")) {
+			hold()
+		}
+		return true
+	}
+	result, err := drive.Run(t.Context(), opts)
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	opts := options(t, &fakeRelay{}, small)
@@ -114,10 +156,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	assert.ErrorContains(t, err, "--relay-bin")
 
 	other := options(t, &fakeRelay{}, small+"seed: 2")
-	part, err := worker.StartPart(t.Context(), other.Scenario, network.Options{Dir: t.TempDir()}, func() {})
-	require.NoError(t, err)
-	defer part.Close()
-	opts.Parts = []string{strings.TrimPrefix(part.DirectoryURL(), "http://")}
+	opts.Parts = []string{servePart(t, other)}
 	_, err = drive.Run(t.Context(), opts)
 	assert.ErrorContains(t, err, "runs another network")
 }
