@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // Replica is a node's parts, with no goroutines or network. Node drives one in
@@ -34,7 +35,7 @@ type ReplicaConfig struct {
 func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	r := &Replica{Inbox: wal.Inbox{FS: config.FS, Dir: config.Dir}, machine: config.Machine}
 	stored, err := r.load(config)
-	if errors.Is(err, wal.ErrNewer) || wal.IsFull(err) {
+	if errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot use the sequencer's log in %s: %w. If other sequencers are running, "+

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/consensus/core"
-	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/volume"
 	"driftwood.example/driftwood/internal/wait"
 )
 
@@ -16,10 +16,10 @@ const fullDiskPause = 100 * time.Millisecond
 // that comes once ctx has ended does not count, so check ctx before going on.
 func (n *Node) withRoom(ctx context.Context, operation func() error) error {
 	err := operation()
-	if wal.IsFull(err) {
+	if volume.IsFull(err) {
 		n.log.Error("the sequencer's disk is full; waiting for room", "error", err)
 	}
-	for wal.IsFull(err) {
+	for volume.IsFull(err) {
 		if !wait.Sleep(ctx, fullDiskPause) {
 			return nil
 		}

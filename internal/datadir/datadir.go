@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 const (
@@ -95,7 +96,7 @@ func (d *Dir) read() error {
 	text, err := os.ReadFile(d.Path(recordName))
 	if errors.Is(err, fs.ErrNotExist) {
 		d.Record = Record{Format: format, Node: model.NodeID(NewID())}
-		return errors.Join(d.Save(), syncFolder(filepath.Dir(filepath.Clean(d.path))))
+		return errors.Join(d.Save(), volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &d.Record)
@@ -131,15 +132,7 @@ func (d *Dir) Save() error {
 	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), d.Path(recordName))
 	}
-	return errors.Join(err, syncFolder(d.path))
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return errors.Join(err, volume.SyncFolder(vfs.Default, d.path))
 }
 
 // Close releases the folder.

@@ -9,9 +9,9 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus"
 	"driftwood.example/driftwood/internal/consensus/core"
-	"driftwood.example/driftwood/internal/consensus/wal"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/sequencer/state"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // Small sizes, so that a short run compacts often and needs snapshots.
@@ -92,7 +92,7 @@ func (q *sequencer) write(n int) {
 	q.after(latency, func() {
 		q.server.largestWrite = max(q.server.largestWrite, entryBytes(q.writes[:n]))
 		err := q.Log.Write(q.writes[:n])
-		if wal.IsFull(err) {
+		if volume.IsFull(err) {
 			q.after(100*ms, func() { q.write(n) })
 			return
 		}

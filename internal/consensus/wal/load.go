@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/internal/codec"
 	"driftwood.example/driftwood/internal/consensus/core"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 var (
@@ -54,7 +55,7 @@ func (l *Log) makeDir() error {
 		return err
 	}
 	for _, dir := range append(created, l.dir) {
-		if err := syncDir(l.fs, dir); err != nil {
+		if err := volume.SyncFolder(l.fs, dir); err != nil {
 			return err
 		}
 	}

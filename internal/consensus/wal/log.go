@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/consensus/core"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // DefaultSegmentBytes is also the room that the log holds in reserve.
@@ -51,14 +52,11 @@ func (s *segment) note(c change) {
 	}
 }
 
-// IsFull reports whether err comes from a disk that has no room.
-func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 func (l *Log) path(number uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf("%012d%s", number, segmentSuffix))
 }
 
-// Write stores changes as one record, with at most one sync. If IsFull holds for
+// Write stores changes as one record, with at most one sync. If volume.IsFull holds for
 // its error, call it again with the same changes. After any other, stop.
 func (l *Log) Write(changes []core.Change) error {
 	var b body
@@ -156,7 +154,7 @@ func (l *Log) beginSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeRecord(file, record, 0, true), syncDir(l.fs, l.dir)); err != nil {
+	if err := errors.Join(writeRecord(file, record, 0, true), volume.SyncFolder(l.fs, l.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	l.file, l.segments, l.length, l.durable = file, segments, len(record), len(record)
@@ -211,12 +209,4 @@ func (l *Log) Close() error {
 		return nil
 	}
 	return file.Close()
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

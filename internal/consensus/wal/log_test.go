@@ -17,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/testkit"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 const (
@@ -129,7 +130,7 @@ func fill(t *testing.T, fs vfs.FS, n int) (*Log, plain) {
 		var change core.Change
 		change, want = want.next(random)
 		err := log.Write([]core.Change{change})
-		for IsFull(err) {
+		for volume.IsFull(err) {
 			err = log.Write([]core.Change{change})
 		}
 		require.NoError(t, err)

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // Inbox holds a received snapshot until the state machine has restored it. The
@@ -37,7 +39,7 @@ func (in Inbox) Save(r io.Reader) error {
 	if _, err := io.Copy(w, r); err != nil {
 		return err
 	}
-	return errors.Join(w.Close(), file.Sync(), syncDir(in.FS, in.Dir))
+	return errors.Join(w.Close(), file.Sync(), volume.SyncFolder(in.FS, in.Dir))
 }
 
 // Load checks the whole snapshot, and only then hands it to restore.

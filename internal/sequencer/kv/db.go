@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 const (
@@ -205,7 +205,7 @@ func (l logger) Errorf(format string, args ...any) {
 func (l logger) Fatalf(format string, args ...any) {
 	message := "stopping: the sequencer's state cannot be written or read"
 	for _, arg := range args {
-		if err, ok := arg.(error); ok && wal.IsFull(err) {
+		if err, ok := arg.(error); ok && volume.IsFull(err) {
 			message = "stopping: the disk ran out of room while the sequencer's state was being synced. Nothing is lost: make room and start the node again"
 		}
 	}

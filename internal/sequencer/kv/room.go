@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 const roomPause = 100 * time.Millisecond
@@ -24,10 +24,10 @@ type patientFS struct {
 
 func (fs *patientFS) withRoom(operation func() error) error {
 	err := operation()
-	if wal.IsFull(err) && fs.patient.Load() {
+	if volume.IsFull(err) && fs.patient.Load() {
 		fs.waiting.Add(1)
 		defer fs.waiting.Add(-1)
-		for wal.IsFull(err) {
+		for volume.IsFull(err) {
 			time.Sleep(roomPause)
 			err = operation()
 		}

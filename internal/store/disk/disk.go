@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 const formatVersion = 1
@@ -60,7 +61,7 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	if err := d.syncDir(files.PathDir(dir)); err != nil {
+	if err := volume.SyncFolder(files, files.PathDir(dir)); err != nil {
 		return nil, err
 	}
 	names, err := files.List(dir)
@@ -101,14 +102,6 @@ func (d *Disk) count(name string) error {
 
 func (d *Disk) path(id model.ExtentID) string {
 	return d.fs.PathJoin(d.dir, fmt.Sprintf("%012d.v%d", id, formatVersion))
-}
-
-func (d *Disk) syncDir(path string) error {
-	dir, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Copies returns the state of every copy.

@@ -2,9 +2,10 @@ package disk
 
 import (
 	"errors"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // Probe writes, syncs and deletes a small file. A disk that is only full passes.
@@ -15,10 +16,8 @@ func (d *Disk) Probe() error {
 		_, err = file.Write(make([]byte, 512))
 		err = errors.Join(err, file.SyncData(), file.Close(), d.fs.Remove(path))
 	}
-	if isFull(err) {
+	if volume.IsFull(err) {
 		return nil
 	}
 	return err
 }
-
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

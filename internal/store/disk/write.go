@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/extent"
 	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // cachedTail is how much of a growing copy stays in the page cache, for the live
@@ -62,7 +63,7 @@ func (o *output) sync(start, end uint32) error {
 		return o.poison(err)
 	}
 	if !o.named {
-		if err := o.disk.syncDir(o.disk.dir); err != nil {
+		if err := volume.SyncFolder(o.disk.fs, o.disk.dir); err != nil {
 			return o.poison(err)
 		}
 		o.named = true
@@ -85,7 +86,7 @@ func (o *output) poison(err error) error {
 	o.disk.mu.Lock()
 	defer o.disk.mu.Unlock()
 	o.entry.poisoned, o.entry.Damaged, o.entry.Sound = true, true, 0
-	if isFull(err) {
+	if volume.IsFull(err) {
 		o.disk.space.Full = true
 		err = errors.Join(extent.ErrFull, err)
 	}
