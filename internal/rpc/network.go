@@ -41,7 +41,8 @@ type Network struct {
 	self     string
 	creds    credentials.TransportCredentials // nil for a lone node
 	server   *grpc.Server
-	handlers sync.Map // method name to handler
+	cutNew   context.CancelFunc // closes the connections that the server has yet to take over
+	handlers sync.Map           // method name to handler
 
 	mu     sync.Mutex
 	conns  map[route]*grpc.ClientConn
@@ -74,6 +75,7 @@ func New(listener net.Listener, self, secret string) (*Network, error) {
 	n := &Network{self: self, creds: credentials.NewTLS(config), conns: map[route]*grpc.ClientConn{}}
 	n.server = grpc.NewServer(
 		grpc.Creds(n.creds),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodecV2(wireCodec{}),
 		grpc.UnknownServiceHandler(n.dispatch),
 		grpc.NumStreamWorkers(callWorkers),
@@ -83,7 +85,9 @@ func New(listener net.Listener, self, secret string) (*Network, error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	go func() { _ = n.server.Serve(listener) }() // ends with Close
+	open, cut := context.WithCancel(context.Background())
+	n.cutNew = cut
+	go func() { _ = n.server.Serve(cuttingListener{listener, open}) }() // ends with Close
 	return n, nil
 }
 
@@ -99,6 +103,7 @@ func (n *Network) Close() {
 		conn.Close()
 	}
 	if n.server != nil {
+		n.cutNew()
 		n.server.Stop()
 	}
 }

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -208,4 +209,36 @@ func TestNodeWithAnotherSecretIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "no open cluster port")
 	_, err = rpc.New(nil, "", "short")
 	require.ErrorContains(t, err, "at least 16 characters")
+}
+
+func TestCloseDoesNotWaitForAHandshake(t *testing.T) {
+	for name, begin := range map[string]func(net.Conn) error{
+		"before TLS": func(net.Conn) error { return nil },
+		"after TLS": func(conn net.Conn) error {
+			config, err := rpc.TLSConfig(secret)
+			require.NoError(t, err)
+			config.NextProtos = []string{"h2"}
+			_, err = tls.Client(conn, config).Read(make([]byte, 1)) // the server speaks first
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := serveEcho(newNode(t))
+			silent, err := net.Dial("tcp", server.Addr())
+			require.NoError(t, err)
+			defer silent.Close()
+			require.NoError(t, begin(silent))
+			// Connections are accepted in order, so the silent one has been by now.
+			_, err = echo.Call(t.Context(), newNode(t), server.Addr(), &parcel{})
+			require.NoError(t, err)
+
+			closed := make(chan struct{})
+			go func() { server.Close(); close(closed) }()
+			select {
+			case <-closed:
+			case <-time.After(rpc.HandshakeTimeout / 2):
+				t.Fatal("Close waits for the silent peer")
+			}
+		})
+	}
 }

@@ -1,0 +1,5 @@
+package rpc
+
+const HandshakeTimeout = handshakeTimeout
+
+var TLSConfig = tlsConfig
