@@ -187,6 +187,13 @@ func (m *member) start(config consensus.Config) *member {
 	return m
 }
 
+// shutDown is a stop with warning, in which the machine makes its state durable.
+func (m *member) shutDown() {
+	_, err := m.machine.Sync()
+	require.NoError(m.t, err)
+	m.stop()
+}
+
 func (m *member) image() disk {
 	m.machine.mu.Lock()
 	defer m.machine.mu.Unlock()

@@ -49,7 +49,8 @@ type Config struct {
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
-	// ForceAlone forgets the other members. They can return only with empty disks.
+	// ForceAlone forgets the other members, and the entries that are not known to be
+	// committed. The members can return only with empty disks.
 	ForceAlone bool
 
 	// FS and Retention have defaults.

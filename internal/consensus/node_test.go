@@ -141,7 +141,7 @@ func TestRestartWaitsForADeadVoterOrTheOperator(t *testing.T) {
 	g[1:].hold("a", "b")
 
 	g[1].stop()
-	g[2].stop()
+	g[2].shutDown()
 	g[2].start(consensus.Config{ForceAlone: true})
 	g.commit("c")
 	g[2:].hold("a", "b", "c")

@@ -43,12 +43,10 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	}
 	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
 	if founding {
-		change := core.Found(stored, config.Self, config.Seed|1)
+		var change core.Change
+		change, stored = core.Found(stored, r.machine.Applied(), config.Self, config.Seed|1)
 		if err := r.Log.Write([]core.Change{change}); err != nil {
 			return nil, errors.Join(err, r.Log.Close())
-		}
-		if change.State != nil {
-			stored.State, stored.Entries = *change.State, append(stored.Entries, change.Entries...)
 		}
 	}
 	if r.Core, err = core.New(config.Config, stored, r.machine.Applied()); err != nil {

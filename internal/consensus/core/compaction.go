@@ -33,7 +33,9 @@ type compaction struct {
 
 func (c *Core) considerSync() {
 	k := &c.compaction
-	if !k.syncing && (k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks) {
+	founding := c.history.founding()
+	due := k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks || founding != 0 && founding <= c.applied
+	if due && !k.syncing {
 		*k = compaction{began: c.now, syncing: true}
 		c.out.Sync = true
 	}
@@ -44,7 +46,8 @@ func (c *Core) considerSync() {
 func (c *Core) Synced(index uint64) {
 	c.compaction.syncing = false
 	c.advance()
-	index = min(index, c.applied, c.log.tail(c.Retention.Always), c.neededByFollowers())
+	unneeded := max(c.history.founding(), min(c.log.tail(c.Retention.Always), c.neededByFollowers()))
+	index = min(index, c.applied, unneeded)
 	if c.installing || index <= c.log.baseIndex() {
 		return
 	}

@@ -87,7 +87,7 @@ type write struct {
 // New starts from a durable log, and a state machine that has applied its
 // entries up to an index between the base and the last.
 func New(config Config, stored Stored, applied uint64) (*Core, error) {
-	stored.State.Commit = max(stored.State.Commit, applied)
+	stored.State.Commit = stored.Committed(applied)
 	c := &Core{
 		Config:  config,
 		rand:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),

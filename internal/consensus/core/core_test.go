@@ -272,3 +272,26 @@ func TestTheFloorOutlivesTheVoterThatSetIt(t *testing.T) {
 	b.wait(4 * graceTicks)
 	require.Zero(t, b.Leading())
 }
+
+func TestTheEntriesOfAnEarlierGroupAreNeverSent(t *testing.T) {
+	earlier := voters(1, 2, 3)
+	earlier.Group++
+	_, stored := Found(Stored{State: State{Term: 1, Commit: 1}, Base: Base{earlier.Position, earlier}}, 1, member(1), testGroup)
+	core, err := New(Config{Self: member(1), Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, stored, 1)
+	require.NoError(t, err)
+	b := &bench{Core: core}
+	b.wait(1)
+	term := b.Leading()
+	_, err = b.Reconfigure(term, voters(1, 2).Voters)
+	require.NoError(t, err)
+	b.settle()
+
+	// Node 2 asks for all that follows the base, while the machine is still syncing.
+	refusal := message(pb.MsgAppResp, 2, term, Position{Index: b.progress()[2].Next - 1})
+	refusal.Raft.Reject, refusal.Raft.RejectHint = new(true), new(uint64(1))
+	require.False(t, includes(b.hear(2, refusal), pb.MsgApp))
+
+	b.Synced(b.applied)
+	b.Receive(Envelope{From: member(2), Raft: message(pb.MsgHeartbeatResp, 2, term, Position{}).Raft})
+	require.Equal(t, []Member{member(2)}, b.Output().Snapshot)
+}

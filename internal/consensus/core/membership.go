@@ -131,15 +131,3 @@ func (h history) find(index uint64) int {
 func (h history) since(index uint64) history { return h[h.find(index):] }
 
 func (h history) newest() Membership { return h[len(h)-1] }
-
-// Found returns the change that makes self the only member of a new group,
-// whose log begins with all of s. It is empty if self is the only one already.
-func Found(s Stored, self Member, group uint64) Change {
-	if m := historyOf(s).newest(); m.soleVoter(self.ID) && len(m.Learners) == 0 && m.Index <= s.State.Commit {
-		return Change{}
-	}
-	state := State{Term: s.State.Term + 1, Commit: s.Last().Index + 1}
-	e := Membership{Group: group, Voters: []Member{self}}.entry()
-	e.Term, e.Index = new(state.Term), new(state.Commit)
-	return Change{Entries: []*pb.Entry{e}, State: &state, Sync: true}
-}
