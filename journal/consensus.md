@@ -125,3 +125,29 @@ which can serve is also safe to follow with the next restart.
 | Report health only once the lost voter has left the group (chosen) | A black-box test that hung without it passes |
 
 A restart of another voter before that, or a power cut, still needs `cluster skip-recovery`.
+
+## Restoring a cluster
+
+An independent checker found two faults that the black-box tests had missed, since those restored a small, idle log.
+
+**Seqs were used twice.** A restore committed the survivor's whole log. A leader that had crashed with unsent entries thus gave them seqs, before the jump, that the
+other voters had given to other events. The guess had been that keeping more of a log is always the safer side.
+
+| Option | |
+|---|---|
+| Keep the tail, and put the jump before it | Not chosen. The seqs would be new, but the lost voters may have sealed the tail's extents shorter, or deleted them as empty. Its events would have seqs and no bytes |
+| Sync the commit index before applying, so that the survivor knows exactly | Not chosen: a second sync on every commit's path |
+| Keep only what the log or the state shows to be committed (chosen) | What is left is a prefix of the true history. A few committed entries can go with the tail, and are read again from the hosts. A lone voter keeps its tail, which nobody can have replaced |
+
+Extent ids jump with the seq, before any store gets a plan. Sessions, host ids and view versions can repeat, but outside the state they live only in memory, and a restore stops every node.
+The jump stays in `node.json` and is repeated by each leader until the seq has passed it, so a crash at any step is safe. A clock behind the seq made no jump at all, and is now refused.
+What the lost voters did to the stores (expiry, moved copies) is not undone: `docs/operating.md` lists it.
+
+**New sequencers never voted.** The log travels in pieces of 1 MiB. After the first, a newcomer held only the old group's memberships, and rejected its leader as a stranger.
+A restored lone node keeps its group, and was not affected.
+
+| Option | |
+|---|---|
+| Prefer the group that first counted the newcomer in | Not chosen. That is forgotten at a restart, and nodes that return under their old ids would see themselves as voters of the old group: three of five could elect a leader |
+| Rewrite the old memberships at the restore | Not chosen. It rewrites up to 1 GB, and does nothing for a log that was restored earlier |
+| Never send entries from before the group's founding, and compact them at once (chosen) | Newcomers get a snapshot, as in any older cluster |

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/consensus"
-	"driftwood.example/driftwood/internal/consensus/wal"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/model"
@@ -69,7 +68,7 @@ type Service struct {
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
 func Open(cfg Config) (*Service, error) {
-	machine, err := state.Open(cmp.Or(cfg.FS, vfs.Default), filepath.Join(cfg.Dir, "state"), cfg.Log)
+	machine, err := state.Open(cmp.Or(cfg.FS, vfs.Default), stateFolder(cfg.Dir), cfg.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -87,19 +86,8 @@ func Open(cfg Config) (*Service, error) {
 	return s, nil
 }
 
-func logFolder(dir string) string { return filepath.Join(dir, "log") }
-
-// CheckLog fails unless the stopped replica in dir has a readable log with something in it.
-func CheckLog(dir string) error {
-	log, stored, err := wal.Open(vfs.Default, logFolder(dir), wal.DefaultSegmentBytes)
-	if err != nil {
-		return err
-	}
-	if stored.Last().Index == 0 {
-		err = errors.New("its sequencer's log is empty")
-	}
-	return errors.Join(err, log.Close())
-}
+func logFolder(dir string) string   { return filepath.Join(dir, "log") }
+func stateFolder(dir string) string { return filepath.Join(dir, "state") }
 
 // Run serves until ctx ends or the disk fails.
 func (s *Service) Run(ctx context.Context) error {

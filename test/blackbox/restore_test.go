@@ -1,12 +1,15 @@
 package blackbox
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/datadir"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -86,4 +89,23 @@ func TestRestoreRefusesANodeWithNoLog(t *testing.T) {
 	output, err := harness.Run(t, nil, "restore", "--data", n.Data)
 	require.Error(t, err)
 	require.Contains(t, output+err.Error(), "run this on a node that was a voter")
+}
+
+func TestRestoreRefusesAClockThatIsBehindTheSeq(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.startRelay(1)[0]
+	n.Stop(t)
+	// As an earlier restore leaves it, before the clock is set back by a day.
+	dir, err := datadir.Open(n.Data)
+	require.NoError(t, err)
+	dir.FirstSeq = time.Now().Add(24 * time.Hour).UnixMicro()
+	require.NoError(t, errors.Join(dir.Save(), dir.Close()))
+	n.Start(t)
+	w.flow(n)
+	n.Stop(t)
+
+	output, err := harness.Run(t, nil, "restore", "--data", n.Data)
+	require.Error(t, err)
+	require.Contains(t, output+err.Error(), "correct the clock")
 }
