@@ -172,7 +172,8 @@ func (c *Core) meetStranger(e Envelope) {
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
 		c.Log.Error("another sequencer's log has no common history with this one; "+
-			"empty the data folder of the node that is to join the other", "other", e.From)
+			"after a restore, delete only the sequencer folder of the node that was not restored; "+
+			"otherwise empty the data folder of the node that is to join the other", "other", e.From)
 	}
 }
 
