@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/consensus/core"
 	"driftwood.example/driftwood/internal/consensus/wal"
+	"driftwood.example/driftwood/internal/volume"
 )
 
 // Replica is a node's parts, with no goroutines or network. Node drives one in
@@ -34,7 +35,7 @@ type ReplicaConfig struct {
 func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	r := &Replica{Inbox: wal.Inbox{FS: config.FS, Dir: config.Dir}, machine: config.Machine}
 	stored, err := r.load(config)
-	if errors.Is(err, wal.ErrNewer) || wal.IsFull(err) {
+	if errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot use the sequencer's log in %s: %w. If other sequencers are running, "+
@@ -42,12 +43,10 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	}
 	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
 	if founding {
-		change := core.Found(stored, config.Self, config.Seed|1)
+		var change core.Change
+		change, stored = core.Found(stored, r.machine.Applied(), config.Self, config.Seed|1)
 		if err := r.Log.Write([]core.Change{change}); err != nil {
 			return nil, errors.Join(err, r.Log.Close())
-		}
-		if change.State != nil {
-			stored.State, stored.Entries = *change.State, append(stored.Entries, change.Entries...)
 		}
 	}
 	if r.Core, err = core.New(config.Config, stored, r.machine.Applied()); err != nil {
