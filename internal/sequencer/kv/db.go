@@ -126,6 +126,23 @@ func (r Reader) Get(key []byte, use func(value []byte) error) error {
 	return errors.Join(use(value), closer.Close())
 }
 
+// GetEach calls use for each key that has a value. It is quicker than Get when they are in order or often absent:
+// one iterator serves all, and it asks the last level's filters, which Get does not.
+func (r Reader) GetEach(keys [][]byte, use func(i int, value []byte) error) error {
+	iter, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if iter.SeekPrefixGE(keys[i]) {
+			err = use(i, iter.Value())
+		} else {
+			err = iter.Error()
+		}
+	}
+	return errors.Join(err, iter.Close())
+}
+
 // Scan visits the keys that have a prefix, from prefix+from upward, until visit
 // returns false. Visit gets each key without the prefix.
 func (r Reader) Scan(prefix, from []byte, visit func(rest, value []byte) (bool, error)) error {

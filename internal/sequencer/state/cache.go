@@ -53,24 +53,28 @@ func (m *Machine) readAccounts(dids []string) ([]account, error) {
 			missing = append(missing, i)
 		}
 	}
-	return accounts, inParallel(len(missing), 8, cap(m.readers), func(from, to int) (err error) {
+	return accounts, inParallel(len(missing), 8, cap(m.readers), func(from, to int) error {
 		m.readers <- struct{}{}
 		defer func() { <-m.readers }()
-		for ; from < to && err == nil; from++ {
-			err = m.readStored(dids[missing[from]], &accounts[missing[from]])
-		}
-		return err
+		return m.readStored(dids, accounts, missing[from:to])
 	})
 }
 
-func (m *Machine) readStored(did string, a *account) error {
-	key, moment := accountTable.byName(did), m.cache.Moment()
-	if row := m.unflushed.get(did); row != nil {
-		return a.decode(row)
+// readStored fills in the accounts at the wanted indexes.
+func (m *Machine) readStored(dids []string, accounts []account, wanted []int) error {
+	var keys [][]byte
+	var into []*account
+	moment := m.cache.Moment()
+	for _, i := range wanted {
+		if row := m.unflushed.get(dids[i]); row == nil {
+			keys, into = append(keys, accountTable.byName(dids[i])), append(into, &accounts[i])
+		} else if err := accounts[i].decode(row); err != nil {
+			return err
+		}
 	}
-	return m.db.Get(key, func(row []byte) error {
-		m.cache.Offer(key, row, moment)
-		return a.decode(row)
+	return m.db.GetEach(keys, func(k int, row []byte) error {
+		m.cache.Offer(keys[k], row, moment)
+		return into[k].decode(row)
 	})
 }
 
