@@ -15,6 +15,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/congestion"
 	"driftwood.example/driftwood/internal/consensus"
 	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/datadir"
@@ -92,7 +93,7 @@ func (n *Node) listen() (err error) {
 		n.net = rpc.NewLone()
 		return nil
 	}
-	listener, err := net.Listen("tcp", n.ClusterListen)
+	listener, err := (&net.ListenConfig{Control: congestion.Cubic.Control}).Listen(context.Background(), "tcp", n.ClusterListen)
 	if err != nil {
 		return fmt.Errorf("cannot open the cluster port: %w; choose another address with --cluster-listen", err)
 	}

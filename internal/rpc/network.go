@@ -17,6 +17,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"driftwood.example/driftwood/internal/congestion"
 )
 
 // Lane is a separate connection, so that bulk data never delays a heartbeat.
@@ -138,7 +140,7 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(n.creds),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wireCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
@@ -155,6 +157,10 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	}
 	n.conns[route{addr, lane}] = conn
 	return conn, nil
+}
+
+func dial(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{Control: congestion.Cubic.Control}).DialContext(ctx, "tcp", addr)
 }
 
 func (n *Network) open(ctx context.Context, addr string, lane Lane, name string) (grpc.ClientStream, error) {

@@ -14,7 +14,3 @@ func memoryFile() (*os.File, error) {
 	}
 	return os.NewFile(uintptr(fd), name), nil
 }
-
-// stopPacing chooses the one congestion control that every kernel allows. It
-// never paces, where BBR arms a timer for most packets.
-func stopPacing(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") }

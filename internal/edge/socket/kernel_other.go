@@ -8,5 +8,3 @@ import (
 )
 
 func memoryFile() (*os.File, error) { return nil, errors.ErrUnsupported }
-
-func stopPacing(int) {}

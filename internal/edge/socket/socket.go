@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"driftwood.example/driftwood/internal/congestion"
 )
 
 const (
@@ -55,7 +57,7 @@ type Waits struct {
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, bound string, raw syscall.RawConn) error {
 		if at, err := netip.ParseAddrPort(bound); err == nil && at.Addr().IsLoopback() {
-			return raw.Control(func(fd uintptr) { stopPacing(int(fd)) })
+			congestion.Reno.Set(raw)
 		}
 		return nil
 	}}
@@ -71,6 +73,9 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { limitUnsent(fd, unsentBytes) })
+			if peer, ok := conn.RemoteAddr().(*net.TCPAddr); ok && peer.IP.IsPrivate() {
+				congestion.Cubic.Set(raw)
+			}
 			if s.transport == conn {
 				s.direct = raw
 			}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package congestion
+
+func set(int, Algorithm) {}
