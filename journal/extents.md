@@ -103,3 +103,5 @@ and 0.82 s for 640,000, in one run. All extents are still walked, without the lo
 
 The hosts were suspected too, and were not at fault: a walk over 30,000 holds the lock for about 0.5 ms at a time, and a node's whole list for 0.1 to 0.2 ms.
 Applying and storing 2,048 changed accounts holds it for 3 ms. That is the commit path's own work, and was left.
+
+Each poll also carried the store's whole plan. It now carries what changed: with 6,400 extents and no change, 48 bytes and 8 µs in place of 691 KB and 2.1 ms, in one run.

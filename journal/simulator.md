@@ -88,7 +88,7 @@ Judging was timed with 3.6 M real commits of 1.2 KB, and one consumer's record c
 
 The import of 15 M identities took 196 and 195 s, with three sequencers on 8 cores. The directory used 0.6 of its 4 cores, so it was left alone too.
 Nearly half of the leader's time went on Pebble's `Get` for accounts that do not exist yet, which skips the last level's filters.
-With one iterator for each run of keys, and `UseL6Filters`, it took 126 and 116 s.
+With one iterator for each run of keys, and `UseL6Filters`, it took 126 and 116 s. Cold claims with queries did not change: 234,000, 235,000 and 249,000 a second, against 255,000, 230,000 and 229,000 in turn.
 
 ## What is not realistic
 

@@ -34,7 +34,7 @@ The first run was stopped without a verdict, after showing three things.
 - **After the power cut, the consumers all landed on a few edges:** 138, 62 and 41 on three of the 48. Those gave each consumer about 1,000 events/s, and their lag held the backlog credit at its floor.
   The second run set `--max-consumers 9`. An edge could shed consumers by itself when it lags and has far more than its share, but a consumer that knows only that edge would then be locked out, so it was not done in haste.
 
-The second run kept every promise, and showed a fourth thing that is still open. **The backlog credit cannot protect a crowd whose edges have under a third to spare.** It sat at its floor for the whole
+The second run kept every promise, and showed a fourth thing, which `drain.md` takes up. **The backlog credit cannot protect a crowd whose edges have under a third to spare.** It sat at its floor for the whole
 drain, and the relay sequenced a steady 8,000 commits/s. The first consumer's rate fell from about 7,000 to 3,000 events/s over two minutes. The likely reason is that consumers which leave the ring spread out
 and stop sharing reads, so the demand on the stores grows as they fall behind. Things to try: hold the drain to the live rate while most consumers lag; even out consumers between edges; and have an edge
 keep its laggards together by slowing the front ones.

@@ -1,0 +1,54 @@
+# The tail at the full load
+
+## The problem
+On separate machines, the full load had a worst-10-s p99 of 204 ms against a limit of 150, and nobody knew which machines made it. The guesses were the
+sequencer's compactions and collections, and the batch gap. All were wrong.
+
+## Tracing it
+The checker now splits each latency in two: until the first consumer has the event, and each consumer's lag behind that. The first part had a p99 of 38 ms
+in nearly every 5 s window of every run. All of the tail was fan-out, and it had two shapes:
+
+- every consumer of one edge, and of the edges below it, late by the same 100 to 200 ms: a stall of a link in the tree;
+- one consumer late by 200 to 900 ms: a stall of its own link.
+
+A bare TCP program, sending 30 MB/s on a schedule, then measured the machines without the relay:
+
+| | |
+|---|---|
+| Between one pair of machines | 90 to 150 MB/s for three pairs of six, whatever the number of connections; over 450 MB/s for the others |
+| From one machine to eleven | 330 MB/s from 1 core, and 660 MB/s from 2 or 4, with a p99 under 15 ms |
+| Receiving | Costs two to three times the CPU of sending |
+| 300 streams, laid out as the edges and consumers are, for 45 s | p50 1 ms. The p99 of 10 s windows was 6 to 73 ms, and 4 streams had a p99 of over 1 s |
+
+So two consumers that share both their edge and their machine can starve each other, and the numbers of edges and of consumers' machines should have no common factor.
+A first small run, with up to three on a pair, had two consumers 30 s behind. That probably explains the "slow pair" in `small-machines.md`.
+Stalls of the last link are beyond the relay's reach. Stalls in the tree are not.
+
+## Hedging the tree
+
+| Option | Outcome |
+|---|---|
+| Give a parent up sooner | Not built. Every stall would move an edge for 30 s, and unbalance the tree |
+| Always follow two parents | Not built. It doubles the tree's traffic, on the links that are the trouble |
+| Hedge after a silence | Not built. A stalled link mostly trickles, and a quiet feed is always silent |
+| Ask a standby for its head, and follow it too while the parent is 10 ms behind | Chosen. It costs a small call every 10 ms |
+
+The source is still judged by its own progress, or a hedge would hide a parent that should be left. Asking for a head starts no feed, so an idle edge stays idle.
+Hedges are rationed, because an edge whose own link is full would otherwise make that worse.
+
+Runs of 60 s at the full load, in turn, on 25 edges of 4 cores. Milliseconds:
+
+| | p99 | Worst-10-s p99 | Small hosts |
+|---|---|---|---|
+| No hedge, CUBIC | 394, 172, 96 | 570, 477, 206 | 614, 373, 138 |
+| Hedge, CUBIC | 58, 62, 64 | 103, 121, 167 | 108, 94, 195 |
+| Hedge, BBR | 101, 111, 53 | 250, 190, 62 | 262, 198, 52 |
+
+Before these, without the hedge, BBR gave 493 ms in two minutes and CUBIC 253 ms in 45 s; and a first run with the hedge and CUBIC gave 124 ms.
+One more run is void: the bare program's 9 GB/s overlapped it by mistake, and both fell 20 s behind. So the network could not carry twice the load.
+
+## CUBIC
+BBR paces each burst, and cuts its window to four packets for 200 ms every ten seconds unless it sees a new lowest round trip. That is 2% of the time, which a p99 notices.
+CUBIC was better in three pairs of four, but the best run of all was under BBR, so the machines' own noise is as large as the effect. The change was made
+when only the first three pairs were in, and its commit message claims more than the four show. It stays for the mechanism and because CUBIC is Linux's usual default.
+It applies only between nodes and to consumers on private addresses: over a long and lossy path BBR may be what carries the feed at all.
