@@ -51,4 +51,8 @@ One more run is void: the bare program's 9 GB/s overlapped it by mistake, and bo
 BBR paces each burst, and cuts its window to four packets for 200 ms every ten seconds unless it sees a new lowest round trip. That is 2% of the time, which a p99 notices.
 CUBIC was better in three pairs of four, but the best run of all was under BBR, so the machines' own noise is as large as the effect. The change was made
 when only the first three pairs were in, and its commit message claims more than the four show. It stays for the mechanism and because CUBIC is Linux's usual default.
-It applies only between nodes and to consumers on private addresses: over a long and lossy path BBR may be what carries the feed at all.
+It applies only to peers on private addresses: over a long and lossy path BBR may be what carries the feed at all.
+
+The first version changed each consumer's socket after `accept`, although `edge.md` had found that such a socket goes on pacing. Its edges took 0.90 to 0.93 CPU-s/GB, against 0.74 to 0.75 with CUBIC
+as the system's default and 0.76 to 0.78 with BBR. Its three runs of two minutes gave 149, 221 and 134 ms, and 127, 299 and 151 ms for small hosts. Now the listener has CUBIC, and public peers are changed back.
+The hedge itself costs about 0.08 CPU-s/GB: the runs without it took 0.63 to 0.69.

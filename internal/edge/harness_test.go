@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/congestion"
 	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/rpc"
 )
@@ -61,7 +61,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	}
 	e := &testEdge{log: log, stores: &fakeStores{log: log}}
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
-	listener, err := socket.Listen("127.0.0.1:0")
+	listener, err := congestion.Listen("127.0.0.1:0")
 	require.NoError(tb, err)
 	e.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: e.Edge, ReadHeaderTimeout: deadline}}
 	if s.secure {

@@ -21,7 +21,6 @@ import (
 	"driftwood.example/driftwood/internal/datadir"
 	"driftwood.example/driftwood/internal/directory"
 	"driftwood.example/driftwood/internal/edge"
-	"driftwood.example/driftwood/internal/edge/socket"
 	"driftwood.example/driftwood/internal/ingest"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
@@ -86,14 +85,14 @@ func (n *Node) url() string {
 }
 
 func (n *Node) listen() (err error) {
-	if n.public, err = socket.Listen(n.Listen); err != nil {
+	if n.public, err = congestion.Listen(n.Listen); err != nil {
 		return fmt.Errorf("cannot open the public port: %w; choose another address with --listen", err)
 	}
 	if n.ClusterListen == "" {
 		n.net = rpc.NewLone()
 		return nil
 	}
-	listener, err := (&net.ListenConfig{Control: congestion.Cubic.Control}).Listen(context.Background(), "tcp", n.ClusterListen)
+	listener, err := congestion.Listen(n.ClusterListen)
 	if err != nil {
 		return fmt.Errorf("cannot open the cluster port: %w; choose another address with --cluster-listen", err)
 	}

@@ -140,7 +140,7 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(n.creds),
-		grpc.WithContextDialer(dial),
+		grpc.WithContextDialer(congestion.Dial),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wireCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
@@ -157,10 +157,6 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	}
 	n.conns[route{addr, lane}] = conn
 	return conn, nil
-}
-
-func dial(ctx context.Context, addr string) (net.Conn, error) {
-	return (&net.Dialer{Control: congestion.Cubic.Control}).DialContext(ctx, "tcp", addr)
 }
 
 func (n *Network) open(ctx context.Context, addr string, lane Lane, name string) (grpc.ClientStream, error) {

@@ -5,18 +5,14 @@ package socket
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/netip"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"driftwood.example/driftwood/internal/congestion"
 )
 
 const (
@@ -51,19 +47,6 @@ type Waits struct {
 	Longest time.Duration // without the peer taking anything
 }
 
-// Listen opens a port for consumers. On loopback, as behind a proxy on the same
-// machine, there is no link to congest, and its connections do not pace. That has to be
-// set here: one that began with pacing keeps it.
-func Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: func(_, bound string, raw syscall.RawConn) error {
-		if at, err := netip.ParseAddrPort(bound); err == nil && at.Addr().IsLoopback() {
-			congestion.Reno.Set(raw)
-		}
-		return nil
-	}}
-	return config.Listen(context.Background(), "tcp", address)
-}
-
 // New takes over an upgraded connection, of which input is the reading side.
 func New(conn net.Conn, input *bufio.Reader) *Socket {
 	s := &Socket{conn: conn, transport: conn, input: input}
@@ -73,9 +56,6 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { limitUnsent(fd, unsentBytes) })
-			if peer, ok := conn.RemoteAddr().(*net.TCPAddr); ok && peer.IP.IsPrivate() {
-				congestion.Cubic.Set(raw)
-			}
 			if s.transport == conn {
 				s.direct = raw
 			}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package congestion
-
-func set(int, Algorithm) {}

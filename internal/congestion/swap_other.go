@@ -1,0 +1,7 @@
+//go:build !linux
+
+package congestion
+
+import "syscall"
+
+func swap(syscall.RawConn, string) string { return "" }
