@@ -212,7 +212,7 @@ func (ids *identities) latelyFed(did string) (*model.Identity, error) {
 	if fed != nil {
 		return fed, nil
 	}
-	return ids.o.state.LatelyFed(did)
+	return ids.o.state.LatelyFed(did, time.Now())
 }
 
 // isNews reports whether an answer is worth an entry.

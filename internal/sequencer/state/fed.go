@@ -31,7 +31,7 @@ func (m *Machine) expireFed(before time.Duration) {
 }
 
 // LatelyFed returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
-func (m *Machine) LatelyFed(did string) (identity *model.Identity, err error) {
+func (m *Machine) LatelyFed(did string, now time.Time) (identity *model.Identity, err error) {
 	period := periodOf(m.Summary().Now)
 	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
 		key := fedKey(period-age, did)
@@ -44,5 +44,13 @@ func (m *Machine) LatelyFed(did string) (identity *model.Identity, err error) {
 			err = m.db.Get(key, into(&identity))
 		}
 	}
-	return identity, err
+	if identity != nil || err != nil {
+		return identity, err
+	}
+	// A state from before these rows has the time of a known account's last change in the account.
+	accounts, err := m.readAccounts([]string{did})
+	if err != nil || now.Sub(time.Unix(accounts[0].Fed, 0)).Abs() > fedPeriod {
+		return nil, err
+	}
+	return &accounts[0].Identity, nil
 }

@@ -20,8 +20,7 @@ func (a *account) pack(p *codec.Packer) {
 	p.Text(&a.Identity.Host)
 	p.Fixed(a.Identity.Key[:])
 	codec.Number(p, &a.Resolved)
-	var unused int64 // format 1 has a place for it
-	codec.Number(p, &unused)
+	codec.Number(p, &a.Fed)
 	codec.Number(p, &a.Home)
 	a.Head.Pack(p)
 	a.LastCommit.pack(p)

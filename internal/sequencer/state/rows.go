@@ -137,6 +137,7 @@ type hostProgress struct {
 type account struct {
 	Identity model.Identity
 	Resolved int64 // Unix seconds
+	Fed      int64 // when the change feed last stated Identity; only in rows from before fedTable
 	// Home is the host that counts the account, and under which it is marked;
 	// 0 until that host has spoken for it.
 	Home model.HostID
