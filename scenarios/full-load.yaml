@@ -4,4 +4,4 @@ network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
 # The small backlog holds the load back until the relay has imported the directory.
 load: {backlog: 30000, rate: 6000, duration: 2m}
 consumers: [{name: live, count: 300}]
-expect: {worst_p99: 150ms, settle: 10m, replay_readers: 24}
+expect: {worst_p99: 150ms, settle: 10m, replays: 1}

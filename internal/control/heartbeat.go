@@ -41,6 +41,8 @@ type Audience struct {
 	// Lagging is set by an edge that is falling behind the head, or most of whose
 	// live consumers are. It makes the leader shrink Pulse.BacklogRate.
 	Lagging bool
+	// Shedding is set while an edge sends consumers elsewhere.
+	Shedding bool
 }
 
 // Pulse is a sequencer's answer to a heartbeat.
@@ -58,6 +60,8 @@ type Pulse struct {
 	BacklogRate float64
 	// EdgeShare is how many consumers each edge would have if all had as many.
 	EdgeShare int
+	// Shedding is set while any edge says so.
+	Shedding bool
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -190,6 +190,14 @@ func TestConsumersAreDescribed(t *testing.T) {
 	require.InDelta(t, 4000*5100, values["driftwood_edge_sent_bytes_total"], 1e6)
 }
 
+func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	var all census
+	require.Equal(t, keepingUp, all.count(&timing{inHistory: true, owedSince: now.Add(-time.Second)}, true, now))
+	require.True(t, all.mostlyLate())
+}
+
 func TestLaggingMeansMostLiveConsumers(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
@@ -203,7 +211,7 @@ func TestLaggingMeansMostLiveConsumers(t *testing.T) {
 	} {
 		var all census
 		for _, c := range consumers {
-			all.count(c, now)
+			all.count(c, false, now)
 		}
 		require.Equal(t, want, all.mostlyLate())
 		require.Equal(t, time.Millisecond, all.delay())

@@ -22,6 +22,8 @@ type fakeLog struct {
 	orderReads, payloadReads, payloadBytes, edgeShare atomic.Int64
 	silent                                            atomic.Bool // no leader answers
 
+	shedding atomic.Bool
+
 	mu       sync.Mutex
 	random   *rand.Rand
 	view     *model.View
@@ -49,7 +51,7 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.Pulse {
-		return &control.Pulse{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
+		return &control.Pulse{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load()), Shedding: l.shedding.Load()}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)

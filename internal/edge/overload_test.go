@@ -2,6 +2,7 @@ package edge
 
 import (
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func (t throttled) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func TestAnOverloadedEdgeClosesItsNewestConsumersDownToItsShare(t *testing.T) {
+func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
 	t.Parallel()
 	e := startLone(t)
 	e.log.edgeShare.Store(2)
@@ -42,7 +43,7 @@ func TestAnOverloadedEdgeClosesItsNewestConsumersDownToItsShare(t *testing.T) {
 		}()
 	}
 	for i, c := range clients {
-		if frame := <-closed[i]; i < 2 {
+		if frame := <-closed[i]; i >= 2 {
 			require.Nil(t, frame)
 		} else {
 			require.NotNil(t, frame)
@@ -52,6 +53,20 @@ func TestAnOverloadedEdgeClosesItsNewestConsumersDownToItsShare(t *testing.T) {
 	}
 	// One that knows no other edge is taken back.
 	e.connect(t, "cursor=2900", 2900).expectAll()
+}
+
+func TestAnEdgeWithItsShareRefusesConsumersOnlyWhileAnotherSheds(t *testing.T) {
+	t.Parallel()
+	e := startLone(t)
+	e.log.edgeShare.Store(1)
+	e.log.shedding.Store(true)
+	require.Eventually(t, func() bool { return e.roster.share.Load() == 1 }, deadline, poll)
+	e.connect(t, "", 0)
+	status, _ := e.refused(t, http.MethodGet, "", true)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	e.log.shedding.Store(false)
+	require.Eventually(t, func() bool { return e.roster.share.Load() == 0 }, deadline, poll)
+	e.connect(t, "", 0)
 }
 
 func TestTheRingGrowsForAConsumerThatFallsBehind(t *testing.T) {

@@ -79,8 +79,9 @@ type census struct {
 	delays                        []time.Duration // the worst of each prompt consumer
 }
 
-// count adds a consumer, and starts its next period.
-func (c *census) count(t *timing, now time.Time) standing {
+// count adds a consumer, and starts its next period. One that is near the head is live even
+// if it has yet to reach it: after an outage, few of those who come back ever would.
+func (c *census) count(t *timing, near bool, now time.Time) standing {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delay := t.delay
@@ -93,17 +94,17 @@ func (c *census) count(t *timing, now time.Time) standing {
 	if t.inHistory {
 		c.laggards++
 	}
-	if t.wasLive && !older(t.owedSince, notLiveAfter) {
+	late := older(t.owedSince, lateAfter)
+	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
+	if near || recent {
 		c.live++
-		if older(t.owedSince, lateAfter) {
+		if late {
 			c.late++
-			return fallingBehind
-		}
-		if delay > 0 {
+		} else if delay > 0 {
 			c.delays = append(c.delays, delay)
 		}
 	}
-	if time.Duration(t.slip) > lateAfter {
+	if recent && late || time.Duration(t.slip) > lateAfter {
 		return fallingBehind
 	}
 	return keepingUp

@@ -68,17 +68,18 @@ func (w *watcher) check(now time.Time) {
 	}
 	w.setHealth(problem, w.failures >= limit)
 	if now.Sub(w.balanced) >= balanceInterval {
-		w.balance(now, status, pulse.EdgeShare)
+		w.balance(now, status, pulse)
 	}
 }
 
 // balance divides the edge between live consumers and laggards.
-func (w *watcher) balance(now time.Time, status feed.Status, share int) {
+func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse) {
 	var all census
 	var behind []*consumer
 	consumers, needed := w.roster.streaming(), status.Span.Last
 	for _, c := range consumers {
-		standing := all.count(&c.timing, now)
+		at := time.Duration(c.logTime.Load())
+		standing := all.count(&c.timing, at > 0 && (status.Span.Time-at).Abs() < notLiveAfter, now)
 		if position := c.position.Load(); standing != stalled && position >= status.Span.After {
 			needed = min(needed, position)
 		}
@@ -89,7 +90,14 @@ func (w *watcher) balance(now time.Time, status feed.Status, share int) {
 	// A consumer that left the ring would have to be fed by the stores, just when it is short of time.
 	w.feed.Keep(needed, w.config.SpareBytes)
 	reading := len(consumers) - all.stalled
-	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, share))
+	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, pulse.EdgeShare))
+	shedding := w.shedder.Shedding(now)
+	// Those who are shed may all try the same edge next. Their own takes them back, in case they know no other.
+	if pulse.Shedding && !shedding {
+		w.roster.share.Store(int64(pulse.EdgeShare))
+	} else {
+		w.roster.share.Store(0)
+	}
 	seconds, children := now.Sub(w.balanced).Seconds(), int(w.children.Load())
 	load := pace.Load{
 		Live:        all.live + children,
@@ -102,17 +110,18 @@ func (w *watcher) balance(now time.Time, status feed.Status, share int) {
 	allowed := w.budget.Observe(load)
 	w.historyRate.SetLimit(rate.Limit(allowed))
 	w.offHead.Store(int64(all.stalled + all.laggards))
-	w.vitals.Store(&control.Audience{Live: all.live, Late: all.late, Lagging: status.Behind > feedLagging || all.mostlyLate()})
+	w.vitals.Store(&control.Audience{Live: all.live, Late: all.late, Shedding: shedding, Lagging: status.Behind > feedLagging || all.mostlyLate()})
 	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
 }
 
-// shed closes up to surplus of the consumers that are falling behind, the newest first.
+// shed closes up to surplus of the consumers that are falling behind. It takes the oldest first,
+// since those who know no other edge come back as the newest.
 func (w *watcher) shed(behind []*consumer, surplus int) {
 	if surplus = min(surplus, len(behind)); surplus == 0 {
 		return
 	}
 	w.config.Log.Info("closing some consumers, so that they move", "consumers", surplus, "cause", errCrowded)
-	slices.SortFunc(behind, func(a, b *consumer) int { return cmp.Compare(b.id, a.id) })
+	slices.SortFunc(behind, func(a, b *consumer) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range behind[:surplus] {
 		c.end(errCrowded)
 	}

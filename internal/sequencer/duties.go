@@ -163,22 +163,30 @@ func (o *office) forgetSuperseded(view *model.View, extents []model.Extent) erro
 	return nil
 }
 
+// grant is what the leader tells the nodes of the traffic. Pulse describes the fields.
+type grant struct {
+	backlogRate float64
+	edgeShare   int
+	shedding    bool
+}
+
 func (o *office) grantCredit() func() error {
-	var credit plan.Credit
 	head, at := o.state.Summary().Bounds.Head, time.Now()
+	credit := plan.FirstCredit(head)
 	return func() error {
 		summary := o.state.Summary()
 		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds(), Edges: summary.View.Taking(model.Edge)}
+		shedding := false
 		for _, n := range summary.View.Nodes {
 			if vitals := o.contacts.vitals(n.ID); !n.Down {
+				shedding = shedding || vitals.Shedding
 				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.CreditUsed
 				traffic.Consumers, traffic.Live, traffic.Late = traffic.Consumers+vitals.Consumers, traffic.Live+vitals.Live, traffic.Late+vitals.Late
 			}
 		}
 		credit = credit.Next(traffic)
-		o.edgeShare.Store(int64(traffic.Share()))
 		head, at = summary.Bounds.Head, time.Now()
-		o.backlogRate.Store(new(float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1))))
+		o.grant.Store(&grant{float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1)), traffic.Share(), shedding})
 		return nil
 	}
 }

@@ -38,7 +38,7 @@ func (o *office) countStatus() *control.ClusterStatus {
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
 		Bounds: summary.Bounds, Hosts: map[control.HostStatus]int{},
-		BacklogRate: *o.backlogRate.Load(),
+		BacklogRate: o.grant.Load().backlogRate,
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.Head > summary.Bounds.Trimmed {

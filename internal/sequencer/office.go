@@ -30,8 +30,7 @@ type office struct {
 	reports      hostReports
 	recentStatus recentStatus
 	storePlans   storePlans
-	backlogRate  atomic.Pointer[float64]
-	edgeShare    atomic.Int64
+	grant        atomic.Pointer[grant]
 }
 
 func (s *Service) lead(ctx context.Context, term *consensus.Term) {
@@ -39,7 +38,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
 	o := &office{Service: s, ctx: ctx, term: term}
-	o.backlogRate.Store(new(float64))
+	o.grant.Store(new(grant))
 	if o.prepare() != nil {
 		return
 	}

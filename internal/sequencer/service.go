@@ -133,7 +133,8 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 	}
 	if o := s.office.Load(); o != nil && o.ctx.Err() == nil {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
-		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare = summary.Formed, *o.backlogRate.Load(), int(o.edgeShare.Load())
+		grant := o.grant.Load()
+		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
 	}
 	return pulse

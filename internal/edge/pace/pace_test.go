@@ -42,7 +42,10 @@ func TestShedder(t *testing.T) {
 	require.Empty(t, during(200*time.Millisecond, true, 100, 10), "a hiccup")
 	during(time.Second, false, 100, 10)
 	const ms = time.Millisecond
-	require.Equal(t, []time.Duration{300 * ms, 1300 * ms, 3300 * ms, 7300 * ms}, during(10*time.Second, true, 100, 10))
+	require.Equal(t, []time.Duration{500 * ms, 1500 * ms, 3500 * ms, 7500 * ms}, during(10*time.Second, true, 100, 10))
+	require.False(t, s.Shedding(now), "other edges do not refuse consumers between attempts")
+	during(5200*ms, true, 100, 10)
+	require.True(t, s.Shedding(now), "they hear of the next beforehand")
 	during(time.Hour, true, 100, 10)
 	require.Len(t, during(time.Hour, true, 100, 10), 12, "those who keep coming back are seldom disturbed")
 	during(time.Hour, false, 10, 10)

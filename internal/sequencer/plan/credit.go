@@ -1,6 +1,10 @@
 package plan
 
-import "math"
+import (
+	"math"
+
+	"driftwood.example/driftwood/internal/model"
+)
 
 const (
 	// creditFloor still drains an hour's backlog at the target load in three hours. It sinks
@@ -14,6 +18,14 @@ const (
 
 // Credit is how many late events a second the whole cluster may read; 0 is no limit.
 type Credit float64
+
+// FirstCredit is a new leader's. If the feed has run before, it may have a crowd that is yet to come back.
+func FirstCredit(head model.Seq) Credit {
+	if head == 0 {
+		return 0
+	}
+	return creditFloor
+}
 
 // Traffic is what the nodes have lately reported.
 type Traffic struct {

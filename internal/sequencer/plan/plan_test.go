@@ -179,6 +179,19 @@ func TestTheFloorSinksAsMoreOfACrowdIsLate(t *testing.T) {
 	}
 }
 
+func TestAfterARestartCreditWaitsForConsumersToComeBack(t *testing.T) {
+	require.Zero(t, FirstCredit(0))
+	credit := FirstCredit(1)
+	for range 4 {
+		credit = credit.Next(Traffic{Draining: true})
+	}
+	require.InDelta(t, creditFloor, float64(credit), creditFloor/2)
+	for range 70 {
+		credit = credit.Next(Traffic{Draining: true})
+	}
+	require.Zero(t, credit)
+}
+
 func TestAnEdgesShareIsRoundedUp(t *testing.T) {
 	require.Equal(t, 7, Traffic{Edges: 49, Consumers: 300}.Share())
 	require.Equal(t, 300, Traffic{Edges: 1, Consumers: 300}.Share())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strconv"
@@ -43,14 +42,9 @@ type Consumer struct {
 	recent [recentSample]Span
 }
 
-// New returns a consumer of the relay whose edges are at these http or https URLs. After its first edge it
-// tries the others in an order of its own, so that those who leave one edge scatter, as behind a load balancer.
+// New returns a consumer of the relay whose edges are at these http or https URLs.
 func New(spec Spec, urls []string) *Consumer {
-	first := spec.Edge % len(urls)
-	urls = slices.Concat(urls[first:], urls[:first])
-	rest := urls[1:]
-	rand.New(rand.NewPCG(uint64(spec.Edge), 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	return &Consumer{spec: spec, urls: urls, record: NewRecord(spec), hangUp: func() {}}
+	return &Consumer{spec: spec, urls: urls, edge: spec.Edge, record: NewRecord(spec), hangUp: func() {}}
 }
 
 // Status returns the totals so far.
