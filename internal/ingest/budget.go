@@ -56,32 +56,42 @@ func recycle(frame *[]byte) {
 
 // backlog hands out the leader's credit for late events, to each host in turn.
 type backlog struct {
+	leader  *control.Client
+	limiter *rate.Limiter
 	limited atomic.Bool
 	usedUp  atomic.Bool
 	credit  chan struct{}
 }
 
-func newBacklog() *backlog { return &backlog{credit: make(chan struct{})} }
+// newBacklog is limited from its first moment, in which readers could take in seconds of backlog.
+func newBacklog(leader *control.Client) *backlog {
+	b := &backlog{leader: leader, limiter: rate.NewLimiter(0, 0), credit: make(chan struct{})}
+	b.followLeader()
+	return b
+}
 
-func (b *backlog) run(ctx context.Context, leader *control.Client) error {
-	limiter := rate.NewLimiter(0, 0)
+func (b *backlog) followLeader() {
+	pulse, _ := b.leader.Pulse()
+	b.limiter.SetLimit(rate.Limit(max(pulse.BacklogRate, 1)))
+	b.limiter.SetBurst(1 + int(pulse.BacklogRate/20))
+	if b.limited.Store(pulse.BacklogRate > 0); pulse.BacklogRate == 0 {
+		b.releaseAll()
+	}
+}
+
+func (b *backlog) run(ctx context.Context) error {
 	ticker := time.NewTicker(control.HeartbeatInterval)
 	defer ticker.Stop()
 	for {
 		var credit chan<- struct{}
-		if b.limited.Load() && limiter.Wait(ctx) == nil {
+		if b.limited.Load() && b.limiter.Wait(ctx) == nil {
 			credit = b.credit
 		}
 		select {
 		case credit <- struct{}{}:
 		case <-ticker.C:
-			b.usedUp.Store(limiter.Tokens() < float64(limiter.Burst())/2)
-			pulse, _ := leader.Pulse()
-			limiter.SetLimit(rate.Limit(max(pulse.BacklogRate, 1)))
-			limiter.SetBurst(1 + int(pulse.BacklogRate/20))
-			if b.limited.Store(pulse.BacklogRate > 0); pulse.BacklogRate == 0 {
-				b.releaseAll()
-			}
+			b.usedUp.Store(b.limiter.Tokens() < float64(b.limiter.Burst())/2)
+			b.followLeader()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -14,9 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/control"
 	"driftwood.example/driftwood/internal/ingest/stream"
 	"driftwood.example/driftwood/internal/model"
 	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/rpc"
 )
 
 // refusals runs readers, on one core's budget, against a network that refuses every dial.
@@ -35,7 +37,7 @@ func newRefusals() *refusals {
 		}
 		return nil, errors.New("refused")
 	}})
-	r.session = newSession(New(Config{Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
+	r.session = newSession(New(Config{Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
 	r.session.dialers = newDialers(1)
 	return r
 }

@@ -190,6 +190,7 @@ func TestBacklogWaitsForCreditAndLiveEventsDoNot(t *testing.T) {
 		s := c.ingest.current.Load()
 		return s != nil && s.backlog.limited.Load()
 	})
+	require.True(t, newBacklog(c.ingest.config.Control).limited.Load(), "a new session is limited before its first tick")
 	behind, live := c.newPDS(), c.newPDS()
 	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
 	a.Now = func() time.Time { return sent }

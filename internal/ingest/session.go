@@ -32,7 +32,7 @@ type session struct {
 func newSession(in *Ingest, id model.Session) *session {
 	return &session{
 		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(), dialers: newDialers(machine.Cores()),
+		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
 	}
 }
 
@@ -43,8 +43,7 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		writer.Run, s.loop.run, submitter.pack, submitter.run,
-		s.followAssignments, s.watchConnections, s.reportHosts,
-		func(ctx context.Context) error { return s.backlog.run(ctx, s.config.Control) },
+		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

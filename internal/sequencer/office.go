@@ -38,12 +38,13 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
 	o := &office{Service: s, ctx: ctx, term: term}
-	o.grant.Store(new(grant))
 	if o.prepare() != nil {
 		return
 	}
 	o.identities, o.order = newIdentities(o), newOrderLog(o)
 	o.fence = newFence(o, o.identities.follow())
+	grantCredit := o.grantCredit()
+	_ = grantCredit() // it never fails, and no pulse may go out without a grant
 	s.Log.Info("leading", "term", term.Number())
 	s.office.Store(o)
 
@@ -57,7 +58,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{watchInterval, o.placeHosts()},
 		{voterInterval, o.seatVoters},
 		{repairInterval, o.watchCopies()},
-		{creditInterval, o.grantCredit()},
+		{creditInterval, grantCredit},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.order.trim},
 		{tickInterval, o.order.seal},
