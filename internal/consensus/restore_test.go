@@ -86,3 +86,20 @@ func TestRestoredGroupGrowsAgain(t *testing.T) {
 		})
 	}
 }
+
+// Each entry reaches the disk with word of those committed before it.
+func TestRestoreAfterAPowerCutGivesUpAtMostTheLastEntry(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	items := []string{"a", "b", "c", "d"}
+	for i := range items {
+		g.commit(items[i])
+		g.hold(items[:i+1]...)
+	}
+	for _, m := range g {
+		m.stop()
+	}
+	g[2].start(consensus.Config{ForceAlone: true})
+	g[2:].commit("d")
+	g[2:].hold(items...) // a second "d" counts as the first
+}
