@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,8 @@ type run struct {
 	lag, sourceLag pace.Lag
 	cover          model.Cover // what is asked of the source
 	needed         time.Time   // when the readers last needed all of cover
+
+	outrun atomic.Bool // the source is late, and no hedge is left
 
 	mu      sync.Mutex
 	state   Status
@@ -114,6 +117,7 @@ func (r *run) watch() (rerouted bool) {
 	r.state.Behind, r.state.Stuck = r.lag.Observe(now, pulse.Bounds.Head, max(r.reached, r.ring.Span().Last))
 	behind, _ := r.sourceLag.Observe(now, pulse.Bounds.Head, max(r.reached, r.sent))
 	rerouted = r.route.Observe(now, r.heard, behind) || rerouted
+	rerouted = r.outrun.Swap(false) && r.route.Promote(now) || rerouted
 	r.state.Source, r.standby = r.route.Source(), standby{r.route.Standby(), r.cover}
 	return rerouted
 }

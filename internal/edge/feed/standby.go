@@ -56,7 +56,11 @@ func (r *run) watchStandby(ctx context.Context) {
 	for ctx.Err() == nil {
 		s, _ := r.progress()
 		late := r.fallsBehind(ctx, s, &head)
-		switch on := hedge.Observe(time.Now(), late); {
+		on := hedge.Observe(time.Now(), late)
+		if late && !on {
+			r.outrun.Store(true)
+		}
+		switch {
 		case on && stop == nil:
 			stop = r.hedge(ctx, s)
 		case !on && stop != nil:

@@ -12,8 +12,9 @@ const (
 	// to the trouble moves first and those below it need not.
 	slowLag, slowLagPerLevel = 300 * time.Millisecond, 100 * time.Millisecond
 	// returnAfter is how long an edge stays away from its first choice.
-	returnAfter = 30 * time.Second
-	maxTrial    = 8 * time.Second
+	returnAfter  = 30 * time.Second
+	maxTrial     = 8 * time.Second
+	promoteAfter = 5 * time.Second
 )
 
 // Route chooses among the sources of a place. Call Move before anything else.
@@ -54,6 +55,17 @@ func (r *Route) Move(place Place, now time.Time) bool {
 
 // Fail moves on from a source whose stream has ended.
 func (r *Route) Fail(now time.Time) { r.choose((r.choice+1)%len(r.place.Sources), now) }
+
+// Promote makes the standby the source, for an edge that has used up its hedges. It does so
+// seldom, since the edge's own link may be the cause, and reports whether it did.
+func (r *Route) Promote(now time.Time) bool {
+	standby := slices.Index(r.place.Sources, r.Standby())
+	if standby < 0 || standby == r.choice || now.Sub(r.since) < promoteAfter {
+		return false
+	}
+	r.choose(standby, now)
+	return true
+}
 
 // Observe takes the time of the source's last message and how far the edge is
 // behind the leader. It reports whether the source changed.

@@ -137,3 +137,19 @@ func TestHedgesTakeABoundedShareOfTheTime(t *testing.T) {
 	require.Zero(t, hedged(10*time.Second, false))
 	require.Equal(t, 2*time.Second, hedged(2*time.Second, true))
 }
+
+func TestTheStandbyIsSeldomPromotedAndNeverAtARoot(t *testing.T) {
+	start := time.Unix(0, 0)
+	var root, child Route
+	root.Move(PlaceOf(1, edges(4), 1), start)
+	require.False(t, root.Promote(start.Add(time.Hour)))
+
+	child.Move(PlaceOf(4, edges(4), 1), start)
+	var sources []Source
+	for second := range 16 {
+		if child.Promote(start.Add(time.Duration(second) * time.Second)) {
+			sources = append(sources, child.Source())
+		}
+	}
+	require.Equal(t, []Source{"2", "3", "1"}, sources)
+}
