@@ -71,10 +71,10 @@ for 30 days, unless the true host speaks. One case was known. Reading the code f
 Only the leader reads that table, so replicas that applied an entry under an older program still agree on all else. In an outage, a lookup that differs from the table
 may be older or newer, so it counts as no answer and events wait. A cache that is over a minute stale still wins.
 
+The first version of the table dropped the time that each account's row had held for the same purpose. An independent check then moved accounts 3 s before an upgrade, with lookups 15 s stale,
+and all 60 commits of the old hosts were relayed. That field is no longer written, but it is still read.
+
 ## Speed
 
 Lookups run at 27,000 to 39,000 a second. Mirroring reads eight pages at once and reaches 92,000 to 101,000 operations a second, with the
 fake directory writing one page at a time. At that rate 15 M take under three minutes.
-
-The first version of the table dropped the time that each account's row had held for the same purpose. An independent check then moved accounts 3 s before an upgrade, with lookups 15 s stale,
-and all 60 commits of the old hosts were relayed. That field is no longer written, but it is still read.
