@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"driftwood.example/driftwood/internal/edge/pace"
 )
 
 const (
@@ -27,6 +29,7 @@ type roster struct {
 	consumers map[uint64]*consumer
 	byAddress map[netip.Prefix]int
 	lastID    uint64
+	door      pace.Door
 }
 
 func (r *roster) limitFor(addr netip.Addr) int {
@@ -47,7 +50,7 @@ func (r *roster) admit(c *consumer) *refusal {
 	if len(r.consumers) >= r.maxConsumers {
 		return &refusal{http.StatusServiceUnavailable, "TooManyConsumers", fmt.Sprintf("this node has its limit of %d consumers", r.maxConsumers)}
 	}
-	if share := r.share.Load(); share > 0 && int64(len(r.consumers)) >= share {
+	if share := r.share.Load(); share > 0 && int64(len(r.consumers)) >= share && r.door.Refuses(c.since) {
 		return &refusal{http.StatusServiceUnavailable, "TooManyConsumers", "consumers are being spread out, and this node has its share; try another, or again in a second"}
 	}
 	if limit := r.limitFor(c.address); r.byAddress[group] >= limit {

@@ -52,6 +52,15 @@ func TestShedder(t *testing.T) {
 	require.Len(t, during(2*time.Second, true, 100, 10), 2, "a new overload is met quickly")
 }
 
+func TestADoorRefusesForASecondAndThenRestsForThree(t *testing.T) {
+	var door Door
+	var got []bool
+	for step := range 12 {
+		got = append(got, door.Refuses(time.UnixMilli(int64(500*step))))
+	}
+	require.Equal(t, []bool{true, true, false, false, false, false, false, false, true, true, false, false}, got)
+}
+
 func TestLag(t *testing.T) {
 	var lag Lag
 	for _, step := range []struct{ at, head, position, behind, stuck int64 }{

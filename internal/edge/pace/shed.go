@@ -43,3 +43,21 @@ func (s *Shedder) Surplus(now time.Time, overloaded bool, consumers, share int) 
 func (s *Shedder) Shedding(now time.Time) bool {
 	return !s.announced.IsZero() || now.Sub(s.shedAt) < moveTime
 }
+
+const (
+	// maxRefusal outlasts the notice, so that it meets those who are shed.
+	maxRefusal  = 2 * shedNotice
+	refusalRest = 3 * time.Second
+)
+
+// Door bounds how long an edge turns consumers away for the sake of an even spread:
+// some know no other edge, and slow readers elsewhere can make that one shed at will.
+type Door struct{ closed time.Time }
+
+// Refuses reports whether a consumer beyond the edge's share may be turned away now.
+func (d *Door) Refuses(now time.Time) bool {
+	if now.Sub(d.closed) >= maxRefusal+refusalRest {
+		d.closed = now
+	}
+	return now.Sub(d.closed) < maxRefusal
+}
