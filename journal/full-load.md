@@ -56,3 +56,12 @@ It applies only to peers on private addresses: over a long and lossy path BBR ma
 The first version changed each consumer's socket after `accept`, although `edge.md` had found that such a socket goes on pacing. Its edges took 0.90 to 0.93 CPU-s/GB, against 0.74 to 0.75 with CUBIC
 as the system's default and 0.76 to 0.78 with BBR. Its three runs of two minutes gave 149, 221 and 134 ms, and 127, 299 and 151 ms for small hosts. Now the listener has CUBIC, and public peers are changed back.
 The hedge itself costs about 0.08 CPU-s/GB: the runs without it took 0.63 to 0.69.
+
+On a second set of machines, with at most two consumers on each, edges took 0.85 and 0.87 CPU-s/GB. The machines differ, so the gain is not shown.
+
+## A parent that stays late
+There, one run had 370 ms: for 15 s a root was slow, and two of its children stayed about 350 ms late. Their hedges were used up after 2 s, and the lag was under the 400 ms
+at which a source is left. An edge whose hedges run out now makes its standby its source, at most every 5 s. The next run had 138 ms, and 155 ms for small hosts;
+one run does not show that the change was the reason. Two runs before these were ended during their final replay by a mistake in their schedule, and have no verdict.
+
+What is left is the last link, and whole edges that stall. The relay cannot hedge those: a consumer could, by reading two edges.

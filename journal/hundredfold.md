@@ -4,12 +4,12 @@
 
 | At about | Limit | Why | What would lift it |
 |---|---|---|---|
-| 4 times | A whole-feed connection | One link of a small VM carried 70 to 125 MB/s, which is 14,000 to 25,000 events/s | Shards, which exist. At 100 times, 32 or more |
+| 2 to 5 times | A whole-feed connection | One link of a small VM carried 50 to 150 MB/s, which is 10,000 to 30,000 events/s. The slowest limit a drain today | Shards, which exist. At 100 times, 32 or more |
 | 7 times | The host table | It is in every voter's memory, is scanned for placement, and takes no more than 200,000 hosts from strangers | Placement by groups of hosts |
-| 10 times | The extent table | 64,000 extents today, and each store's plan scans them all, so the work is stores × extents | An index by store, and larger extents |
-| 15 to 30 times | **One sequencer** | It applies about 100,000 to 250,000 claims/s on 8 cores, in one order, and 15 M accounts already take 3.9 GB of memory on a voter. At 1.5 billion most reads would go to disk | See below |
+| 15 to 30 times | **One sequencer** | It applies about 100,000 to 250,000 claims/s on 8 cores, in one order, and 15 M accounts already take 2.7 to 3.9 GB of memory on a voter. At 1.5 billion most reads would go to disk | See below |
 | 20 times | Reading for shards | Each assembling edge makes a call for each batch, and the store reads the whole record to filter it | Batches laid out by shard, with a checksum for each part |
-| Any | Fan-out | 300 whole feeds would be 950 GB/s | Nothing but money: consumers take shards |
+| 100 times | The extent table | It is in every voter's memory, and its index takes 0.8 s to build at each start for every 640,000 extents. There would be 6.4 M | Larger extents |
+| Any | Fan-out | 300 whole feeds would be 950 GB/s. The test machines' network already failed at twice today's 9 GB/s | Nothing but money: consumers take shards |
 
 Ingest and stores do not appear. They share nothing, so they need only be multiplied: at 4,500 commits/s for each 2-core machine, about 130 machines for the rate, and far more for the disks.
 

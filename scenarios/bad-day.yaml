@@ -1,4 +1,5 @@
 # For many machines: the whole target with everything going wrong. Start the relay with --directory-mirror --retention 4m.
+# Give each consumer a machine of its own, or nearly: two that share a machine and an edge share one link.
 # Destroy a machine of each role between 60 s and 240 s. At 270 s cut the power to the whole relay, and start it a minute later.
 name: bad-day
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
