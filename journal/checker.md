@@ -56,3 +56,17 @@ A cut holds bytes and does not drop them. A one-way cut is therefore cleaner tha
 - Commits that a host wrote and erased again, by going back to a backup while the whole relay was down, counted as lost. No relay could have read them.
   They are now excused for such an account within 2 s of a total outage; its chain and final head are judged as before.
 - A relay that imports the directory first answers its health check meanwhile, so the first 10 s of a run were timed against the import. Such scenarios now begin with a small backlog.
+
+## A second, independent checker
+A recorder and checker that share no code with the relay or the simulator were written from the docs alone, and run four times as the code changed. They are not in this repository.
+They found what the simulator had not, each time in a case that it does not have:
+
+| Case | Fault |
+|---|---|
+| Restoring a cluster from a leader that had crashed with unsent entries | About 200 seqs were used twice (`consensus.md`) |
+| Restoring with a Raft log of over 1 MiB | New sequencers never voted |
+| An upgrade just after moves, with stale lookups | Old hosts were relayed (`directory-feed.md`) |
+| Edges whose links are really limited | Three ways to pass 2 s (`drain.md`) |
+
+The last run passed all 25 scenarios: 2.8 M events verified, 104 M frames compared, and 22 of 22 doctored records caught. Its worst p99 was 1,846 ms, for consumers that knew only
+an edge on which all 65 had crowded. It ran on one machine at 1,000 to 3,000 commits/s, without power cuts, damaged disks, wrong clocks or TLS.

@@ -43,6 +43,8 @@ It limited the edges' links with `tc`, which no test of ours did, and P4 failed 
 | Those who knew one edge were closed again and again | They came back as the newest | The oldest go first | |
 | After a restart, 29,000 events went out in 1.4 s | A new leader's credit had no limit, as no consumer had come back yet. Those who then came back behind the head never counted as live | Credit starts at its floor if the feed has run before. A consumer within 30 s of the head is live | From 2.4 to 9.6 s, to 2.3 s |
 | Even then, 14,000 went out in the first second | An ingest session had no limit until its first tick, 100 ms in | It starts with the leader's | 1.2 s |
-| In a later check, four slow readers on one edge had a healthy one refuse a consumer for 3.3 s | The notices of successive sheds ran into each other | An edge refuses for 1 s at most, and then not for 3 s | From 3.4 s |
+| In a later check, four slow readers on one edge had a healthy one refuse a consumer for 3.3 s | The notices of successive sheds ran into each other | An edge refuses for 1 s at most, and then not for 3 s | From 3.4 s to 1.1 s |
 
 Events under 5 s old still pass without credit, so each host's last 5 s of backlog come at once. The present figures are in [docs/scaling.md](../docs/scaling.md#the-bad-day).
+
+The fixed benchmark, which has no crowd, did not change: 67,900, 73,500 and 77,400 commits/s, against 58,100, 74,500 and 73,100 before, in turn on an idle machine.
