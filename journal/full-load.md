@@ -65,3 +65,23 @@ at which a source is left. An edge whose hedges run out now makes its standby it
 one run does not show that the change was the reason. Two runs before these were ended during their final replay by a mistake in their schedule, and have no verdict.
 
 What is left is the last link, and whole edges that stall. The relay cannot hedge those: a consumer could, by reading two edges.
+
+## A thousand machines
+There was machine time for one run, and starting the machines took over half of it. A first request for all 1,000 at once was not met; later they were started in three groups,
+with the import of the identities running meanwhile.
+
+| Option | Outcome |
+|---|---|
+| About 800 machines, edges of two cores, the full rate for ten minutes | Not run. The full rate had been measured already, and the open question was the number of machines |
+| 1,000 machines, edges of one core, half the rate, for as long as the time lasted | Chosen. It lasted 411 s of the ten minutes planned |
+
+The half rate came from arithmetic: an inner edge sends six or seven feeds, and one core had sent 330 MB/s with nothing else to do. The busiest edge was then 76% busy, so the full rate would not have fitted.
+
+The guesses were that first packets between 1,000 machines would delay the dialling, and that four levels of tree would add up their stalls. Neither showed: 30,000 hosts were connected
+in 6.5 s, with four redials in the whole run, and each level added 3 to 5 ms to the p99 of a consumer's lag. The leader, with 101 nodes, was about as busy as with 36 at twice the rate.
+
+The tail differs from the full load's. In the worst 10 s the first consumer's p99 was already 90 ms of the 116, so that stall came before the tree. It was not traced.
+An edge cost 2.5 CPU-s/GB, three times as much as at the full load, probably because it takes in a whole feed for only three or four consumers. Few large edges are cheaper than many small ones.
+
+The progress lines showed a p50 of 53 ms throughout, against 28 ms in the results. They compare the first consumer's clock with the hosts' uncorrected, and that consumer's
+corrected lag had a p99 of only 12 ms, so the difference is taken to be its clock. The offsets themselves were not kept.

@@ -67,7 +67,7 @@ a proof covers both neighbours of a key, and inversion often needs less. The scr
 
 ## A thousand machines
 
-One run on 1,000 machines could not be repeated, so it was rehearsed as 1,000 processes on 12 cores: 130 relay nodes, 300 consumers, 569 parts and the coordinator,
+There could be only one run on 1,000 machines (see `full-load.md`), so it was rehearsed as 1,000 processes on 12 cores: 130 relay nodes, 300 consumers, 569 parts and the coordinator,
 with 30,000 hosts and 15 M accounts at 100 commits/s. Repositories had 50 records, to fit in memory. Each figure is from one run, unless two are given.
 
 The guesses were that the parts' start, the polling and the directory would be the trouble. None was. A part starts in 0.1 s of CPU time and 98 MB, and the coordinator
