@@ -141,7 +141,7 @@ other voters had given to other events. The guess had been that keeping more of 
 
 Extent ids jump with the seq, before any store gets a plan. Sessions, host ids and view versions can repeat, but outside the state they live only in memory, and a restore stops every node.
 The jump stays in `node.json` and is repeated by each leader until the seq has passed it, so a crash at any step is safe. A clock behind the seq made no jump at all, and is now refused.
-What the lost voters did to the stores (expiry, moved copies) is not undone: `docs/operating.md` lists it.
+What the lost voters expired is not brought back: `docs/operating.md` lists it. Copies that they moved are found again (`extents.md`).
 
 **New sequencers never voted.** The log travels in pieces of 1 MiB. After the first, a newcomer held only the old group's memberships, and rejected its leader as a stranger.
 A restored lone node keeps its group, and was not affected.

@@ -56,6 +56,22 @@ Alternating, on 2 threads, with a local store:
 On a quieter run pinned to 2 cores, a local store took 830 to 920 MB/s at 1.5 CPU-s/GB. Three remote stores *and* their writer on
 the same 2 cores took 110 MB/s, which is 5 CPU-s/GB for each copy, counting both ends of its connection.
 
+## Copies that no plan names
+
+A store deleted whatever two plans in a row left out. That trusts the sequencer to know where every copy is, and it does not after a restore from a voter that had missed some moves.
+This was first only documented, as a limit of restoring. It is wider than that: a store that had been given up also deleted its copies on returning, even if the other three disks were gone by then.
+Both are beyond the loss of one machine, but in both the relay itself destroyed the last copy of saved events. Two black-box tests showed it.
+
+| Option | Outcome |
+|---|---|
+| Delete nothing for some time after a restore | Not built. Nobody would read the copies, and it misses the returning store |
+| The restore command scans the stores | Not built. It runs offline, on one machine |
+| Stores report such *strays*, and the leader says which to keep and places the needed ones | Chosen. It needs no new command in the log, and a node of the earlier version behaves as before |
+
+The obvious test, that the extent has enough whole copies on live stores, is wrong just after a restore: the earlier stores are up and listed, and have not yet said that they lack it.
+So a copy counts only once its store has answered a plan of the present leader. Keeping and placing have different thresholds, or repair would drop a fourth store as fast as it was added.
+The cost is that a returning store frees its disk only when the repair of its extents has ended.
+
 ## History against live writes
 
 Forty readers fetched random cold 4 MB ranges while one writer appended 32 MB/s. Alone, its p99 was 5 to 11 ms. Three runs each:

@@ -127,13 +127,16 @@ type StoreReport struct {
 	Whole []model.ExtentID // sealed extents of which it now holds every byte, synced
 	Lost  []model.ExtentID // listed as whole, but missing, short or damaged
 	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
+	// Strays are the copies below that plan's Issued which it left out, in rising order.
+	Strays []model.ExtentID `cbor:",omitempty"`
 }
 
 // StorePlan lists every extent whose Stores or Whole names the store. It may
-// delete any other extent below Issued.
+// delete the strays that it reported, unless they are in Extents or Keep.
 type StorePlan struct {
 	Extents []model.Extent
-	Issued  model.ExtentID // the next id to be issued
+	Issued  model.ExtentID   // the next id to be issued
+	Keep    []model.ExtentID // in rising order
 	Tag     uint64
 	// Partial means that Extents and Gone, both by id, are only what differs from the plan that the store has.
 	Partial bool

@@ -25,7 +25,7 @@ func (p *StorePlan) Complete(last *StorePlan) *StorePlan {
 		return gone
 	})
 	slices.SortFunc(extents, func(a, b model.Extent) int { return hasID(a, b.ID) })
-	return &StorePlan{Extents: extents, Issued: p.Issued, Tag: p.Tag}
+	return &StorePlan{Extents: extents, Issued: p.Issued, Keep: p.Keep, Tag: p.Tag}
 }
 
 func hasID(e model.Extent, id model.ExtentID) int { return cmp.Compare(e.ID, id) }

@@ -49,7 +49,7 @@ func (st *store) follow(plan *control.StorePlan) {
 	if report := findings.Report; len(report.Whole)+len(report.Lost) > 0 {
 		st.call(state.Command{Copies: &report}, func(state.Result) {})
 	}
-	for _, id := range findings.Unwanted {
+	for _, id := range findings.Report.Strays {
 		must(st.disk.Remove(id))
 	}
 	for _, e := range findings.Mend {

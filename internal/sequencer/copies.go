@@ -56,7 +56,7 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 	// The store deletes what the plan leaves out, so a deposed leader must not answer.
 	err := o.term.Barrier(ctx)
 	if err == nil && len(r.Whole)+len(r.Lost) > 0 {
-		_, err = o.commit(ctx, &state.Command{Copies: r})
+		_, err = o.commit(ctx, &state.Command{Copies: &control.StoreReport{Node: r.Node, Whole: r.Whole, Lost: r.Lost}})
 	}
 	if err != nil {
 		return nil, err
@@ -64,6 +64,28 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 	if _, member := o.state.Summary().View.Node(r.Node); !member {
 		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
 	}
+	keep, err := o.judgeStrays(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	catalog := o.state.Catalog()
-	return o.storePlans.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued), nil
+	next := o.storePlans.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued)
+	next.Keep = keep
+	return next, nil
+}
+
+// judgeStrays returns those that the store must keep, and takes back any that the cluster needs.
+func (o *office) judgeStrays(ctx context.Context, r *control.StoreReport) ([]model.ExtentID, error) {
+	if len(r.Strays) == 0 {
+		return nil, nil
+	}
+	checked := o.storePlans.checked() // first, so that the extents show what these stores have reported
+	var extents []model.Extent
+	for _, id := range r.Strays {
+		if e, live := o.state.Extent(id); live {
+			extents = append(extents, e)
+		}
+	}
+	keep, placements := plan.Strays(o.state.Summary().View, checked, r.Node, extents)
+	return keep, o.place(ctx, placements)
 }

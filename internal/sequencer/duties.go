@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -141,8 +142,12 @@ func (o *office) placeCopies() error {
 		return err
 	}
 	sealed := slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed })
-	for placements := range slices.Chunk(stores.Repairs(sealed), maxPlacements) {
-		if _, err := o.commit(o.ctx, &state.Command{Place: placements}); err != nil {
+	return o.place(o.ctx, stores.Repairs(sealed))
+}
+
+func (o *office) place(ctx context.Context, placements []state.Placement) error {
+	for some := range slices.Chunk(placements, maxPlacements) {
+		if _, err := o.commit(ctx, &state.Command{Place: some}); err != nil {
 			return err
 		}
 	}

@@ -14,14 +14,25 @@ type storePlans struct{ last sync.Map } // *sentPlan by node id
 type sentPlan struct {
 	tag     uint64
 	extents []*model.Extent // the catalog's, by id; it replaces one that changes
+	checked bool            // the store had compared its disk with the plan before this one
+}
+
+// checked names the stores whose last report answered a plan of this leader, and so named every copy that they lack.
+func (s *storePlans) checked() map[model.NodeID]bool {
+	stores := map[model.NodeID]bool{}
+	for id, sent := range s.last.Range {
+		stores[id.(model.NodeID)] = sent.(*sentPlan).checked
+	}
+	return stores
 }
 
 func (s *storePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
 	plan := &control.StorePlan{Issued: issued, Tag: rand.Uint64() | 1}
 	var old []*model.Extent
-	if last, ok := s.last.Swap(r.Node, &sentPlan{plan.Tag, held}); ok && last.(*sentPlan).tag == r.Has {
+	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
 		plan.Partial, old = true, last.(*sentPlan).extents
 	}
+	s.last.Store(r.Node, &sentPlan{plan.Tag, held, plan.Partial})
 	for len(held)+len(old) > 0 {
 		switch {
 		case len(held) > 0 && len(old) > 0 && held[0] == old[0]:

@@ -41,6 +41,17 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 	require.Greater(t, partial, 1000)
 }
 
+func TestAStoreIsCheckedOnlyWhileItAnswersThisLeadersPlans(t *testing.T) {
+	leader := new(storePlans)
+	report := func(has uint64) uint64 { return leader.next(&control.StoreReport{Node: 1, Has: has}, nil, 9).Tag }
+	tag := report(2) // an earlier leader's
+	require.False(t, leader.checked()[1])
+	report(tag)
+	require.True(t, leader.checked()[1])
+	report(0) // it has restarted, perhaps with another disk
+	require.False(t, leader.checked()[1])
+}
+
 func BenchmarkStorePlan(b *testing.B) {
 	for _, partial := range []bool{false, true} {
 		for _, n := range []model.ExtentID{6400, 64_000} {

@@ -20,7 +20,6 @@ const (
 // followPlan reports to the sequencer and acts on its plans.
 func (s *Store) followPlan(ctx context.Context) {
 	plan := &control.StorePlan{}
-	var unwanted []model.ExtentID
 	for {
 		report := Review(s.self, plan, s.disk.Copies()).Report
 		report.Has = plan.Tag
@@ -29,12 +28,11 @@ func (s *Store) followPlan(ctx context.Context) {
 			plan = next.Complete(plan)
 			findings := Review(s.self, plan, s.disk.Copies())
 			s.chores.set(findings)
-			s.remove(ctx, unwanted, findings.Unwanted)
-			unwanted = findings.Unwanted
+			s.remove(ctx, report.Strays, findings.Report.Strays, plan.Keep)
 		} else if ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}
-		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents))*planTimePerExtent)) {
+		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents)+len(plan.Keep))*planTimePerExtent)) {
 			return
 		}
 	}
@@ -51,11 +49,13 @@ func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*cont
 	return plan, err
 }
 
-// remove deletes the copies that two plans in a row did not name. The wait lets
-// reads finish that were sent here just before a copy moved.
-func (s *Store) remove(ctx context.Context, before, now []model.ExtentID) {
-	for _, id := range now {
-		if _, twice := slices.BinarySearch(before, id); !twice || s.chores.mending(id) || ctx.Err() != nil {
+// remove deletes the copies that two plans in a row did not name, unless they are to be kept.
+// The wait also lets reads finish that were sent here just before a copy moved.
+func (s *Store) remove(ctx context.Context, reported, strays, keep []model.ExtentID) {
+	for _, id := range strays {
+		_, twice := slices.BinarySearch(reported, id)
+		_, kept := slices.BinarySearch(keep, id)
+		if !twice || kept || s.chores.mending(id) || ctx.Err() != nil {
 			continue
 		}
 		if err := s.disk.Remove(id); err != nil {

@@ -11,10 +11,9 @@ import (
 
 // Findings is how a store's copies differ from its plan.
 type Findings struct {
-	Report   control.StoreReport
-	Mend     []model.Extent   // to check or complete, those with the fewest whole copies first
-	Scrub    []model.Extent   // believed whole
-	Unwanted []model.ExtentID // in rising order
+	Report control.StoreReport
+	Mend   []model.Extent // to check or complete, those with the fewest whole copies first
+	Scrub  []model.Extent // believed whole
 }
 
 // Review compares a store's copies with its plan. It does no I/O.
@@ -29,10 +28,10 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 	}
 	for id := range copies {
 		if id < plan.Issued && !named[id] {
-			f.Unwanted = append(f.Unwanted, id)
+			f.Report.Strays = append(f.Report.Strays, id)
 		}
 	}
-	slices.Sort(f.Unwanted)
+	slices.Sort(f.Report.Strays)
 	slices.SortStableFunc(f.Mend, func(a, b model.Extent) int { return cmp.Compare(len(a.Whole), len(b.Whole)) })
 	return f
 }

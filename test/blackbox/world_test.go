@@ -88,27 +88,38 @@ func awaitWhole(t *testing.T, nodes ...*harness.Node) {
 		wanted = append(wanted, n.ClusterAddr)
 	}
 	slices.Sort(wanted)
-	harness.Await(t, func() error {
-		output, err := nodes[0].Try(t, "cluster", "status", "--json")
-		if err != nil {
-			return err
-		}
-		var status struct {
-			UnderReplicated int
-			Nodes           []struct {
-				Addr      string
-				Up, Voter bool
-			}
-		}
-		require.NoError(t, json.Unmarshal([]byte(output), &status))
+	awaitStatus(t, nodes[0], func(status clusterStatus) bool {
 		var voters []string
 		for _, n := range status.Nodes {
 			if n.Up && n.Voter {
 				voters = append(voters, n.Addr)
 			}
 		}
-		if slices.Sort(voters); !slices.Equal(voters, wanted) || status.UnderReplicated > 0 {
-			return fmt.Errorf("the cluster is not whole: %s", output)
+		slices.Sort(voters)
+		return slices.Equal(voters, wanted) && status.UnderReplicated == 0
+	})
+}
+
+type clusterStatus struct {
+	UnderReplicated int
+	Nodes           []struct {
+		Addr      string
+		Up, Voter bool
+		Extents   int
+	}
+}
+
+func awaitStatus(t *testing.T, n *harness.Node, met func(clusterStatus) bool) {
+	t.Helper()
+	harness.Await(t, func() error {
+		output, err := n.Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		var status clusterStatus
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		if !met(status) {
+			return fmt.Errorf("the cluster is not as awaited: %s", output)
 		}
 		return nil
 	})

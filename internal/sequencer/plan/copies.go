@@ -87,6 +87,27 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 	return placements
 }
 
+// Strays judges a store's copies of extents that are not placed on it. It must keep one until every
+// store that should have the extent is known to, and is given the extent if too few others can serve it.
+// A copy counts as known only on a checked store: after a restore, Whole may name copies that are long gone.
+func Strays(view *model.View, checked map[model.NodeID]bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
+	serves := func(id model.NodeID) bool {
+		n, member := view.Node(id)
+		return member && n.Serves()
+	}
+	for _, e := range extents {
+		doubtful := func(id model.NodeID) bool { return !checked[id] || !serves(id) || !slices.Contains(e.Whole, id) }
+		scarce := count(e.Whole, serves) < max(view.SyncCopies, 1)
+		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
+			keep = append(keep, e.ID)
+		}
+		if scarce && e.Sealed && !e.HeldBy(store) {
+			placements = append(placements, state.Placement{Extent: e.ID, Stores: append(slices.Clip(e.Stores), store)})
+		}
+	}
+	return keep, placements
+}
+
 func sameSet(a, b []model.NodeID) bool {
 	return len(a) == len(b) && count(a, func(id model.NodeID) bool { return slices.Contains(b, id) }) == len(a)
 }

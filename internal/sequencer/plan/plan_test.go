@@ -135,6 +135,34 @@ func TestRepairs(t *testing.T) {
 	require.Contains(t, Indispensable(s.View, s.View.Nodes[1]), "1 working store nodes, and needs 2")
 }
 
+func TestStrayIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
+	view := cluster(7, 0)
+	view.Nodes[3].Down, view.Nodes[4].Failing = true, true
+	checked := map[model.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}
+	for name, c := range map[string]struct {
+		stores, whole ids
+		open, keep    bool
+		placed        ids
+	}{
+		"three good copies":          {stores: ids{1, 2, 3}, whole: ids{1, 2, 3}},
+		"one is still being made":    {stores: ids{1, 2, 3}, whole: ids{1, 2}, keep: true},
+		"one is down":                {stores: ids{1, 2, 4}, whole: ids{1, 2, 4}, keep: true},
+		"one has not checked":        {stores: ids{1, 2, 6}, whole: ids{1, 2, 6}, keep: true},
+		"only one can serve":         {stores: ids{1, 4, 5}, whole: ids{1, 4, 5}, keep: true, placed: ids{1, 4, 5, 7}},
+		"its stores were removed":    {keep: true, placed: ids{7}},
+		"placed here meanwhile":      {stores: ids{4, 7}, whole: ids{4}, keep: true},
+		"open in the restored state": {stores: ids{1, 2, 3}, open: true, keep: true},
+	} {
+		keep, placements := Strays(view, checked, 7, []model.Extent{{ID: 9, Sealed: !c.open, Stores: c.stores, Whole: c.whole}})
+		require.Equal(t, c.keep, slices.Contains(keep, 9), name)
+		if c.placed == nil {
+			require.Empty(t, placements, name)
+		} else {
+			require.Equal(t, []state.Placement{{Extent: 9, Stores: c.placed}}, placements, name)
+		}
+	}
+}
+
 func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
 	require.Zero(t, Credit(0).Next(Traffic{Rate: 50_000}))
 	credit := Credit(0).Next(Traffic{Rate: 50_000, Lagging: true})

@@ -135,12 +135,18 @@ func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model
 	return extents, catalog.Issued
 }
 
-// StoresOf returns where to look for an extent, whole copies first.
-func (m *Machine) StoresOf(id model.ExtentID) []model.NodeID {
+// Extent finds one that has not expired.
+func (m *Machine) Extent(id model.ExtentID) (model.Extent, bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if e := m.extents[id]; e != nil {
-		return e.Holders()
+		return e.Extent, true
 	}
-	return nil
+	return model.Extent{}, false
+}
+
+// StoresOf returns where to look for an extent, whole copies first.
+func (m *Machine) StoresOf(id model.ExtentID) []model.NodeID {
+	e, _ := m.Extent(id)
+	return e.Holders()
 }
