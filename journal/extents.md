@@ -69,7 +69,10 @@ Both are beyond the loss of one machine, but in both the relay itself destroyed 
 | Stores report such *strays*, and the leader says which to keep and places the needed ones | Chosen. It needs no new command in the log, and a node of the earlier version behaves as before |
 
 The obvious test, that the extent has enough whole copies on live stores, is wrong just after a restore: the earlier stores are up and listed, and have not yet said that they lack it.
-So a copy counts only once its store has answered a plan of the present leader. Keeping and placing have different thresholds, or repair would drop a fourth store as fast as it was added.
+The first version counted a copy once its store had answered any plan of the present leader. An independent check broke that twice: with three stores that died just after the fourth returned, and with three
+whose files were truncated under them. So a copy now counts only if its store has answered a plan sent after the stray was reported, and a store looks at the length of every file before each report.
+That takes 14 ms for 6,400 files and 138 ms for 64,000, about 1% of a core. Bytes that have rotted in all three copies still go unseen until they are read; reading three copies for each deletion was judged too dear.
+Keeping and placing have different thresholds, or repair would drop a fourth store as fast as it was added.
 The cost is that a returning store frees its disk only when the repair of its extents has ended.
 
 ## History against live writes

@@ -79,7 +79,7 @@ func (o *office) judgeStrays(ctx context.Context, r *control.StoreReport) ([]mod
 	if len(r.Strays) == 0 {
 		return nil, nil
 	}
-	checked := o.storePlans.checked() // first, so that the extents show what these stores have reported
+	checked := o.storePlans.checks(r.Node) // first, so that the extents show what those checks found
 	var extents []model.Extent
 	for _, id := range r.Strays {
 		if e, live := o.state.Extent(id); live {

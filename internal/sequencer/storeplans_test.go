@@ -41,15 +41,29 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 	require.Greater(t, partial, 1000)
 }
 
-func TestAStoreIsCheckedOnlyWhileItAnswersThisLeadersPlans(t *testing.T) {
-	leader := new(storePlans)
-	report := func(has uint64) uint64 { return leader.next(&control.StoreReport{Node: 1, Has: has}, nil, 9).Tag }
-	tag := report(2) // an earlier leader's
-	require.False(t, leader.checked()[1])
-	report(tag)
-	require.True(t, leader.checked()[1])
-	report(0) // it has restarted, perhaps with another disk
-	require.False(t, leader.checked()[1])
+func TestOnlyAReportBegunAfterAStrayWasOfferedVouchesForIt(t *testing.T) {
+	const holder, returner = 1, 2
+	leader, tags := new(storePlans), map[model.NodeID]uint64{}
+	report := func(store model.NodeID, strays ...model.ExtentID) {
+		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Strays: strays}, nil, 9).Tag
+	}
+	checked := func(stray model.ExtentID) bool { return leader.checks(returner)(holder, stray) }
+	report(holder)
+	report(holder)
+	report(returner)
+	require.False(t, checked(5))
+	report(returner, 5)
+	require.False(t, checked(5))
+	report(holder)
+	require.False(t, checked(5), "this report may have been on its way")
+	report(holder)
+	report(returner, 5, 6)
+	require.True(t, checked(5))
+	require.False(t, checked(6))
+
+	tags[holder] = 0 // it has restarted, perhaps with another disk
+	report(holder)
+	require.False(t, checked(5))
 }
 
 func BenchmarkStorePlan(b *testing.B) {

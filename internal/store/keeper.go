@@ -21,6 +21,7 @@ const (
 func (s *Store) followPlan(ctx context.Context) {
 	plan := &control.StorePlan{}
 	for {
+		s.disk.Recount()
 		report := Review(s.self, plan, s.disk.Copies()).Report
 		report.Has = plan.Tag
 		next, err := s.exchange(ctx, report)

@@ -89,14 +89,14 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 
 // Strays judges a store's copies of extents that are not placed on it. It must keep one until every
 // store that should have the extent is known to, and is given the extent if too few others can serve it.
-// A copy counts as known only on a checked store: after a restore, Whole may name copies that are long gone.
-func Strays(view *model.View, checked map[model.NodeID]bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
+// Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
+func Strays(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
 	serves := func(id model.NodeID) bool {
 		n, member := view.Node(id)
 		return member && n.Serves()
 	}
 	for _, e := range extents {
-		doubtful := func(id model.NodeID) bool { return !checked[id] || !serves(id) || !slices.Contains(e.Whole, id) }
+		doubtful := func(id model.NodeID) bool { return !checked(id, e.ID) || !serves(id) || !slices.Contains(e.Whole, id) }
 		scarce := count(e.Whole, serves) < max(view.SyncCopies, 1)
 		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
 			keep = append(keep, e.ID)

@@ -138,7 +138,7 @@ func TestRepairs(t *testing.T) {
 func TestStrayIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
 	view := cluster(7, 0)
 	view.Nodes[3].Down, view.Nodes[4].Failing = true, true
-	checked := map[model.NodeID]bool{1: true, 2: true, 3: true, 4: true, 5: true}
+	checked := func(holder model.NodeID, _ model.ExtentID) bool { return holder != 6 }
 	for name, c := range map[string]struct {
 		stores, whole ids
 		open, keep    bool

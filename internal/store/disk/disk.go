@@ -115,6 +115,30 @@ func (d *Disk) Copies() map[model.ExtentID]Copy {
 	return copies
 }
 
+// Recount marks the copies whose files have vanished or shrunk, which a scrub can take days to reach.
+func (d *Disk) Recount() {
+	for id, known := range d.Copies() {
+		var size int64
+		if info, err := d.fs.Stat(d.path(id)); err == nil {
+			size = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if size < int64(known.Size) {
+			d.noteShrunk(id, uint32(size))
+		}
+	}
+}
+
+func (d *Disk) noteShrunk(id model.ExtentID, size uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.entries[id]; e != nil {
+		d.resize(e, size)
+		e.Damaged, e.Sound = true, 0
+	}
+}
+
 // Remove deletes a copy. Whoever is still writing it gets an error.
 func (d *Disk) Remove(id model.ExtentID) error {
 	if err := d.fs.Remove(d.path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -193,6 +193,26 @@ func TestFileChangedUnderARunningStoreIsMended(t *testing.T) {
 	}
 }
 
+func TestRecountFindsFilesThatShrankOrVanishedWithoutARead(t *testing.T) {
+	s := newSample(10, 20)
+	for name, harm := range map[string]func(vfs.FS){
+		"shrank":   func(files vfs.FS) { put(t, files, path, s.file[:5]) },
+		"vanished": func(files vfs.FS) { require.NoError(t, files.Remove(path)) },
+	} {
+		files := vfs.NewMem()
+		put(t, files, path, slices.Concat(s.file, []byte("past the seal")))
+		d := open(t, files, 0)
+		d.Recount()
+		require.False(t, d.Copies()[id].Damaged, name)
+		harm(files)
+		d.Recount()
+		require.True(t, d.Copies()[id].Damaged, name)
+		require.NoError(t, mend(d, s.length(), s.fetch))
+		d.Recount()
+		require.Equal(t, disk.Copy{Size: s.length(), Sound: s.length()}, d.Copies()[id], name)
+	}
+}
+
 func TestMendRefusesBadRecords(t *testing.T) {
 	s := newSample(100, 200)
 	d := open(t, vfs.NewMem(), 0)
