@@ -70,3 +70,7 @@ They found what the simulator had not, each time in a case that it does not have
 
 The last run passed all 25 scenarios: 2.8 M events verified, 104 M frames compared, and 22 of 22 doctored records caught. Its worst p99 was 1,846 ms, for consumers that knew only
 an edge on which all 65 had crowded. It ran on one machine at 1,000 to 3,000 commits/s, without power cuts, damaged disks, wrong clocks or TLS.
+
+After stores began to keep stray copies (`extents.md`), another recorder was written from the docs, with its own hosts and directory. It failed the build before that change in six of its seven
+scenarios on moved copies, and the first version of the change in two more. With the second version and the same scenarios it passed all 25: 1.6 M commits, 145 replays,
+19 of 19 doctored records caught, and a worst-10-s p99 of 622 ms. It ran on one machine, with 60 hosts and up to 3,000 commits/s. It has no partitions, crowded edges, power cuts, directory outages or TLS.
