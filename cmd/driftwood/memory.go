@@ -6,7 +6,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"driftwood.example/driftwood/internal/machine"
+	"driftwood.example/driftwood/internal/system/machine"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/datadir"
-	"driftwood.example/driftwood/internal/sequencer"
+	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/role/sequencer"
 )
 
 type restoreCommand struct {

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node"
-	"driftwood.example/driftwood/internal/rpc"
-	"driftwood.example/driftwood/internal/secret"
+	"driftwood.example/driftwood/internal/system/secret"
 )
 
 type serveCommand struct {

@@ -13,8 +13,8 @@ import (
 
 	"driftwood.example/driftwood/internal/api"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestNothingUnderAdminIsPublic(t *testing.T) {

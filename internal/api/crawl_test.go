@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 // crawlRig knows hosts whose names start with "known", and bans those that start with "banned".

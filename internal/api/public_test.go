@@ -11,8 +11,8 @@ import (
 
 	"driftwood.example/driftwood/internal/api"
 	"driftwood.example/driftwood/internal/atproto/cid"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 const did = "did:web:someone.example.com"

@@ -17,10 +17,10 @@ import (
 
 	"driftwood.example/driftwood/internal/api"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/model"
-	"driftwood.example/driftwood/internal/outbound"
-	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 const (

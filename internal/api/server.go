@@ -17,11 +17,11 @@ import (
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/edge"
-	"driftwood.example/driftwood/internal/outbound"
-	"driftwood.example/driftwood/internal/repair"
-	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/repair"
 )
 
 // Operator is what only the node itself can do.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/datadir"
-	"driftwood.example/driftwood/internal/model"
-	"driftwood.example/driftwood/internal/rpc"
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"driftwood.example/driftwood/internal/machine"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/machine"
 )
 
 // Config is a node's settings, already checked.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Health returns an error while the node cannot serve, and a warning while it serves with a caveat.

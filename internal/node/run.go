@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"driftwood.example/driftwood/internal/model"
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (

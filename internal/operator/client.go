@@ -18,9 +18,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/outbound"
-	"driftwood.example/driftwood/internal/secret"
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/secret"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const maxAnswer = 64 << 20

@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/secret"
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/system/secret"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 type clusterCommands struct {

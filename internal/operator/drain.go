@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 type hostCommands struct {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/text/transform"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/hostname"
-	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 const (

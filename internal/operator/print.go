@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
-	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 // printJSON writes one line, and escapes the controls that JSON itself lets through.

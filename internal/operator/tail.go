@@ -17,7 +17,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 // opsShown is how many of a commit's ops fit on its line.

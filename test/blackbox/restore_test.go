@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/datadir"
+	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/test/harness"
 )
 

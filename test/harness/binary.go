@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/pace"
-	"driftwood.example/driftwood/internal/testkit"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // Patience bounds every wait. It is generous, as the machine may be small and busy.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func TestCheckFindsEachBreak(t *testing.T) {

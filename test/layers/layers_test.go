@@ -22,7 +22,6 @@ const module = "driftwood.example/driftwood/"
 var (
 	root      = os.DirFS("../..")
 	quoted    = regexp.MustCompile("`([^`]+)`")
-	roles     = []string{"internal/ingest", "internal/repair", "internal/store", "internal/sequencer", "internal/edge"}
 	simulator = []string{"cmd/driftsim", "internal/sim"}
 )
 
@@ -50,8 +49,18 @@ func table(t *testing.T, heading string) map[string]int {
 // folderOf returns the first two steps of a path.
 func folderOf(name string) string { return path.Join(strings.SplitN(name, "/", 3)[:2]...) }
 
-// eachImport visits what a file imports from the module's other folders.
-func eachImport(t *testing.T, file string, visit func(folder string)) {
+// roleOf returns the role that a path belongs to, or "".
+func roleOf(name string) string {
+	rest, isRole := strings.CutPrefix(name, "internal/role/")
+	if !isRole {
+		return ""
+	}
+	role, _, _ := strings.Cut(rest, "/")
+	return role
+}
+
+// eachImport visits the module's packages that a file imports.
+func eachImport(t *testing.T, file string, visit func(name string)) {
 	source, err := fs.ReadFile(root, file)
 	require.NoError(t, err)
 	parsed, err := parser.ParseFile(token.NewFileSet(), file, source, parser.ImportsOnly)
@@ -59,8 +68,8 @@ func eachImport(t *testing.T, file string, visit func(folder string)) {
 	for _, spec := range parsed.Imports {
 		name, err := strconv.Unquote(spec.Path.Value)
 		require.NoError(t, err)
-		if name, ours := strings.CutPrefix(name, module); ours && folderOf(name) != folderOf(file) {
-			visit(folderOf(name))
+		if name, ours := strings.CutPrefix(name, module); ours {
+			visit(name)
 		}
 	}
 }
@@ -68,7 +77,7 @@ func eachImport(t *testing.T, file string, visit func(folder string)) {
 func TestImportsFollowTheArchitecturePage(t *testing.T) {
 	relay, outside, imports := table(t, "Folder"), table(t, "Outside the relay"), 0
 	check := func(file string, _ fs.DirEntry, err error) error {
-		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || strings.Contains(file, "/atptest/") {
+		if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") {
 			return err
 		}
 		from := folderOf(file)
@@ -76,11 +85,12 @@ func TestImportsFollowTheArchitecturePage(t *testing.T) {
 		if !inRelay {
 			assert.Contains(t, outside, from, "the page does not list the folder")
 		}
-		eachImport(t, file, func(to string) {
+		eachImport(t, file, func(name string) {
 			imports++
+			to := folderOf(name)
 			if target, listed := relay[to]; inRelay {
 				assert.True(t, listed && target >= row, "%s imports %s, which is not in its row or below", file, to)
-				assert.False(t, slices.Contains(roles, from) && slices.Contains(roles, to), "%s imports the role %s", file, to)
+				assert.False(t, roleOf(file) != "" && roleOf(name) != "" && roleOf(file) != roleOf(name), "%s imports another role, %s", file, name)
 			} else if slices.Contains(simulator, from) {
 				assert.Contains(t, simulator, to, "%s is part of the simulator", file)
 			}

@@ -17,7 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 // Operator is what only the node itself can do. An error's text says what to do next.

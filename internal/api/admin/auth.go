@@ -9,7 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/role/edge"
 )
 
 // An address gets this many wrong passwords, and then one for each guessEvery.

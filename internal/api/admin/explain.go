@@ -9,7 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/explain"
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 func (a *API) explain(r *http.Request) (any, error) {

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 // statusWait is short, so that a node's own metrics arrive while there is no leader.

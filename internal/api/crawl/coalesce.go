@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 // coalescer joins the requests that arrive during one call to the leader into the next call.

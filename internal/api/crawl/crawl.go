@@ -12,9 +12,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/edge"
-	"driftwood.example/driftwood/internal/outbound"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/edge"
 )
 
 const (

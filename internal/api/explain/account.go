@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Account explains an account. The evidence is about the host that the directory names for it.

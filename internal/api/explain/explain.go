@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Evidence is what the relay knows of a host and of itself.

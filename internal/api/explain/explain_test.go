@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestFirstObstacleIsNamed(t *testing.T) {

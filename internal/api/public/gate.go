@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/edge"
+	"driftwood.example/driftwood/internal/role/edge"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 type hostStatus struct {

@@ -7,7 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/control"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 const prefix = "/xrpc/com.atproto.sync."

@@ -7,9 +7,9 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/tid"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/hostname"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 // maxEmptyPages bounds the search for an account to list. Some clients take an empty page for the last one.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/codec"
+	"driftwood.example/driftwood/internal/cluster/codec"
 )
 
 var bounds = []float64{0.01, 0.1, math.Inf(1)}

@@ -8,7 +8,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
-	"driftwood.example/driftwood/internal/wait"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (

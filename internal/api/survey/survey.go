@@ -13,11 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/edge"
-	"driftwood.example/driftwood/internal/model"
-	"driftwood.example/driftwood/internal/repair"
-	"driftwood.example/driftwood/internal/rpc"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/repair"
 )
 
 const answerTime = time.Second

@@ -11,9 +11,9 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
-	"driftwood.example/driftwood/internal/control"
-	"driftwood.example/driftwood/internal/hostname"
-	"driftwood.example/driftwood/internal/model"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 // Body reads a JSON request.

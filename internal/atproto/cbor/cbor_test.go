@@ -9,9 +9,9 @@ import (
 	oracle "github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 // rewrite encodes a value again from what the readers make of it.

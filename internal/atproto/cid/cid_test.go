@@ -9,8 +9,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func TestDataModelVectors(t *testing.T) {

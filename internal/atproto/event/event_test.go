@@ -14,9 +14,9 @@ import (
 	oracle "github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 var now = time.Date(2030, 1, 2, 3, 4, 5, 6_789_000, time.UTC)

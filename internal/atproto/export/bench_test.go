@@ -19,8 +19,8 @@ import (
 	carutil "github.com/ipld/go-car/util"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 var benchRecords = flag.Int("records", 200_000, "records in the repository of BenchmarkExport; 6000000 make 2 GB")

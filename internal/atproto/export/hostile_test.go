@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func signedExport(account *atptest.Account, tree *atptest.Tree) []byte {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func load(t *testing.T, root cid.CID, blocks [][]byte) (*mst.Tree, error) {

@@ -9,8 +9,8 @@ import (
 	"github.com/mr-tron/base58"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 type didKeyVector struct{ PrivateKeyBytesHex, PrivateKeyBytesBase58, PublicDIDKey string }

@@ -15,8 +15,8 @@ import (
 	voi "gitlab.com/yawning/secp256k1-voi"
 	"pgregory.net/rapid"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 // signed is a key and one signature of it.

@@ -6,8 +6,8 @@ import (
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func TestVectors(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/repo"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 // BenchmarkFrame times a frame's whole path through this layer. Each case cycles

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func TestRecordedFramesGiveTheirFacts(t *testing.T) {

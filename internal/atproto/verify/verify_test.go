@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"driftwood.example/driftwood/internal/atproto/atptest"
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/mst"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 var verifier = verify.New()

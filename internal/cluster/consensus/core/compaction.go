@@ -1,0 +1,117 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Retention bounds the log, which is held both in memory and on disk, in bytes.
+type Retention struct {
+	// SyncEvery is how much is applied between syncs of the state machine.
+	SyncEvery int
+	// Always is kept, so that a new leader can serve a follower that lags a little.
+	Always int
+	// ForAbsent and ForPresent are the most that a leader keeps for a follower,
+	// before it falls back on a snapshot.
+	ForAbsent, ForPresent int
+}
+
+// DefaultRetention covers a restart, or the transfer of a snapshot, at full load.
+var DefaultRetention = Retention{SyncEvery: 16 << 20, Always: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30}
+
+// syncTicks is the longest that applied entries wait for a sync, which bounds
+// the replay after a crash under light load.
+const syncTicks = 1500
+
+type compaction struct {
+	unsynced int // bytes applied since the last sync began
+	began    int
+	syncing  bool
+}
+
+func (c *Core) considerSync() {
+	k := &c.compaction
+	founding := c.history.founding()
+	due := k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks || founding != 0 && founding <= c.applied
+	if due && !k.syncing {
+		*k = compaction{began: c.now, syncing: true}
+		c.out.Sync = true
+	}
+}
+
+// Synced reports that the state machine is durable up to index. After a sync
+// that failed, report 0.
+func (c *Core) Synced(index uint64) {
+	c.compaction.syncing = false
+	c.advance()
+	unneeded := max(c.history.founding(), min(c.log.tail(c.Retention.Always), c.neededByFollowers()))
+	index = min(index, c.applied, unneeded)
+	if c.installing || index <= c.log.baseIndex() {
+		return
+	}
+	base := c.baseAt(index)
+	c.history = c.history.since(index)
+	check(c.log.Compact(index))
+	c.queue(write{Change: Change{Base: &base, Sync: true}})
+}
+
+func (c *Core) neededByFollowers() uint64 {
+	needed := c.last.Index
+	if c.office.term == 0 {
+		return needed
+	}
+	for id, p := range c.progress() {
+		limit := c.Retention.ForAbsent
+		if c.reachable(id) {
+			limit = c.Retention.ForPresent
+		}
+		needed = min(needed, max(p.Match, c.log.tail(limit)))
+	}
+	return needed
+}
+
+func (c *Core) baseAt(index uint64) Base {
+	return Base{Position: c.log.position(index), Membership: c.history.since(index)[0]}
+}
+
+// Describe heads a snapshot that the state machine took at index. It fails if
+// the snapshot is of no use any more.
+func (c *Core) Describe(to Member, index uint64) (Transfer, bool) {
+	c.advance()
+	if c.office.term == 0 || index < c.log.baseIndex() {
+		return Transfer{}, false
+	}
+	transfer := Transfer{From: c.Self, To: to, Term: c.office.term, Base: c.baseAt(index)}
+	return transfer, has(transfer.Base.Membership.all(), to.ID)
+}
+
+// SnapshotSent reports the end of an attempt to send a snapshot.
+func (c *Core) SnapshotSent(to model.NodeID, ok bool) {
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+	}
+	c.raft.ReportSnapshot(uint64(to), status)
+}
+
+// Wants reports whether a snapshot is worth receiving.
+func (c *Core) Wants(t Transfer) bool {
+	return t.To.ID == c.Self.ID && !c.foreign(t.Base.Membership.Group) && !c.installing &&
+		c.recovery.phase != listening && t.Term >= c.state.Term
+}
+
+// Offer reports a snapshot that is whole and durable. If it is taken, keep it,
+// and receive no other, until the task that restores it is done.
+func (c *Core) Offer(t Transfer) (taken bool) {
+	if !c.Wants(t) {
+		return false
+	}
+	c.receiveRaft(&pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(uint64(t.From.ID)), To: new(uint64(t.To.ID)),
+		Term: new(t.Term), Snapshot: t.Base.snapshot(),
+	})
+	c.advance()
+	return c.installing
+}

@@ -1,0 +1,288 @@
+// Package core makes every decision of a Raft node, around etcd's library. It
+// has no goroutines, clocks or I/O: ticks, messages and completions go in, and
+// an Output comes out. The same calls always give the same results.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// TickInterval is how often to call Tick.
+const TickInterval = 20 * time.Millisecond
+
+// Times, in ticks.
+const (
+	heartbeatTicks = 2
+	leaseTicks     = 10 // a follower backs no other candidate for this long after it hears its leader
+	electionTicks  = 12 // the least silence before a campaign
+	turnTicks      = 4  // between one voter's campaign and the next one's
+	quorumTicks    = 15 // a leader steps down after a span this long without a quorum
+	stallTicks     = 50 // a write that takes this long is a stalled disk
+	restTicks      = 250
+	forgetTicks    = 3000
+)
+
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 4096
+	maxApplyBytes       = 4 << 20
+	maxUncommittedBytes = 256 << 20
+)
+
+// Config describes one run of a node.
+type Config struct {
+	Self Member
+	// Seeds are addresses at which other voters may be.
+	Seeds []string
+	// Seed must differ from run to run.
+	Seed      uint64
+	Retention Retention
+	Log       *slog.Logger
+}
+
+// Core is one node. It is not safe for concurrent use.
+type Core struct {
+	Config
+	raft *raft.RawNode
+	log  *storage
+	rand *rand.Rand
+	now  int // ticks since the start
+	out  Output
+
+	// These include what is still on its way to the disk.
+	state   State
+	last    Position
+	history history
+
+	writes     []write
+	membership Membership // the one that raft uses
+	applied    uint64
+	unapplied  int // bytes of entries, which may include some that were replaced
+	installing bool
+	peers      map[model.NodeID]peer
+	warnAt     int // the earliest for another warning of a stranger
+
+	election   election
+	recovery   recovery
+	office     office
+	compaction compaction
+}
+
+// write is a change on its way to the disk, with the messages that wait for it.
+type write struct {
+	Change
+	issued    int
+	responses []*pb.Message
+	answer    *Envelope
+}
+
+// New starts from a durable log, and a state machine that has applied its
+// entries up to an index between the base and the last.
+func New(config Config, stored Stored, applied uint64) (*Core, error) {
+	stored.State.Commit = stored.Committed(applied)
+	c := &Core{
+		Config:  config,
+		rand:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
+		state:   stored.State,
+		last:    stored.Last(),
+		history: historyOf(stored),
+		applied: applied,
+		peers:   map[model.NodeID]peer{},
+	}
+	c.membership = c.history.since(applied)[0]
+	c.log = newStorage(stored, c.membership)
+	var err error
+	c.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(config.Self.ID),
+		ElectionTick:              quorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   c.log,
+		Applied:                   applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger(config.Log),
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.startRecovery()
+	return c, nil
+}
+
+// Tick advances time.
+func (c *Core) Tick() {
+	c.now++
+	c.tickRecovery()
+	c.tickElection()
+	c.tickOffice()
+	c.forgetPeers()
+	c.considerSync()
+}
+
+// Output returns what the calls since the last Output have made necessary.
+func (c *Core) Output() Output {
+	c.advance()
+	if c.campaignAlone() {
+		c.advance()
+	}
+	out := c.out
+	c.out = Output{}
+	return out
+}
+
+// advance takes in everything that raft has decided.
+func (c *Core) advance() {
+	for c.raft.HasReady() {
+		ready := c.raft.Ready()
+		c.followLeadership()
+		var votes []*pb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				c.store(m, ready.MustSync)
+			case pb.MsgStorageApply:
+				c.apply(m)
+			case pb.MsgVote:
+				votes = append(votes, m)
+			default:
+				c.send(m)
+			}
+		}
+		// Recovery counts on a candidate's disk to show every term that it stood in.
+		if len(votes) > 0 {
+			c.queue(write{responses: votes})
+		}
+		c.confirmBarriers(ready.ReadStates)
+	}
+}
+
+func (c *Core) store(m *pb.Message, sync bool) {
+	w := write{Change: Change{Entries: m.GetEntries(), Sync: sync}, responses: m.GetResponses()}
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		base := baseOf(snapshot)
+		w.Base, w.Reset, w.Sync = &base, true, true
+		c.last, c.membership, c.history = base.Position, base.Membership, history{base.Membership}
+		c.installing, c.unapplied = true, 0
+	}
+	if n := len(w.Entries); n > 0 {
+		c.last, c.history = positionOf(w.Entries[n-1]), c.history.extend(w.Entries)
+		c.unapplied += sizeOf(w.Entries)
+	}
+	if m.GetTerm() != 0 {
+		c.state = State{m.GetTerm(), m.GetVote(), m.GetCommit()}
+		w.State = new(c.state)
+	}
+	c.queue(w)
+}
+
+func (c *Core) queue(w write) {
+	w.issued = c.now
+	c.writes = append(c.writes, w)
+	c.out.Write = append(c.out.Write, w.Change)
+}
+
+// Written reports that the n oldest changes not yet reported are in the log.
+func (c *Core) Written(n int) {
+	for range n {
+		w := c.writes[0]
+		c.writes[0], c.writes = write{}, c.writes[1:]
+		if w.Reset {
+			c.log.reset(*w.Base)
+			c.out.Apply = append(c.out.Apply, Task{Restore: w.Base.Index})
+		}
+		c.log.append(w.Entries)
+		for _, m := range w.responses {
+			c.send(m)
+		}
+		if w.answer != nil {
+			c.post(*w.answer)
+		}
+	}
+}
+
+func (c *Core) stalled() bool { return len(c.writes) > 0 && c.now-c.writes[0].issued >= stallTicks }
+
+func (c *Core) apply(m *pb.Message) {
+	task := Task{Entries: m.GetEntries(), done: m.GetResponses()}
+	for _, e := range task.Entries {
+		task.Proposals = append(task.Proposals, c.office.claim(e))
+		if next, ok := membershipIn(e); ok {
+			c.adopt(next)
+		}
+	}
+	c.out.Apply = append(c.out.Apply, task)
+}
+
+// Applied reports that the state machine has finished a task.
+func (c *Core) Applied(task Task) {
+	if task.Restore != 0 {
+		c.applied, c.installing = task.Restore, false
+		return
+	}
+	last := positionOf(task.Entries[len(task.Entries)-1])
+	c.applied, c.unapplied = last.Index, max(0, c.unapplied-sizeOf(task.Entries))
+	if last == c.last {
+		c.unapplied = 0
+	}
+	for _, m := range task.done {
+		c.step(m)
+	}
+	for _, p := range task.Proposals {
+		if p != nil {
+			p.Done(nil)
+		}
+	}
+	c.openOffice(last)
+	c.releaseBarriers()
+	c.compaction.unsynced += sizeOf(task.Entries)
+	c.considerSync()
+}
+
+// step hands raft a message. It refuses only those that are safe to lose.
+func (c *Core) step(m *pb.Message) {
+	if !c.fromLeaver(m) {
+		_ = c.raft.Step(m)
+	}
+}
+
+// Status describes the node.
+func (c *Core) Status() Status {
+	status := c.raft.BasicStatus()
+	waiting := c.waitingFor()
+	return Status{
+		Term:       status.GetTerm(),
+		Leader:     model.NodeID(status.Lead),
+		Voters:     c.located(c.membership.Voters),
+		Applied:    c.applied,
+		Recovering: waiting != "",
+		Waiting:    waiting,
+	}
+}
+
+// check stops on an error that only a bug can cause.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// raftLogger puts raft's running commentary at debug level.
+func raftLogger(log *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug)}
+}

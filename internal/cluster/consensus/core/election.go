@@ -1,0 +1,131 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const maxDoublings = 4
+
+// election is a follower's timer. Raft's own is never ticked: it cannot be
+// seeded, and knows nothing of recovery or stalled disks.
+type election struct {
+	lastLeader model.NodeID
+	leaseEnds  int
+	campaignAt int
+	failures   int // candidacies since the last leader; each doubles the next one's time
+	writing    int // ticks that this candidacy has spent on its own vote
+	restUntil  int // the node gave its leadership away, and does not want it back
+}
+
+// restartTimer gives each voter but the last leader a turn of its own, since two
+// that stand at the same moment split the vote.
+func (c *Core) restartTimer(least int) {
+	others := without(c.membership.Voters, c.election.lastLeader)
+	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
+	if turn < 0 || c.now < c.election.restUntil {
+		turn = len(others)
+	}
+	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
+}
+
+// noteActivity restarts the timer if m came from the leader or won this node's vote.
+func (c *Core) noteActivity(m *pb.Message) {
+	status := c.raft.BasicStatus()
+	if m.GetTerm() != status.GetTerm() {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
+		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
+		c.election.failures, c.election.writing = 0, 0
+		c.restartTimer(electionTicks)
+	case pb.MsgVote:
+		if status.GetVote() == m.GetFrom() {
+			c.restartTimer(electionTicks)
+		} else if status.RaftState == raft.StateCandidate && m.GetFrom() > uint64(c.Self.ID) {
+			// The vote may be split. Only one of the rivals stops waiting, so that they do not meet again.
+			c.election.writing = 0
+			c.restartTimer(electionTicks << c.election.failures)
+		}
+	}
+}
+
+func (c *Core) tickElection() {
+	status := c.raft.BasicStatus()
+	if status.RaftState == raft.StateLeader {
+		c.raft.Tick()
+		c.election.lastLeader, c.election.failures = c.Self.ID, 0
+		c.restartTimer(electionTicks)
+		return
+	}
+	if status.Lead != raft.None && c.now >= c.election.leaseEnds {
+		check(c.raft.ForgetLeader())
+	}
+	if status.Lead == raft.None && slices.ContainsFunc(c.writes, func(w write) bool { return w.Sync }) {
+		// A vote counts only once it is on disk, so time spent writing is not silence.
+		// A candidate gives the others as long for theirs as it took itself.
+		least := electionTicks << c.election.failures
+		if status.RaftState == raft.StateCandidate {
+			c.election.writing = min(c.election.writing+1, stallTicks)
+			least += c.election.writing
+		}
+		c.restartTimer(least)
+	}
+	if c.now >= c.election.campaignAt && c.able() {
+		if status.RaftState == raft.StateCandidate { // the others' disks may be slow
+			c.election.failures = min(c.election.failures+1, maxDoublings)
+		}
+		c.election.writing = 0
+		c.restartTimer(electionTicks)
+		check(c.raft.Campaign())
+	}
+}
+
+// campaignAlone spares the only voter the wait for a timer.
+func (c *Core) campaignAlone() bool {
+	if !c.membership.soleVoter(c.Self.ID) || c.raft.BasicStatus().RaftState != raft.StateFollower || !c.able() {
+		return false
+	}
+	check(c.raft.Campaign())
+	return true
+}
+
+// able reports whether this node could lead.
+func (c *Core) able() bool { return c.recovered() && !c.stalled() && !c.installing }
+
+// fit reports whether leadership may be handed to this node.
+func (c *Core) fit() bool { return c.able() && c.now >= c.election.restUntil }
+
+// learnCommit commits an entry that another node knows to be committed. Without a
+// leader, nodes that disagree on who votes could refuse each other for ever.
+func (c *Core) learnCommit(from model.NodeID, at Position) {
+	status := c.raft.BasicStatus()
+	if at.Index <= status.GetCommit() || status.Lead != raft.None || c.recovery.phase == listening ||
+		at.Index > c.log.lastIndex() || c.log.position(at.Index) != at {
+		return
+	}
+	c.step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(from)),
+		Index: new(at.Index), LogTerm: new(at.Term), Commit: new(at.Index), Term: new(status.GetTerm()),
+	})
+	check(c.raft.ForgetLeader())
+}
+
+// raiseTerm makes the node a follower in term, unless it has reached that term.
+func (c *Core) raiseTerm(term uint64) {
+	if term > c.raft.BasicStatus().GetTerm() {
+		c.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
+		c.followLeadership()
+	}
+}
+
+// renewTerm makes a leader stand again at once, as if it had handed over to itself.
+func (c *Core) renewTerm() {
+	c.raiseTerm(c.office.term + 1)
+	c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID))})
+}

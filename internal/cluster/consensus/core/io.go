@@ -1,0 +1,142 @@
+package core
+
+import (
+	"cmp"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Position names a log entry.
+type Position struct{ Term, Index uint64 }
+
+// Compare orders two logs by how current their last entries are.
+func (p Position) Compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Term, o.Term), cmp.Compare(p.Index, o.Index))
+}
+
+// Base stands for the entries that a log no longer holds.
+type Base struct {
+	Position
+	Membership Membership
+}
+
+// State is raft's hard state.
+type State struct{ Term, Vote, Commit uint64 }
+
+// Stored is what a disk holds. The entries follow Base with no gap.
+type Stored struct {
+	State   State
+	Base    Base
+	Entries []*pb.Entry
+}
+
+// Last is the position of the log's last entry.
+func (s Stored) Last() Position {
+	if len(s.Entries) == 0 {
+		return s.Base.Position
+	}
+	return positionOf(s.Entries[len(s.Entries)-1])
+}
+
+func positionOf(e *pb.Entry) Position { return Position{e.GetTerm(), e.GetIndex()} }
+
+// Change is one step of the stored log. It may be empty.
+type Change struct {
+	// Base drops the entries up to it or, with Reset, all of them.
+	Base  *Base
+	Reset bool
+	// Entries replace any that the log holds from the first one's index on.
+	Entries []*pb.Entry
+	State   *State
+	// Sync is set if the change must be durable before it counts as written.
+	Sync bool
+}
+
+// Envelope is a message between nodes. One of Raft, Lost, Probe and Answer is set.
+type Envelope struct {
+	From Member
+	// To.ID is zero in a probe for whoever is at To.Addr.
+	To    Member
+	Group uint64
+	// Fit is set if the sender has recovered, and its disk keeps up.
+	Fit bool
+
+	Raft *pb.Message `cbor:"-"`
+	// Confirmed goes with a heartbeat: an entry that the follower has confirmed.
+	Confirmed Position `cbor:",omitzero"`
+	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.
+	Committed Position `cbor:",omitzero"`
+	// Lost is the term of a heartbeat whose Confirmed the follower does not have.
+	Lost uint64 `cbor:",omitempty"`
+
+	Probe  *Probe  `cbor:",omitempty"`
+	Answer *Answer `cbor:",omitempty"`
+}
+
+// Transfer heads a snapshot on its way from a leader.
+type Transfer struct {
+	From, To Member
+	Term     uint64
+	Base     Base
+}
+
+// Task is work for the state machine.
+type Task struct {
+	// Restore, if not zero, is the index of the received snapshot to install.
+	Restore uint64
+	Entries []*pb.Entry
+	// Proposals stands beside Entries, and is nil for those not proposed here.
+	Proposals []*Proposal
+
+	done []*pb.Message
+}
+
+// Proposal is data for the log.
+type Proposal struct {
+	Data  []byte
+	Local any
+	// Done is called once: with nil when applied, or with ErrTermOver.
+	Done func(error)
+}
+
+// Output is what the caller must do. Nothing in it waits for anything else in it.
+type Output struct {
+	// Send may be lost, repeated or reordered.
+	Send []Envelope
+	// Write goes to the log in order. Report with Written.
+	Write []Change
+	// Apply goes to the state machine in order. Report each with Applied.
+	Apply []Task
+	// Sync asks to make the state machine durable. Report with Synced.
+	Sync bool
+	// Snapshot lists who needs one. Use Describe, and report with SnapshotSent.
+	Snapshot []Member
+}
+
+// Status is a node's view of the group.
+type Status struct {
+	Term    uint64
+	Leader  model.NodeID // 0 if none is known
+	Voters  []Member
+	Applied uint64
+	// Recovering is set until the node is sure to have all that it ever confirmed.
+	Recovering bool
+	Waiting    string // whom recovery waits for
+}
+
+// Merge joins consecutive runs of entries, so that a machine that has fallen
+// behind takes them in one step. Raft bounds their sum.
+func Merge(tasks []Task) (merged []Task) {
+	for _, task := range tasks {
+		if n := len(merged); n == 0 || task.Restore != 0 || merged[n-1].Restore != 0 {
+			merged = append(merged, Task{Restore: task.Restore})
+		}
+		last := &merged[len(merged)-1]
+		last.Entries = append(last.Entries, task.Entries...)
+		last.Proposals = append(last.Proposals, task.Proposals...)
+		last.done = append(last.done, task.done...)
+	}
+	return merged
+}

@@ -1,0 +1,133 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Member is a node and where it is reached.
+type Member struct {
+	ID   model.NodeID
+	Addr string
+}
+
+func (m Member) String() string { return fmt.Sprintf("%s (%s)", m.ID, m.Addr) }
+
+// Membership is who is in the group. Each change to it is a log entry that holds
+// the whole new value, which is never modified.
+type Membership struct {
+	// Group tells apart logs that have no common history. It is 0 in an empty log.
+	Group            uint64
+	Position         // of the entry that set it
+	Voters, Learners []Member
+}
+
+func has(members []Member, id model.NodeID) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.ID == id })
+}
+
+func without(members []Member, id model.NodeID) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.ID == id })
+}
+
+func with(members []Member, m Member) []Member { return slices.Concat(members, []Member{m}) }
+
+func count(members []Member, holds func(model.NodeID) bool) (n int) {
+	for _, m := range members {
+		if holds(m.ID) {
+			n++
+		}
+	}
+	return n
+}
+
+func isQuorum(voters []Member, holds func(model.NodeID) bool) bool {
+	return count(voters, holds) > len(voters)/2
+}
+
+func (m Membership) all() []Member { return slices.Concat(m.Voters, m.Learners) }
+
+func (m Membership) soleVoter(id model.NodeID) bool {
+	return len(m.Voters) == 1 && m.Voters[0].ID == id
+}
+
+func (m Membership) confState() *pb.ConfState {
+	state := pb.EnsureConfState(nil)
+	for _, voter := range m.Voters {
+		state.Voters = append(state.Voters, uint64(voter.ID))
+	}
+	for _, learner := range m.Learners {
+		state.Learners = append(state.Learners, uint64(learner.ID))
+	}
+	return state
+}
+
+// changesTo lists the single steps that take raft from m to next.
+func (m Membership) changesTo(next Membership) (changes []*pb.ConfChange) {
+	add := func(kind pb.ConfChangeType, members, except []Member) {
+		for _, member := range members {
+			if !has(except, member.ID) {
+				changes = append(changes, &pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(member.ID))})
+			}
+		}
+	}
+	add(pb.ConfChangeAddNode, next.Voters, m.Voters)
+	add(pb.ConfChangeAddLearnerNode, next.Learners, m.Learners)
+	add(pb.ConfChangeRemoveNode, m.all(), next.all())
+	return changes
+}
+
+func (m Membership) entry() *pb.Entry {
+	data, err := proto.Marshal(&pb.ConfChange{Context: codec.Marshal(m)})
+	check(err)
+	return &pb.Entry{Type: pb.EntryConfChange.Enum(), Data: data}
+}
+
+// membershipIn returns the membership that an entry sets, if it sets one.
+func membershipIn(e *pb.Entry) (m Membership, ok bool) {
+	if e.GetType() != pb.EntryConfChange {
+		return m, false
+	}
+	var change pb.ConfChange
+	check(proto.Unmarshal(e.GetData(), &change))
+	check(codec.Unmarshal(change.GetContext(), &m))
+	m.Position = positionOf(e)
+	return m, true
+}
+
+// history is every membership of a log, from the one at its base.
+type history []Membership
+
+func historyOf(s Stored) history { return history{s.Base.Membership}.extend(s.Entries) }
+
+// extend follows a change to the log's entries.
+func (h history) extend(entries []*pb.Entry) history {
+	if len(entries) > 0 {
+		h = h[:h.find(entries[0].GetIndex()-1)+1]
+	}
+	for _, e := range entries {
+		if m, ok := membershipIn(e); ok {
+			h = append(slices.Clip(h), m)
+		}
+	}
+	return h
+}
+
+func (h history) find(index uint64) int {
+	i := len(h) - 1
+	for i > 0 && h[i].Index > index {
+		i--
+	}
+	return i
+}
+
+// since begins with the membership in force at index.
+func (h history) since(index uint64) history { return h[h.find(index):] }
+
+func (h history) newest() Membership { return h[len(h)-1] }

@@ -1,0 +1,206 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// ErrTermOver means that the node no longer leads the term. What was proposed
+// in it may or may not commit.
+var ErrTermOver = errors.New("this node's term as leader is over")
+
+// office is what a node keeps while raft has it as leader. It opens once all
+// earlier entries are applied. Once closed it never opens again, so no proposal
+// commits after one that was dropped.
+type office struct {
+	term         uint64 // 0 if the node is not the leader
+	open, closed bool
+	// proposals are in the log, in this order, and not yet handed to the machine.
+	proposals []*Proposal
+	barriers  []barrier
+	serial    uint64
+	inherited uint64 // the commit index when the membership last changed
+	// recentCommits holds the commit index of two moments, the older first.
+	recentCommits [2]uint64
+}
+
+type barrier struct {
+	serial uint64
+	index  uint64 // 0 until a quorum confirms
+	done   func(error)
+}
+
+// Leading returns the term in which the node takes proposals, or 0.
+func (c *Core) Leading() uint64 {
+	if c.office.open {
+		return c.office.term
+	}
+	return 0
+}
+
+func (c *Core) leads(term uint64) bool {
+	c.followLeadership()
+	return c.office.open && c.office.term == term
+}
+
+func (c *Core) followLeadership() {
+	var term uint64
+	if status := c.raft.BasicStatus(); status.RaftState == raft.StateLeader {
+		term = status.GetTerm()
+	}
+	if term != c.office.term {
+		c.office.close()
+		c.office = office{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
+	}
+}
+
+func (c *Core) openOffice(applied Position) {
+	c.office.open = c.office.open || applied.Term == c.office.term && !c.office.closed
+}
+
+func (o *office) close() {
+	for _, p := range o.proposals {
+		p.Done(ErrTermOver)
+	}
+	for _, b := range o.barriers {
+		b.done(ErrTermOver)
+	}
+	o.open, o.closed, o.proposals, o.barriers = false, true, nil, nil
+}
+
+// claim returns the proposal that a committed entry came from, if there is one.
+func (o *office) claim(e *pb.Entry) *Proposal {
+	if len(o.proposals) == 0 || e.GetType() != pb.EntryNormal {
+		return nil
+	}
+	p := o.proposals[0]
+	o.proposals[0], o.proposals = nil, o.proposals[1:]
+	return p
+}
+
+// Propose appends to the log, if the node still leads term.
+func (c *Core) Propose(term uint64, proposals ...*Proposal) {
+	if !c.leads(term) {
+		for _, p := range proposals {
+			p.Done(ErrTermOver)
+		}
+		return
+	}
+	entries := make([]*pb.Entry, len(proposals))
+	for i, p := range proposals {
+		entries[i] = &pb.Entry{Data: p.Data}
+	}
+	c.office.proposals = append(c.office.proposals, proposals...)
+	c.propose(entries...)
+}
+
+func (c *Core) propose(entries ...*pb.Entry) {
+	if c.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(c.Self.ID)), Entries: entries}) != nil {
+		c.office.close()
+	}
+}
+
+// Barrier calls done once a quorum has confirmed that the node leads term, and
+// all that was committed before the call is applied.
+func (c *Core) Barrier(term uint64, done func(error)) {
+	if !c.leads(term) {
+		done(ErrTermOver)
+		return
+	}
+	c.office.serial++
+	c.office.barriers = append(c.office.barriers, barrier{serial: c.office.serial, done: done})
+	c.askQuorum()
+}
+
+func (c *Core) askQuorum() {
+	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.office.term), c.office.serial))
+}
+
+// confirmAlone asks again for barriers that wait for a voter who has just left.
+func (c *Core) confirmAlone() {
+	if len(c.office.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
+		c.askQuorum()
+	}
+}
+
+func (c *Core) confirmBarriers(reads []raft.ReadState) {
+	for _, read := range reads {
+		term, serial := binary.BigEndian.Uint64(read.RequestCtx), binary.BigEndian.Uint64(read.RequestCtx[8:])
+		barriers := c.office.barriers
+		if term != c.office.term || len(barriers) == 0 || serial < barriers[0].serial {
+			continue
+		}
+		for i := int(serial - barriers[0].serial); i >= 0 && barriers[i].index == 0; i-- {
+			barriers[i].index = read.Index
+		}
+	}
+	c.releaseBarriers()
+}
+
+func (c *Core) releaseBarriers() {
+	o := &c.office
+	for len(o.barriers) > 0 && o.barriers[0].index != 0 && o.barriers[0].index <= c.applied {
+		o.barriers[0].done(nil)
+		o.barriers = o.barriers[1:]
+	}
+}
+
+func (c *Core) tickOffice() {
+	c.followLeadership()
+	o := &c.office
+	if o.term == 0 {
+		return
+	}
+	if c.now%leaseTicks == 0 {
+		o.recentCommits = [2]uint64{o.recentCommits[1], c.state.Commit}
+	}
+	switch {
+	case c.raft.BasicStatus().LeadTransferee != raft.None:
+	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
+		c.Log.Warn("the log's disk has stalled; handing over leadership")
+		c.transfer(c.membership.Voters)
+	case o.closed && c.state.Commit == c.last.Index:
+		c.renewTerm()
+	}
+}
+
+// ErrNoSuccessor means that no other voter is fit to lead.
+var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
+
+// HandOver moves leadership to another voter, and has the node stand last
+// for a while. Call it until it is done. The only voter is done at once.
+func (c *Core) HandOver() (done bool, err error) {
+	c.followLeadership()
+	if c.office.term == 0 || c.membership.soleVoter(c.Self.ID) {
+		return true, nil
+	}
+	if !c.transfer(c.membership.Voters) {
+		return false, ErrNoSuccessor
+	}
+	c.election.restUntil = c.now + restTicks
+	return false, nil
+}
+
+// transfer starts to hand over to the healthy candidate with the longest log.
+func (c *Core) transfer(candidates []Member) bool {
+	if c.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	progress := c.progress()
+	var best model.NodeID
+	for _, m := range slices.Backward(without(candidates, c.Self.ID)) {
+		if c.healthy(m.ID) && progress[m.ID].Match >= progress[best].Match {
+			best = m.ID
+		}
+	}
+	if best != 0 {
+		c.raft.TransferLeader(uint64(best))
+	}
+	return best != 0
+}

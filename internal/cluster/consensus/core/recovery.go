@@ -1,0 +1,338 @@
+package core
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	probeTicks = 2
+	// graceTicks is how long recovery waits for those that it could do without.
+	graceTicks = 25
+	// fenceTerms is more terms than a candidate can stand in unnoticed.
+	fenceTerms = 1000
+)
+
+// Probe asks a node what it knows.
+type Probe struct {
+	Run uint64 // ties the answer to this run of the asker
+	Via string // the address that was asked
+	// Fence is a term that the node must reach before it answers.
+	Fence uint64
+}
+
+// Answer describes what a node has on its disk.
+type Answer struct {
+	Probe Probe
+	Term  uint64
+	Last  Position
+	// Memberships begins with the newest that the node knows to be committed.
+	Memberships []Membership
+	// Addrs is where it last knew others to be, which may be newer than any log says.
+	Addrs map[model.NodeID]string
+}
+
+// recovery makes up for what a node may have forgotten: it cannot tell an old
+// disk from its own.
+//
+// First the node listens. It takes no part in raft until it has heard from all
+// other voters of the most current log that anyone shows it. If some stay
+// silent, a quorum without itself will do, once that quorum has moved to a term
+// in which the silent ones can no longer use its forgotten votes and confirmations.
+//
+// Then it follows. It votes only in later terms than it heard of, for logs as
+// current as the best voter's, and does not stand until its own log is one.
+type recovery struct {
+	phase   phase
+	answers map[model.NodeID]Answer
+	group   uint64          // the first that has counted this node in, while its log is empty
+	seeds   map[string]bool // the seed addresses, and whether each has answered
+	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
+	enoughAt int
+	fence    uint64
+	term     uint64
+	floor    Position
+	holder   model.NodeID // of the floor
+}
+
+type phase uint8
+
+const (
+	listening phase = iota
+	following
+	recovered
+)
+
+func (c *Core) startRecovery() {
+	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}}
+	for _, addr := range c.Seeds {
+		c.recovery.seeds[addr] = false
+	}
+	c.recovery.seeds[c.Self.Addr] = true
+	c.reviewRecovery()
+	c.probe()
+}
+
+// SkipRecovery trusts the disk, and whatever terms have been heard of so far.
+func (c *Core) SkipRecovery() {
+	if c.recovery.phase == listening {
+		c.follow()
+	}
+	c.recovery.phase, c.recovery.floor = recovered, Position{}
+}
+
+func (c *Core) recovered() bool { return c.recovery.phase == recovered }
+
+func (r *recovery) admits(m *pb.Message) bool {
+	if r.phase == listening {
+		return false
+	}
+	current := Position{m.GetLogTerm(), m.GetIndex()}.Compare(r.floor) >= 0
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		return current
+	case pb.MsgVote:
+		return current && m.GetTerm() > r.term
+	}
+	return true
+}
+
+func (c *Core) tickRecovery() {
+	c.reviewRecovery()
+	if c.now%probeTicks == 0 && (c.recovery.phase == listening && c.bestAnswer().Last.Index > 0 || c.now%(5*probeTicks) == 0) {
+		c.probe()
+	}
+}
+
+// probe asks everyone that this node has heard of.
+func (c *Core) probe() {
+	if c.recovered() {
+		return
+	}
+	asked := map[string]bool{c.Self.Addr: true, "": true}
+	ask := func(addr string) {
+		if !asked[addr] {
+			asked[addr] = true
+			c.post(Envelope{To: Member{Addr: addr}, Probe: &Probe{Run: c.Seed, Via: addr, Fence: c.recovery.fence}})
+		}
+	}
+	for _, membership := range c.bestAnswer().Memberships {
+		for _, m := range membership.all() {
+			ask(m.Addr)
+			for _, id := range slices.Sorted(maps.Keys(c.recovery.answers)) {
+				ask(c.recovery.answers[id].Addrs[m.ID])
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
+		ask(c.peers[id].addr)
+	}
+	for _, addr := range c.Seeds {
+		ask(addr)
+	}
+}
+
+func (c *Core) ownAnswer() Answer {
+	return Answer{Term: c.state.Term, Last: c.last, Memberships: c.history.since(c.state.Commit)}
+}
+
+func (c *Core) answerProbe(from Member, probe Probe) {
+	c.raiseTerm(probe.Fence)
+	c.advance()
+	if c.stalled() {
+		return // answers would pile up behind the disk
+	}
+	answer := c.ownAnswer()
+	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
+	for _, m := range c.history.newest().all() {
+		answer.Addrs[m.ID] = c.locate(m.ID).Addr
+	}
+	c.queue(write{answer: &Envelope{To: from, Answer: &answer}})
+}
+
+// Abstention answers a probe for a node that can never be in the asker's group.
+func Abstention(probe Envelope) Envelope {
+	return Envelope{To: probe.From, Answer: &Answer{Probe: *probe.Probe}}
+}
+
+// meetStranger deals with a message for another node, from another group, from a
+// node that is no sequencer, or from this node under another address.
+func (c *Core) meetStranger(e Envelope) {
+	switch {
+	case e.Probe != nil:
+		c.post(Abstention(e))
+	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
+		delete(c.recovery.seeds, e.Answer.Probe.Via)
+	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
+		c.warnAt = c.now + forgetTicks
+		c.Log.Error("another sequencer's log has no common history with this one; "+
+			"after a restore, delete only the sequencer folder of the node that was not restored; "+
+			"otherwise empty the data folder of the node that is to join the other", "other", e.From)
+	}
+}
+
+func (c *Core) takeAnswer(from Member, answer Answer) {
+	if c.recovered() || answer.Probe.Run != c.Seed || len(answer.Memberships) == 0 {
+		return
+	}
+	if _, ok := c.recovery.seeds[answer.Probe.Via]; ok {
+		c.recovery.seeds[answer.Probe.Via] = true
+	}
+	if c.last.Index == 0 && c.recovery.group == 0 {
+		newest := history(answer.Memberships).newest()
+		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {
+			return
+		}
+		c.recovery.group = newest.Group
+	}
+	c.recovery.answers[from.ID] = answer
+	c.reviewRecovery()
+}
+
+// bestAnswer is the one with the most current log, this node's included.
+func (c *Core) bestAnswer() Answer {
+	best := c.ownAnswer()
+	for _, id := range slices.Sorted(maps.Keys(c.recovery.answers)) {
+		answer := c.recovery.answers[id]
+		order := answer.Last.Compare(best.Last)
+		if order > 0 || order == 0 && answer.Memberships[0].Index > best.Memberships[0].Index {
+			best = answer
+		}
+	}
+	return best
+}
+
+func (c *Core) reviewRecovery() {
+	r := &c.recovery
+	if r.phase == listening && c.heardEnough() {
+		c.follow()
+	}
+	if r.phase != following {
+		return
+	}
+	// The floor moves with the answers, as a leader may replace what was never committed.
+	r.floor = Position{}
+	for _, id := range slices.Sorted(maps.Keys(r.answers)) {
+		if at := c.floorOf(id, r.answers[id]); at.Compare(r.floor) > 0 {
+			r.floor, r.holder = at, id
+		}
+	}
+	if c.log.last().Compare(r.floor) >= 0 && c.last.Compare(r.floor) >= 0 {
+		r.phase, r.answers = recovered, nil
+	}
+}
+
+// floorOf is how much of a node's log counts. Of one that cannot be elected, only
+// what is committed does: the rest could hold back every candidate for ever.
+func (c *Core) floorOf(id model.NodeID, answer Answer) Position {
+	if has(answer.Memberships[0].Voters, id) || c.recovery.fence != 0 && has(c.bestAnswer().Memberships[0].Voters, id) {
+		return answer.Last
+	}
+	return answer.Memberships[0].Position
+}
+
+func (c *Core) follow() {
+	r := &c.recovery
+	r.phase, r.term = following, c.highestTerm()
+	c.raiseTerm(r.term)
+	c.restartTimer(2 * heartbeatTicks)
+}
+
+func (c *Core) highestTerm() uint64 {
+	term := c.raft.BasicStatus().GetTerm()
+	for _, answer := range c.recovery.answers {
+		term = max(term, answer.Term)
+	}
+	return term
+}
+
+func (c *Core) answered(id model.NodeID) bool {
+	_, ok := c.recovery.answers[id]
+	return ok
+}
+
+func (c *Core) heardEnough() bool {
+	r := &c.recovery
+	best := c.bestAnswer()
+	if best.Last.Index == 0 {
+		return false
+	}
+	fenced := func(id model.NodeID) bool { return c.answered(id) && r.answers[id].Term >= r.fence }
+	needsFence, needsGrace := false, false
+	for _, m := range best.Memberships {
+		others := without(m.Voters, c.Self.ID)
+		switch {
+		case m.soleVoter(c.Self.ID):
+			// The group may have grown since, and only the seeds and learners can tell.
+			silent := len(c.silentSeeds())
+			if 2*silent >= len(r.seeds) {
+				return false
+			}
+			needsGrace = needsGrace || silent > 0 || count(m.Learners, c.answered) < len(m.Learners)
+		case count(others, c.answered) == len(others):
+		case !isQuorum(m.Voters, fenced):
+			return false
+		case has(m.Voters, c.Self.ID):
+			needsFence, needsGrace = r.fence == 0, true
+		}
+	}
+	if r.enoughAt == 0 {
+		r.enoughAt = c.now + 1
+	}
+	if needsGrace && c.now < r.enoughAt+graceTicks {
+		return false
+	}
+	if needsFence {
+		r.fence = c.highestTerm() + fenceTerms
+	}
+	return !needsFence
+}
+
+func (c *Core) silentSeeds() (silent []string) {
+	for addr, answered := range c.recovery.seeds {
+		if !answered {
+			silent = append(silent, addr)
+		}
+	}
+	return silent
+}
+
+// waitingFor says what holds recovery up. It is empty for a node that has
+// recovered, or is in no group.
+func (c *Core) waitingFor() string {
+	if c.recovered() {
+		return ""
+	}
+	best := c.bestAnswer()
+	if best.Last.Index == 0 {
+		return ""
+	}
+	if c.recovery.phase == following {
+		if !has(history(best.Memberships).newest().all(), c.Self.ID) {
+			return ""
+		}
+		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))
+	}
+	var silent []string
+	for _, m := range best.Memberships {
+		if m.soleVoter(c.Self.ID) {
+			silent = append(silent, c.silentSeeds()...)
+		}
+		for _, voter := range c.located(without(m.Voters, c.Self.ID)) {
+			if !c.answered(voter.ID) {
+				silent = append(silent, voter.String())
+			}
+		}
+	}
+	if len(silent) == 0 {
+		return "an answer from the other members"
+	}
+	slices.Sort(silent)
+	return "an answer from " + strings.Join(slices.Compact(silent), ", ")
+}

@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/wal"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+type (
+	// Member is a node and where it is reached.
+	Member = core.Member
+	// Status is a node's view of the group.
+	Status = core.Status
+)
+
+var (
+	// ErrTermOver means that the node no longer leads the term. What was proposed
+	// in it may or may not commit.
+	ErrTermOver = core.ErrTermOver
+	// ErrStopped means that Run has ended.
+	ErrStopped = errors.New("the sequencer has stopped")
+)
+
+// Config describes a node.
+type Config struct {
+	Dir     string
+	Self    Member
+	Net     *rpc.Network
+	Machine Machine
+	Log     *slog.Logger
+	// Peers are addresses of other nodes, and may include this one. A node whose
+	// disk shows it as the only voter waits until most of those that do not Abstain
+	// have answered, itself included, as the disk may date from before the group grew.
+	Peers []string
+	// Bootstrap starts a new group with Self as its only voter, if the log is
+	// empty. Without it an empty node waits to be added.
+	Bootstrap bool
+	// ForceAlone forgets the other members, and the entries that are not known to be
+	// committed. The members can return only with empty disks.
+	ForceAlone bool
+
+	// FS and Retention have defaults.
+	FS        vfs.FS
+	Retention core.Retention
+}
+
+// Node is one member of a group. It is safe for concurrent use.
+type Node struct {
+	replica *Replica
+	core    *core.Core
+	log     *slog.Logger
+	net     *rpc.Network
+	links   *links
+	stopped chan struct{}
+	status  atomic.Pointer[Status]
+
+	// Only the loop touches the core. Others send it work.
+	events     *wait.Queue[func()]
+	proposals  *wait.Queue[*Proposal]
+	writes     *wait.Queue[core.Change]
+	tasks      *wait.Queue[core.Task]
+	syncs      *wait.Queue[struct{}]
+	terms      chan *Term // holds the present term until Lead takes it
+	term       *Term
+	loggedTerm uint64
+
+	// restoring keeps Restore apart from Sync and from open snapshots.
+	restoring sync.RWMutex
+	snapshots snapshots
+}
+
+// Open reads the node's log. Nothing happens until Run.
+func Open(config Config) (*Node, error) {
+	log := cmp.Or(config.Log, slog.Default())
+	replica, err := OpenReplica(ReplicaConfig{
+		Config: core.Config{
+			Self: config.Self, Seeds: config.Peers, Seed: rand.Uint64(), Log: log,
+			Retention: cmp.Or(config.Retention, core.DefaultRetention),
+		},
+		FS: cmp.Or(config.FS, vfs.Default), Dir: config.Dir, SegmentBytes: wal.DefaultSegmentBytes,
+		Machine: config.Machine, Bootstrap: config.Bootstrap, ForceAlone: config.ForceAlone,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		replica: replica, core: replica.Core, log: log, net: config.Net, stopped: make(chan struct{}),
+		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
+		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
+	}
+	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
+	n.status.Store(new(n.core.Status()))
+	return n, nil
+}
+
+// Run works until ctx ends, when it returns nil, or the disk or the machine
+// fails. Once it has returned, the machine is no longer in use.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	n.links = newLinks(ctx, n)
+	messageStream(rpc.Control).Handle(n.net, n.receiveMessages)
+	messageStream(rpc.Live).Handle(n.net, n.receiveMessages)
+	snapshotStream.Handle(n.net, n.receiveSnapshot)
+	group.Go(func() error { n.loop(ctx); return nil })
+	group.Go(func() error { return n.writeLog(ctx) })
+	group.Go(func() error { return n.performTasks(ctx) })
+	group.Go(func() error { return n.syncMachine(ctx) })
+	err := group.Wait()
+	n.abandon()
+	n.links.wait()
+	n.snapshots.wait()
+	return errors.Join(err, n.replica.Log.Close())
+}
+
+func (n *Node) loop(ctx context.Context) {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for {
+		n.dispatch(n.core.Output())
+		ticked := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			ticked = true
+		case <-n.events.Ready:
+		case <-n.proposals.Ready:
+		}
+		for _, event := range n.events.Take() {
+			event()
+		}
+		n.propose(n.proposals.Take())
+		if ticked {
+			n.core.Tick()
+		}
+	}
+}
+
+func (n *Node) dispatch(out core.Output) {
+	n.writes.Put(out.Write...)
+	n.tasks.Put(out.Apply...)
+	for _, envelope := range out.Send {
+		n.links.send(envelope)
+	}
+	if out.Sync {
+		n.syncs.Put(struct{}{})
+	}
+	n.publishStatus()
+	n.followTerm(n.core.Leading())
+	n.sendSnapshots(out.Snapshot)
+}
+
+func (n *Node) publishStatus() {
+	status := n.core.Status()
+	old := n.status.Swap(&status)
+	if status.Leader != 0 && status.Term != n.loggedTerm {
+		n.loggedTerm = status.Term
+		n.log.Info("the sequencers have a leader", "leader", status.Leader, "term", status.Term)
+	}
+	if old.Recovering && !status.Recovering {
+		n.log.Info("the sequencer has recovered")
+	}
+}
+
+// abandon ends all that waits for the loop.
+func (n *Node) abandon() {
+	n.followTerm(0)
+	n.events.Close()
+	n.proposals.Close()
+	status := *n.status.Load()
+	status.Leader = 0
+	n.status.Store(&status)
+	close(n.stopped)
+}
+
+// await waits for a result, and prefers it to the news that the node has stopped.
+func await[T any](ctx context.Context, n *Node, result <-chan T) (value T, err error) {
+	select {
+	case value = <-result:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-n.stopped:
+	}
+	select {
+	case value = <-result:
+		return value, nil
+	default:
+		return value, errors.Join(ErrStopped, ErrTermOver)
+	}
+}
+
+// ask runs f in the loop, and waits for its result.
+func ask[T any](ctx context.Context, n *Node, f func() T) (T, error) {
+	result := make(chan T, 1)
+	n.events.Put(func() { result <- f() })
+	return await(ctx, n, result)
+}
+
+// Status describes the node. The caller must not modify its slices.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+// SkipRecovery makes the node trust its disk. If that is an old one, committed
+// entries can be lost.
+func (n *Node) SkipRecovery() { n.events.Put(n.core.SkipRecovery) }

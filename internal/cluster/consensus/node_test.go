@@ -1,0 +1,206 @@
+package consensus_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+func TestProposalsApplyInOrderAndOutliveAPowerCut(t *testing.T) {
+	t.Parallel()
+	g := group{newMember(t, 1).start(consensus.Config{Bootstrap: true, Net: rpc.NewLone()})}
+	_, term := g.leader()
+	var items []string
+	var last *consensus.Proposal
+	indexes := make([]uint64, 500)
+	for i := range indexes {
+		items = append(items, fmt.Sprint(i))
+		last = term.Propose([]byte(items[i]), &indexes[i])
+	}
+	require.NoError(t, last.Wait(t.Context()))
+	require.NoError(t, term.Barrier(t.Context()))
+	require.NoError(t, term.HandOver(t.Context()))
+	require.IsIncreasing(t, indexes)
+
+	g[0].stop()
+	require.ErrorIs(t, term.Propose([]byte("late"), nil).Wait(t.Context()), consensus.ErrTermOver)
+	require.ErrorIs(t, term.Barrier(t.Context()), consensus.ErrTermOver)
+	g[0].start(consensus.Config{Bootstrap: true, Net: rpc.NewLone()})
+	_, next := g.leader()
+	require.Greater(t, next.Number(), term.Number())
+	require.Equal(t, items, g[0].machine.read().Items)
+}
+
+func TestLoneNodeGrowsToThreeAndShrinksAway(t *testing.T) {
+	t.Parallel()
+	first := newMember(t, 1).start(consensus.Config{Bootstrap: true, Net: rpc.NewLone()})
+	group{first}.commit("alone")
+	first.stop()
+	g := group{first, newMember(t, 2).start(consensus.Config{}), newMember(t, 3).start(consensus.Config{})}
+	first.start(consensus.Config{Peers: g[1:].addrs()})
+	g.reconfigure(g...)
+	g.commit("three")
+	g.hold("alone", "three")
+
+	g.reconfigure(g[2])
+	g[2:].commit("moved")
+	g.reconfigure(g...)
+	g.hold("alone", "three", "moved")
+}
+
+func TestOnlyVoterWaitsForPeersUntilTheyAbstain(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{})
+	g.commit("a")
+	g[0].stop()
+	peer := listen(t)
+	g[0].start(consensus.Config{Peers: []string{peer.Addr()}})
+	require.Equal(t, "an answer from "+peer.Addr(), g[0].node.Status().Waiting)
+	consensus.Abstain(peer)
+	g.commit("b")
+	g.hold("a", "b")
+}
+
+func TestLeaderDiesAndReturns(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	g.commit("a")
+	g.hold("a")
+	leader, _ := g.leader()
+	leader.stop()
+	g.commit("b")
+	leader.start(consensus.Config{})
+	g.hold("a", "b")
+}
+
+func TestAllRestartAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	g.commit("a")
+	for _, m := range g {
+		m.stop()
+	}
+	for i, m := range g {
+		m.start(consensus.Config{Peers: g[:i].addrs()})
+	}
+	g.commit("b")
+	g.hold("a", "b")
+}
+
+func TestHandOver(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	g.commit("a")
+	g.hold("a")
+	leader, term := g.leader()
+	require.Eventually(t, func() bool { return term.HandOver(t.Context()) == nil }, patience, poll)
+	<-term.Context().Done()
+	g.except(leader).commit("b")
+	g.hold("a", "b")
+}
+
+func TestOldDiskCatchesUp(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	leader, _ := g.leader()
+	follower := g.except(leader)[0]
+	old := follower.image()
+	g.commit("a")
+	g.hold("a")
+	follower.stop()
+	follower.disk = old
+	follower.start(consensus.Config{})
+	g.hold("a")
+}
+
+func TestRestartWaitsForADeadVoterOrTheOperator(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	g.commit("a")
+	g.hold("a")
+	g[0].stop()
+	g[1].stop()
+	g[1].start(consensus.Config{})
+	require.Eventually(t, func() bool {
+		return g[1].node.Status().Waiting == "an answer from "+g[0].String()
+	}, patience, poll)
+	g[1].node.SkipRecovery()
+	g.commit("b")
+	g[1:].hold("a", "b")
+
+	g[1].stop()
+	g[2].shutDown()
+	g[2].start(consensus.Config{ForceAlone: true})
+	g.commit("c")
+	g[2:].hold("a", "b", "c")
+	require.Equal(t, []consensus.Member{g[2].Member}, g[2].node.Status().Voters)
+}
+
+func TestNewMemberGetsASnapshot(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{SyncEvery: 1, Always: 1, ForAbsent: 1, ForPresent: 1 << 20})
+	var items []string
+	for i := range 20 {
+		items = append(items, strings.Repeat(fmt.Sprint(i), 50_000))
+		g.commit(items[i])
+	}
+	g = append(g, newMember(t, 2).start(consensus.Config{}))
+	g.reconfigure(g...)
+	g.hold(items...)
+	g[1].stop()
+	require.Positive(t, g[1].machine.restores)
+	g[1].start(consensus.Config{})
+	g.commit("after")
+	g.hold(append(items, "after")...)
+}
+
+func TestLeaderWithAStalledDiskGivesWay(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{})
+	leader, term := g.leader()
+	stall, end := context.WithCancel(t.Context())
+	leader.setFault(func(errorfs.Op) error { <-stall.Done(); return nil })
+	term.Propose([]byte("a"), nil)
+	g.except(leader).commit("a")
+	end()
+	g.hold("a")
+}
+
+func TestFullDiskWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{})
+	_, term := g.leader()
+	var refused atomic.Int32
+	g[0].setFault(func(errorfs.Op) error { refused.Add(1); return syscall.ENOSPC })
+	proposal := term.Propose([]byte("a"), nil)
+	require.Eventually(t, func() bool { return refused.Load() > 2 }, patience, poll)
+	brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, proposal.Wait(brief), context.DeadlineExceeded)
+	g[0].setFault(nil)
+	require.NoError(t, proposal.Wait(t.Context()))
+	g[0].stop()
+	g[0].start(consensus.Config{})
+	g.hold("a")
+}
+
+func TestStateWithoutItsLogIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := consensus.Open(consensus.Config{
+		Dir: "/raft", FS: vfs.NewMem(), Self: consensus.Member{ID: 1, Addr: rpc.LoneAddr}, Net: rpc.NewLone(),
+		Machine: &list{state: listState{Last: 7}}, Bootstrap: true,
+	})
+	require.ErrorContains(t, err, "empty this node's data folder")
+}

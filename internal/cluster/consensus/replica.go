@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/consensus/wal"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+// Replica is a node's parts, with no goroutines or network. Node drives one in
+// real time, and a simulation can drive one step by step.
+type Replica struct {
+	Core    *core.Core
+	Log     *wal.Log
+	Inbox   wal.Inbox
+	machine Machine
+}
+
+// ReplicaConfig has the meanings of Config.
+type ReplicaConfig struct {
+	core.Config
+	FS                    vfs.FS
+	Dir                   string
+	SegmentBytes          int
+	Machine               Machine
+	Bootstrap, ForceAlone bool
+}
+
+// OpenReplica reads the log, and finishes any install that a crash cut short.
+func OpenReplica(config ReplicaConfig) (*Replica, error) {
+	r := &Replica{Inbox: wal.Inbox{FS: config.FS, Dir: config.Dir}, machine: config.Machine}
+	stored, err := r.load(config)
+	if errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot use the sequencer's log in %s: %w. If other sequencers are running, "+
+			"empty this node's data folder and start it again, and it will rejoin as a new node", config.Dir, err)
+	}
+	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
+	if founding {
+		var change core.Change
+		change, stored = core.Found(stored, r.machine.Applied(), config.Self, config.Seed|1)
+		if err := r.Log.Write([]core.Change{change}); err != nil {
+			return nil, errors.Join(err, r.Log.Close())
+		}
+	}
+	if r.Core, err = core.New(config.Config, stored, r.machine.Applied()); err != nil {
+		return nil, errors.Join(err, r.Log.Close())
+	}
+	if founding {
+		r.Core.SkipRecovery()
+	}
+	return r, nil
+}
+
+func (r *Replica) load(config ReplicaConfig) (stored core.Stored, err error) {
+	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes); err != nil {
+		return stored, err
+	}
+	if applied := r.machine.Applied(); applied > stored.Last().Index {
+		return stored, fmt.Errorf("%w: it ends at entry %d, but the state includes entry %d", wal.ErrDamaged, stored.Last().Index, applied)
+	} else if applied < stored.Base.Index {
+		if err := r.restore(stored.Base.Index); err != nil {
+			return stored, fmt.Errorf("it begins after entry %d, but the state ends at entry %d: %w", stored.Base.Index, applied, err)
+		}
+	}
+	return stored, r.Inbox.Clear()
+}
+
+func (r *Replica) restore(index uint64) error {
+	if err := r.Inbox.Load(r.machine.Restore); err != nil {
+		return fmt.Errorf("restoring a snapshot: %w", err)
+	}
+	if applied := r.machine.Applied(); applied != index {
+		return fmt.Errorf("the snapshot for entry %d restored entry %d", index, applied)
+	}
+	return r.Inbox.Clear()
+}
+
+// Perform runs a task on the state machine. It does not touch the core.
+func (r *Replica) Perform(task core.Task) error {
+	if task.Restore != 0 {
+		return r.restore(task.Restore)
+	}
+	entries := make([]Entry, len(task.Entries))
+	for i, e := range task.Entries {
+		entries[i].Index = e.GetIndex()
+		if e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 {
+			entries[i].Data = e.GetData()
+		}
+		if p := task.Proposals[i]; p != nil {
+			entries[i].Local = p.Local
+		}
+	}
+	if err := r.machine.Apply(entries); err != nil {
+		return fmt.Errorf("applying entries from %d: %w", entries[0].Index, err)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// maxLinkBytes is above what raft keeps in flight to a follower that answers.
+	maxLinkBytes     = 32 << 20
+	envelopeOverhead = 256
+	linkIdleTime     = time.Minute
+)
+
+// packet is an envelope on the wire.
+type packet struct {
+	Envelope core.Envelope
+	Raft     []byte `cbor:",omitempty"`
+}
+
+func messageStream(lane rpc.Lane) rpc.Stream[[]packet, struct{}] {
+	return rpc.Stream[[]packet, struct{}]{Name: fmt.Sprint("consensus.Messages", lane), Lane: lane}
+}
+
+// laneOf keeps entries from delaying heartbeats and votes.
+func laneOf(e core.Envelope) rpc.Lane {
+	if kind := e.Raft.GetType(); kind == pb.MsgApp || kind == pb.MsgAppResp {
+		return rpc.Live
+	}
+	return rpc.Control
+}
+
+func weigh(e core.Envelope) int64 {
+	bytes := envelopeOverhead
+	for _, entry := range e.Raft.GetEntries() {
+		bytes += len(entry.GetData())
+	}
+	return int64(bytes)
+}
+
+// receiveMessages reads no more until the loop has taken in the last.
+func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
+	for {
+		packets, err := pipe.Recv()
+		if err != nil {
+			return err
+		}
+		envelopes := make([]core.Envelope, len(*packets))
+		for i, p := range *packets {
+			if envelopes[i] = p.Envelope; p.Raft != nil {
+				envelopes[i].Raft = new(pb.Message)
+				if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
+					return err
+				}
+			}
+		}
+		if _, err := ask(ctx, n, func() struct{} {
+			for _, e := range envelopes {
+				n.core.Receive(e)
+			}
+			return struct{}{}
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// Abstain has a node that is no sequencer say so, to sequencers that have it
+// among their Peers and would otherwise wait for it.
+func Abstain(net *rpc.Network) {
+	messageStream(rpc.Control).Handle(net, func(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
+		back := link{route: route{lane: rpc.Control}, net: net}
+		for {
+			packets, err := pipe.Recv()
+			if err != nil {
+				return err
+			}
+			for _, p := range *packets {
+				if p.Envelope.Probe != nil {
+					back.addr = p.Envelope.From.Addr
+					_ = back.deliver(ctx, []core.Envelope{core.Abstention(p.Envelope)}) // it will ask again
+				}
+			}
+		}
+	})
+}
+
+// links sends messages without ever blocking. Only the loop calls send.
+type links struct {
+	ctx     context.Context
+	node    *Node
+	open    map[route]*link
+	running sync.WaitGroup
+}
+
+type route struct {
+	addr string
+	lane rpc.Lane
+}
+
+// link is the ordered stream of one route.
+type link struct {
+	route
+	net    *rpc.Network
+	queue  *wait.Queue[core.Envelope]
+	queued atomic.Int64
+	used   time.Time
+	stop   context.CancelFunc
+
+	pipe    *rpc.Pipe[[]packet, struct{}]
+	release context.CancelFunc
+}
+
+func newLinks(ctx context.Context, n *Node) *links {
+	return &links{ctx: ctx, node: n, open: map[route]*link{}}
+}
+
+func (ls *links) wait() { ls.running.Wait() }
+
+func (ls *links) send(e core.Envelope) {
+	r := route{e.To.Addr, laneOf(e)}
+	l := ls.open[r]
+	if l == nil {
+		l = ls.start(r)
+	}
+	l.used = time.Now()
+	if l.queued.Load() > maxLinkBytes {
+		ls.lost(e)
+		return
+	}
+	l.queued.Add(weigh(e))
+	l.queue.Put(e)
+}
+
+func (ls *links) lost(e core.Envelope) {
+	if e.Raft.GetType() == pb.MsgApp {
+		ls.node.events.Put(func() { ls.node.core.Unreachable(e.To.ID) })
+	}
+}
+
+// start also ends idle links, so that old addresses do not pile up.
+func (ls *links) start(r route) *link {
+	for old, l := range ls.open {
+		if time.Since(l.used) > linkIdleTime {
+			l.stop()
+			delete(ls.open, old)
+		}
+	}
+	ctx, stop := context.WithCancel(ls.ctx)
+	l := &link{route: r, net: ls.node.net, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	ls.open[r] = l
+	ls.running.Go(func() {
+		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
+			err := l.deliver(ctx, envelopes)
+			for _, e := range envelopes {
+				if l.queued.Add(-weigh(e)); err != nil {
+					ls.lost(e)
+				}
+			}
+		}
+	})
+	return l
+}
+
+func (l *link) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {
+	packets := make([]packet, len(envelopes))
+	for i, e := range envelopes {
+		if packets[i].Envelope = e; e.Raft != nil {
+			if packets[i].Raft, err = proto.Marshal(e.Raft); err != nil {
+				return err
+			}
+		}
+	}
+	// A stream that has lain idle may lead to a process that is gone, so its
+	// failure says nothing about a new one.
+	if l.pipe != nil && l.sendOrDrop(packets) == nil {
+		return nil
+	}
+	ctx, l.release = context.WithCancel(ctx)
+	if l.pipe, err = messageStream(l.lane).Open(ctx, l.net, l.addr); err != nil {
+		l.release()
+		return err
+	}
+	return l.sendOrDrop(packets)
+}
+
+func (l *link) sendOrDrop(packets []packet) error {
+	err := l.pipe.Send(&packets)
+	if err != nil {
+		l.release()
+		l.pipe = nil
+	}
+	return err
+}

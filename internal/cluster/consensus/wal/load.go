@@ -1,0 +1,194 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+var (
+	// ErrDamaged means that something which was once durable is changed or gone.
+	ErrDamaged = errors.New("the log is damaged")
+	// ErrNewer means that a later release wrote the log.
+	ErrNewer = errors.New("the log has a newer format than this release reads")
+)
+
+// contents is a segment's whole records, and where they end.
+type contents struct {
+	bodies []body
+	length int
+}
+
+// Open reads the log in dir, which it creates if need be. All that it returns is durable.
+func Open(fs vfs.FS, dir string, segmentBytes int) (*Log, core.Stored, error) {
+	l := &Log{fs: fs, dir: dir, segmentBytes: segmentBytes}
+	if err := l.makeDir(); err != nil {
+		return nil, core.Stored{}, err
+	}
+	stored, err := l.load()
+	if err != nil {
+		return nil, core.Stored{}, err
+	}
+	l.state, l.base = stored.State, stored.Base
+	return l, stored, nil
+}
+
+func (l *Log) makeDir() error {
+	var created []string
+	for dir := l.dir; ; dir = l.fs.PathDir(dir) {
+		if _, err := l.fs.Stat(dir); !errors.Is(err, os.ErrNotExist) || dir == l.fs.PathDir(dir) {
+			break
+		}
+		created = append(created, l.fs.PathDir(dir))
+	}
+	if err := l.fs.MkdirAll(l.dir, 0o700); err != nil {
+		return err
+	}
+	for _, dir := range append(created, l.dir) {
+		if err := volume.SyncFolder(l.fs, dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) list() (numbers []uint64, err error) {
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		digits, ok := strings.CutSuffix(name, segmentSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); ok && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (l *Log) load() (stored core.Stored, err error) {
+	numbers, err := l.list()
+	if err != nil || len(numbers) == 0 {
+		return stored, err
+	}
+	newest := numbers[len(numbers)-1]
+	last, err := l.read(newest)
+	if err == nil && len(last.bodies) == 0 { // a crash came as the segment was begun
+		if newest--; newest == 0 {
+			return stored, nil
+		}
+		last, err = l.read(newest)
+	}
+	if err != nil {
+		return stored, err
+	}
+	if len(last.bodies) == 0 {
+		return stored, l.damaged(place{newest, 0})
+	}
+	oldest := last.bodies[len(last.bodies)-1].Oldest
+	for number := oldest; number <= newest; number++ {
+		if err := l.replay(&stored, number); err != nil {
+			return stored, err
+		}
+	}
+	l.removeBefore(oldest)
+	return stored, l.trim(&stored)
+}
+
+func (l *Log) damaged(at place) error {
+	return fmt.Errorf("%w: %s at byte %d", ErrDamaged, l.path(at.segment), at.offset)
+}
+
+// read also syncs the segment: after a crash of the process alone, what it shows
+// may not be on the disk yet.
+func (l *Log) read(number uint64) (c contents, err error) {
+	file, err := l.fs.Open(l.path(number))
+	if errors.Is(err, os.ErrNotExist) {
+		return c, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return c, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return c, err
+	}
+	for {
+		at := place{number, c.length}
+		h, ok := headerAt(data, at)
+		if ok && h.version > version {
+			return c, fmt.Errorf("%w: %s has version %d", ErrNewer, l.path(number), h.version)
+		}
+		var encoded []byte
+		if ok {
+			encoded, ok = h.bodyAt(data, at)
+		}
+		if !ok && !wasDurable(data, at) {
+			return c, file.SyncData()
+		}
+		var b body
+		if !ok || codec.Unmarshal(encoded, &b) != nil {
+			return c, l.damaged(at)
+		}
+		c.bodies, c.length = append(c.bodies, b), c.length+headerSize+len(encoded)
+	}
+}
+
+func (l *Log) replay(stored *core.Stored, number uint64) error {
+	c, err := l.read(number)
+	if err != nil {
+		return err
+	}
+	if len(c.bodies) == 0 {
+		return l.damaged(place{number, 0})
+	}
+	if len(l.segments) > 0 && c.bodies[0].Previous != l.length {
+		return l.damaged(place{number - 1, l.length})
+	}
+	s := segment{number: number}
+	for _, b := range c.bodies {
+		for _, change := range b.Changes {
+			change.applyTo(stored)
+			s.note(change)
+		}
+	}
+	l.segments, l.length = append(l.segments, s), c.length
+	return nil
+}
+
+func (c change) applyTo(stored *core.Stored) {
+	if c.Base != nil {
+		stored.Base = *c.Base
+	}
+	if c.State != nil {
+		stored.State = *c.State
+	}
+	if c.Reset {
+		stored.Entries = nil
+	}
+	for _, e := range c.Entries {
+		for n := len(stored.Entries); n > 0 && stored.Entries[n-1].GetIndex() >= e.Index; n-- {
+			stored.Entries = stored.Entries[:n-1]
+		}
+		stored.Entries = append(stored.Entries, e.raft())
+	}
+}
+
+// trim drops the entries that the base stands for, and checks the rest.
+func (l *Log) trim(stored *core.Stored) error {
+	for len(stored.Entries) > 0 && stored.Entries[0].GetIndex() <= stored.Base.Index {
+		stored.Entries[0], stored.Entries = nil, stored.Entries[1:]
+	}
+	if last := stored.Last().Index; last != stored.Base.Index+uint64(len(stored.Entries)) || last < stored.State.Commit {
+		return fmt.Errorf("%w: entries are missing from %s", ErrDamaged, l.dir)
+	}
+	return nil
+}

@@ -1,0 +1,236 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/system/volume"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+const (
+	testDir     = "/data/log"
+	testSegment = 2000
+)
+
+// plain is a log as a value, with no files behind it.
+type plain struct {
+	State   core.State
+	Base    uint64
+	Entries []string // their data
+}
+
+func plainOf(s core.Stored) plain {
+	p := plain{State: s.State, Base: s.Base.Index, Entries: []string{}}
+	for _, e := range s.Entries {
+		p.Entries = append(p.Entries, string(e.GetData()))
+	}
+	return p
+}
+
+func (p plain) last() uint64 { return p.Base + uint64(len(p.Entries)) }
+
+// next draws a change, and returns the log after it.
+func (p plain) next(random *rand.Rand) (core.Change, plain) {
+	p.State.Term++
+	c := core.Change{State: new(p.State), Sync: true}
+	switch kind := random.IntN(20); {
+	case kind == 0:
+		p.Base, p.Entries = p.Base+1+random.Uint64N(40), []string{}
+		c.Base, c.Reset = &core.Base{Position: core.Position{Index: p.Base}}, true
+	case kind < 3:
+		drop := random.IntN(len(p.Entries) + 1)
+		p.Base, p.Entries = p.Base+uint64(drop), p.Entries[drop:]
+		c.Base = &core.Base{Position: core.Position{Index: p.Base}}
+	default:
+		p.Entries = slices.Clip(p.Entries[:len(p.Entries)-min(len(p.Entries), max(0, random.IntN(12)-8))])
+		for range 1 + random.IntN(3) {
+			data := strings.Repeat(string(rune('a'+random.IntN(26))), 1+random.IntN(400))
+			p.Entries = append(p.Entries, data)
+			c.Entries = append(c.Entries, &pb.Entry{Index: new(p.last()), Data: []byte(data)})
+		}
+	}
+	return c, p
+}
+
+func open(t *testing.T, fs vfs.FS) (*Log, plain) {
+	log, stored, err := Open(fs, testDir, testSegment)
+	require.NoError(t, err)
+	return log, plainOf(stored)
+}
+
+func TestAPowerCutAtAnyStepKeepsWhatWasWritten(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fs, before := vfs.NewCrashableMem(), plainOf(core.Stored{})
+		after := before
+		for range 30 {
+			var crashed *vfs.MemFS
+			fuse := random.IntN(80)
+			log, found := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if fuse--; fuse < 0 && crashed == nil {
+					crashed = fs.CrashClone(vfs.CrashCloneCfg{})
+					testkit.Tear(crashed, fs, testDir, random)
+				}
+				return nil
+			})))
+			require.Contains(t, []plain{before, after}, found, "seed %d", seed)
+			for before, after = found, found; crashed == nil; {
+				var change core.Change
+				before = after
+				change, after = before.next(random)
+				require.NoError(t, log.Write([]core.Change{change}))
+			}
+			fs = crashed
+		}
+	}
+}
+
+// cramped is a disk on which a third of all writes run out of room halfway.
+type cramped struct {
+	vfs.FS
+	random *rand.Rand
+}
+
+type crampedFile struct {
+	vfs.File
+	random *rand.Rand
+}
+
+func (fs cramped) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category)
+	return crampedFile{file, fs.random}, err
+}
+
+func (f crampedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.random.IntN(3) > 0 {
+		return f.File.WriteAt(data, offset)
+	}
+	n, err := f.File.WriteAt(data[:len(data)/2], offset)
+	return n, errors.Join(err, syscall.ENOSPC)
+}
+
+// fill writes n changes, and repeats those that find the disk full.
+func fill(t *testing.T, fs vfs.FS, n int) (*Log, plain) {
+	random := rand.New(rand.NewPCG(1, 0))
+	log, want := open(t, fs)
+	for range n {
+		var change core.Change
+		change, want = want.next(random)
+		err := log.Write([]core.Change{change})
+		for volume.IsFull(err) {
+			err = log.Write([]core.Change{change})
+		}
+		require.NoError(t, err)
+	}
+	return log, want
+}
+
+func TestAFullDiskSpoilsNothingAndSegmentsAreFreed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	_, want := fill(t, cramped{fs, rand.New(rand.NewPCG(2, 0))}, 2000)
+	log, got := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.Equal(t, want, got)
+	names, err := fs.List(testDir)
+	require.NoError(t, err)
+	require.Greater(t, log.segments[0].number, uint64(300))
+	require.Less(t, len(names), 20)
+}
+
+func TestRestartsDoNotPileUpReservedRoom(t *testing.T) {
+	const reserve = 1 << 20
+	dir := t.TempDir()
+	for term := range uint64(10) {
+		log, _, err := Open(vfs.Default, dir, reserve)
+		require.NoError(t, err)
+		require.NoError(t, log.Write([]core.Change{{State: &core.State{Term: term}, Sync: true}}))
+		require.NoError(t, log.Close())
+	}
+	names, err := vfs.Default.List(dir)
+	require.NoError(t, err)
+	var taken int64
+	for _, name := range names {
+		var info syscall.Stat_t
+		require.NoError(t, syscall.Stat(vfs.Default.PathJoin(dir, name), &info))
+		taken += info.Blocks * 512
+	}
+	require.Less(t, taken, int64(3*reserve))
+}
+
+// sealed returns a log of several segments, all needed, whose last record only moves the commit index.
+func sealed(t *testing.T) (*vfs.MemFS, *Log) {
+	fs := vfs.NewCrashableMem()
+	log, _ := open(t, fs)
+	for i := range uint64(22) {
+		entry := &pb.Entry{Index: new(i + 1), Data: bytes.Repeat([]byte("x"), 150)}
+		require.NoError(t, log.Write([]core.Change{{Entries: []*pb.Entry{entry}, Sync: true}}))
+	}
+	require.NoError(t, log.Write([]core.Change{{State: &core.State{Commit: 22}}}))
+	require.Len(t, log.segments, 3)
+	return fs, log
+}
+
+func TestEveryChangedByteThatWasSyncedIsFound(t *testing.T) {
+	fs, log := sealed(t)
+	for _, s := range log.segments {
+		data, err := fs.UnsafeGetFileDataBuffer(log.path(s.number))
+		require.NoError(t, err)
+		for i := range data {
+			data[i] ^= 0x10
+			_, stored, err := Open(fs, testDir, testSegment)
+			if s.number == 3 && i >= log.durable {
+				require.NoError(t, err, "a torn end is no damage")
+				require.Len(t, stored.Entries, 22)
+			} else {
+				require.ErrorIs(t, err, ErrDamaged, "byte %d of segment %d", i, s.number)
+			}
+			data[i] ^= 0x10
+		}
+	}
+}
+
+func TestAMissingSegmentIsFound(t *testing.T) {
+	for _, number := range []uint64{1, 2} {
+		fs, log := sealed(t)
+		require.NoError(t, fs.Remove(log.path(number)))
+		_, _, err := Open(fs, testDir, testSegment)
+		require.ErrorIs(t, err, ErrDamaged)
+	}
+}
+
+func TestANewerFormatIsRefused(t *testing.T) {
+	fs, log := sealed(t)
+	_, err := log.file.WriteAt(header{version: version + 1}.encode(place{3, log.length}), int64(log.length))
+	require.NoError(t, err)
+	_, _, err = Open(fs, testDir, testSegment)
+	require.ErrorIs(t, err, ErrNewer)
+}
+
+func TestADamagedSnapshotIsNeverRestored(t *testing.T) {
+	fs := vfs.NewMem()
+	inbox := Inbox{fs, "/"}
+	require.NoError(t, inbox.Save(strings.NewReader("the whole of the state")))
+	var restored []byte
+	restore := func(r io.Reader) (err error) { restored, err = io.ReadAll(r); return err }
+	require.NoError(t, inbox.Load(restore))
+	require.Equal(t, "the whole of the state", string(restored))
+
+	data, err := fs.UnsafeGetFileDataBuffer(inbox.path())
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+	restored = nil
+	require.Error(t, inbox.Load(restore))
+	require.Nil(t, restored)
+}

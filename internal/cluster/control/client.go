@@ -1,0 +1,128 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+const (
+	// cutOffAfter outlasts an election, so that one does not look like a partition.
+	cutOffAfter = time.Second
+	retryPause  = 20 * time.Millisecond
+)
+
+// Client follows the cluster's view and leader. It is safe for concurrent use.
+type Client struct {
+	net       *rpc.Network
+	heartbeat func() Heartbeat
+	seeds     []string
+
+	mu      sync.Mutex
+	view    *model.View
+	pulse   Pulse
+	heard   time.Time // from the leader
+	leader  *leader
+	removed bool
+	changed chan struct{}
+}
+
+// leader is one node's time in office. Calls to it are cancelled when it ends,
+// so that a leader that hangs holds nothing up.
+type leader struct {
+	addr   string
+	term   uint64
+	office context.Context
+	end    context.CancelFunc
+}
+
+// NewClient returns a client that finds the cluster through the seed addresses.
+// Heartbeat describes this node; the client fills in Clock and ViewVersion.
+func NewClient(net *rpc.Network, seeds []string, heartbeat func() Heartbeat) *Client {
+	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, changed: make(chan struct{})}
+}
+
+// View returns the newest known membership.
+func (c *Client) View() *model.View {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.view
+}
+
+// Pulse returns the leader's last answer, and whether that is recent. If it is
+// not, the node is cut off or there is no leader.
+func (c *Client) Pulse() (pulse Pulse, recent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pulse, time.Since(c.heard) < cutOffAfter
+}
+
+// Removed reports whether the cluster has removed this node.
+func (c *Client) Removed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.removed
+}
+
+// Changed returns a channel that is closed when the view or the leader next changes.
+func (c *Client) Changed() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.changed
+}
+
+// Call makes a call to the leader. Until ctx ends it repeats a call that did not
+// reach one or was cut short, so a call may take effect twice.
+func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], request *Q) (*A, error) {
+	for {
+		addr, attempt, cancel, err := c.toLeader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := method.Call(attempt, c.net, addr, request)
+		again := attempt.Err() != nil || errors.Is(err, ErrNotLeader) || errors.Is(err, rpc.ErrUnreachable)
+		cancel()
+		if err == nil || !again {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+// Open opens a stream to the leader, which fails when the leader changes.
+// Cancel ctx to release it.
+func Open[Q, A any](ctx context.Context, c *Client, stream rpc.Stream[Q, A]) (*rpc.Pipe[Q, A], error) {
+	addr, attempt, cancel, err := c.toLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, cancel)
+	return stream.Open(attempt, c.net, addr)
+}
+
+// toLeader waits for a leader, and returns a context that ends with its office.
+func (c *Client) toLeader(ctx context.Context) (string, context.Context, context.CancelFunc, error) {
+	for {
+		c.mu.Lock()
+		l, changed := c.leader, c.changed
+		c.mu.Unlock()
+		if l != nil {
+			attempt, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(l.office, cancel)
+			return l.addr, attempt, func() { stop(); cancel() }, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return "", nil, nil, errors.Join(ctx.Err(), errors.New("the cluster has no leader"))
+		}
+	}
+}

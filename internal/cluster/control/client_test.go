@@ -1,0 +1,84 @@
+package control
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// voter answers heartbeats with the pulse that it is given.
+type voter struct {
+	*rpc.Network
+	pulse atomic.Pointer[Pulse]
+}
+
+func newVoter(t *testing.T) *voter {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	v := new(voter)
+	v.Network, err = rpc.New(listener, listener.Addr().String(), "a secret for the tests")
+	require.NoError(t, err)
+	t.Cleanup(v.Close)
+	v.pulse.Store(&Pulse{})
+	Beat.Handle(v.Network, func(context.Context, *Heartbeat) (*Pulse, error) { return v.pulse.Load(), nil })
+	return v
+}
+
+func follow(t *testing.T, seed *voter) (context.Context, *Client) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	client := NewClient(newVoter(t).Network, []string{seed.Addr()}, func() Heartbeat { return Heartbeat{} })
+	var running sync.WaitGroup
+	running.Go(func() { client.Run(ctx) })
+	t.Cleanup(func() { cancel(); running.Wait() })
+	return ctx, client
+}
+
+func TestCallLeavesALeaderThatHangsForTheNext(t *testing.T) {
+	old, next := newVoter(t), newVoter(t)
+	old.pulse.Store(&Pulse{Term: 1, Leading: true, View: &model.View{Version: 1, Nodes: []model.Node{{ID: 2, Addr: next.Addr(), Voter: true}}}})
+	ConfirmBounds.Handle(old.Network, func(ctx context.Context, _ *None) (*Bounds, error) {
+		next.pulse.Store(&Pulse{Term: 2, Leading: true})
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	var inOffice atomic.Bool
+	ConfirmBounds.Handle(next.Network, func(context.Context, *None) (*Bounds, error) {
+		if !inOffice.Swap(true) {
+			return nil, ErrNotLeader
+		}
+		return &Bounds{Head: 7}, nil
+	})
+	ctx, client := follow(t, old)
+	bounds, err := Call(ctx, client, ConfirmBounds, &None{})
+	require.NoError(t, err)
+	require.EqualValues(t, 7, bounds.Head)
+}
+
+func TestRefusalIsNotRepeated(t *testing.T) {
+	v := newVoter(t)
+	v.pulse.Store(&Pulse{Term: 1, Leading: true})
+	Remove.Handle(v.Network, func(context.Context, *model.NodeID) (*None, error) { return nil, ErrUnsafe })
+	ctx, client := follow(t, v)
+	_, err := Call(ctx, client, Remove, new(model.NodeID))
+	require.ErrorIs(t, err, ErrUnsafe)
+	require.NoError(t, ctx.Err())
+}
+
+func TestDeposedLeaderIsNotBelieved(t *testing.T) {
+	client := NewClient(nil, nil, nil)
+	client.absorb("new", Pulse{Term: 2, Leading: true, View: &model.View{Version: 9}})
+	client.absorb("old", Pulse{Term: 1, Leading: true, View: &model.View{Version: 8}})
+	addr, _, cancel, err := client.toLeader(t.Context())
+	require.NoError(t, err)
+	defer cancel()
+	pulse, _ := client.Pulse()
+	require.Equal(t, []any{"new", uint64(2), uint64(9)}, []any{addr, pulse.Term, client.View().Version})
+}

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// HeartbeatInterval is how often every node calls every voter.
+const HeartbeatInterval = 100 * time.Millisecond
+
+// Beat tells a sequencer that a node is alive. Every voter keeps track, so that
+// a new leader knows at once who is gone.
+var Beat = rpc.Method[Heartbeat, Pulse]{Name: "sequencer.Beat"}
+
+// Heartbeat is a node's account of itself.
+type Heartbeat struct {
+	Cluster uint64
+	// Node's ID, Addr, Roles, Retention, Resting, Stranded, Full and Failing
+	// are the node's to state. The leader admits a node that it does not know.
+	Node        model.Node
+	Clock       time.Time
+	ViewVersion uint64
+	Vitals      Vitals
+}
+
+// Vitals are a node's own figures.
+type Vitals struct {
+	DiskFree, DiskTotal, Stored int64
+	Audience
+	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.
+	CreditUsed bool `cbor:"Draining"`
+}
+
+// Audience is an edge's consumers.
+type Audience struct {
+	Consumers int
+	// Live ones have lately been at the head, and the Late ones among them are not now.
+	Live, Late int
+	// Lagging is set by an edge that is falling behind the head, or most of whose
+	// live consumers are. It makes the leader shrink Pulse.BacklogRate.
+	Lagging bool
+	// Shedding is set while an edge sends consumers elsewhere.
+	Shedding bool
+}
+
+// Pulse is a sequencer's answer to a heartbeat.
+type Pulse struct {
+	Term    uint64
+	Leading bool
+	View    *model.View // only if it is newer than the node's
+	Removed bool        // the node is no longer a member
+
+	// The rest is set only by the leader.
+	Bounds Bounds
+	Formed bool // the first voters are in place
+	// BacklogRate is how many late events a second each ingest node may read;
+	// 0 means no limit.
+	BacklogRate float64
+	// EdgeShare is how many consumers each edge would have if all had as many.
+	EdgeShare int
+	// Shedding is set while any edge says so.
+	Shedding bool
+	// DirectoryProblem says why the directory's change feed is not being followed.
+	DirectoryProblem string
+	// Held is set while the feed is stopped for that reason.
+	Held bool
+}

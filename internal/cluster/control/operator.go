@@ -1,0 +1,165 @@
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+var (
+	// ErrHostBanned refuses a host that is banned, by name or by domain.
+	ErrHostBanned = rpc.NewError("the host is banned")
+	// ErrCrawlClosed refuses a new host that no operator asked for.
+	ErrCrawlClosed = rpc.NewError("this relay takes no new hosts")
+	// ErrUnsafe refuses a change to the cluster that would lose data or stop the feed.
+	ErrUnsafe = rpc.NewError("refused as unsafe")
+)
+
+// MaxPage is the most items in a page. A Limit outside 1 to MaxPage means MaxPage.
+const MaxPage = 1000
+
+// Calls behind the public and admin APIs. Host names in them are normalised.
+var (
+	// Admissible tells, without changing anything, whether anyone may ask for a host to be crawled.
+	Admissible = rpc.Method[string, None]{Name: "sequencer.Admissible"}
+	// CrawlHosts adds new hosts, and has known ones redialled.
+	CrawlHosts = rpc.Method[Crawl, Crawled]{Name: "sequencer.CrawlHosts", Lane: rpc.Bulk}
+	// GetHost gives ErrNotFound for an unknown name.
+	GetHost = rpc.Method[string, HostInfo]{Name: "sequencer.GetHost", Lane: rpc.Bulk}
+	// ListHosts pages through hosts.
+	ListHosts = rpc.Method[HostQuery, HostPage]{Name: "sequencer.ListHosts", Lane: rpc.Bulk}
+	// ListAccounts pages through the accounts that have a head. A page can be
+	// short, or empty, and still have a Next.
+	ListAccounts = rpc.Method[Page, AccountPage]{Name: "sequencer.ListAccounts", Lane: rpc.Bulk}
+	// ListTakedowns pages through the accounts that are taken down.
+	ListTakedowns = rpc.Method[Page, AccountPage]{Name: "sequencer.ListTakedowns", Lane: rpc.Bulk}
+	// Moderate records an operator's decision.
+	Moderate = rpc.Method[Moderation, None]{Name: "sequencer.Moderate"}
+	// GetPolicy returns the standing decisions that concern no one host or account.
+	GetPolicy = rpc.Method[None, Policy]{Name: "sequencer.GetPolicy"}
+	// GetStatus describes the cluster.
+	GetStatus = rpc.Method[None, ClusterStatus]{Name: "sequencer.GetStatus", Lane: rpc.Bulk}
+	// Drain starts or stops the emptying of a node. GetStatus shows its progress.
+	Drain = rpc.Method[NodeChange, None]{Name: "sequencer.Drain"}
+	// Remove drops a node for good. It gives ErrUnsafe until the node holds nothing that is needed.
+	Remove = rpc.Method[model.NodeID, None]{Name: "sequencer.Remove"}
+)
+
+// Crawl names hosts to read. A new one starts at Cursor: 0, or model.Live.
+type Crawl struct {
+	Names      []string
+	Cursor     int64
+	ByOperator bool
+}
+
+// Crawled counts the hosts that were new. Banned ones are left out: a request
+// for one host alone then fails, and a longer one does not.
+type Crawled struct{ Added int }
+
+// HostInfo is all that is known of a host.
+type HostInfo struct {
+	model.Host
+	Report model.HostReport // zero until the node that reads it has reported
+	Status HostStatus
+}
+
+// HostStatus is a host's state, as the sync API names it.
+type HostStatus string
+
+const (
+	HostActive    HostStatus = "active"
+	HostIdle      HostStatus = "idle" // connected, with no event for an hour or since it connected
+	HostOffline   HostStatus = "offline"
+	HostThrottled HostStatus = "throttled"
+	HostBanned    HostStatus = "banned"
+)
+
+// HostQuery asks for hosts with ids above After, oldest first, or else for the
+// first page of the busiest. Search is a part of the name.
+type HostQuery struct {
+	After   model.HostID
+	Limit   int
+	Search  string
+	Status  HostStatus
+	Busiest bool
+}
+
+// HostPage has a Next of 0 on the last page.
+type HostPage struct {
+	Hosts []HostInfo
+	Next  model.HostID
+}
+
+// Page asks for up to Limit items whose keys sort after After.
+type Page struct {
+	After string
+	Limit int
+}
+
+// AccountPage has an empty Next on the last page.
+type AccountPage struct {
+	Accounts []model.Account
+	Next     string
+}
+
+// Moderation is one decision, or with Undo its reversal.
+type Moderation struct {
+	Action  Action
+	Subject string // a DID, a host or a domain
+	Undo    bool
+	// For LimitHost. Nil leaves a limit as it is, and 0 lifts it.
+	EventsPerSecond *float64
+	Accounts        *int64
+}
+
+// Action is a kind of moderation.
+type Action uint8
+
+const (
+	TakeDownAccount Action = iota + 1
+	BanHost
+	BanDomain
+	LimitHost
+	CloseCrawl
+)
+
+// Policy holds the decisions that concern no one host or account.
+type Policy struct {
+	CrawlClosed   bool
+	BannedDomains []string
+}
+
+// NodeChange starts something on a node, or with Undo stops it.
+type NodeChange struct {
+	Node model.NodeID
+	Undo bool
+}
+
+// ClusterStatus is the leader's picture of the cluster.
+type ClusterStatus struct {
+	Leader     model.NodeID
+	Term       uint64
+	Nodes      []NodeStatus
+	SyncCopies int
+	Retention  time.Duration
+	Bounds     Bounds
+	Kept       time.Duration // the age of the oldest event
+	// Extents counts all extents, and Bytes one copy of them. UnderReplicated
+	// counts sealed extents with fewer whole copies on live stores than the
+	// cluster can hold, and Unavailable those with no live store at all.
+	Extents, UnderReplicated, Unavailable int
+	Bytes                                 int64
+	Hosts                                 map[HostStatus]int
+	Accounts, Marked                      int64
+	BacklogRate                           float64
+	DirectoryProblem                      string
+}
+
+// NodeStatus is a member and what it holds.
+type NodeStatus struct {
+	model.Node
+	Vitals  Vitals
+	Hosts   int
+	Extents int
+}

@@ -1,0 +1,174 @@
+// Package control is how a node talks to the sequencer: the calls, and a
+// client that follows the leader.
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+var (
+	// ErrNotLeader makes the client try again elsewhere. Callers never see it.
+	ErrNotLeader = rpc.NewError("not the leader")
+	// ErrSessionOver means that nothing more of the session will be accepted.
+	// Ingest drops all its work, begins a new session, and redials its hosts.
+	ErrSessionOver = rpc.NewError("ingest session is over")
+	// ErrNoStores means that too few stores are up and have room. Try again.
+	ErrNoStores = rpc.NewError("too few stores are up and have room")
+	// ErrDirectoryUnavailable means that a lookup got no answer, which is not
+	// the same as an answer of "no such DID". Try again.
+	ErrDirectoryUnavailable = rpc.NewError("the directory gave no answer")
+	// ErrNotFound reports an unknown account, host or node.
+	ErrNotFound = rpc.NewError("not found")
+)
+
+// None is the request or reply of a call that has no content.
+type None struct{}
+
+// Calls of the ingest role.
+var (
+	// BeginSession ends the node's previous session and seals its extents.
+	BeginSession = rpc.Method[model.NodeID, model.Session]{Name: "sequencer.BeginSession"}
+	// Submit takes a session's batches in order, and gives a receipt for each in
+	// order. After any error but ErrSessionOver, open it again and send every
+	// batch that has no receipt.
+	Submit = rpc.Stream[model.Batch, model.Receipt]{Name: "sequencer.Submit", Lane: rpc.Live}
+	// OpenExtent issues an empty extent to a session.
+	OpenExtent = rpc.Method[ExtentRequest, model.Extent]{Name: "sequencer.OpenExtent"}
+	// Assignments waits up to a second for a change to a node's hosts.
+	Assignments = rpc.Method[AssignmentsRequest, AssignmentsReply]{Name: "sequencer.Assignments", Lane: rpc.Live}
+	// ReportHosts passes on the reports that changed. The leader keeps them in
+	// memory, so send them all again when Pulse.Term changes.
+	ReportHosts = rpc.Method[[]model.HostReport, None]{Name: "sequencer.ReportHosts", Lane: rpc.Bulk}
+	// Identities returns stored identities at once, in the order asked.
+	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
+	// Lookup asks the directory about a DID and returns once the answer is stored.
+	Lookup = rpc.Method[string, model.Identity]{Name: "sequencer.Lookup", Lane: rpc.Live}
+)
+
+// ExtentRequest asks for an extent, if possible on stores other than Avoid.
+type ExtentRequest struct {
+	Node    model.NodeID
+	Session model.Session
+	Avoid   []model.NodeID
+}
+
+// AssignmentsRequest asks what changed after version Since; 0 asks for everything.
+type AssignmentsRequest struct {
+	Node    model.NodeID
+	Session model.Session
+	Since   uint64
+}
+
+// AssignmentsReply lists the hosts that changed in any way but their Position,
+// Load and counts of accounts; Marked changes a host only when it leaves or
+// returns to 0. A Position is current only for a host whose Assignment is new
+// to the session.
+type AssignmentsReply struct {
+	Version uint64
+	Hosts   []model.Host   // assigned to the node, busiest first
+	Gone    []model.HostID // not assigned to it; may name hosts that it never had
+}
+
+// StoredIdentity is an identity as the sequencer has it.
+type StoredIdentity struct {
+	_        struct{} `cbor:",toarray"`
+	Identity model.Identity
+	// Fresh is how much longer it may be used. If that is not positive, call
+	// Lookup, and use Identity only if it exists and the directory gives no answer.
+	Fresh   time.Duration
+	Relayed model.Relayed
+}
+
+// Calls that repair accounts.
+var (
+	// Accounts returns accounts in the order asked. An unknown one has only its DID.
+	Accounts = rpc.Method[[]string, []model.Account]{Name: "sequencer.Accounts", Lane: rpc.Bulk}
+	// Marked pages through a host's marked accounts, by DID.
+	Marked = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Marked", Lane: rpc.Bulk}
+	// Hosted pages through all the accounts that a host has spoken for, by DID.
+	Hosted = rpc.Method[AccountsOfHost, []model.Account]{Name: "sequencer.Hosted", Lane: rpc.Bulk}
+	// Suspect marks those of the accounts that are on the host.
+	Suspect = rpc.Method[Suspicion, None]{Name: "sequencer.Suspect"}
+	// Conclude applies a finding, and returns the account as it then stands.
+	Conclude = rpc.Method[model.Finding, model.Account]{Name: "sequencer.Conclude"}
+	// Compared records that a host's list was compared in an epoch.
+	Compared = rpc.Method[Comparison, None]{Name: "sequencer.Compared"}
+)
+
+// AccountsOfHost asks for up to Limit of a host's accounts whose DIDs sort after After.
+type AccountsOfHost struct {
+	Host  model.HostID
+	After string
+	Limit int
+}
+
+// Suspicion is a reason to check accounts.
+type Suspicion struct {
+	Host   model.HostID
+	DIDs   []string
+	Reason string
+}
+
+// Comparison names a host's epoch.
+type Comparison struct {
+	Host  model.HostID
+	Epoch uint32
+}
+
+// PlanStore takes a store's news and returns what it should hold.
+var PlanStore = rpc.Method[StoreReport, StorePlan]{Name: "sequencer.PlanStore", Lane: rpc.Bulk}
+
+// StoreReport corrects Extent.Whole for one store.
+type StoreReport struct {
+	Node  model.NodeID
+	Whole []model.ExtentID // sealed extents of which it now holds every byte, synced
+	Lost  []model.ExtentID // listed as whole, but missing, short or damaged
+	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
+	// Strays are the copies below that plan's Issued which it left out, in rising order.
+	Strays []model.ExtentID `cbor:",omitempty"`
+}
+
+// StorePlan lists every extent whose Stores or Whole names the store. It may
+// delete the strays that it reported, unless they are in Extents or Keep.
+type StorePlan struct {
+	Extents []model.Extent
+	Issued  model.ExtentID   // the next id to be issued
+	Keep    []model.ExtentID // in rising order
+	Tag     uint64
+	// Partial means that Extents and Gone, both by id, are only what differs from the plan that the store has.
+	Partial bool
+	Gone    []model.ExtentID
+}
+
+// Calls of the edge role.
+var (
+	// ReadOrder reads the order log, sealed parts included.
+	ReadOrder = rpc.Method[OrderRequest, OrderReply]{Name: "sequencer.ReadOrder", Lane: rpc.Live}
+	// ConfirmBounds returns bounds that a quorum confirmed after the call began.
+	ConfirmBounds = rpc.Method[None, Bounds]{Name: "sequencer.ConfirmBounds"}
+)
+
+// OrderRequest asks for records from the one that holds the first seq above
+// After. If there is none yet, the reply waits up to Wait.
+type OrderRequest struct {
+	After model.Seq
+	Limit int // records; at most 4,096 are returned
+	Wait  time.Duration
+}
+
+// OrderReply has no records if After is below Bounds.Trimmed. Otherwise a reply
+// with none means that no event lies between After and Bounds.Head: the seq may jump.
+type OrderReply struct {
+	Bounds  Bounds
+	Records []model.OrderRecord
+	Stores  map[model.ExtentID][]model.NodeID // whole copies first
+}
+
+// Bounds are the ends of the log: it holds the events above Trimmed, up to Head.
+type Bounds struct {
+	Trimmed model.Seq // the last seq that expired; 0 if none has
+	Head    model.Seq
+}

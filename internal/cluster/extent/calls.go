@@ -1,0 +1,125 @@
+package extent
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+var (
+	// ErrFull means that a store has no room for more records.
+	ErrFull = rpc.NewError("the store's disk is full")
+	// ErrWrongStore means that another node now has the store's address.
+	ErrWrongStore = rpc.NewError("another store has this address")
+	// ErrNotHeld means that a store has no sound record at the place asked for.
+	ErrNotHeld = rpc.NewError("the store does not hold the record")
+)
+
+// Cluster tells who the stores are. A *control.Client is one.
+type Cluster interface {
+	View() *model.View
+	Changed() <-chan struct{}
+}
+
+// Calls that a store serves.
+var (
+	// AppendCall carries one writer's records. Extents come in rising order, and
+	// each from its first record on, without a gap. A stream cannot take up an
+	// extent that another one began.
+	AppendCall = rpc.Stream[AppendRequest, Synced]{Name: "store.Append", Lane: rpc.Live}
+	// LiveRead is answered at once. BulkRead yields to appends.
+	LiveRead = rpc.Method[ReadRequest, ReadReply]{Name: "store.LiveRead", Lane: rpc.Live}
+	BulkRead = rpc.Method[ReadRequest, ReadReply]{Name: "store.BulkRead", Lane: rpc.Bulk}
+)
+
+// AppendRequest is one record. A stream starts with one that has no payload, to
+// which a store that can take records answers with an empty Synced.
+type AppendRequest struct {
+	Store   model.NodeID
+	At      model.Location
+	Payload []byte `cbor:"-"`
+}
+
+// Attachments implements rpc.Attached.
+func (r *AppendRequest) Attachments() []*[]byte { return []*[]byte{&r.Payload} }
+
+// Synced says that an extent is durable up to End.
+type Synced struct {
+	Extent model.ExtentID
+	End    uint32
+}
+
+// ReadRequest asks for the records from the one at Offset on, up to Limit bytes.
+type ReadRequest struct {
+	Store  model.NodeID
+	Extent model.ExtentID
+	Offset uint32
+	Limit  uint32
+	Cover  model.Cover `cbor:",omitempty"` // the events wanted, if not all
+	Repair bool        `cbor:",omitempty"`
+}
+
+// ReadReply holds whole records with their headers: at least one, whatever the
+// limit. They end early where the store's copy ends or is damaged.
+type ReadReply struct {
+	Records []byte `cbor:"-"`
+	// A live read of records that are still in memory gets their Count Payloads instead.
+	Count    int
+	Payloads [][]byte `cbor:"-"`
+	// Wholes is set if the Payloads are narrowed, and tells what each was cut from.
+	Wholes []model.Location `cbor:",omitempty"`
+}
+
+// Narrow answers a request for some shards, given the answer for all of them.
+// The reader cannot check what it is not sent, so the store sums the very bytes
+// that it cuts from, and the reader compares that with the order record.
+func (r *ReadReply) Narrow(request *ReadRequest) (*ReadReply, error) {
+	if len(request.Cover) == 0 {
+		return r, nil
+	}
+	wholes := r.Payloads
+	for rest := r.Records; len(rest) > 0; {
+		end := HeaderSize + binary.LittleEndian.Uint32(rest)
+		wholes, rest = append(wholes, rest[HeaderSize:end]), rest[end:]
+	}
+	reply, offset := &ReadReply{Count: len(wholes)}, request.Offset
+	for _, whole := range wholes {
+		narrow, err := model.Payload(whole).Narrow(request.Cover)
+		if err != nil {
+			return nil, fmt.Errorf("extent %d at offset %d: %w", request.Extent, offset, err)
+		}
+		at := model.Location{Extent: request.Extent, Offset: offset, Length: HeaderSize + uint32(len(whole)), Checksum: Checksum(whole)}
+		reply.Payloads, reply.Wholes, offset = append(reply.Payloads, narrow), append(reply.Wholes, at), at.End()
+	}
+	return reply, nil
+}
+
+// Attachments implements rpc.Attached.
+func (r *ReadReply) Attachments() []*[]byte {
+	if r.Payloads == nil {
+		r.Payloads = make([][]byte, min(max(r.Count, 0), ReadSize/HeaderSize))
+	}
+	fields := append(make([]*[]byte, 0, 1+len(r.Payloads)), &r.Records)
+	for i := range r.Payloads {
+		fields = append(fields, &r.Payloads[i])
+	}
+	return fields
+}
+
+// next splits off the payload of the first record, which should be at a location.
+func (r *ReadReply) next(at model.Location) (payload []byte, ok bool) {
+	switch {
+	case len(r.Wholes) > 0 && len(r.Payloads) > 0:
+		payload, ok = r.Payloads[0], r.Wholes[0] == at
+		r.Payloads, r.Wholes = r.Payloads[1:], r.Wholes[1:]
+		return payload, ok
+	case len(r.Payloads) > 0:
+		payload, r.Payloads = r.Payloads[0], r.Payloads[1:]
+	case len(r.Records) >= int(at.Length):
+		payload, r.Records = r.Records[HeaderSize:at.Length], r.Records[at.Length:]
+	}
+	return slices.Clip(payload), HeaderSize+len(payload) == int(at.Length) && Checksum(payload) == at.Checksum
+}

@@ -1,0 +1,203 @@
+package placement_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/extent/placement"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const batch = 50_000
+
+func TestInvariantsHoldThroughRandomFaults(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := newWorld(t, seed, 1+int(seed%6))
+			w.ignoreAvoid = seed%5 == 0
+			for range 25 {
+				w.disturb()
+				for range w.rng.IntN(200) {
+					for range w.rng.IntN(3) {
+						w.append([]uint32{0, 20, batch, 8 << 20}[w.rng.IntN(4)])
+					}
+					w.step()
+				}
+			}
+			for i := range w.stores {
+				w.heal(i)
+			}
+			w.drain()
+			for range time.Minute / step { // until every penalty is over
+				w.step()
+			}
+			w.run(time.Second, batch)
+			w.drain()
+			require.Equal(t, min(len(w.stores), model.Copies), w.copies(place{w.last.extent, 0}), "copies once all is well")
+		})
+	}
+}
+
+func (w *world) disturb() {
+	i := w.rng.IntN(len(w.stores))
+	switch s := w.stores[i]; w.rng.IntN(14) {
+	case 0:
+		s.dead = true
+	case 1:
+		s.hung = true
+	case 2:
+		s.failing = true
+	case 3:
+		s.latency = time.Duration(w.rng.IntN(3000)) * time.Millisecond
+	case 4:
+		w.node(i).Down = true
+	case 5:
+		w.node(i).Full = true
+	case 6:
+		w.node(i).Addr += "x"
+	case 7:
+		w.addStore()
+		w.view.SyncCopies = 2
+	default:
+		w.heal(i)
+	}
+}
+
+func (w *world) heal(i int) {
+	s := w.stores[i]
+	s.dead, s.hung, s.failing, s.latency = false, false, false, 0
+	n := w.node(i)
+	n.Down, n.Full = false, false
+}
+
+// settled returns a world that has been writing for a while.
+func settled(t *testing.T, stores int) *world {
+	w := newWorld(t, 1, stores)
+	w.run(time.Second, batch)
+	w.worst = 0
+	return w
+}
+
+var faults = map[string]func(*store){
+	"dead":    func(s *store) { s.dead = true },
+	"hung":    func(s *store) { s.hung = true },
+	"failing": func(s *store) { s.failing = true },
+	"slow":    func(s *store) { s.latency = 5 * time.Second },
+}
+
+func TestLosingOneOfThreeCostsNoLatencyAndFewExtents(t *testing.T) {
+	for name, fault := range faults {
+		for _, stores := range []int{3, 6} {
+			for _, ignoreAvoid := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, stores, ignoreAvoid), func(t *testing.T) {
+					w := settled(t, stores)
+					w.ignoreAvoid = ignoreAvoid
+					fault(w.stores[w.storesInUse()[0]-1])
+					w.run(5*time.Minute, 1000)
+					require.Equal(t, 2*step, w.worst)
+					require.Less(t, len(w.issued), 100)
+				})
+			}
+		}
+	}
+}
+
+func TestLosingTwoOfThreeMovesOnWithinHalfASecond(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			w := settled(t, 4)
+			for _, id := range w.storesInUse()[:2] {
+				fault(w.stores[id-1])
+			}
+			w.run(time.Minute, batch)
+			require.Less(t, w.worst, 500*time.Millisecond)
+		})
+	}
+}
+
+func TestSlowClusterIsWaitedFor(t *testing.T) {
+	for _, stores := range []int{1, 2, 3, 12} {
+		w := settled(t, stores)
+		for _, s := range w.stores {
+			s.latency = 3 * time.Second
+		}
+		w.run(2*time.Minute, 1000)
+		w.drain()
+		require.Less(t, len(w.issued), 20, "%d stores", stores)
+		require.Less(t, w.worst, 7*time.Second, "%d stores", stores)
+	}
+}
+
+func TestTooFewStoresStopWritingAndBurnFewExtents(t *testing.T) {
+	for name, fault := range faults {
+		if name == "slow" {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			w := settled(t, 3)
+			w.drain()
+			before := w.confirmed
+			fault(w.stores[0])
+			fault(w.stores[1])
+			w.run(time.Minute, 1000)
+			require.Equal(t, before, w.confirmed)
+			require.Less(t, len(w.issued), map[string]int{"dead": 5, "hung": 5, "failing": 150}[name])
+
+			w.heal(0)
+			w.run(1500*time.Millisecond, 1000)
+			require.Greater(t, w.confirmed, len(w.appended)-3)
+		})
+	}
+}
+
+func TestHealthyWriterUsesOneExtentPerRoll(t *testing.T) {
+	w := settled(t, 5)
+	w.run(150*time.Second, 100)
+	require.EqualValues(t, 3, w.last.extent, "by age")
+	w.run(10*time.Second, placement.RollSize/200)
+	require.EqualValues(t, 12, w.last.extent, "by size")
+	require.Len(t, w.issued, 13)
+	require.Equal(t, 2*step, w.worst)
+}
+
+func TestIdleWriterFollowsTheView(t *testing.T) {
+	w := settled(t, 2)
+	w.addStore()
+	w.run(time.Second, 0)
+	require.Equal(t, []model.NodeID{1, 2, 3}, w.storesInUse())
+
+	w.addStore()
+	for i := range w.stores {
+		w.node(i).Draining = true
+		w.run(time.Second, 0)
+		for _, open := range w.issued[w.last.extent-1:] {
+			require.NotContains(t, open.Stores, model.NodeID(i+1), "an unsealed extent would hold up the drain")
+		}
+		w.node(i).Draining = false
+	}
+	issued := len(w.issued)
+	w.run(10*time.Minute, 0)
+	require.Len(t, w.issued, issued)
+}
+
+func TestStoppingLoneStoreIsWrittenToTheEnd(t *testing.T) {
+	w := settled(t, 1)
+	w.node(0).Resting = true
+	w.run(time.Second, batch)
+	require.Equal(t, 2*step, w.worst)
+}
+
+func TestCopiesNeededNeverFallWithinAnExtent(t *testing.T) {
+	w := settled(t, 2)
+	w.drain()
+	before := w.last
+	w.stores[1].hung = true
+	w.view.SyncCopies = 1
+	w.run(200*time.Millisecond, batch)
+	require.Equal(t, before, w.last)
+	w.run(time.Second, batch)
+	require.Greater(t, w.last.extent, before.extent, "a new extent needs only what the view says")
+}

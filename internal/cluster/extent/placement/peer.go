@@ -1,0 +1,199 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// A store may be this far behind the confirmed records before it is dropped.
+	maxDebtBytes = 64 << 20
+	maxDebtAge   = 2 * time.Second
+
+	// Patience doubles whenever it runs out, so that a cluster that is slow all
+	// over is waited for, and halves after each calm spell.
+	minPatience = 400 * time.Millisecond
+	calmSpell   = 10 * time.Second
+
+	// A store that keeps failing is left alone for longer each time, but not for
+	// long while writing is impossible without it.
+	minPenalty    = 100 * time.Millisecond
+	maxPenalty    = 30 * time.Second
+	urgentPenalty = time.Second
+	forgiveAfter  = 2 * maxPenalty
+)
+
+type linkState uint8
+
+const (
+	unlinked linkState = iota // never dialled
+	linked                    // takes records
+	waiting                   // failed, and not yet dialled again
+	probing                   // dialled again; takes records once it has answered
+)
+
+// peer is the writer's record of a store.
+type peer struct {
+	id    model.NodeID
+	addr  string
+	state linkState
+
+	copies    []*replica // begun on this link, and not known to be finished
+	debts     []debt
+	debtBytes int
+	heard     time.Time
+
+	failed     time.Time
+	penalty    time.Duration
+	lastStrike time.Time
+	wait       time.Duration // from failed to the next dial
+}
+
+// debt is a confirmed record that the store has not synced yet.
+type debt struct {
+	copy        *replica
+	end, length uint32
+	since       time.Time
+}
+
+func (p *peer) shunned() bool { return p.state == waiting || p.state == probing }
+
+func (p *peer) begin(e *extent) *replica {
+	c := &replica{peer: p, extent: e.ID}
+	p.copies = append(p.copies, c)
+	return c
+}
+
+func (p *peer) owe(d debt) {
+	p.debts = append(p.debts, d)
+	p.debtBytes += int(d.length)
+}
+
+func (p *peer) synced(id model.ExtentID, end uint32, now time.Time) {
+	i := slices.IndexFunc(p.copies, func(c *replica) bool { return c.extent == id })
+	if i < 0 {
+		return
+	}
+	p.copies = p.copies[i:] // a link finishes one extent before the next
+	p.copies[0].synced, p.heard = end, now
+	for len(p.debts) > 0 && p.debts[0].copy.synced >= p.debts[0].end {
+		p.debtBytes -= int(p.debts[0].length)
+		p.debts = p.debts[1:]
+	}
+}
+
+func (p *peer) fail(now time.Time) {
+	p.wait = minPenalty
+	if len(p.copies) > 0 { // only a failure that cost an extent counts against it
+		if now.Sub(p.lastStrike) > forgiveAfter {
+			p.penalty = 0
+		}
+		p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
+		p.wait, p.lastStrike = p.penalty, now
+	}
+	for _, c := range p.copies {
+		c.dropped = true
+	}
+	p.state, p.failed = waiting, now
+	p.copies, p.debts, p.debtBytes = nil, nil, 0
+}
+
+// peers is a slice, so that the machine's output has a fixed order.
+type peers []*peer
+
+func (ps *peers) get(id model.NodeID) *peer {
+	if i := slices.IndexFunc(*ps, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return (*ps)[i]
+	}
+	*ps = append(*ps, &peer{id: id})
+	return (*ps)[len(*ps)-1]
+}
+
+func (ps peers) shunned(id model.NodeID) bool {
+	return slices.ContainsFunc(ps, func(p *peer) bool { return p.id == id && p.shunned() })
+}
+
+func (m *Machine[T]) cut(p *peer, reason string, now time.Time) {
+	if p.state == linked || p.state == probing {
+		m.out.Cuts = append(m.out.Cuts, Cut{p.id, reason})
+		p.fail(now)
+	}
+}
+
+// cutSlowStores bounds what is kept for stores that lag behind the others, and
+// lets go of those that have left or moved.
+func (m *Machine[T]) cutSlowStores(now time.Time) {
+	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool {
+		node, member := m.view.Node(p.id)
+		switch {
+		case !member || node.Addr != p.addr:
+			m.cut(p, "it has left its address", now)
+		case p.debtBytes > maxDebtBytes || len(p.debts) > 0 && now.Sub(p.debts[0].since) > maxDebtAge:
+			m.cut(p, "it lags behind the other stores", now)
+		}
+		return !member
+	})
+}
+
+// cutStalledStores gives up on the stores that hold up the first record, if
+// there are enough others to turn to.
+func (m *Machine[T]) cutStalledStores(now time.Time) {
+	if m.patience > minPatience && now.Sub(m.calmSince) > calmSpell+m.patience {
+		m.patience, m.calmSince = m.patience/2, now
+	}
+	if m.placed == 0 {
+		return
+	}
+	first := m.queue[0]
+	var stalled []model.NodeID
+	timedOut := false
+	for _, c := range first.extent.copies {
+		if c.dropped || c.synced >= first.end() {
+			continue
+		}
+		node, _ := m.view.Node(c.peer.id)
+		silent := min(now.Sub(first.placedAt), now.Sub(c.peer.heard)) > m.patience
+		if silent || node.Down {
+			stalled, timedOut = append(stalled, c.peer.id), timedOut || !node.Down
+		}
+	}
+	if len(stalled) == 0 || count(m.goodStores(), func(id model.NodeID) bool { return !slices.Contains(stalled, id) }) < m.view.SyncCopies {
+		return
+	}
+	for _, id := range stalled {
+		m.cut(m.peers.get(id), "it does not answer", now)
+	}
+	if timedOut {
+		m.patience, m.calmSince = 2*m.patience, now
+	}
+}
+
+// tendLinks dials the stores of the extents in hand, and those whose penalty is over.
+func (m *Machine[T]) tendLinks(good []model.NodeID, now time.Time) {
+	for _, node := range m.view.Nodes {
+		if m.current.names(node.ID) || m.supply.spare.names(node.ID) {
+			if p := m.peers.get(node.ID); p.state == unlinked {
+				m.dial(p, node, linked)
+			}
+		}
+	}
+	for _, p := range m.peers {
+		wait := p.wait
+		if len(good) < m.view.SyncCopies {
+			wait = min(wait, urgentPenalty)
+		}
+		if p.state == waiting && now.Sub(p.failed) >= wait {
+			node, _ := m.view.Node(p.id)
+			m.dial(p, node, probing)
+		}
+	}
+}
+
+func (m *Machine[T]) dial(p *peer, node model.Node, state linkState) {
+	p.state, p.addr = state, node.Addr
+	m.out.Dials = append(m.out.Dials, node)
+}
+
+func (e *extent) names(store model.NodeID) bool { return e != nil && slices.Contains(e.Stores, store) }

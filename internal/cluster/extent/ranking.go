@@ -1,0 +1,115 @@
+package extent
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+const (
+	shunFor = 2 * time.Second
+	// A live read is hedged after a few times what reads have lately taken, so
+	// that overload does not multiply itself.
+	minLivePatience = 20 * time.Millisecond
+	maxLivePatience = 250 * time.Millisecond
+	// A bulk read may rightly be waiting behind live writes.
+	bulkPatience = time.Second
+	// timePerByte allows for a link of 100 MB/s.
+	timePerByte = 10 * time.Nanosecond
+)
+
+// ranking remembers how stores have answered, to choose whom to ask first.
+type ranking struct {
+	self string
+
+	mu      sync.Mutex
+	busy    map[model.NodeID]int // reads under way
+	shunned map[model.NodeID]time.Time
+	usual   time.Duration // moving average of live reads
+}
+
+func newRanking(self string) *ranking {
+	return &ranking{self: self, busy: map[model.NodeID]int{}, shunned: map[model.NodeID]time.Time{}}
+}
+
+// order returns those of stores that are members, best first.
+func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) []model.Node {
+	var nodes []model.Node
+	for _, id := range stores {
+		if node, ok := view.Node(id); ok && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
+	slices.SortStableFunc(nodes, func(a, b model.Node) int {
+		return cmp.Or(cmp.Compare(r.class(a), r.class(b)), cmp.Compare(r.busy[a.ID], r.busy[b.ID]))
+	})
+	return nodes
+}
+
+// class is lower for a better store.
+func (r *ranking) class(node model.Node) int {
+	_, shunned := r.shunned[node.ID]
+	switch {
+	case node.Down:
+		return 3
+	case shunned:
+		return 2
+	case node.Addr != r.self:
+		return 1
+	}
+	return 0
+}
+
+// occupy counts a read against a store until release is called.
+func (r *ranking) occupy(store model.NodeID) (release func()) {
+	add := func(n int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.busy[store] += n; r.busy[store] == 0 {
+			delete(r.busy, store)
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (r *ranking) patience(lane rpc.Lane, size uint32) time.Duration {
+	if lane == rpc.Bulk {
+		return bulkPatience
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(max(4*r.usual, minLivePatience)+time.Duration(size)*timePerByte, maxLivePatience)
+}
+
+func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
+	switch {
+	case errors.Is(a.err, ErrNotHeld): // quick, and normal for the last of three copies
+	case a.err != nil:
+		r.shun(a.store, now)
+	default:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.shunned, a.store) // it beat any hedge
+		if lane != rpc.Bulk {
+			r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
+		}
+	}
+}
+
+func (r *ranking) shun(store model.NodeID, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shunned[store] = now.Add(shunFor)
+}

@@ -1,0 +1,181 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+const (
+	// parallelReads keeps a disk and a link busy for one caller.
+	parallelReads = 4
+	// readTimeout ends a read for which every store hangs.
+	readTimeout = 30 * time.Second
+)
+
+// Reader fetches records from whichever store has a sound copy. It is safe for
+// concurrent use.
+type Reader struct {
+	net     *rpc.Network
+	cluster Cluster
+	ranking *ranking
+}
+
+// NewReader returns a reader. Share it, since it learns which stores are slow.
+func NewReader(net *rpc.Network, cluster Cluster) *Reader {
+	return &Reader{net: net, cluster: cluster, ranking: newRanking(net.Addr())}
+}
+
+// Read returns the payloads of records of one extent, given in rising order.
+// Adjacent ones are fetched together, and their payloads share memory. It fails
+// once every store has failed for some record; the caller may try again.
+func (r *Reader) Read(ctx context.Context, stores []model.NodeID, locs []model.Location, lane rpc.Lane) ([][]byte, error) {
+	return r.ReadShards(ctx, stores, locs, nil, lane)
+}
+
+// ReadShards is Read, with each payload narrowed to a cover before it is sent.
+func (r *Reader) ReadShards(ctx context.Context, stores []model.NodeID, locs []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error) {
+	for _, at := range locs {
+		if at.Extent != locs[0].Extent || at.Length <= HeaderSize || at.Length > HeaderSize+MaxPayload {
+			return nil, fmt.Errorf("%+v is not the location of a record in extent %d", at, locs[0].Extent)
+		}
+	}
+	payloads := make([][]byte, len(locs))
+	if adjacent(locs) == len(locs) { // as for nearly every live read
+		if err := r.readRun(ctx, stores, locs, payloads, cover, lane); err != nil {
+			return nil, err
+		}
+		return payloads, nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for start := 0; start < len(locs); {
+		n := adjacent(locs[start:])
+		run, into := locs[start:start+n], payloads[start:start+n]
+		group.Go(func() error { return r.readRun(ctx, stores, run, into, cover, lane) })
+		start += n
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return payloads, nil
+}
+
+// adjacent counts the records at the start of locs that one read can fetch.
+func adjacent(locs []model.Location) int {
+	n := 1
+	for n < len(locs) && locs[n].Offset == locs[n-1].End() && locs[n].End()-locs[0].Offset <= ReadSize {
+		n++
+	}
+	return n
+}
+
+// readRun takes from each answer as many records as it has, so that copies which
+// are damaged in different places still add up.
+func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model.Location, into [][]byte, cover model.Cover, lane rpc.Lane) error {
+	for len(run) > 0 {
+		request := ReadRequest{Extent: run[0].Extent, Offset: run[0].Offset, Limit: run[len(run)-1].End() - run[0].Offset, Cover: cover}
+		n := 0
+		err := r.fetch(ctx, stores, request, lane, func(reply ReadReply) bool {
+			n = unpack(reply, run, into)
+			return n > 0
+		})
+		if err != nil {
+			return err
+		}
+		run, into = run[n:], into[n:]
+	}
+	return nil
+}
+
+// unpack fills in payloads for as long as records match run, and counts them.
+func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
+	for i, at := range run {
+		payload, ok := reply.next(at)
+		if !ok {
+			return i
+		}
+		into[i] = payload
+	}
+	return len(run)
+}
+
+// Records returns sound records with their headers, from the one at offset on:
+// at least one, and otherwise at most limit bytes. It serves repair, which knows
+// no locations.
+func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
+	var sound []byte
+	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true}, rpc.Bulk, func(reply ReadReply) bool {
+		sound, _ = SoundPrefix(id, offset, reply.Records) // what follows damage is asked for again
+		return len(sound) > 0
+	})
+	return sound, err
+}
+
+type answer struct {
+	store model.NodeID
+	reply *ReadReply
+	err   error
+	took  time.Duration
+}
+
+// fetch asks one store after another until it accepts an answer. It turns to
+// the next store when one fails, and also when one takes too long.
+func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadRequest, lane rpc.Lane, accept func(ReadReply) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	untried := r.ranking.order(r.cluster.View(), stores, time.Now())
+	answers := make(chan answer, len(untried))
+	var failures []error
+	fail := func(last error) error {
+		summary := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
+		return errors.Join(summary, errors.Join(failures...), last)
+	}
+	for waiting := 0; waiting > 0 || len(untried) > 0; {
+		var hedge <-chan time.Time
+		var asked model.Node
+		if len(untried) > 0 {
+			asked, untried = untried[0], untried[1:]
+			hedge = time.After(r.ranking.patience(lane, request.Limit))
+			waiting++
+			go func() { answers <- r.ask(ctx, asked, request, lane) }()
+		}
+		select {
+		case a := <-answers:
+			waiting--
+			if a.err == nil && !accept(*a.reply) {
+				a.err = ErrCorrupt
+			}
+			if ctx.Err() == nil {
+				r.ranking.judge(a, lane, time.Now())
+			}
+			if a.err == nil {
+				return nil
+			}
+			failures = append(failures, fmt.Errorf("store %s: %w", a.store, a.err))
+		case <-hedge:
+			r.ranking.shun(asked.ID, time.Now())
+		case <-ctx.Done():
+			return fail(ctx.Err())
+		}
+	}
+	return fail(nil)
+}
+
+func (r *Reader) ask(ctx context.Context, store model.Node, request ReadRequest, lane rpc.Lane) answer {
+	defer r.ranking.occupy(store.ID)()
+	call := LiveRead
+	if lane == rpc.Bulk {
+		call = BulkRead
+	}
+	request.Store = store.ID
+	start := time.Now()
+	reply, err := call.Call(ctx, r.net, store.Addr, &request)
+	return answer{store.ID, reply, err, time.Since(start)}
+}

@@ -1,0 +1,139 @@
+// Package datadir claims a node's data folder, and keeps the record of which
+// node and which cluster it belongs to.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+const (
+	format     = 1
+	recordName = "node.json"
+	lockName   = "lock"
+	draftName  = recordName + ".new"
+)
+
+// SequencerFolder holds the sequencer's log and state.
+const SequencerFolder = "sequencer"
+
+// Record is what the folder says of its node.
+type Record struct {
+	Format int          `json:"format"`
+	Node   model.NodeID `json:"node,string"`
+	// Cluster is 0 until the node creates a cluster or joins one.
+	Cluster uint64 `json:"cluster,string"`
+	// Founders is set while this node is creating its cluster.
+	Founders []model.Node `json:"founders,omitempty"`
+	// Clustered is set once the node has run with a cluster port.
+	Clustered bool `json:"clustered"`
+	// FirstSeq and ForceAlone are left by the restore command for the next start.
+	FirstSeq   model.Seq `json:"firstSeq,omitempty"`
+	ForceAlone bool      `json:"forceAlone,omitempty"`
+}
+
+// Dir is a data folder that no other process is using. It is not safe for concurrent use.
+type Dir struct {
+	Record
+	path string
+	lock io.Closer
+}
+
+// Exists reports whether path is a node's data folder.
+func Exists(path string) bool {
+	_, err := os.Stat(filepath.Join(path, recordName))
+	return err == nil
+}
+
+// Open claims the folder at path, and makes it a new node's if it is empty or missing.
+func Open(path string) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w; choose another with --data", err)
+	}
+	if err := refuseForeign(path); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(path, lockName))
+	if errors.As(err, new(*fs.PathError)) {
+		return nil, fmt.Errorf("cannot write to the data folder: %w; change its owner, or choose another with --data", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("another driftwood is using %s: stop it, or choose another folder with --data", path)
+	}
+	d := &Dir{path: path, lock: lock}
+	if err := d.read(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return d, nil
+}
+
+func refuseForeign(path string) error {
+	if Exists(path) {
+		return nil
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if name := entry.Name(); !strings.HasPrefix(name, ".") && !slices.Contains([]string{lockName, draftName, "lost+found"}, name) {
+			return fmt.Errorf("%s holds %q but no %s, so it is not a driftwood data folder: give --data an empty or new folder", path, name, recordName)
+		}
+	}
+	return err
+}
+
+func (d *Dir) read() error {
+	text, err := os.ReadFile(d.Path(recordName))
+	if errors.Is(err, fs.ErrNotExist) {
+		d.Record = Record{Format: format, Node: model.NodeID(NewID())}
+		return errors.Join(d.Save(), volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &d.Record)
+	}
+	switch {
+	case d.Format > format:
+		return fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", d.path, d.Format, format)
+	case err != nil:
+		return fmt.Errorf("cannot read %s: %w", d.Path(recordName), err)
+	case d.Format < 1 || d.Node == 0:
+		return fmt.Errorf("%s was not written by driftwood: give --data an empty or new folder", d.Path(recordName))
+	}
+	return nil
+}
+
+// NewID draws an id for a node or a cluster. It is never 0, nor one that raft reserves.
+func NewID() uint64 { return 1 + rand.Uint64N(1<<63) }
+
+// Path names something inside the folder.
+func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
+
+// Save stores the record, atomically and durably.
+func (d *Dir) Save() error {
+	text, err := json.MarshalIndent(&d.Record, "", "  ")
+	if err != nil {
+		return err
+	}
+	draft, err := os.Create(d.Path(draftName))
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(append(text, '\n'))
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), d.Path(recordName))
+	}
+	return errors.Join(err, volume.SyncFolder(vfs.Default, d.path))
+}
+
+// Close releases the folder.
+func (d *Dir) Close() error { return d.lock.Close() }

@@ -1,0 +1,118 @@
+package directory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
+)
+
+const hostServiceType = "AtprotoPersonalDataServer"
+
+type document struct {
+	ID                 string
+	VerificationMethod []struct{ ID, Type, Controller, PublicKeyMultibase string }
+	Service            []struct{ ID, Type, ServiceEndpoint string }
+}
+
+// readDocument fails only if the body is not JSON.
+func (c *Client) readDocument(did string, body []byte) (model.Identity, error) {
+	var doc document
+	if err := decode(body, &doc); err != nil || doc.ID != did {
+		return model.Identity{}, err
+	}
+	for _, service := range doc.Service {
+		if doc.names(service.ID, "#atproto_pds") && service.Type == hostServiceType {
+			if identity := c.identity(service.ServiceEndpoint, doc.key()); identity.Exists() {
+				return identity, nil
+			}
+		}
+	}
+	return model.Identity{}, nil
+}
+
+func (d *document) names(id, fragment string) bool { return id == fragment || id == d.ID+fragment }
+
+// key returns the first valid signing key, or none.
+func (d *document) key() sig.Key {
+	for _, method := range d.VerificationMethod {
+		if !d.names(method.ID, "#atproto") || method.Controller != d.ID {
+			continue
+		}
+		key, err := sig.ParseLegacy(method.Type, method.PublicKeyMultibase)
+		if method.Type == "Multikey" {
+			key, err = sig.ParseMultikey(method.PublicKeyMultibase)
+		}
+		if err == nil {
+			return key
+		}
+	}
+	return sig.Key{}
+}
+
+func (c *Client) identity(endpoint string, key sig.Key) model.Identity {
+	host, err := hostname.Normalize(endpoint, c.allowPrivate)
+	if err != nil || key.IsZero() {
+		return model.Identity{}
+	}
+	return model.Identity{Host: host, Key: key}
+}
+
+// entry is one operation in the feed.
+type entry struct {
+	Change
+	seq       int64 // 0 in the older format, which pages by time
+	millis    int64
+	cid       string
+	nullified bool // a later entry overrules it
+}
+
+func (c *Client) readEntry(line []byte) (entry, error) {
+	var exported struct {
+		DID, CID  string
+		Seq       int64
+		CreatedAt time.Time
+		Nullified any // false, true, or the CID that overruled it
+		Operation struct {
+			Type                string
+			VerificationMethods map[string]string
+			Services            map[string]struct{ Type, Endpoint string }
+			SigningKey, Service string
+		}
+	}
+	if err := decode(line, &exported); err != nil {
+		return entry{}, err
+	}
+	if exported.DID == "" || (exported.Seq <= 0 && exported.CreatedAt.IsZero()) {
+		return entry{}, fmt.Errorf("%.80q is not an operation", line)
+	}
+	e := entry{
+		Change: Change{DID: exported.DID}, seq: exported.Seq, millis: exported.CreatedAt.UnixMilli(), cid: exported.CID,
+		nullified: exported.Nullified != nil && exported.Nullified != false,
+	}
+	// A tombstone, or an operation with no usable key or host, leaves no identity.
+	op := &exported.Operation
+	switch service := op.Services["atproto_pds"]; {
+	case op.Type == "create":
+		key, _ := sig.ParseDIDKey(op.SigningKey)
+		e.Identity = c.identity(op.Service, key)
+	case op.Type == "plc_operation" && service.Type == hostServiceType:
+		key, _ := sig.ParseDIDKey(op.VerificationMethods["atproto"])
+		e.Identity = c.identity(service.Endpoint, key)
+	}
+	return e, nil
+}
+
+// decode leaves out values of another type than we expect: they belong to
+// services and keys that are not ours.
+func decode(text []byte, into any) error {
+	err := json.Unmarshal(text, into)
+	if _, otherType := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !otherType {
+		return fmt.Errorf("the answer is not JSON: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package outbound
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/outside/hostname"
+)
+
+// MaxMessage is the protocol's limit on a frame, in bytes.
+const MaxMessage = event.MaxFrameSize
+
+const writeTimeout = 10 * time.Second
+
+// Socket is the client's end of a WebSocket. One goroutine may call Read, and
+// any may call the other methods.
+type Socket struct {
+	wire   *readAheadConn
+	conn   net.Conn // wire, or TLS over it
+	reader io.Reader
+	header [ws.MaxHeaderSize]byte
+	// kind and pieces hold a message that has arrived only in part.
+	kind   ws.OpCode
+	pieces bytes.Buffer
+	// skipping is set until a refused message ends; skip is what is left of its current frame.
+	skipping bool
+	skip     int64
+
+	writing sync.Mutex
+}
+
+// OpenSocket upgrades a request for an http or https URL. Ctx bounds only the opening.
+func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	defer cancel()
+	conn, err := c.dialServer(ctx, u)
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{wire: newReadAheadConn(conn)}
+	s.conn = s.wire
+	if u.Scheme == "https" {
+		config := c.tls.Clone()
+		config.ServerName = u.Hostname()
+		s.conn = tls.Client(s.wire, config)
+	}
+	stop := context.AfterFunc(ctx, func() { s.Close() })
+	err = s.upgrade(u, c.userAgent)
+	if !stop() {
+		err = fmt.Errorf("no answer to the WebSocket upgrade: %w", ctx.Err())
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+func (c *Client) dialServer(ctx context.Context, u *url.URL) (net.Conn, error) {
+	return c.dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme])))
+}
+
+// Dial opens a connection to a host and closes it, which shows only that the way there is open.
+func (c *Client) Dial(ctx context.Context, host string) error {
+	u, err := url.Parse(hostname.URL(host))
+	if err != nil {
+		return err
+	}
+	conn, err := c.dialServer(ctx, u)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func (s *Socket) upgrade(u *url.URL, userAgent string) error {
+	var refused error
+	dialer := ws.Dialer{
+		Header: ws.HandshakeHeaderHTTP{"User-Agent": {userAgent}},
+		OnHeader: func(key, value []byte) error {
+			if string(key) == "Server" && isRelay(string(value)) {
+				return ErrIsRelay
+			}
+			return nil
+		},
+		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
+			// The body is left open: closing it would wait for its end.
+			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil { //nolint:bodyclose // see above
+				refused = refusal(response)
+			}
+		},
+	}
+	early, _, err := dialer.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{io.LimitReader(s.conn, maxHeaderBytes), s.conn}, u)
+	if err != nil {
+		return cmp.Or(refused, fmt.Errorf("WebSocket upgrade: %w", err))
+	}
+	s.reader = s.conn
+	if early != nil {
+		frames, _ := early.Peek(early.Buffered())
+		s.reader = io.MultiReader(bytes.NewReader(bytes.Clone(frames)), s.conn)
+		ws.PutReader(early)
+	}
+	return nil
+}
+
+// Read returns the next text message, binary message or pong, and answers
+// pings. It calls alloc once for a message, when that begins to arrive, and
+// returns what alloc gave cut to length. An error may follow the call to alloc.
+// The other side's close is a *CloseError. After ErrUnreadable the next call goes
+// on with the next message; after any other error, close the socket.
+func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
+	for {
+		header, err := s.readHeader()
+		if err != nil {
+			return 0, nil, err
+		}
+		switch {
+		case header.OpCode.IsControl():
+			payload, err := s.control(header)
+			if err != nil || header.OpCode == ws.OpPong {
+				return header.OpCode, payload, err
+			}
+		case s.skipping || header.Length > int64(MaxMessage-s.pieces.Len()):
+			if s.discard(header) {
+				return 0, nil, fmt.Errorf("%w: %w: over %d bytes", ErrUnreadable, ErrTooLarge, MaxMessage)
+			}
+		case header.Fin && s.kind == ws.OpContinuation:
+			message := alloc(int(header.Length))[:header.Length]
+			if _, err := io.ReadFull(s.reader, message); err != nil {
+				return 0, nil, lost(err)
+			}
+			return header.OpCode, message, nil
+		default:
+			s.kind = cmp.Or(s.kind, header.OpCode)
+			if _, err := io.CopyN(&s.pieces, s.reader, header.Length); err != nil {
+				return 0, nil, lost(err)
+			}
+			if header.Fin {
+				kind, message := s.kind, append(alloc(s.pieces.Len())[:0], s.pieces.Bytes()...)
+				s.kind, s.pieces = ws.OpContinuation, bytes.Buffer{}
+				return kind, message, nil
+			}
+		}
+	}
+}
+
+// discard makes the next read pass over a frame, and reports whether that frame
+// is the first of its message to be passed over.
+func (s *Socket) discard(header ws.Header) bool {
+	first := !s.skipping
+	s.skipping, s.skip, s.pieces = !header.Fin, header.Length, bytes.Buffer{}
+	if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
+		s.kind = ws.OpContinuation
+	}
+	return first
+}
+
+func (s *Socket) readHeader() (ws.Header, error) {
+	if s.skip > 0 {
+		if _, err := io.CopyN(io.Discard, s.reader, s.skip); err != nil {
+			return ws.Header{}, lost(err)
+		}
+		s.skip = 0
+	}
+	header, err := ws.ReadHeaderBuffer(s.reader, s.header[:])
+	if err != nil {
+		return header, lost(err)
+	}
+	state := ws.StateClientSide
+	if s.kind != ws.OpContinuation {
+		state = state.Set(ws.StateFragmented)
+	}
+	if err := ws.CheckHeader(header, state); err != nil {
+		return header, fmt.Errorf("broken WebSocket framing: %w", err)
+	}
+	return header, nil
+}
+
+func (s *Socket) control(header ws.Header) ([]byte, error) {
+	payload := make([]byte, header.Length)
+	if _, err := io.ReadFull(s.reader, payload); err != nil {
+		return nil, lost(err)
+	}
+	switch header.OpCode {
+	case ws.OpClose:
+		code, reason := ws.ParseCloseFrameData(payload)
+		return nil, &CloseError{Code: int(cmp.Or(code, ws.StatusNoStatusRcvd)), Reason: clean(reason)}
+	case ws.OpPing:
+		// If the connection is broken, the frames that did arrive are still good.
+		_ = s.write(ws.NewPongFrame(payload))
+	}
+	return payload, nil
+}
+
+func lost(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the server cut the connection: %w", io.ErrUnexpectedEOF)
+	}
+	return err
+}
+
+// Ping asks for a pong with the same payload.
+func (s *Socket) Ping(payload []byte) error { return s.write(ws.NewPingFrame(payload)) }
+
+func (s *Socket) write(frame ws.Frame) error {
+	encoded, err := ws.CompileFrame(ws.MaskFrame(frame))
+	if err != nil {
+		return err
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err = s.conn.Write(encoded)
+	return err
+}
+
+// LastHeard is when any byte was last read. It stands still while nobody reads.
+func (s *Socket) LastHeard() time.Time { return s.wire.lastHeard() }
+
+// Close cuts the connection without waiting, and ends a Read in progress.
+func (s *Socket) Close() error { return s.wire.Close() }

@@ -1,0 +1,55 @@
+package outbound
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Stream is a host's events. One goroutine may call Next, and any may call the
+// other methods.
+type Stream struct{ socket *Socket }
+
+// Subscribe opens a host's stream at a cursor, or at its newest event if that is
+// model.Live. Ctx bounds only the opening.
+func (c *Client) Subscribe(ctx context.Context, host string, cursor int64) (*Stream, error) {
+	query := url.Values{}
+	if cursor != model.Live {
+		query.Set("cursor", strconv.FormatInt(cursor, 10))
+	}
+	socket, err := c.OpenSocket(ctx, xrpcURL(host, "sync.subscribeRepos", query))
+	if err != nil {
+		return nil, err
+	}
+	return &Stream{socket}, nil
+}
+
+// Next returns the next frame, in memory from one call to alloc, as Socket.Read does.
+func (s *Stream) Next(alloc func(n int) []byte) ([]byte, error) {
+	for {
+		kind, message, err := s.socket.Read(alloc)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == ws.OpBinary:
+			return message, nil
+		case kind == ws.OpText:
+			return nil, fmt.Errorf("%w: it is text, but events are binary", ErrUnreadable)
+		}
+	}
+}
+
+// Ping asks the host for a sign of life, which moves LastHeard once Next reads it.
+func (s *Stream) Ping() error { return s.socket.Ping(nil) }
+
+// LastHeard is when any byte was last read. It stands still while nobody calls Next.
+func (s *Stream) LastHeard() time.Time { return s.socket.LastHeard() }
+
+// Close cuts the connection without waiting, and ends a Next in progress.
+func (s *Stream) Close() error { return s.socket.Close() }

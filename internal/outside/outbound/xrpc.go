@@ -1,0 +1,182 @@
+package outbound
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
+)
+
+const (
+	maxAnswer = 64 << 10
+	maxPage   = 4 << 20
+	pageSize  = "1000"
+)
+
+// Repo is what a host says of an account. Whatever it left out or garbled is zero.
+type Repo struct {
+	DID    string
+	Status model.Status
+	Rev    tid.TID
+	Commit cid.CID
+}
+
+// ListedHost is an entry in a relay's list of hosts, as that relay spells it.
+type ListedHost struct {
+	Hostname string
+	Status   string
+}
+
+type repoJSON struct {
+	DID, Rev, Head, Status string
+	Active                 *bool
+}
+
+func (r repoJSON) repo() Repo {
+	repo := Repo{DID: r.DID, Status: model.Status{Inactive: r.Active != nil && !*r.Active, Reason: clean(r.Status)}}
+	repo.Rev, _ = tid.Parse(r.Rev)
+	repo.Commit, _ = cid.Parse(r.Head)
+	return repo
+}
+
+// DescribeServer checks that a host answers as a host of accounts does.
+func (c *Client) DescribeServer(ctx context.Context, host string) error {
+	var answer struct {
+		DID                  string
+		AvailableUserDomains []string
+	}
+	if err := c.query(ctx, host, "server.describeServer", nil, maxAnswer, &answer); err != nil {
+		return err
+	}
+	if answer.DID == "" && answer.AvailableUserDomains == nil {
+		return errors.New("describeServer: the answer does not describe a host of accounts")
+	}
+	return nil
+}
+
+// RepoStatus returns an account's status and, if it is active, usually its rev.
+func (c *Client) RepoStatus(ctx context.Context, host, did string) (Repo, error) {
+	var answer repoJSON
+	if err := c.query(ctx, host, "sync.getRepoStatus", url.Values{"did": {did}}, maxAnswer, &answer); err != nil {
+		return Repo{}, err
+	}
+	if answer.DID != did || answer.Active == nil {
+		return Repo{}, errors.New("getRepoStatus: the answer does not give this account's status")
+	}
+	return answer.repo(), nil
+}
+
+// LatestCommit returns an account's head.
+func (c *Client) LatestCommit(ctx context.Context, host, did string) (tid.TID, cid.CID, error) {
+	var answer struct{ CID, Rev string }
+	if err := c.query(ctx, host, "sync.getLatestCommit", url.Values{"did": {did}}, maxAnswer, &answer); err != nil {
+		return 0, cid.CID{}, err
+	}
+	rev, badRev := tid.Parse(answer.Rev)
+	commit, badCID := cid.Parse(answer.CID)
+	if badRev != nil || badCID != nil {
+		return 0, cid.CID{}, fmt.Errorf("getLatestCommit: %.20q and %.70q are not a rev and a commit", answer.Rev, answer.CID)
+	}
+	return rev, commit, nil
+}
+
+// ListRepos returns a page of a host's accounts, and the next cursor or "".
+func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, string, error) {
+	var answer struct {
+		Cursor string
+		Repos  []repoJSON
+	}
+	if err := c.query(ctx, host, "sync.listRepos", pageQuery(cursor), maxPage, &answer); err != nil {
+		return nil, "", err
+	}
+	repos := make([]Repo, len(answer.Repos))
+	for i, listed := range answer.Repos {
+		repos[i] = listed.repo()
+	}
+	return repos, nextCursor(cursor, answer.Cursor, len(repos)), nil
+}
+
+// ListHosts returns a page of the hosts that a relay knows, and the next cursor or "".
+func (c *Client) ListHosts(ctx context.Context, relay, cursor string) ([]ListedHost, string, error) {
+	body, err := c.Get(ctx, xrpcURL(relay, "sync.listHosts", pageQuery(cursor)), maxPage)
+	var answer struct {
+		Cursor string
+		Hosts  []ListedHost
+	}
+	if err == nil {
+		err = decode(body, &answer)
+	}
+	if err != nil {
+		return nil, "", fmt.Errorf("listHosts: %w", err)
+	}
+	return answer.Hosts, nextCursor(cursor, answer.Cursor, len(answer.Hosts)), nil
+}
+
+// GetRepo starts the download of a repository or, if since is not 0, of its
+// blocks newer than that rev. The caller bounds its size and time, and closes it.
+func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (io.ReadCloser, error) {
+	query := url.Values{"did": {did}}
+	if since != 0 {
+		query.Set("since", since.String())
+	}
+	response, err := c.open(ctx, xrpcURL(host, "sync.getRepo", query))
+	if err != nil {
+		return nil, fmt.Errorf("getRepo: %w", err)
+	}
+	return response.Body, nil
+}
+
+// query calls a method of a server that must not be a relay.
+func (c *Client) query(ctx context.Context, host, method string, query url.Values, limit int64, answer any) error {
+	body, header, err := c.get(ctx, xrpcURL(host, method, query), limit)
+	if err == nil && isRelay(header.Get("Server")) {
+		err = ErrIsRelay
+	}
+	if err == nil {
+		err = decode(body, answer)
+	}
+	if err != nil {
+		_, name, _ := strings.Cut(method, ".")
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func decode(body []byte, answer any) error {
+	if err := json.Unmarshal(body, answer); err != nil {
+		return fmt.Errorf("the answer is not the expected JSON: %w", err)
+	}
+	return nil
+}
+
+func xrpcURL(host, method string, query url.Values) string {
+	address := hostname.URL(host) + "/xrpc/com.atproto." + method
+	if len(query) > 0 {
+		address += "?" + query.Encode()
+	}
+	return address
+}
+
+func pageQuery(cursor string) url.Values {
+	query := url.Values{"limit": {pageSize}}
+	if cursor != "" {
+		query.Set("cursor", cursor)
+	}
+	return query
+}
+
+// nextCursor ends a listing that has stopped moving.
+func nextCursor(asked, given string, entries int) string {
+	if entries == 0 || given == asked {
+		return ""
+	}
+	return given
+}

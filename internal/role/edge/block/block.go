@@ -1,0 +1,56 @@
+// Package block holds events in the form in which they go to consumers: framed
+// once, WebSocket header included, and shared by all. It does no I/O.
+package block
+
+import (
+	"sort"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Block is the messages of every event in Cover with a seq above After, up to
+// Last. It is never modified once it is shared.
+type Block struct {
+	After, Last model.Seq
+	Data        []byte `cbor:"-"` // travels as an attachment
+	Events      []Event
+	Cover       model.Cover
+	Omitted     int // bytes of the events outside Cover
+	// Seen is when this edge learnt of the events.
+	Seen time.Time `cbor:"-"`
+}
+
+// Event describes one message in a block's Data.
+type Event struct {
+	_        struct{} `cbor:",toarray"`
+	Seq      model.Seq
+	Time     time.Duration // log time
+	End      uint32        // the offset just past the message
+	ShardKey uint32
+}
+
+// Size is about how much memory the block takes.
+func (b *Block) Size() int64 {
+	const blockSize, eventSize = 128, 24
+	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events))
+}
+
+// Message returns the message of the first event at or above seq, which must
+// not be above the block's last event.
+func (b *Block) Message(seq model.Seq) []byte {
+	i := b.firstAbove(seq - 1)
+	return b.Data[b.offset(i):b.offset(i+1)]
+}
+
+func (b *Block) firstAbove(seq model.Seq) int {
+	return sort.Search(len(b.Events), func(i int) bool { return b.Events[i].Seq > seq })
+}
+
+// offset is where event i starts, and so where the one before it ends.
+func (b *Block) offset(i int) int {
+	if i == 0 {
+		return 0
+	}
+	return int(b.Events[i-1].End)
+}

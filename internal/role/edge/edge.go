@@ -1,0 +1,210 @@
+// Package edge serves the feed to consumers. It keeps nothing that must last.
+//
+// Events flow one way: assemble builds blocks, feed keeps the newest in a ring
+// and history caches older ones, and each consumer copies from either to its
+// socket, or has the broadcast do so. The decisions are in pace and tree.
+package edge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/history"
+	"driftwood.example/driftwood/internal/role/edge/pace"
+)
+
+const defaultCacheBytes = 384 << 20
+
+// Config describes an edge. Self, Net and Control are required.
+type Config struct {
+	Self    model.NodeID
+	Net     *rpc.Network
+	Control *control.Client
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	// MaxConsumers is 4,096 by default.
+	MaxConsumers int
+	// MaxPerAddress is by default 64 for a public address, with no limit for a private one.
+	MaxPerAddress  int
+	TrustedProxies []netip.Prefix
+	// CacheBytes, 384 MiB by default, is a third for the newest events and the rest for history.
+	CacheBytes int64
+	// SpareBytes more hold the newest events for as long as a consumer has yet to read them.
+	SpareBytes int64
+}
+
+// tuning holds the values that tests cannot wait for or fill.
+type tuning struct {
+	patience pace.Patience
+	linger   time.Duration
+	// maxStuck is how long the feed may not move towards the head. It outlasts an
+	// election, or a change of parent.
+	maxStuck    time.Duration
+	pinnedBytes int64 // of blocks kept by consumers that wait within a large message
+}
+
+var defaultTuning = tuning{
+	patience:    pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
+	linger:      5 * time.Second,
+	maxStuck:    1200 * time.Millisecond,
+	pinnedBytes: 128 << 20,
+}
+
+// Edge is safe for concurrent use.
+type Edge struct {
+	config    Config
+	tuning    tuning
+	metrics   *metrics
+	feed      *feed.Feed
+	history   *history.Cache
+	broadcast *broadcast
+	roster    roster
+	confirmer confirmer
+
+	pinned      *semaphore.Weighted
+	historyRate *rate.Limiter
+	historyRead atomic.Int64
+	trimmed     atomic.Int64
+	children    atomic.Int64
+	offHead     atomic.Int64 // consumers that are stalled or in history
+	vitals      atomic.Pointer[control.Audience]
+
+	mu      sync.Mutex
+	problem error
+	// A shift is a time of good health. Its end closes all who joined during it.
+	shift    context.Context
+	endShift context.CancelCauseFunc
+	serving  sync.WaitGroup // consumers and children
+}
+
+// New returns an edge, which serves once Run is called.
+func New(config Config) *Edge {
+	return newEdge(config, extent.NewReader(config.Net, config.Control), defaultTuning)
+}
+
+func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
+	assembler := &assemble.Assembler{Control: config.Control, Payloads: payloads}
+	e := &Edge{
+		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
+		history:     history.New(assembler, cacheBytes-cacheBytes/3),
+		broadcast:   newBroadcast(),
+		confirmer:   confirmer{control: config.Control},
+		pinned:      semaphore.NewWeighted(tuning.pinnedBytes),
+		historyRate: rate.NewLimiter(rate.Inf, historyBurst),
+		roster: roster{
+			maxConsumers: cmp.Or(config.MaxConsumers, defaultMaxConsumers), maxPerAddress: config.MaxPerAddress,
+			consumers: map[uint64]*consumer{}, byAddress: map[netip.Prefix]int{},
+		},
+	}
+	e.vitals.Store(new(control.Audience))
+	e.feed = feed.New(feed.Config{
+		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
+		Hedges: e.metrics.hedges, RingBytes: cacheBytes / 3, Linger: tuning.linger,
+	})
+	e.shift, e.endShift = context.WithCancelCause(context.Background())
+	feed.Relay.Handle(config.Net, e.serveChild)
+	feed.Head.Handle(config.Net, e.feed.ServeHead)
+	return e
+}
+
+// Run serves until ctx ends. It then closes every consumer with code 1001, so
+// that they resume elsewhere, and returns nil.
+func (e *Edge) Run(ctx context.Context) error {
+	ticker := time.NewTicker(healthInterval)
+	defer ticker.Stop()
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	rounds.Go(func() { e.broadcast.run(ctx, e.pause) })
+	w := watcher{Edge: e, balanced: time.Now()}
+	for {
+		w.check(time.Now())
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			e.setHealth(errStopping, true)
+			e.serving.Wait()
+			e.feed.Close()
+			e.history.Close()
+			return nil
+		}
+	}
+}
+
+// pause is the least time between writes to a consumer at the head.
+func (e *Edge) pause() time.Duration {
+	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load()))
+}
+
+// Health returns nil if the edge can serve, and otherwise why not.
+func (e *Edge) Health() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.problem
+}
+
+func (e *Edge) setHealth(problem error, evict bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.problem = problem
+	switch open := e.shift.Err() == nil; {
+	case open && evict:
+		if n := e.roster.count.Load(); n > 0 && !errors.Is(problem, errStopping) {
+			e.config.Log.Warn("closing all consumers, so that they move", "consumers", n, "cause", problem)
+		}
+		e.endShift(problem)
+	case !open && problem == nil:
+		e.shift, e.endShift = context.WithCancelCause(context.Background())
+	}
+}
+
+// enter returns the present shift, if the edge is healthy. Call serving.Done after it.
+func (e *Edge) enter() (context.Context, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.problem != nil {
+		return nil, e.problem
+	}
+	e.serving.Add(1)
+	return e.shift, nil
+}
+
+// serveChild returns when the shift ends, even while a child that hangs blocks
+// a send: only returning ends the stream, and with it the send.
+func (e *Edge) serveChild(ctx context.Context, child *rpc.Pipe[assemble.Update, feed.Request]) error {
+	shift, err := e.enter()
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() {
+		defer e.serving.Done()
+		e.children.Add(1)
+		defer e.children.Add(-1)
+		ended <- e.feed.Serve(ctx, child)
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-shift.Done():
+		return context.Cause(shift)
+	}
+}

@@ -1,0 +1,219 @@
+package edge
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// refused asks for a stream that must be refused, and returns the status and message.
+func (e *testEdge) refused(t *testing.T, method, query string, upgrade bool) (int, string) {
+	request := httptest.NewRequest(method, "/?"+query, nil)
+	request.RemoteAddr = "127.0.0.1:1"
+	if upgrade {
+		request.Header.Set("Upgrade", "WebSocket")
+	}
+	response := httptest.NewRecorder()
+	e.ServeHTTP(response, request)
+	var body struct{ Error, Message string }
+	require.NoError(t, json.Unmarshal(response.Body.Bytes(), &body))
+	require.NotEmpty(t, body.Error)
+	return response.Code, body.Message
+}
+
+func TestBadRequestsAreRefusedBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	e := startLone(t)
+	for query, cause := range map[string]string{
+		"cursor=abc": "cursor", "cursor=-1": "cursor", "cursor=1.5": "cursor", "cursor=": "cursor",
+		"cursor=99999999999999999999": "cursor", "cursor=1&cursor=2": "once", "cursor=%zz": "malformed", "cursor=1;x": "malformed",
+		"shard=4/4": "shard", "shard=0/0": "shard", "shard=1": "shard", "shard=-1/2": "shard", "shard=1/2/3": "shard", "shard=": "shard",
+	} {
+		status, message := e.refused(t, http.MethodGet, query, true)
+		require.Equal(t, http.StatusBadRequest, status, query)
+		require.Contains(t, message, cause, query)
+	}
+	status, _ := e.refused(t, http.MethodPost, "", true)
+	require.Equal(t, http.StatusMethodNotAllowed, status)
+	status, _ = e.refused(t, http.MethodGet, "", false)
+	require.Equal(t, http.StatusUpgradeRequired, status)
+}
+
+func TestConnectionLimits(t *testing.T) {
+	t.Parallel()
+	for want, limit := range map[int]func(*setup){
+		http.StatusTooManyRequests:    func(s *setup) { s.MaxPerAddress = 2 },
+		http.StatusServiceUnavailable: func(s *setup) { s.MaxConsumers = 2 },
+	} {
+		e := startLone(t, limit)
+		first := e.connect(t, "", 0)
+		e.connect(t, "", 0)
+		status, _ := e.refused(t, http.MethodGet, "", true)
+		require.Equal(t, want, status)
+		first.conn.Close()
+		require.Eventually(t, func() bool { return e.Audience().Consumers == 1 }, deadline, poll)
+		e.connect(t, "", 0)
+	}
+}
+
+func TestDefaultLimitsSparePrivateAddresses(t *testing.T) {
+	t.Parallel()
+	for address, want := range map[string]int{"127.0.0.1": 2000, "10.1.2.3": 2000, "fd00::1": 2000, "203.0.113.9": 64, "2001:db8::1": 64} {
+		e, admitted := startLone(t), 0
+		for addr := netip.MustParseAddr(address); admitted < 2000 && e.roster.admit(&consumer{address: addr}) == nil; admitted++ {
+			if addr.Is6() {
+				addr = addr.Next() // one subscriber has the whole /64
+			}
+		}
+		require.Equal(t, want, admitted, address)
+	}
+}
+
+func TestClientAddress(t *testing.T) {
+	t.Parallel()
+	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}
+	for _, c := range []struct {
+		peer, want string
+		forwarded  []string
+	}{
+		{"203.0.113.9:1", "203.0.113.9", []string{"198.51.100.1"}},
+		{"10.0.0.1:1", "10.0.0.1", nil},
+		{"10.0.0.1:1", "198.51.100.1", []string{"192.0.2.1, 198.51.100.1"}},
+		{"10.0.0.1:1", "198.51.100.1", []string{"192.0.2.1", "198.51.100.1:4711,10.0.0.2"}},
+		{"[::ffff:10.0.0.1]:1", "2001:db8::1", []string{"[2001:db8::1]:80"}},
+		{"10.0.0.1:1", "10.0.0.1", []string{"192.0.2.1, unknown"}},
+	} {
+		request := &http.Request{RemoteAddr: c.peer, Header: http.Header{"X-Forwarded-For": c.forwarded}}
+		require.Equal(t, c.want, ClientAddress(request, trusted).String(), "%+v", c)
+	}
+}
+
+func TestStoppingSendsConsumersElsewhere(t *testing.T) {
+	eachTransport(t, func(t *testing.T, transport func(*setup)) {
+		e := startLone(t, transport)
+		e.log.add(40, 100, 5000)
+		e.connect(t, "cursor=0", 0) // never reads, and must not hold up the stop
+		e.awaitStall(t, 1, 50*time.Millisecond)
+		live := e.connect(t, "", e.log.head())
+		e.stop()
+		live.expectClose(live.frame(), ws.StatusGoingAway)
+		status, _ := e.refused(t, http.MethodGet, "", true)
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	})
+}
+
+// startOneOfTwo starts an edge whose consumers have somewhere else to go.
+func startOneOfTwo(t *testing.T) *testEdge {
+	e := startLone(t, func(s *setup) { s.linger = 100 * time.Millisecond })
+	e.log.join(model.Node{ID: 2, Addr: "elsewhere", Roles: model.Edge})
+	return e
+}
+
+func TestAnEdgeThatIsCutOffClosesItsConsumersAndRecovers(t *testing.T) {
+	t.Parallel()
+	for name, cut := range map[string]func(*testEdge, bool){
+		"from the leader": func(e *testEdge, cut bool) { e.log.silent.Store(cut) },
+		"from the stores": func(e *testEdge, cut bool) { e.stores.broken.Store(cut) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := startOneOfTwo(t)
+			c := e.connect(t, "", 0)
+			require.Eventually(t, func() bool { return len(e.config.Control.View().Nodes) == 2 }, deadline, poll)
+			cut(e, true)
+			e.log.add(1, 5, 100)
+			require.Eventually(t, func() bool { return e.Health() != nil }, deadline, poll)
+			c.expectClose(c.frame(), ws.StatusGoingAway)
+			cut(e, false)
+			require.Eventually(t, func() bool { return e.Health() == nil }, deadline, poll)
+			e.connect(t, "cursor=0", 0).expectAll()
+		})
+	}
+}
+
+func TestAnElectionClosesNobody(t *testing.T) {
+	e := startOneOfTwo(t)
+	c := e.connect(t, "", 0)
+	e.log.silent.Store(true)
+	e.log.add(1, 5, 100)
+	time.AfterFunc(500*time.Millisecond, func() { e.log.silent.Store(false) })
+	e.connect(t, "cursor=0", 0).expectAll()
+	c.expectAll()
+}
+
+func TestAnEdgeWithoutReadersFetchesNothing(t *testing.T) {
+	t.Parallel()
+	e := startLone(t, func(s *setup) { s.linger = 10 * time.Millisecond })
+	c := e.connect(t, "", 0)
+	e.log.add(1, 5, 100)
+	c.expectAll()
+	c.conn.Close()
+	require.Eventually(t, func() bool { return !e.feed.Check(time.Now()).Running }, deadline, poll)
+	require.Never(t, func() bool {
+		e.log.add(1, 5, 100)
+		return e.stores.reads.Load() > 1
+	}, 300*time.Millisecond, 20*time.Millisecond)
+	e.connect(t, "cursor=3", 3).expectAll()
+}
+
+func TestConsumersAreDescribed(t *testing.T) {
+	t.Parallel()
+	registry := prometheus.NewPedanticRegistry()
+	e := startLone(t, func(s *setup) { s.Metrics = registry })
+	e.log.add(40, 100, 5000)
+	c := e.connect(t, "cursor=0&shard=0/1", 0)
+	e.awaitStall(t, 1, 300*time.Millisecond)
+	got := e.Consumers()[0]
+	require.Equal(t, Consumer{
+		ID: 1, Address: netip.MustParseAddr("127.0.0.1"), UserAgent: "checker/1", Since: got.Since, Shard: "0/1",
+		Cursor: got.Events, LagEvents: 4000 - got.Events, Events: got.Events, Bytes: got.Bytes,
+		LagTime: time.Duration(40-(got.Events+99)/100) * time.Millisecond,
+	}, got)
+
+	c.expectAll()
+	require.Eventually(t, func() bool { return e.Consumers()[0].Events == 4000 }, deadline, poll)
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
+	}
+	require.InDelta(t, 4000*5100, values["driftwood_edge_sent_bytes_total"], 1e6)
+}
+
+func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	var all census
+	require.Equal(t, keepingUp, all.count(&timing{inHistory: true, owedSince: now.Add(-time.Second)}, true, now))
+	require.True(t, all.mostlyLate())
+}
+
+func TestLaggingMeansMostLiveConsumers(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	prompt := func() *timing { return &timing{wasLive: true, delay: time.Millisecond} }
+	late := func() *timing { return &timing{wasLive: true, owedSince: now.Add(-time.Second)} }
+	stalled := &timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
+	replaying := &timing{inHistory: true, owedSince: now.Add(-time.Second)}
+	for want, consumers := range map[bool][]*timing{
+		false: {prompt(), late(), stalled, stalled, replaying, replaying},
+		true:  {prompt(), late(), late()},
+	} {
+		var all census
+		for _, c := range consumers {
+			all.count(c, false, now)
+		}
+		require.Equal(t, want, all.mostlyLate())
+		require.Equal(t, time.Millisecond, all.delay())
+	}
+}

@@ -1,0 +1,66 @@
+package edge
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/tree"
+)
+
+type metrics struct {
+	events, bytes, historyBytes, hedges         prometheus.Counter
+	refusals, disconnects                       *prometheus.CounterVec
+	consumers, source                           *prometheus.GaugeVec
+	children, behind, delay, ring, cached, rate prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	with := promauto.With(registerer)
+	opts := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "driftwood", Subsystem: "edge", Name: name, Help: help}
+	}
+	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts(opts(name, help)) }
+	gauge := func(name, help string) prometheus.GaugeOpts { return prometheus.GaugeOpts(opts(name, help)) }
+	return &metrics{
+		events:       with.NewCounter(counter("sent_events_total", "Events sent to consumers.")),
+		bytes:        with.NewCounter(counter("sent_bytes_total", "Bytes sent to consumers.")),
+		historyBytes: with.NewCounter(counter("history_bytes_total", "Bytes that consumers read from history rather than the ring.")),
+		hedges:       with.NewCounter(counter("hedges_total", "Times that the live feed was taken from a second edge too, because its source was late.")),
+		refusals:     with.NewCounterVec(counter("refusals_total", "Requests refused before the upgrade."), []string{"error"}),
+		disconnects:  with.NewCounterVec(counter("disconnects_total", "Streams that ended."), []string{"reason"}),
+		consumers:    with.NewGaugeVec(gauge("consumers", "Consumers by state. A late one is also live, and may be replaying."), []string{"state"}),
+		source:       with.NewGaugeVec(gauge("feed_source", "1 for where the live feed comes from; all 0 while nobody reads it."), []string{"source"}),
+		children:     with.NewGauge(gauge("children", "Edges that follow this one.")),
+		behind:       with.NewGauge(gauge("feed_lag_seconds", "How long the edge has lacked an event that it knows of.")),
+		delay:        with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
+		ring:         with.NewGauge(gauge("ring_bytes", "Size of the newest events in memory. It grows while consumers are behind.")),
+		cached:       with.NewGauge(gauge("history_cache_bytes", "Size of the history cache.")),
+		rate:         with.NewGauge(gauge("history_budget_bytes_per_second", "How fast history may be read.")),
+	}
+}
+
+func (m *metrics) observe(all census, children int, status feed.Status, cached int64, allowed float64) {
+	for state, count := range map[string]int{"live": all.live, "late": all.late, "replaying": all.laggards, "stalled": all.stalled} {
+		m.consumers.WithLabelValues(state).Set(float64(count))
+	}
+	var stores, parent float64
+	if status.Source != tree.Stores {
+		parent = 1
+	} else if status.Running {
+		stores = 1
+	}
+	if allowed == math.MaxFloat64 {
+		allowed = math.Inf(1)
+	}
+	m.source.WithLabelValues("stores").Set(stores)
+	m.source.WithLabelValues("parent").Set(parent)
+	m.children.Set(float64(children))
+	m.behind.Set(status.Behind.Seconds())
+	m.delay.Set(all.delay().Seconds())
+	m.ring.Set(float64(status.Span.Size))
+	m.cached.Set(float64(cached))
+	m.rate.Set(allowed)
+}

@@ -1,0 +1,79 @@
+// Package tree decides where each edge gets the live feed. It does no I/O and
+// reads no clock.
+package tree
+
+import (
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// Roots is how many edges assemble the feed from the stores.
+	Roots = 3
+	// FanOut is small because each child costs its parent's link a whole feed.
+	FanOut = 3
+)
+
+// mayAssemble is the largest share of the feed that an edge may take from the
+// stores, by depth. So at most 39 edges assemble, and 14.25 feeds between them.
+var mayAssemble = [...]float64{1, 1.0 / 2, 1.0 / 4}
+
+// Source is an edge's cluster address, or Stores.
+type Source string
+
+// Stores, as a source, means that the edge assembles the feed itself.
+const Stores Source = ""
+
+// Place is an edge's position in the tree.
+type Place struct {
+	Depth   int      // 0 for an edge that assembles
+	Sources []Source // best first; never empty
+	// Peer is, for a root, the next root. It is no source, so it makes no cycle.
+	Peer Source
+}
+
+// PlaceOf lays the edges out level by level, in the order of their ids. Every
+// source has a lower id than its follower, so edges whose views differ still
+// form no cycle.
+//
+// Share is the part of the feed that the edge's readers need. An edge near the
+// top that needs little assembles it itself, or the roots' links would have to
+// carry all the shards of those below them.
+func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
+	var before, after []Source
+	for _, n := range view.Nodes {
+		if n.ID < self && n.Takes(model.Edge) {
+			before = append(before, Source(n.Addr))
+		} else if n.ID > self && n.Takes(model.Edge) && len(before)+len(after) < Roots-1 {
+			after = append(after, Source(n.Addr))
+		}
+	}
+	var above []Source // the level above ours
+	depth, rest := 0, before
+	for width := Roots; len(rest) >= width; width *= FanOut {
+		depth, above, rest = depth+1, rest[:width], rest[width:]
+	}
+	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
+		place := Place{Sources: []Source{Stores}}
+		if peers := append(after, before...); depth == 0 && len(peers) > 0 {
+			place.Peer = peers[0]
+		}
+		return place
+	}
+	// Neighbours in a level descend from different roots, so a root's trouble
+	// never reaches all three choices. Siblings scatter when their parent fails.
+	parent, sibling := len(rest)%len(above), len(rest)/len(above)
+	sources := []Source{above[parent]}
+	for step := 1; step < Roots; step++ {
+		sources = append(sources, above[(parent+step+Roots*sibling)%len(above)])
+	}
+	if depth == 1 {
+		if sibling%2 == 1 {
+			slices.Reverse(sources[1:])
+		}
+		// Deeper edges never turn to the stores: trouble there would bring them all.
+		sources = append(sources, Stores)
+	}
+	return Place{Depth: depth, Sources: sources}
+}

@@ -1,0 +1,108 @@
+package ingest
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// host is what a reader shares with the rest of the session. It is a triage.Reader.
+type host struct {
+	session *session
+	name    string
+	added   time.Time
+	source  *triage.Source
+	stop    context.CancelFunc
+	status  status
+
+	limiter  atomic.Pointer[rate.Limiter] // nil if there is no limit
+	inFlight atomic.Int64                 // bytes
+	paused   atomic.Bool
+	room     chan struct{} // signalled when inFlight or paused may let the reader on
+
+	crawls  uint32 // owned by followAssignments
+	crawled chan struct{}
+
+	reported model.HostReport // owned by reportHosts
+}
+
+func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
+	h := &host{
+		session: s, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
+		room: make(chan struct{}, 1), crawled: make(chan struct{}, 1),
+	}
+	h.source = s.loop.core.NewSource(assigned, h)
+	h.status.read, h.status.settled = assigned.Position, assigned.Position
+	h.status.report = model.HostReport{Host: assigned.ID, Since: time.Now()}
+	h.update(assigned)
+	return h
+}
+
+func (h *host) update(assigned model.Host) {
+	switch limit, old := rate.Limit(assigned.Rate()), h.limiter.Load(); {
+	case limit <= 0:
+		h.limiter.Store(nil)
+	case old == nil || old.Limit() != limit:
+		h.limiter.Store(rate.NewLimiter(limit, int(min(max(limit, 1), 1e9))))
+	}
+	if assigned.Crawls != h.crawls {
+		h.crawls = assigned.Crawls
+		wait.Signal(h.crawled)
+	}
+}
+
+// awaitRoom returns when the host's limits allow another frame to be read.
+func (h *host) awaitRoom(ctx context.Context) error {
+	if limiter := h.limiter.Load(); limiter != nil && !limiter.Allow() {
+		h.status.holdBack()
+		if err := limiter.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	for h.paused.Load() || h.inFlight.Load() >= hostWindow {
+		h.status.holdBack()
+		select {
+		case <-h.room:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// pay takes an item's cost from the budgets. Release gives it back.
+func (h *host) pay(ctx context.Context, it *triage.Item) error {
+	err := h.session.budget.of(it.Late).Acquire(ctx, int64(it.Cost))
+	if err == nil {
+		h.inFlight.Add(int64(it.Cost))
+	}
+	return err
+}
+
+func (h *host) Release(cost int, late bool) {
+	h.session.budget.of(late).Release(int64(cost))
+	if left := h.inFlight.Add(-int64(cost)); left < hostWindow && left+int64(cost) >= hostWindow {
+		wait.Signal(h.room)
+	}
+}
+
+func (h *host) Recycle(frame *[]byte) { recycle(frame) }
+
+func (h *host) Pause(paused bool) {
+	h.paused.Store(paused)
+	wait.Signal(h.room)
+}
+
+func (h *host) Settled(position model.StreamPosition) { h.status.settle(position) }
+
+func (h *host) Refused(did, label, reason string) {
+	h.session.metrics.refusals.WithLabelValues(label).Inc()
+	h.status.refuse(model.Refusal{At: time.Now(), DID: did, Reason: reason})
+	h.session.hostLog.refusal(h.name, did, reason)
+}

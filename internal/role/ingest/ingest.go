@@ -1,0 +1,114 @@
+// Package ingest reads the hosts assigned to a node, verifies their events,
+// makes them durable, and asks the sequencer to order them. It keeps nothing
+// that must last, and leaves every check that needs history to the sequencer.
+//
+// Events flow one way:
+//
+//	readers -> loop <-> verifiers
+//	            |
+//	          packer -> stores -> submitter -> sequencer
+//
+// Each host has one reader goroutine. The loop owns a triage.Core, which makes
+// the decisions. A reader pays for each event out of bounded budgets and is paid
+// back with its receipt, so any stall downstream ends in sockets that are not read.
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// retryPause follows a failed call to the sequencer.
+const retryPause = 25 * time.Millisecond
+
+// Config is what the role needs. Watcher and Metrics may be nil.
+type Config struct {
+	Self     model.NodeID
+	Net      *rpc.Network
+	Control  *control.Client
+	Outbound *outbound.Client
+	Verifier *verify.Verifier
+	// ExtentAge is the longest that one extent is written to.
+	ExtentAge time.Duration
+	// DialDirectory and Greet probe the links to the outside and to another node.
+	DialDirectory func(context.Context) error
+	Greet         func(ctx context.Context, addr string) error
+	Watcher       Watcher
+	Log           *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Watcher hears of each assigned host whenever it changes. It must not block.
+type Watcher interface {
+	Watch(host model.Host)
+	Forget(model.HostID)
+}
+
+type nobody struct{}
+
+func (nobody) Watch(model.Host)    {}
+func (nobody) Forget(model.HostID) {}
+
+// Ingest is the role. It is safe for concurrent use.
+type Ingest struct {
+	config   Config
+	metrics  *metrics
+	hostLog  *hostLog
+	current  atomic.Pointer[session]
+	lifeline lifeline
+}
+
+// New returns the role, not yet running.
+func New(config Config) *Ingest {
+	if config.Watcher == nil {
+		config.Watcher = nobody{}
+	}
+	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log)}
+}
+
+// Run works, one session after another, until ctx ends. It then returns nil.
+func (in *Ingest) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { in.watchLifeline(ctx) })
+	for {
+		id, err := control.Call(ctx, in.config.Control, control.BeginSession, &in.config.Self)
+		if err == nil {
+			s := newSession(in, *id)
+			in.current.Store(s)
+			err = s.run(ctx)
+			in.current.Store(nil)
+			in.lifeline.storing.Store(0)
+			if ctx.Err() == nil {
+				in.config.Log.Warn("ingest is starting again", "cause", err)
+			}
+		} else {
+			in.config.Log.Debug("ingest cannot begin yet", "error", err)
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return nil
+		}
+	}
+}
+
+// Progress tells how far a host's stream has come, if this node reads it.
+func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
+	if s := in.current.Load(); s != nil {
+		if h := s.hosts.get(id); h != nil {
+			return h.status.progress(), true
+		}
+	}
+	return model.StreamProgress{}, false
+}

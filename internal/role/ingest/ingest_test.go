@@ -1,0 +1,257 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/test/atptest"
+)
+
+// requireChain checks that claims are one account's whole chain, each commit once.
+func requireChain(t *testing.T, claims []model.Claim, a *atptest.Account) {
+	t.Helper()
+	var head model.Head
+	for _, claim := range claims {
+		if claim.DID == a.DID {
+			require.Equal(t, model.ClaimCommit, claim.Kind, claim.Reason)
+			require.Equal(t, head.Rev, claim.Since)
+			require.Equal(t, head.Root, claim.PrevData)
+			require.Equal(t, a.Key, claim.Key)
+			head = claim.Head
+		}
+	}
+	require.Equal(t, a.Head.Commit, head.Commit)
+}
+
+func TestEveryKindOfEventIsStoredAndClaimed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	a := p.account("alice")
+	p.emit(func(seq int64) []byte { return a.IdentityFrame(seq, "alice.example") })
+	p.emit(a.Commit(atptest.Write{Path: "a.b.c/big", Record: atptest.Record(strings.Repeat("x", 500_000))}).Frame)
+	p.emit(a.SyncFrame)
+	p.emit(func(seq int64) []byte { return a.AccountFrame(seq, false, "deactivated") })
+	p.assign()
+
+	claims := p.awaitCursor(0, 4)
+	require.Len(t, claims, 4)
+	for i, kind := range []model.ClaimKind{model.ClaimIdentity, model.ClaimCommit, model.ClaimSync, model.ClaimAccount} {
+		require.Equal(t, kind, claims[i].Kind, claims[i].Reason)
+		require.EqualValues(t, i+1, claims[i].HostSeq)
+		require.EqualValues(t, 1, claims[i].Assignment)
+	}
+	require.Equal(t, a.Head.Commit, claims[2].Head.Commit)
+	require.Equal(t, model.Status{Inactive: true, Reason: "deactivated"}, claims[3].Status)
+	require.WithinDuration(t, time.Now(), time.UnixMicro(claims[3].Time), time.Minute)
+
+	c.await("repair sees an idle, settled stream", func() bool {
+		progress, ok := c.ingest.Progress(p.id)
+		return ok && progress.Connected && progress.Read == 4 && progress.Settled == 4 && !progress.IdleSince.IsZero() && c.watched[p.id]
+	})
+	p.change(func(h *model.Host) { h.Node = 0 })
+	c.await("the host is forgotten", func() bool {
+		_, ok := c.ingest.Progress(p.id)
+		return !ok && !c.watched[p.id]
+	})
+}
+
+func TestChainsSurviveLostReceiptsAndConnections(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.locked(func() { c.loseReceipt = func(b *model.Batch) bool { return b.Number%3 == 0 } })
+	hosts, accounts := []*pds{c.newPDS(), c.newPDS()}, []*atptest.Account{}
+	for i := range 6 {
+		accounts = append(accounts, hosts[i%2].account(fmt.Sprint(i)))
+	}
+	hosts[0].assign()
+	hosts[1].assign()
+	for i := range 600 {
+		hosts[i%2].post(accounts[i%6], 1)
+		if i%100 == 50 {
+			hosts[0].awaitCursor(0, int64(i/2+1))
+			hosts[0].hangUp()
+		}
+	}
+	for i, a := range accounts {
+		requireChain(t, hosts[i%2].awaitCursor(0, 300), a)
+	}
+}
+
+func TestNewSessionOrAssignmentResumesAtTheCommittedCursor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	a := p.account("alice")
+	p.assign()
+	p.post(a, 5)
+	p.awaitCursor(0, 5)
+
+	c.locked(func() { c.session++ })
+	p.post(a, 5)
+	p.awaitCursor(0, 10)
+
+	p.assign()
+	c.await("the host is dialled again", func() bool { return len(p.dials()) == 3 })
+	p.post(a, 5)
+	claims := p.awaitCursor(0, 15)
+	requireChain(t, claims, a)
+	require.EqualValues(t, 2, claims[14].Assignment)
+	require.Equal(t, []int{0, 4, 9}, p.dials())
+}
+
+func TestBadEventsAreRefusedWithTheirReason(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	a := p.account("alice")
+	p.post(a, 1)
+	forger, early, bloated := a.Fork(), a.Fork(), a.Fork()
+	forger.RotateKey()
+	early.Now = func() time.Time { return time.Now().Add(10 * time.Minute) }
+	p.post(forger, 1)
+	p.emit(bloated.Commit(bloated.NewPosts(event.MaxOps + 1)...).Frame)
+	p.post(early, 1)
+	p.post(a, 1)
+	p.assign()
+
+	claims := p.awaitCursor(0, 5)
+	for i, reason := range []string{"bad signature", "too large", "future"} {
+		require.Equal(t, model.ClaimRefusal, claims[i+1].Kind)
+		require.Contains(t, claims[i+1].Reason, reason)
+	}
+	requireChain(t, []model.Claim{claims[0], claims[4]}, a)
+	c.await("the refusal is reported", func() bool {
+		report := c.reports[p.id]
+		return report.Connected && report.LastRefusal.DID == a.DID && strings.Contains(report.LastRefusal.Reason, "future")
+	})
+	require.Len(t, p.dials(), 1)
+}
+
+func TestPoisonFrameIsSteppedOverInANewEpoch(t *testing.T) {
+	for name, poison := range map[string][]byte{"broken": {0xff}, "oversized": make([]byte, outbound.MaxMessage+1)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newCluster(t).newPDS()
+			a := p.account("alice")
+			p.post(a, 2)
+			p.emit(func(int64) []byte { return poison })
+			p.post(a, 1)
+			p.assign()
+			requireChain(t, p.awaitCursor(1, 4), a)
+			require.Equal(t, []int{0, 1, 1, 1}, p.dials())
+		})
+	}
+}
+
+func TestResetStreamIsReadFromItsStart(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).newPDS()
+	p.post(p.account("alice"), 3)
+	p.assign()
+	p.awaitCursor(0, 3)
+
+	p.mu.Lock()
+	stale := p.conns
+	p.frames, p.conns = nil, nil
+	p.mu.Unlock()
+	b := p.account("bob")
+	p.post(b, 5)
+	stale[0].Close()
+	claims := p.awaitCursor(1, 5)
+	requireChain(t, claims, b)
+	require.EqualValues(t, 1, claims[3].Epoch)
+}
+
+func TestLimitDelaysAndDropsNothing(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).newPDS()
+	a := p.account("alice")
+	p.post(a, 30)
+	p.change(func(h *model.Host) { h.Limits.EventsPerSecond = 20 })
+	began := time.Now()
+	p.assign()
+	requireChain(t, p.awaitCursor(0, 30), a)
+	require.GreaterOrEqual(t, time.Since(began), 450*time.Millisecond)
+}
+
+func TestBacklogWaitsForCreditAndLiveEventsDoNot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.locked(func() { c.backlogRate = 1 })
+	c.await("the limit is known", func() bool {
+		s := c.ingest.current.Load()
+		return s != nil && s.backlog.limited.Load()
+	})
+	require.True(t, newBacklog(c.ingest.config.Control).limited.Load(), "a new session is limited before its first tick")
+	behind, live := c.newPDS(), c.newPDS()
+	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
+	a.Now = func() time.Time { return sent }
+	for range 200 {
+		sent = sent.Add(time.Hour)
+		behind.post(a, 1)
+	}
+	live.post(live.account("bob"), 200)
+	behind.assign()
+	live.assign()
+	live.awaitCursor(0, 200)
+	c.await("the host is reported as behind", func() bool { return c.reports[behind.id].Behind })
+	progress, _ := c.ingest.Progress(behind.id)
+	require.Less(t, progress.Read, int64(100))
+	c.await("the node says that it uses its credit", c.ingest.CreditUsed)
+
+	c.locked(func() { c.backlogRate = 0 })
+	requireChain(t, behind.awaitCursor(0, 200), a)
+	c.locked(func() { c.backlogRate = 1000 })
+	c.await("unused credit is not asked for", func() bool { return c.ingest.current.Load().backlog.limited.Load() && !c.ingest.CreditUsed() })
+}
+
+func TestWhatAnEarlierReaderClaimedNeedsNoCredit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.locked(func() { c.backlogRate = 0.001 })
+	c.await("the limit is known", func() bool {
+		s := c.ingest.current.Load()
+		return s != nil && s.backlog.limited.Load()
+	})
+	moved := c.newPDS()
+	a, sent := moved.account("alice"), time.Now().Add(-1000*time.Hour)
+	a.Now = func() time.Time { return sent }
+	for range 400 {
+		sent = sent.Add(time.Hour)
+		moved.post(a, 1)
+	}
+	moved.change(func(h *model.Host) { h.Claimed.Cursor = 300 })
+	moved.assign()
+	c.await("the claimed events are read", func() bool {
+		progress, _ := c.ingest.Progress(moved.id)
+		return progress.Read >= 300
+	})
+	progress, _ := c.ingest.Progress(moved.id)
+	require.Less(t, progress.Read, int64(400))
+}
+
+func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS() // it never answers a ping
+	p.assign()
+	c.await("the reader is on the socket", func() bool {
+		progress, _ := c.ingest.Progress(p.id)
+		return !progress.IdleSince.IsZero()
+	})
+	status, now := &c.ingest.current.Load().hosts.get(p.id).status, time.Now()
+	require.Nil(t, status.probe(now))
+	require.NotNil(t, status.probe(now.Add(time.Minute)), "silence calls for a ping")
+	require.Nil(t, status.probe(now.Add(time.Minute+2*pongTimeout)))
+	c.await("the host is dialled again", func() bool {
+		return len(p.dials()) == 2 && c.reports[p.id].Problem == errSilent.Error()
+	})
+}

@@ -1,0 +1,253 @@
+package ingest
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// Each verifier has one group in hand and one waiting. The rest stay in the
+	// core, where hosts take turns.
+	groupsPerVerifier = 2
+	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
+	maxQueries     = 8
+	largeQuery     = 64
+	maxLookups     = 1024
+	arrivalsBuffer = 4096
+	// enoughArrivals are worth a verifier's waking, however soon they come.
+	enoughArrivals = 16
+	// batchesBuffer is the room between the stages that a batch passes.
+	batchesBuffer = 256
+)
+
+// loop is the one goroutine that touches the core. Whatever has piled up while
+// it was busy is dealt with in one turn, so its cost per event falls with load.
+type loop struct {
+	*Ingest
+	core      *triage.Core
+	verifiers int
+
+	arrivals         chan *triage.Item
+	checks, verified chan []*triage.Item
+	news             chan func(now time.Time) // anything rarer, to be run by the loop
+	batches          chan *triage.Batch
+	idleLookers      chan *triage.Lookup
+
+	started time.Time // when verifiers were last given work
+	resting bool
+	rest    *time.Timer
+
+	groups, queries, lookups int // in flight
+	helpers                  sync.WaitGroup
+}
+
+func newLoop(in *Ingest, verifiers int) *loop {
+	return &loop{
+		Ingest: in, core: triage.NewCore(time.Now()), verifiers: verifiers, rest: time.NewTimer(0),
+		arrivals: make(chan *triage.Item, arrivalsBuffer),
+		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
+		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
+		news:     make(chan func(time.Time), maxLookups),
+		batches:  make(chan *triage.Batch, batchesBuffer),
+
+		idleLookers: make(chan *triage.Lookup),
+	}
+}
+
+func (l *loop) run(ctx context.Context) error {
+	defer l.helpers.Wait()
+	defer close(l.checks)
+	for range l.verifiers {
+		l.helpers.Go(l.verify)
+	}
+	ticker := time.NewTicker(triage.TickInterval)
+	defer ticker.Stop()
+	batchDue := time.NewTimer(0)
+	defer batchDue.Stop()
+	defer l.rest.Stop()
+	for armed := true; ; {
+		select {
+		case it := <-l.listening():
+			l.arrive(it, time.Now())
+		case <-l.rest.C:
+			l.resting = false
+		case group := <-l.verified:
+			l.takeVerified(group, time.Now())
+		case apply := <-l.news:
+			apply(time.Now())
+		case <-ticker.C:
+			l.core.Tick(time.Now())
+			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
+			l.metrics.waiting.Set(float64(l.core.Waiting()))
+		case <-batchDue.C:
+			armed = false
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		l.drain()
+		now := time.Now()
+		if l.resting = l.resting && len(l.arrivals) < enoughArrivals; !l.resting {
+			l.takeArrivals(now)
+			l.startChecks(now)
+		}
+		l.startQuestions(ctx, now)
+		if wait := l.startBatches(now); wait > 0 && !armed {
+			armed = true
+			batchDue.Reset(wait)
+		}
+	}
+}
+
+// listening returns the arrivals, unless they are to pile up for now.
+func (l *loop) listening() <-chan *triage.Item {
+	if l.resting {
+		return nil
+	}
+	return l.arrivals
+}
+
+// arrive takes an event that woke the loop. If it comes hard upon others, the loop
+// rests: waking a thread for each event costs more than verifying it.
+func (l *loop) arrive(it *triage.Item, now time.Time) {
+	l.core.Arrive(it, now)
+	if wait := l.started.Add(l.core.BatchGap() / 4).Sub(now); wait > 0 && l.groups < l.verifiers {
+		l.resting = true
+		l.rest.Reset(wait)
+	}
+}
+
+func (l *loop) takeArrivals(now time.Time) {
+	for range len(l.arrivals) {
+		l.core.Arrive(<-l.arrivals, now)
+	}
+}
+
+func (l *loop) drain() {
+	verified, news := len(l.verified), len(l.news)
+	now := time.Now()
+	for range verified {
+		l.takeVerified(<-l.verified, now)
+	}
+	for range news {
+		(<-l.news)(now)
+	}
+}
+
+func (l *loop) takeVerified(group []*triage.Item, now time.Time) {
+	l.groups--
+	for _, it := range group {
+		l.core.Verified(it, now)
+	}
+}
+
+func (l *loop) startChecks(now time.Time) {
+	for ; l.groups < cap(l.checks); l.groups++ {
+		group := l.core.NextChecks(cap(l.checks), now)
+		if group == nil {
+			return
+		}
+		l.checks <- group
+		l.started = now
+	}
+}
+
+func (l *loop) verify() {
+	for group := range l.checks {
+		triage.Verify(group, l.config.Verifier.Events, time.Now())
+		l.verified <- group
+		if len(l.checks) > 0 {
+			// There is a verifier for each core. Unless they give way, everything
+			// else in the process waits 10 ms for each of its turns.
+			runtime.Gosched()
+		}
+	}
+}
+
+func (l *loop) startQuestions(ctx context.Context, now time.Time) {
+	for ; l.queries < maxQueries && (l.queries == 0 || l.core.Unasked() >= largeQuery); l.queries++ {
+		query, rest := l.core.NextQuery(now), l.core.BatchGap()/4
+		if query == nil {
+			break
+		}
+		l.helpers.Go(func() {
+			l.query(ctx, query)
+			wait.Sleep(ctx, time.Until(now.Add(rest)))
+			wait.Send(ctx, l.news, func(time.Time) { l.queries-- })
+		})
+	}
+	for ; l.lookups < maxLookups; l.lookups++ {
+		lookup := l.core.NextLookup(now)
+		if lookup == nil {
+			break
+		}
+		select {
+		case l.idleLookers <- lookup:
+		default:
+			l.helpers.Go(func() { l.keepLookingUp(ctx, lookup) })
+		}
+	}
+}
+
+// keepLookingUp stays for further lookups, which then need not grow a new stack.
+func (l *loop) keepLookingUp(ctx context.Context, lookup *triage.Lookup) {
+	for {
+		l.lookUp(ctx, lookup)
+		select {
+		case lookup = <-l.idleLookers:
+		case <-time.After(time.Second):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *loop) query(ctx context.Context, query *triage.Query) {
+	for {
+		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
+		if err == nil {
+			wait.Send(ctx, l.news, func(now time.Time) { l.core.Stored(query, *answer, now) })
+			return
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
+	var id model.Identity
+	outcome := "unanswered"
+	answer, err := control.Call(ctx, l.config.Control, control.Lookup, &lookup.DID)
+	if err == nil {
+		id, outcome = *answer, "answered"
+	}
+	l.metrics.lookups.WithLabelValues(outcome).Inc()
+	wait.Send(ctx, l.news, func(now time.Time) {
+		l.lookups--
+		l.core.LookedUp(lookup, id, err, now)
+	})
+}
+
+// startBatches returns how soon another batch is due, or 0 if none is.
+func (l *loop) startBatches(now time.Time) time.Duration {
+	for len(l.batches) < cap(l.batches) {
+		batch, wait := l.core.NextBatch(now)
+		if batch == nil {
+			return wait
+		}
+		l.batches <- batch
+	}
+	return 0
+}
+
+func (l *loop) drop(ctx context.Context, source *triage.Source) {
+	wait.Send(ctx, l.news, func(time.Time) { l.core.Drop(source) })
+}

@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+)
+
+// status is what others may know of a reader. It is safe for concurrent use.
+type status struct {
+	mu            sync.Mutex
+	report        model.HostReport
+	read, settled model.StreamPosition
+
+	conn     *outbound.Stream
+	activity activity
+	since    time.Time // when the activity began
+	pinged   time.Time
+	cut      error // why the watchdog closed conn
+	heldBack bool  // at some moment since the last report
+}
+
+type activity uint8
+
+const (
+	working   activity = iota // not on the socket
+	heldBack                  // by a limit or a full buffer
+	listening                 // for the next frame
+	receiving                 // the rest of a frame
+)
+
+func (s *status) connect(conn *outbound.Stream, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn, s.cut, s.pinged = conn, nil, time.Time{}
+	s.report.Connected, s.report.Since, s.report.NextDial = true, now, time.Time{}
+}
+
+// disconnect returns the true cause of an error from the connection.
+func (s *status) disconnect(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn, s.activity = nil, working
+	s.report.Connected, s.report.Since, s.report.Behind = false, time.Now(), false
+	if s.cut != nil {
+		return s.cut
+	}
+	return err
+}
+
+// fail reports whether the problem is a new one.
+func (s *status) fail(problem string, nextDial time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed := problem != s.report.Problem
+	s.report.Problem, s.report.NextDial = problem, nextDial
+	return changed
+}
+
+func (s *status) postpone(nextDial time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.NextDial = nextDial
+}
+
+func (s *status) begin(next activity, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity, s.since = next, now
+}
+
+func (s *status) holdBack() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity, s.heldBack = heldBack, true
+}
+
+// frame records that a whole message has been read.
+func (s *status) frame(position model.StreamPosition, isEvent, late bool, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read, s.activity = position, working
+	if isEvent {
+		s.report.LastEvent, s.report.Behind = now, late
+	}
+}
+
+func (s *status) settle(position model.StreamPosition) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settled = position
+}
+
+func (s *status) refuse(refusal model.Refusal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.LastRefusal = refusal
+}
+
+func (s *status) progress() model.StreamProgress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	progress := model.StreamProgress{Epoch: s.read.Epoch, Read: s.read.Cursor, Settled: s.settled.Cursor, Connected: s.report.Connected}
+	if s.settled.Epoch != s.read.Epoch {
+		progress.Settled = model.Live // below any cursor: the earlier epoch is not done
+	}
+	if s.activity == listening {
+		progress.IdleSince = s.since
+	}
+	return progress
+}
+
+// nextReport returns the report for the time since the last one.
+func (s *status) nextReport(now time.Time) model.HostReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Paused, s.heldBack = s.heldBack || s.activity == heldBack, false
+	if s.activity == listening && now.Sub(s.since) > reportInterval {
+		s.report.Behind = false
+	}
+	return s.report
+}
+
+const (
+	// A host that was sending is pinged sooner than a quiet one, of which there are many.
+	activeSilence = 3 * time.Second
+	quietSilence  = 15 * time.Second
+	pongTimeout   = 8 * time.Second
+	frameTimeout  = 2 * time.Minute
+)
+
+var (
+	errSilent   = errors.New("the host did not answer a ping")
+	errTrickled = errors.New("the host took over two minutes to send one frame")
+)
+
+// probe closes a connection that is dead, and returns one that needs a ping.
+// Silence counts only while the reader is on the socket.
+func (s *status) probe(now time.Time) *outbound.Stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.activity != listening && s.activity != receiving {
+		return nil
+	}
+	heard := s.conn.LastHeard()
+	if s.since.After(heard) {
+		heard = s.since
+	}
+	allowed := activeSilence
+	if s.pinged.After(s.report.LastEvent) || s.report.LastEvent.IsZero() {
+		allowed = quietSilence + time.Duration(s.report.Host%5)*time.Second // spread out the hosts dialled together
+	}
+	switch unanswered := s.pinged.After(heard); {
+	case s.activity == receiving && now.Sub(s.since) > frameTimeout:
+		s.cut = errTrickled
+	case unanswered && now.Sub(s.pinged) > pongTimeout:
+		s.cut = errSilent
+	case !unanswered && now.Sub(heard) > allowed:
+		s.pinged = now
+		return s.conn
+	}
+	if s.cut != nil {
+		s.conn.Close()
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package stream
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	firstWait = 40 * time.Millisecond
+	// usefulWait is the longest wait after a connection that brought events.
+	usefulWait  = 300 * time.Millisecond
+	longestWait = 45 * time.Second
+	// steadyAfter is how long a connection lasts before earlier failures are forgotten.
+	steadyAfter = 10 * time.Second
+	// deadAfter is the wait that a host reaches after about 30 s of failures.
+	deadAfter = 10 * time.Second
+	// importedFor is how long after its import a host's first dial is in no hurry.
+	importedFor = time.Minute
+)
+
+// Standing is how likely a host is to answer its next dial.
+type Standing int
+
+const (
+	Trusted  Standing = iota // it has not failed, or has only just
+	Imported                 // it comes from a list, and has yet to be dialled
+	Failing                  // it worked a moment ago
+	Lapsed                   // it worked once
+	Dead                     // it has never worked
+	Standings
+)
+
+// Backoff spaces the attempts to reach a host. The zero value is ready to use.
+type Backoff struct {
+	wait     time.Duration
+	imported bool
+	// A host works when it gives events or holds a connection.
+	workedEver, workedLately bool
+}
+
+// NewBackoff starts from what the sequencer knows of a host.
+func NewBackoff(h model.Host, now time.Time) Backoff {
+	return Backoff{
+		imported:   h.Position.Cursor == model.Live && now.Sub(h.Added) < importedFor,
+		workedEver: h.Position.Cursor > 0 || h.Load > 0, workedLately: h.Load > 0,
+	}
+}
+
+// Forgive makes the next dial a trusted one.
+func (b *Backoff) Forgive() { b.wait, b.imported = 0, false }
+
+// Attempt is how one connection went.
+type Attempt struct {
+	Lasted     time.Duration // 0 if it never opened
+	Advanced   bool          // the cursor rose
+	RetryAfter time.Duration // what the host asked for
+}
+
+// Next returns the wait before the next attempt. Jitter is a random number in [0, 1).
+func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
+	b.wait = min(max(b.wait*3/2, firstWait), longestWait)
+	if last.Advanced || last.Lasted >= steadyAfter {
+		b.workedEver, b.workedLately = true, true
+	}
+	switch {
+	case last.Lasted >= steadyAfter:
+		b.wait = firstWait
+	case last.Advanced:
+		b.wait = min(b.wait, usefulWait)
+	}
+	return max(last.RetryAfter, time.Duration(float64(b.wait)*(0.75+jitter/2)))
+}
+
+// Standing judges the host by its attempts so far.
+func (b *Backoff) Standing() Standing {
+	switch {
+	case b.wait == 0 && b.imported:
+		return Imported
+	case b.wait == 0, b.workedLately && b.wait <= usefulWait:
+		return Trusted
+	case b.workedLately && b.wait <= deadAfter:
+		return Failing
+	case b.workedEver:
+		return Lapsed
+	}
+	return Dead
+}

@@ -1,0 +1,179 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+var start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// old is an event from before tracking began, and fresh another one from after.
+func old(seq int64) *event.Event {
+	return &event.Event{Kind: event.Commit, Seq: seq, DID: "did:plc:a", Rev: tid.TID(seq), Time: start.Add(-time.Hour)}
+}
+
+func fresh(seq int64) *event.Event {
+	return &event.Event{Kind: event.Commit, Seq: seq, DID: "did:plc:b", Rev: tid.TID(seq), Time: start.Add(time.Minute)}
+}
+
+var (
+	outdated = &event.Event{Kind: event.Info, Name: "OutdatedCursor"}
+	future   = &event.Event{Kind: event.Error, Name: "FutureCursor"}
+	tooSlow  = &event.Event{Kind: event.Error, Name: "ConsumerTooSlow"}
+)
+
+func TestTracker(t *testing.T) {
+	type (
+		dial  int64
+		wait  time.Duration
+		known time.Duration
+		junk  Action
+		frame struct {
+			ev   *event.Event
+			want Action
+		}
+	)
+	at10 := model.StreamPosition{Cursor: 10, Digest: digest(old(10))}
+	for name, c := range map[string]struct {
+		from   model.StreamPosition
+		steps  []any
+		epoch  uint32
+		cursor int64
+	}{
+		"resumes after the same event": {at10, []any{dial(9), frame{old(10), Skip}, frame{old(14), Take}, dial(13)}, 0, 14},
+		"host starts at the cursor":    {at10, []any{dial(9), frame{old(9), Skip}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
+		"cursor's event was erased":    {at10, []any{dial(9), frame{old(12), Take}}, 0, 12},
+		"no digest":                    {model.StreamPosition{Cursor: 10}, []any{dial(10), frame{fresh(10), Skip}}, 0, 10},
+		"another event at the cursor":  {at10, []any{dial(9), frame{fresh(10), Redial}, dial(0), frame{fresh(1), Take}}, 1, 1},
+		"future cursor":                {at10, []any{dial(9), frame{future, Redial}, dial(0), frame{future, Redial}}, 1, 0},
+		"too slow is no reset":         {at10, []any{dial(9), frame{tooSlow, Redial}, dial(9)}, 0, 10},
+		"quiet host's last event aged": {at10, []any{dial(9), frame{outdated, Redial}, dial(10), dial(10), frame{fresh(11), Take}, dial(10)}, 0, 11},
+		"events aged out": {at10, []any{
+			dial(9), frame{outdated, Redial}, dial(10), frame{outdated, Skip}, frame{outdated, Skip}, dial(0), frame{outdated, Skip}, frame{old(50), Take},
+		}, 1, 50},
+		"first read is never outdated": {model.StreamPosition{}, []any{dial(0), frame{outdated, Skip}, frame{old(50), Take}}, 0, 50},
+		"new host":                     {model.StreamPosition{}, []any{dial(0), known(time.Second), frame{outdated, Skip}}, 0, 0},
+		"first events aged out":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
+		"first events are kept":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
+		"live, after a break": {model.StreamPosition{Cursor: model.Live}, []any{
+			dial(model.Live), known(time.Second), dial(model.Live), known(time.Hour), frame{old(70), Take}, dial(69), known(time.Hour),
+		}, 1, 70},
+		"live":                    {model.StreamPosition{Cursor: model.Live}, []any{dial(model.Live), frame{old(70), Take}, dial(69)}, 0, 70},
+		"host ignores the cursor": {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
+		"reset without an error":  {at10, []any{dial(9), frame{fresh(3), Redial}, dial(0)}, 1, 0},
+		"replay in midstream":     {at10, []any{dial(9), frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
+		"seqs swapped":            {at10, []any{dial(9), frame{old(12), Take}, frame{fresh(11), Take}, wait(time.Hour), frame{fresh(13), Take}}, 0, 13},
+		"seqs fall for good": {at10, []any{
+			dial(9), frame{old(10), Skip}, frame{fresh(1), Take}, frame{fresh(2), Take}, wait(fallenFor), frame{fresh(3), Take}, frame{fresh(4), Take},
+		}, 1, 4},
+		"event without a seq": {at10, []any{dial(9), frame{fresh(0), Take}}, 0, 10},
+		"seq above 2^53":      {at10, []any{dial(9), frame{old(1<<60 + 1), Take}, dial(1 << 60)}, 0, 1<<60 + 1},
+		"poison frame": {at10, []any{
+			dial(9), junk(Redial), dial(9), junk(Redial), dial(9), frame{old(10), Skip}, junk(Redial),
+			dial(9), junk(Skip), junk(Skip), frame{old(13), Take}, junk(Redial),
+		}, 1, 13},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker, now := NewTracker(c.from, start), start
+			for i, step := range c.steps {
+				switch step := step.(type) {
+				case dial:
+					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
+				case known:
+					tracker.Opened(time.Duration(step))
+				case wait:
+					now = now.Add(time.Duration(step))
+				case junk:
+					require.EqualValues(t, step, tracker.Unreadable(), "step %d", i)
+				case frame:
+					require.Equal(t, step.want, tracker.Frame(step.ev, now), "step %d", i)
+				}
+			}
+			require.Equal(t, c.epoch, tracker.Position().Epoch)
+			require.Equal(t, c.cursor, tracker.Position().Cursor)
+		})
+	}
+}
+
+func TestBackoff(t *testing.T) {
+	var b Backoff
+	require.Less(t, b.Next(Attempt{}, 0.99), 100*time.Millisecond)
+	require.Equal(t, Dead, b.Standing(), "it has never worked")
+	b.Next(Attempt{Advanced: true}, 0)
+	b.Next(Attempt{}, 0)
+	require.Equal(t, Trusted, b.Standing())
+	for range 4 {
+		b.Next(Attempt{}, 0)
+	}
+	require.Equal(t, Failing, b.Standing())
+	for range 1000 {
+		require.Less(t, b.Next(Attempt{}, 0.99), time.Minute)
+	}
+	require.Equal(t, Lapsed, b.Standing())
+	require.Greater(t, b.Next(Attempt{Lasted: time.Second}, 0), 30*time.Second, "opening and closing is no recovery")
+	require.Less(t, b.Next(Attempt{}, 0), b.Next(Attempt{}, 0.9))
+	require.Equal(t, time.Hour, b.Next(Attempt{RetryAfter: time.Hour}, 0))
+	require.Equal(t, usefulWait, b.Next(Attempt{Advanced: true}, 0.5))
+	require.Equal(t, firstWait, b.Next(Attempt{Lasted: time.Minute}, 0.5))
+}
+
+func TestOnlyAnImportWaitsForItsFirstDial(t *testing.T) {
+	live, read := model.StreamPosition{Cursor: model.Live}, model.StreamPosition{Cursor: 7}
+	for name, c := range map[string]struct {
+		host         model.Host
+		first, later Standing
+	}{
+		"just imported":     {model.Host{Added: start, Position: live}, Imported, Dead},
+		"imported long ago": {model.Host{Added: start.Add(-time.Hour), Position: live}, Trusted, Dead},
+		"just added":        {model.Host{Added: start}, Trusted, Dead},
+		"quiet":             {model.Host{Position: read}, Trusted, Lapsed},
+		"busy":              {model.Host{Position: read, Load: 1}, Trusted, Trusted},
+	} {
+		b := NewBackoff(c.host, start)
+		require.Equal(t, c.first, b.Standing(), name)
+		b.Next(Attempt{}, 0)
+		require.Equal(t, c.later, b.Standing(), name)
+		b.Forgive()
+		require.Equal(t, Trusted, b.Standing(), name)
+	}
+}
+
+func TestLate(t *testing.T) {
+	hourAgo := start.Add(-time.Hour)
+	require.True(t, Late(hourAgo, start, 0))
+	require.False(t, Late(start.Add(-time.Second), start, 0))
+	require.False(t, Late(hourAgo, start, time.Second), "an empty socket shows a slow clock")
+	require.False(t, Late(time.Time{}, start, 0))
+}
+
+func TestWithoutCreditABacklogIsReadAtItsOwnPace(t *testing.T) {
+	var pace Pace
+	now, sent := start, start.Add(-time.Hour)
+	read := func() {
+		sent = sent.Add(100 * time.Millisecond)
+		now = now.Add(max(0, pace.Patience(now.Sub(sent))))
+	}
+	read()
+	lag := now.Sub(sent)
+	for range 100 {
+		read()
+		require.Equal(t, lag, now.Sub(sent))
+	}
+
+	sent = sent.Add(time.Minute)
+	pace.Credited(now.Sub(sent))
+	read()
+	require.Equal(t, lag-time.Minute, now.Sub(sent), "ground gained with credit is kept")
+
+	now = now.Add(time.Hour)
+	for range 100 {
+		read()
+	}
+	require.Equal(t, lag-time.Minute+time.Hour-maxSlip-100*time.Millisecond, now.Sub(sent), "ground lost in a stall needs credit")
+}

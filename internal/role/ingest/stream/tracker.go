@@ -1,0 +1,186 @@
+// Package stream decides how to read one host's stream: where to dial, what
+// each frame means for the cursor, and how long to wait. It does no I/O, reads
+// no clock, and knows nothing of accounts. No type is safe for concurrent use.
+package stream
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// poisonTries is how many connections an unreadable frame ends before it is stepped over.
+	poisonTries = 3
+	// fallenFor is how long new events may carry old seqs before those are the new numbering.
+	fallenFor = 10 * time.Second
+	// newFor is how long after a host is added it cannot have lost an event that we should have read.
+	newFor = 10 * time.Second
+)
+
+// Action is what to do with a frame.
+type Action uint8
+
+const (
+	// Take passes the event on.
+	Take Action = iota
+	// Skip ignores the frame.
+	Skip
+	// Redial ignores the frame and ends the connection.
+	Redial
+)
+
+// Tracker follows a host's position across connections. Any call but Dial may
+// change Position, whatever Action it returns.
+//
+// The epoch rises whenever events may have been missed, so that the host's list
+// of repositories is compared with ours.
+type Tracker struct {
+	position model.StreamPosition
+	// newest is the latest time on any event so far, or when tracking began. It
+	// tells a replay from a new event under an old seq.
+	newest time.Time
+	// expired is set once the event at the cursor has left the host's window.
+	expired bool
+	strikes int // unreadable frames since the cursor last moved
+
+	// The rest describes the present connection.
+	dialled int64
+	joined  bool // the stream is known to continue ours
+	fallen  time.Time
+	// unwatched: we have no event of the host's yet, and it is not new.
+	unwatched bool
+}
+
+// NewTracker starts from a committed position.
+func NewTracker(from model.StreamPosition, now time.Time) *Tracker {
+	return &Tracker{position: from, newest: now}
+}
+
+// Position is the position after the frames seen so far.
+func (t *Tracker) Position() model.StreamPosition { return t.position }
+
+// Dial begins a connection and returns its cursor. It asks for the last event
+// again, if it can, to see that the stream is still the same one.
+func (t *Tracker) Dial() int64 {
+	t.dialled, t.joined, t.fallen = t.position.Cursor, t.position.Cursor <= 0, time.Time{}
+	if !t.joined && t.position.Digest != 0 && !t.expired {
+		t.dialled--
+	}
+	return t.dialled
+}
+
+// Opened says that the connection is open, and how long ago the host was added.
+// With no event to resume from, only its list of repositories shows what it did meanwhile.
+func (t *Tracker) Opened(known time.Duration) {
+	t.unwatched = t.position.Cursor <= 0 && known > newFor
+	if t.unwatched && t.position.Cursor == model.Live {
+		t.position.Epoch++
+	}
+}
+
+// Frame takes the next well-framed message, valid or not.
+func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
+	switch {
+	case ev.Kind == event.Error:
+		if ev.Name == "FutureCursor" && !t.joined {
+			t.restart()
+		}
+		return Redial
+	case ev.Kind == event.Info:
+		if ev.Name == "OutdatedCursor" && (!t.joined || t.unwatched) {
+			return t.outdated()
+		}
+		return Skip
+	case ev.Seq <= 0:
+		return Take
+	case ev.Seq > t.position.Cursor:
+		// A gap is no fault, even over the cursor: deleting an account erases its events.
+		t.moveTo(ev)
+		return Take
+	case ev.Seq == t.position.Cursor:
+		return t.atCursor(ev, now)
+	}
+	return t.belowCursor(ev, now)
+}
+
+// Unreadable takes a message that is no frame. The first few end the connection.
+func (t *Tracker) Unreadable() Action {
+	if t.strikes++; t.strikes <= poisonTries {
+		return Redial
+	}
+	if t.strikes == poisonTries+1 {
+		t.position.Epoch++
+	}
+	return Skip
+}
+
+func (t *Tracker) outdated() Action {
+	if t.dialled < t.position.Cursor {
+		// Perhaps only the event that we already have is gone, as on any quiet host.
+		t.expired = true
+		return Redial
+	}
+	t.restart()
+	t.joined = true // the host goes on from its oldest event, as it would for cursor 0
+	return Skip
+}
+
+func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
+	switch {
+	case t.position.Digest == 0 || t.position.Digest == digest(ev):
+		t.joined = true
+		return Skip
+	case t.joined:
+		return t.belowCursor(ev, now)
+	}
+	t.restart()
+	return Redial
+}
+
+// belowCursor passes doubtful events on, since the sequencer knows a replay.
+func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
+	switch news := ev.Time.After(t.newest); {
+	case !t.joined && ev.Seq == t.dialled:
+		return Skip // some hosts start at the cursor, not after it
+	case !news:
+	case !t.joined:
+		t.newest = ev.Time
+		t.restart()
+		return Redial
+	case t.fallen.IsZero():
+		t.fallen = now
+	case now.Sub(t.fallen) >= fallenFor:
+		t.position.Epoch++
+		t.moveTo(ev)
+	}
+	return Take
+}
+
+func (t *Tracker) moveTo(ev *event.Event) {
+	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
+	t.joined, t.expired, t.strikes, t.fallen, t.unwatched = true, false, 0, time.Time{}, false
+	if ev.Time.After(t.newest) {
+		t.newest = ev.Time
+	}
+}
+
+func (t *Tracker) restart() {
+	t.position = model.StreamPosition{Epoch: t.position.Epoch + 1}
+	t.expired, t.strikes, t.unwatched = false, 0, false
+}
+
+// digest is stored with the cursor, so its definition never changes. It leaves
+// out what a host may write differently in a replay, such as the time.
+func digest(ev *event.Event) uint64 {
+	content := append(make([]byte, 0, 128), byte(ev.Kind))
+	content = binary.LittleEndian.AppendUint64(content, uint64(ev.Rev))
+	content = append(content, ev.Commit[:]...)
+	content = append(content, ev.DID...)
+	content = append(content, ev.Status...)
+	return max(1, xxhash.Sum64(content))
+}

@@ -1,0 +1,118 @@
+package triage
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// batchGap is the least time between batches that are not full. An event after
+	// a longer quiet goes at once, and a busy relay's events share their syncs.
+	// Each batch costs every voter, three stores and three edges some work, so the
+	// gap grows with the number of nodes that send them.
+	batchGap    = 4 * time.Millisecond
+	maxBatchGap = 20 * time.Millisecond
+	batchBytes  = 2 << 20
+	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
+	idleGap = 800 * time.Millisecond
+	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed.
+	maxUnconfirmed = 64
+)
+
+// Batch is a run of finished items, and the cursors that they complete.
+type Batch struct {
+	Number   uint64
+	Items    []*Item
+	Progress []model.HostProgress
+	sources  []*Source // of Progress
+}
+
+type batcher struct {
+	items []*Item
+	bytes int
+	moved []*Source
+
+	closed            fifo[*Batch]
+	closedAt          time.Time
+	gap               time.Duration
+	number, confirmed uint64
+}
+
+func (b *batcher) move(s *Source) {
+	if !s.moved {
+		s.moved = true
+		b.moved = append(b.moved, s)
+	}
+}
+
+func (b *batcher) add(it *Item, now time.Time) {
+	b.items = append(b.items, it)
+	if b.bytes += it.Cost; b.bytes >= batchBytes {
+		b.close(now)
+	}
+}
+
+func (b *batcher) close(now time.Time) {
+	b.number++
+	batch := &Batch{Number: b.number, Items: b.items}
+	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
+	for _, s := range b.moved {
+		if s.moved = false; !s.dropped {
+			batch.Progress = append(batch.Progress, model.HostProgress{Host: s.ID, Assignment: s.Assignment, Position: s.ledger.finished()})
+			batch.sources = append(batch.sources, s)
+		}
+	}
+	b.closed.push(batch)
+	b.items, b.moved = make([]*Item, 0, len(b.items)), make([]*Source, 0, len(b.moved))
+	b.bytes, b.closedAt = 0, now
+}
+
+// SetIngestNodes says how many nodes are sending batches.
+func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(n)*batchGap, maxBatchGap) }
+
+// BatchGap is the least time between batches that are not full.
+func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
+
+// NextBatch returns a batch to store and submit, whose receipt goes to Committed.
+// If it returns nil and a wait, it has one ready after that.
+func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
+	b := &c.batcher
+	if b.closed.len() == 0 {
+		gap, limit := c.BatchGap(), uint64(maxUnconfirmed)
+		empty := len(b.items) == 0 && len(b.moved) == 0
+		if empty {
+			gap, limit = idleGap, 1
+		}
+		wait := b.closedAt.Add(gap).Sub(now)
+		switch {
+		case b.number-b.confirmed >= limit || wait > 0 && empty:
+			return nil, 0 // a receipt or a tick will come
+		case wait > 0:
+			return nil, wait
+		}
+		b.close(now)
+	}
+	return b.closed.pop(), 0
+}
+
+// Committed takes the receipts of batches, in order.
+func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Receipt) {
+	c.batcher.confirmed = batch.Number
+	for _, refused := range receipt.Refused {
+		it, did := batch.Items[refused.Index], claims[refused.Index].DID
+		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey {
+			c.cache.evict(did)
+		}
+		// After a stale assignment the host's new node reads the event again.
+		if it.Err == nil && refused.Verdict != model.StaleAssignment {
+			it.Source.reader.Refused(did, string(refused.Verdict), "the sequencer's verdict was "+string(refused.Verdict))
+		}
+	}
+	for _, it := range batch.Items {
+		c.release(it)
+	}
+	for i, s := range batch.sources {
+		s.reader.Settled(batch.Progress[i].Position)
+	}
+}

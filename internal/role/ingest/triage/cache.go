@@ -1,0 +1,78 @@
+package triage
+
+import (
+	"hash/maphash"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// generationSize keeps each of the cache's two maps under about 30 MB.
+const generationSize = 400_000
+
+// identity is a model.Identity with no pointers. The zero value does not exist.
+type identity struct {
+	host uint64
+	key  sig.Key
+}
+
+// cache holds the identities used most recently, in maps that the collector
+// need not scan. It knows names only by a keyed hash. A collision would cost a
+// lookup or a refusal, never a wrong delivery: the sequencer checks host and key again.
+type cache struct {
+	seed       maphash.Seed
+	start      time.Time
+	limit      int
+	young, old map[uint64]cached
+}
+
+type cached struct {
+	host    uint64
+	expires uint32 // in seconds from start
+	key     sig.Key
+}
+
+func newCache(limit int, now time.Time) *cache {
+	return &cache{seed: maphash.MakeSeed(), start: now, limit: limit, young: map[uint64]cached{}}
+}
+
+func (c *cache) hash(name string) uint64 { return max(1, maphash.String(c.seed, name)) }
+
+func (c *cache) seconds(t time.Time) uint32 { return uint32(t.Sub(c.start) / time.Second) }
+
+func (c *cache) get(did string, now time.Time) (identity, bool) {
+	hash := c.hash(did)
+	entry, ok := c.young[hash]
+	if !ok {
+		if entry, ok = c.old[hash]; ok {
+			c.store(hash, entry)
+		}
+	}
+	return identity{entry.host, entry.key}, ok && c.seconds(now) < entry.expires
+}
+
+// put returns the compact form of id. It keeps only identities that exist, so
+// that made-up DIDs push nothing out.
+func (c *cache) put(did string, id model.Identity, until time.Time) identity {
+	if !id.Exists() {
+		c.evict(did)
+		return identity{}
+	}
+	entry := cached{c.hash(id.Host), c.seconds(until), id.Key}
+	c.store(c.hash(did), entry)
+	return identity{entry.host, entry.key}
+}
+
+func (c *cache) store(hash uint64, entry cached) {
+	if len(c.young) >= c.limit {
+		c.young, c.old = map[uint64]cached{}, c.young
+	}
+	c.young[hash] = entry
+}
+
+func (c *cache) evict(did string) {
+	hash := c.hash(did)
+	delete(c.young, hash)
+	delete(c.old, hash)
+}

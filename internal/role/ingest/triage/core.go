@@ -1,0 +1,95 @@
+package triage
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Core is the state of one ingest session.
+type Core struct {
+	cache  *cache
+	lines  map[lineKey]*line
+	serial uint64
+
+	checks  checkQueue
+	queries fifo[*line]   // lines that want their stored identity
+	looking fifo[*Source] // hosts that want a lookup and can afford one
+
+	stalled map[*Source]struct{}
+	buffer  buffer
+	batcher batcher
+}
+
+type lineKey struct {
+	source *Source
+	did    string
+}
+
+// NewCore returns a core that knows no host and no identity.
+func NewCore(now time.Time) *Core {
+	return &Core{cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*Source]struct{}{}}
+}
+
+// NewSource introduces a host. Unlike the other methods it is safe to call from any goroutine.
+func (c *Core) NewSource(host model.Host, reader Reader) *Source {
+	return &Source{
+		ID: host.ID, Assignment: host.Assignment,
+		name: c.cache.hash(host.Name), reader: reader, claimed: host.Claimed, ledger: ledger{read: host.Position},
+	}
+}
+
+// Arrive takes a host's next item.
+func (c *Core) Arrive(it *Item, now time.Time) {
+	s := it.Source
+	if s.dropped {
+		c.release(it)
+		return
+	}
+	s.ledger.add(it)
+	if it.Event == nil {
+		c.discard(it)
+		return
+	}
+	s.clock = it.Event.Time
+	c.serial++
+	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
+	c.join(it, now)
+}
+
+// Drop forgets a host's unfinished items, and any that it sends later.
+func (c *Core) Drop(s *Source) {
+	s.dropped = true
+	for it := s.ledger.first; it != nil; it = it.next {
+		delete(c.lines, lineKey{s, it.line.did})
+		c.buffer.unhold(it)
+		c.release(it)
+	}
+	s.ledger = ledger{}
+}
+
+// discard finishes an item that needs no claim of its own.
+func (c *Core) discard(it *Item) {
+	c.finish(it)
+	c.release(it)
+}
+
+// finish lets the cursor pass an item.
+func (c *Core) finish(it *Item) {
+	s := it.Source
+	if s.ledger.first == it {
+		c.batcher.move(s)
+	}
+	s.ledger.remove(it)
+	c.buffer.unhold(it)
+	it.line = nil
+}
+
+// release ends an item's claim on memory.
+func (c *Core) release(it *Item) {
+	if it.held {
+		c.buffer.leaving -= it.Cost
+	} else {
+		it.Source.reader.Release(it.Cost, it.Late)
+	}
+}

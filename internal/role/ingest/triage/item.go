@@ -1,0 +1,133 @@
+package triage
+
+import (
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// ItemOverhead is the memory that an item takes beyond its frame.
+const ItemOverhead = 768
+
+// Item is one event on its way to a batch, or a bare change of position.
+type Item struct {
+	Source *Source
+	// Event is nil if there is nothing to claim.
+	Event *event.Event
+	// Frame holds the memory that Event points into, until the item is packed or refused.
+	Frame *[]byte
+	// Position is the stream's position once this event is dealt with.
+	Position model.StreamPosition
+	Read     time.Time
+	Cost     int  // in bytes
+	Late     bool // it gives way to other hosts' events
+	// Err is why the event is refused.
+	Err error
+
+	key  sig.Key // to verify with
+	head verify.Head
+
+	line   *line
+	serial uint64
+	stage  stage
+	// held means that Cost is charged to the waiting buffer, and no longer to the Reader.
+	held     bool
+	doubt    error // why the account's identity speaks against the event
+	badKey   sig.Key
+	deniedAt time.Time // when the directory first answered against it
+
+	// An unfinished item is a link in its source's ledger.
+	prev, next *Item
+	before     model.StreamPosition
+}
+
+type stage uint8
+
+const (
+	unchecked stage = iota // no identity is known yet
+	doubted                // the known identity speaks against it
+	verifying
+	ready // to be claimed, or refused if Err is set
+)
+
+func (s stage) needsIdentity() bool { return s == unchecked || s == doubted }
+
+// Verify checks a group that NextChecks returned. Call it from any goroutine,
+// and then hand each item to Verified.
+func Verify(group []*Item, check func([]verify.Job, time.Time), now time.Time) {
+	jobs := make([]verify.Job, len(group))
+	for i, it := range group {
+		jobs[i] = verify.Job{Event: it.Event, Key: it.key}
+	}
+	check(jobs, now)
+	for i, it := range group {
+		it.head, it.Err = jobs[i].Head, jobs[i].Err
+	}
+}
+
+func (it *Item) signed() bool {
+	return it.Event.Kind == event.Commit || it.Event.Kind == event.Sync
+}
+
+var claimKinds = [...]model.ClaimKind{
+	event.Commit:   model.ClaimCommit,
+	event.Sync:     model.ClaimSync,
+	event.Identity: model.ClaimIdentity,
+	event.Account:  model.ClaimAccount,
+}
+
+// Claim describes an item of a batch to the sequencer.
+func (it *Item) Claim() model.Claim {
+	ev := it.Event
+	claim := model.Claim{
+		Kind: claimKinds[ev.Kind], DID: ev.DID, HostSeq: ev.Seq,
+		Host: it.Source.ID, Assignment: it.Source.Assignment, Epoch: it.Position.Epoch,
+	}
+	switch {
+	case it.Err != nil:
+		claim.Kind, claim.Reason = model.ClaimRefusal, Describe(it.Err)
+	case it.signed():
+		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData
+		claim.Head = model.Head{Rev: it.head.Rev, Commit: it.head.Commit, Root: it.head.Root}
+	default:
+		if !ev.Time.IsZero() {
+			claim.Time = ev.Time.UnixMicro()
+		}
+		if ev.Kind == event.Account {
+			claim.Status = model.Status{Inactive: !ev.Active, Reason: ev.Status}
+		}
+	}
+	return claim
+}
+
+// refusal is a reason to refuse an event that is sound in itself.
+type refusal struct{ label, text string }
+
+func (r refusal) Error() string { return r.text }
+
+var (
+	errUnknownDID = refusal{"unknown_did", "the directory has no host and key for the account"}
+	errWrongHost  = refusal{string(model.WrongHost), "the directory names another host for the account"}
+	errOverShare  = refusal{"over_share", "too many of the account's events were waiting for the directory"}
+	errNoDocument = refusal{"unresolved", "the account's did:web document could not be fetched"}
+)
+
+// Label returns one of a few fixed words for why an event was refused.
+func Label(err error) string {
+	if r, ok := errors.AsType[refusal](err); ok {
+		return r.label
+	}
+	return verify.Reason(err)
+}
+
+const maxDescription = 200
+
+// Describe returns the reason as a short text. It may quote the host.
+func Describe(err error) string {
+	text := err.Error()
+	return text[:min(len(text), maxDescription)]
+}

@@ -1,0 +1,111 @@
+package triage
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Reader hears what becomes of a host's events. Its methods must not block.
+type Reader interface {
+	// Release gives back the cost of an item.
+	Release(cost int, late bool)
+	// Recycle gives back the frame of an item that no batch will carry.
+	Recycle(frame *[]byte)
+	// Pause asks for no more events until it is called with false.
+	Pause(bool)
+	// Settled reports a position that has a receipt.
+	Settled(model.StreamPosition)
+	// Refused reports an event that will not be relayed. DID may be empty.
+	Refused(did, label, reason string)
+}
+
+// Source is a host under one assignment.
+type Source struct {
+	ID         model.HostID
+	Assignment uint32
+
+	name    uint64 // as the identity cache knows it
+	reader  Reader
+	dropped bool
+
+	claimed model.StreamPosition // by earlier readers
+	clock   time.Time            // the time on its last event
+	ledger  ledger
+	moved   bool // its position goes in the next batch
+
+	checks   fifo[*Item]
+	checking bool // it is in a rota of the verifier's
+	waste    debt // refused bytes
+
+	held    int // bytes in the waiting buffer
+	doubted int // bytes of events that the known identity speaks against
+	paused  bool
+	stalls  fifo[*line] // in the order in which Tick visits them; some have resumed
+
+	lookups, retries fifo[*line]
+	looking          bool // it is in the rota for lookups
+	running          int
+	failures         debt
+}
+
+// ledger lists a host's unfinished items in the order read. Each remembers the
+// position before it, so finished ones take no memory however long one waits.
+type ledger struct {
+	first, last *Item
+	read        model.StreamPosition
+}
+
+func (l *ledger) add(it *Item) {
+	it.before, it.prev, l.read = l.read, l.last, it.Position
+	if l.last == nil {
+		l.first = it
+	} else {
+		l.last.next = it
+	}
+	l.last = it
+}
+
+func (l *ledger) remove(it *Item) {
+	if it.prev == nil {
+		l.first = it.next
+	} else {
+		it.prev.next = it.next
+	}
+	if it.next == nil {
+		l.last = it.prev
+	} else {
+		it.next.prev = it.prev
+	}
+	it.prev, it.next = nil, nil
+}
+
+// finished is the position up to which nothing is unfinished.
+func (l *ledger) finished() model.StreamPosition {
+	if l.first == nil {
+		return l.read
+	}
+	return l.first.before
+}
+
+// debt is a leaky bucket that can be paid back, kept as the moment when it is empty.
+type debt struct{ clear time.Time }
+
+func (d *debt) owed(now time.Time) time.Duration { return max(0, d.clear.Sub(now)) }
+
+func (d *debt) add(cost time.Duration, now time.Time) { d.clear = now.Add(d.owed(now) + cost) }
+
+// fifo is a queue that keeps no large array once it is empty.
+type fifo[T any] struct{ values []T }
+
+func (q *fifo[T]) len() int { return len(q.values) }
+
+func (q *fifo[T]) push(value T) { q.values = append(q.values, value) }
+
+func (q *fifo[T]) pop() (value T) {
+	value, q.values[0] = q.values[0], value
+	if q.values = q.values[1:]; len(q.values) == 0 {
+		q.values = nil
+	}
+	return value
+}

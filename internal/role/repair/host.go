@@ -1,0 +1,174 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// Limits for one host.
+const (
+	ownJobs     = 8 // it may always have
+	hostJobs    = 256
+	hostCalls   = 8
+	hostFetches = 4
+	markedPage  = 256
+	// mostRest is the longest pause between two looks at a host's marks.
+	mostRest = 3 * time.Second
+)
+
+// host is the repair of one host's accounts. It has goroutines only while there is work.
+type host struct {
+	*Repairer
+	id             model.HostID
+	name           string
+	added          time.Time
+	ctx            context.Context
+	end            context.CancelFunc
+	calls, fetches *gate
+	jobEnded       chan struct{}
+
+	mu                  sync.Mutex
+	state               model.Host
+	sweeping, comparing bool
+	jobs                map[string]*job
+	catchUp             policy.CatchUp
+}
+
+func newHost(r *Repairer, state model.Host) *host {
+	h := &host{
+		Repairer: r, id: state.ID, name: state.Name, added: state.Added,
+		calls: newGate(hostCalls), fetches: newGate(hostFetches),
+		jobEnded: make(chan struct{}, 1), jobs: map[string]*job{},
+	}
+	h.ctx, h.end = context.WithCancel(r.life)
+	return h
+}
+
+func (h *host) update(state model.Host) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state.Position.Epoch, state.Compared = max(state.Position.Epoch, h.state.Position.Epoch), max(state.Compared, h.state.Compared)
+	h.state = state
+	if state.Marked > 0 && !h.sweeping {
+		h.sweeping = true
+		h.tasks.Go(h.sweep)
+	}
+}
+
+func (h *host) connected() bool {
+	progress, ok := h.config.Progress(h.id)
+	return ok && progress.Connected
+}
+
+// sweep goes round the host's marked accounts for as long as it has any. Nothing
+// can be decided while the stream is down, so then it asks nobody anything.
+func (h *host) sweep() {
+	var fruitless policy.Spell
+	for {
+		if h.connected() && h.sweepOnce() {
+			fruitless = policy.Spell{}
+		}
+		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopSweeping() {
+			return
+		}
+	}
+}
+
+func (h *host) stopSweeping() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sweeping = h.state.Marked > 0
+	return !h.sweeping
+}
+
+// sweepOnce starts a job for each account that is due, and reports whether there was any.
+func (h *host) sweepOnce() (started bool) {
+	for after := ""; ; {
+		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.AccountsOfHost{Host: h.id, After: after, Limit: markedPage})
+		if err != nil {
+			h.log.Debug("cannot list marked accounts", "host", h.name, "error", err)
+			return started
+		}
+		for i := range *page {
+			account := &(*page)[i]
+			after = account.DID
+			if h.due(account) {
+				if !h.start(account.DID) {
+					return started
+				}
+				started = true
+			}
+		}
+		if len(*page) < markedPage || !wait.Sleep(h.ctx, tick) || !h.connected() {
+			return started
+		}
+	}
+}
+
+func (h *host) due(account *model.Account) bool {
+	running := h.job(account.DID) != nil // read first: a job stores its history before it ends
+	past := h.historyOf(account.DID)
+	return !running && past.Due(account, time.Now())
+}
+
+func (h *host) job(did string) *job {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.jobs[did]
+}
+
+func (h *host) historyOf(did string) history {
+	if past, ok := h.histories.Peek(did); ok && past.host == h.id {
+		return past
+	}
+	return history{host: h.id}
+}
+
+// start waits for room, and fails if the host goes away meanwhile.
+func (h *host) start(did string) bool {
+	for h.connected() {
+		if h.tryStart(did) {
+			return true
+		}
+		select {
+		case <-h.ctx.Done():
+			return false
+		case <-h.jobEnded:
+		case <-time.After(mostRest):
+		}
+	}
+	return false
+}
+
+func (h *host) tryStart(did string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.jobs) >= hostJobs || (len(h.jobs) >= ownJobs && !h.jobSlots.TryAcquire(1)) {
+		return false
+	}
+	j := newJob(h, did)
+	h.jobs[did] = j
+	h.metrics.jobs.Inc()
+	h.tasks.Go(func() {
+		j.run(h.ctx)
+		h.finish(did)
+	})
+	return true
+}
+
+func (h *host) finish(did string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.jobs) > ownJobs {
+		h.jobSlots.Release(1)
+	}
+	delete(h.jobs, did)
+	h.metrics.jobs.Dec()
+	wait.Signal(h.jobEnded)
+}

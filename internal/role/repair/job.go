@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+)
+
+// A waiting job reads its account again at these intervals, and on new evidence.
+const (
+	leastReread = 200 * time.Millisecond
+	mostReread  = time.Minute
+)
+
+// errGone ends a job whose account no longer needs it.
+var errGone = errors.New("the account is no longer marked at this host")
+
+var outcomes = map[model.FindingKind]string{
+	model.InStep: "in_step", model.StatusDiffers: "status_corrected", model.HostRewound: "rewound", model.Resynced: "resynced",
+}
+
+// job is one attempt to bring an account in step. Other goroutines may read its atomic fields.
+type job struct {
+	*host
+	did      string
+	past     history
+	facts    policy.Case
+	fetching time.Duration
+
+	stage   atomic.Value
+	fetched atomic.Int64
+}
+
+func newJob(h *host, did string) *job {
+	j := &job{host: h, did: did, past: h.historyOf(did), facts: policy.Case{HostAdded: h.added}}
+	j.stage.Store(Asking)
+	return j
+}
+
+func (j *job) run(ctx context.Context) {
+	j.past.Begin(time.Now())
+	var problem string
+	switch err := j.check(ctx); {
+	case ctx.Err() != nil:
+		return
+	case err != nil && !errors.Is(err, errGone):
+		problem = err.Error()
+		j.metrics.checks.WithLabelValues("postponed").Inc()
+		j.log.Debug("an account stays marked", "did", j.did, "host", j.name, "reason", problem)
+	}
+	j.past.End(&j.facts.Basis, problem, j.fetching, time.Now())
+	j.histories.Add(j.did, j.past)
+}
+
+func (j *job) check(ctx context.Context) error {
+	if j.past.Problem != "" && j.past.BadSigning != (policy.Signing{}) {
+		// Without an answer the stored key is still the best that we have.
+		_, _ = j.lookUp(ctx, j.did)
+	}
+	if err := j.call(ctx, j.question); err != nil {
+		return err
+	}
+	decision, err := j.decide(ctx)
+	switch {
+	case err != nil:
+		return err
+	case decision.Action == policy.Resync:
+		return j.resync(ctx)
+	case decision.Action == policy.Postpone:
+		return errors.New(decision.Reason)
+	}
+	return j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+}
+
+// question reads the account and then asks the host, in that order.
+func (j *job) question(ctx context.Context) (err error) {
+	if err := j.reread(ctx); err != nil {
+		return err
+	}
+	j.facts.Basis = j.facts.Current
+	j.facts.Answer, err = j.ask(ctx, j.did)
+	return err
+}
+
+func (j *job) reread(ctx context.Context) (err error) {
+	account := &j.facts.Current
+	if *account, err = j.account(ctx, j.did); err == nil && (account.Mark == 0 || account.Identity.Host != j.name) {
+		return errGone
+	}
+	return err
+}
+
+// decide waits until the case is clear.
+func (j *job) decide(ctx context.Context) (policy.Decision, error) {
+	facts, asked := &j.facts, time.Now()
+	j.past.Heard(facts, asked)
+	probeAt := asked
+	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
+		probeAt = asked.Add(policy.MovedOnWithin) // a parked commit is usually proof enough
+	}
+	for {
+		facts.Now = time.Now()
+		if decision := policy.Judge(facts); decision.Action != policy.Wait {
+			return decision, nil
+		}
+		j.stage.Store(Waiting)
+		var err error
+		patience := min(max(leastReread, time.Since(asked)), mostReread)
+		if facts.Evidence, err = j.awaitEvidence(ctx, asked, probeAt, facts.Evidence, patience); err == nil {
+			err = j.reread(ctx)
+		}
+		if err != nil {
+			return policy.Decision{}, err
+		}
+	}
+}
+
+func (j *job) conclude(ctx context.Context, finding model.Finding) error {
+	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
+	if err != nil {
+		return err
+	}
+	applied := account.Mark == 0
+	switch finding.Kind {
+	case model.StatusDiffers:
+		applied = account.HostStatus == finding.Status
+	case model.Resynced:
+		applied = account.Head.Rev >= finding.Head.Rev
+	}
+	if !applied {
+		j.metrics.checks.WithLabelValues("overtaken").Inc()
+		return nil
+	}
+	j.past.BadSigning = policy.Signing{}
+	j.metrics.checks.WithLabelValues(outcomes[finding.Kind]).Inc()
+	if finding.Kind != model.InStep {
+		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", finding.Basis.Trouble)
+	}
+	return nil
+}

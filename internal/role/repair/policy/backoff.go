@@ -1,0 +1,82 @@
+package policy
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	leastPause = 250 * time.Millisecond
+	// An account is checked again within the first after a new cause, and within the second without one.
+	mostPauseAfterNews = time.Minute
+	mostPause          = time.Hour
+)
+
+// Spell is a run of trouble. Pauses grow to a quarter of its age, so the work of
+// a long spell is small, and its end is noticed with little delay. The zero value is none.
+type Spell struct {
+	began   time.Time
+	Repeats int
+}
+
+// Again counts another occurrence, and returns the pause that should follow it.
+func (s *Spell) Again(now time.Time, most time.Duration) time.Duration {
+	if s.Repeats++; s.Repeats == 1 {
+		s.began = now
+	}
+	return min(max(leastPause, now.Sub(s.began)/4), leastPause<<min(s.Repeats-1, 20), most)
+}
+
+// History paces the checks of one account. Checks that succeed count too, since
+// an account can need a resync after every commit. The zero value is none.
+type History struct {
+	Spell
+	// Problem is why the last check left the account marked, or "".
+	Problem    string
+	BadSigning Signing
+	// Large says that the last export outgrew the room for small ones.
+	Large   bool
+	NextTry time.Time
+
+	nextAfterNews, forgetAt time.Time
+	identity                model.Identity
+	mark                    uint64
+	answer                  Answer
+	answered                time.Time
+	changed                 bool
+}
+
+// Due reports whether a marked account may be checked now.
+func (h *History) Due(a *model.Account, now time.Time) bool {
+	news := a.Mark != h.mark || a.Identity != h.identity
+	return !now.Before(h.NextTry) || (news && !now.Before(h.nextAfterNews))
+}
+
+// Begin starts a check, and a new spell if the account has been well for a while.
+func (h *History) Begin(now time.Time) {
+	if h.Problem == "" && now.After(h.forgetAt) {
+		h.Spell = Spell{}
+	}
+}
+
+// Heard notes a case's answer, and adds to the case what earlier checks found.
+func (h *History) Heard(c *Case, now time.Time) {
+	h.changed = h.changed || (h.answer.Rev != 0 && c.Answer.Rev != h.answer.Rev)
+	if c.Answer != h.answer || h.answered.IsZero() {
+		h.answer, h.answered = c.Answer, now
+	}
+	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
+}
+
+// End closes a check that began from basis, and spent fetching on a download.
+func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
+	pause, rest := h.Again(now, mostPause), 2*fetching
+	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
+	h.NextTry = now.Add(max(pause, rest))
+	h.nextAfterNews = now.Add(max(min(pause, mostPauseAfterNews), rest))
+	h.forgetAt = h.nextAfterNews.Add(mostPauseAfterNews / 2)
+	if problem == "" {
+		h.answered = time.Time{}
+	}
+}

@@ -1,0 +1,203 @@
+// Package policy holds the decisions of repair: what a host's answer means, when
+// its stream has caught up, and when to try again. It has no clock and does no I/O.
+package policy
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// settlingIn is how long after a move the new host may know the account as
+	// inactive, or not at all, before consumers are told so.
+	settlingIn = time.Hour
+	// replayWindow is the oldest that a host's stream is taken to reach back.
+	replayWindow = 72 * time.Hour
+)
+
+// Deleted is the status of an account that its host does not have.
+var Deleted = model.Status{Inactive: true, Reason: "deleted"}
+
+// Answer is what a host said of an account. Only an active one has a head, and
+// Commit is zero if the host gave the rev alone.
+type Answer struct {
+	Status model.Status
+	Rev    tid.TID
+	Commit cid.CID
+}
+
+// ReachedBy reports whether an export's head is the one named or a later one,
+// as far as can be told.
+func (a Answer) ReachedBy(head verify.Head) bool {
+	return head.Rev >= a.Rev || head.Commit == a.Commit || a.Commit.IsZero()
+}
+
+// Signing names a commit and the key that it was checked with.
+type Signing struct {
+	Commit cid.CID
+	Key    sig.Key
+}
+
+// Case is all that is known of a marked account.
+type Case struct {
+	// Basis was read before the host was asked, and Current after Evidence was taken.
+	Basis, Current model.Account
+	Answer         Answer
+	Evidence       Evidence
+	// Repeated says that the host gave the same answer at least StreamLag earlier,
+	// and Changed that it has named another rev before.
+	Repeated, Changed bool
+	HostAdded         time.Time
+	// BadSigning is the last export that failed for its signature.
+	BadSigning Signing
+	Now        time.Time
+}
+
+// Action is the next step for a case.
+type Action uint8
+
+const (
+	// Conclude reports Decision.Finding, with the case's Basis.
+	Conclude Action = iota + 1
+	// Wait judges the same answer again once the stream has moved on.
+	Wait
+	// Resync fetches the repository.
+	Resync
+	// Postpone drops the answer, and asks again after a pause.
+	Postpone
+)
+
+// Decision is an action, and for Postpone its reason in an operator's words.
+type Decision struct {
+	Action  Action
+	Finding model.FindingKind
+	Reason  string
+}
+
+func conclude(kind model.FindingKind) Decision { return Decision{Action: Conclude, Finding: kind} }
+func postpone(reason string) Decision          { return Decision{Action: Postpone, Reason: reason} }
+
+var (
+	waitForStream = Decision{Action: Wait}
+	overtaken     = postpone("the account changed during its check")
+)
+
+// Judge decides what to do about a case. Nothing is announced or fetched while
+// the host's own stream may still explain the difference.
+func Judge(c *Case) Decision {
+	switch {
+	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
+		return overtaken
+	case !SameStatus(c.Current.HostStatus, c.Answer.Status):
+		return c.judgeStatus()
+	case c.Answer.Status.Inactive:
+		return conclude(model.InStep)
+	case c.hostIsAt(c.Basis.Head):
+		return c.judgeSameHead()
+	case c.Answer.Rev <= c.Basis.Head.Rev:
+		return c.judgeRewind()
+	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant():
+		return conclude(model.InStep)
+	}
+	return c.judgeGap()
+}
+
+// SameStatus reports whether a host's status adds nothing to ours.
+func SameStatus(ours, theirs model.Status) bool {
+	return ours == theirs || (ours.Inactive && theirs == model.Status{Inactive: true})
+}
+
+// hostIsAt trusts the commit over the rev, which a host may make up for an imported repository.
+func (c *Case) hostIsAt(head model.Head) bool {
+	if c.Answer.Commit.IsZero() {
+		return c.Answer.Rev == head.Rev
+	}
+	return c.Answer.Commit == head.Commit
+}
+
+// dormant reports an account that we have never relayed, and whose head is too old
+// to have been on the stream: whatever marked it was not its own commit. A head
+// that changes is not old, whatever its rev says.
+func (c *Case) dormant() bool {
+	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && c.HostAdded.Sub(c.Answer.Rev.Time()) > replayWindow
+}
+
+func (c *Case) judgeStatus() Decision {
+	a := &c.Current
+	relayed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0
+	switch {
+	case a.StatusSeq != c.Basis.StatusSeq:
+		return overtaken
+	case c.Answer.Status.Inactive && !relayed:
+		return conclude(model.InStep)
+	case c.Answer.Status.Inactive && a.MovedWithin(settlingIn, c.Now):
+		return postpone("the account has moved, and its new host has not activated it yet")
+	case c.Evidence < CaughtUp:
+		return waitForStream
+	}
+	return conclude(model.StatusDiffers)
+}
+
+// A host's calls can trail its stream, so an answer older than what the stream
+// has shown counts only when it is repeated.
+func (c *Case) judgeSameHead() Decision {
+	if c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Repeated {
+		return postpone("the host's head is older than commits that it has sent")
+	}
+	return conclude(model.InStep)
+}
+
+func (c *Case) judgeRewind() Decision {
+	switch {
+	case c.Current.Head != c.Basis.Head:
+		return overtaken
+	case !c.Repeated && !c.Basis.Rewound:
+		return postpone("the host's head is older than ours")
+	}
+	return conclude(model.HostRewound)
+}
+
+func (c *Case) judgeGap() Decision {
+	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev
+	switch {
+	case c.Answer.Rev.Time().Sub(c.Now) > verify.MaxRevAhead:
+		return postpone("the host's clock is wrong: its head has a rev in the future")
+	case c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero():
+		return postpone("the host's head is not signed with the directory's key")
+	case c.Evidence < CaughtUp && c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
+		return overtaken // a new check has the parked commit as its proof, and needs no probe
+	case c.Evidence < CaughtUp && !streamIsPastGap:
+		return waitForStream
+	}
+	return Decision{Action: Resync}
+}
+
+// Suspect reports whether a host's listing of an account calls for a check. An
+// account with no head here matters only if it wrote after the host was added.
+func Suspect(a *model.Account, listed Answer, host model.Host) bool {
+	switch {
+	case a.Mark != 0 || a.TakenDown:
+		return false
+	case a.Head.Rev == 0 && a.StatusSeq == 0:
+		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
+	case a.Identity.Host != host.Name:
+		return false
+	case !SameStatus(a.HostStatus, listed.Status):
+		return true
+	case listed.Status.Inactive:
+		return false
+	case a.Head.Rev == 0:
+		return listed.Rev.Time().After(host.Added)
+	}
+	return listed.Commit != a.Head.Commit
+}
+
+// Missing reports whether an account's absence from its host's list calls for a check.
+func Missing(a *model.Account) bool {
+	return a.Mark == 0 && !a.TakenDown && !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0)
+}

@@ -1,0 +1,136 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+var (
+	epoch       = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	deactivated = model.Status{Inactive: true, Reason: "deactivated"}
+	home        = model.Identity{Host: "pds.example", Key: sig.Key{1}}
+)
+
+func at(seconds float64) time.Time { return epoch.Add(time.Duration(seconds * float64(time.Second))) }
+
+// head is the commit of the nth second.
+func head(n int) model.Head {
+	return model.Head{Rev: tid.FromTime(at(float64(n))), Commit: cid.Sum([]byte{byte(n)})}
+}
+
+func hostAt(n int) Answer { return Answer{Rev: head(n).Rev, Commit: head(n).Commit} }
+
+type tweak func(*Case)
+
+func both(change func(*model.Account)) tweak {
+	return func(c *Case) { change(&c.Basis); change(&c.Current) }
+}
+
+func since(change func(*model.Account)) tweak { return func(c *Case) { change(&c.Current) } }
+
+func reaches(n int) tweak { return since(func(a *model.Account) { a.Head = head(n) }) }
+
+func TestJudge(t *testing.T) {
+	var (
+		movedOn  tweak = func(c *Case) { c.Evidence = MovedOn }
+		caughtUp tweak = func(c *Case) { c.Evidence = CaughtUp }
+		repeated tweak = func(c *Case) { c.Repeated = true }
+		badlySig tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
+		later    tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
+		park           = func(a *model.Account) { a.ParkedRev = head(7).Rev }
+		inactive       = both(func(a *model.Account) { a.HostStatus = deactivated })
+		headless       = both(func(a *model.Account) { a.Head = model.Head{} })
+		moved          = both(func(a *model.Account) { a.Trouble, a.TroubleAt = model.MovedTo+home.Host, epoch })
+		newKey         = func(a *model.Account) { a.Identity.Key = sig.Key{2} }
+
+		inStep, differs, rewound = conclude(model.InStep), conclude(model.StatusDiffers), conclude(model.HostRewound)
+		wait, resync, postponed  = Decision{Action: Wait}, Decision{Action: Resync}, Decision{Action: Postpone}
+	)
+	// Our head is commit 5.
+	for name, test := range map[string]struct {
+		answer Answer
+		given  []tweak
+		want   Decision
+	}{
+		"same head":                        {hostAt(5), nil, inStep},
+		"same rev, and no commit named":    {Answer{Rev: head(5).Rev}, nil, inStep},
+		"imported under a made-up rev":     {Answer{Rev: head(9).Rev, Commit: head(5).Commit}, nil, inStep},
+		"ahead may be backlog":             {hostAt(7), nil, wait},
+		"ahead, and nothing is parked":     {hostAt(7), []tweak{movedOn}, wait},
+		"ahead, and the stream delivers":   {hostAt(7), []tweak{reaches(7)}, inStep},
+		"busy account runs past":           {hostAt(7), []tweak{caughtUp, reaches(9)}, inStep},
+		"lost last commit":                 {hostAt(7), []tweak{caughtUp, reaches(6)}, resync},
+		"first commit refused":             {hostAt(7), []tweak{headless, caughtUp}, resync},
+		"forgery for a dormant account":    {hostAt(-1e6), []tweak{headless, caughtUp}, inStep},
+		"refused commits, counting revs":   {hostAt(-1e6), []tweak{headless, caughtUp, func(c *Case) { c.Changed = true }}, resync},
+		"parked may be out of order":       {hostAt(7), []tweak{both(park)}, wait},
+		"parked for good":                  {hostAt(7), []tweak{both(park), movedOn}, resync},
+		"parked only after the answer":     {hostAt(7), []tweak{since(park), movedOn}, postponed},
+		"parked, but that gap has closed":  {hostAt(9), []tweak{both(park), movedOn, reaches(7)}, wait},
+		"calls trail the stream":           {hostAt(5), []tweak{both(park)}, postponed},
+		"parked commit was withdrawn":      {hostAt(5), []tweak{both(park), repeated}, inStep},
+		"behind once":                      {hostAt(3), nil, postponed},
+		"behind twice":                     {hostAt(3), []tweak{repeated}, rewound},
+		"another commit at our rev":        {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated}, rewound},
+		"behind, but our head moves":       {hostAt(3), []tweak{repeated, reaches(6)}, postponed},
+		"rev in the future":                {hostAt(1000), []tweak{caughtUp}, postponed},
+		"future has come":                  {hostAt(1000), []tweak{caughtUp, later}, resync},
+		"bad export is not fetched again":  {hostAt(7), []tweak{caughtUp, badlySig}, postponed},
+		"bad export, then a write":         {hostAt(8), []tweak{caughtUp, badlySig}, resync},
+		"bad export, then a new key":       {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
+		"identity changed meanwhile":       {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
+		"both inactive":                    {Answer{Status: deactivated}, []tweak{inactive}, inStep},
+		"both inactive, no reason given":   {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
+		"deactivation may be backlog":      {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
+		"lost deactivation":                {Answer{Status: deactivated}, []tweak{caughtUp}, differs},
+		"lost activation comes before gap": {hostAt(7), []tweak{inactive, caughtUp}, differs},
+		"newer status on the stream":       {Answer{Status: deactivated}, []tweak{caughtUp, since(func(a *model.Account) { a.StatusSeq = 9 })}, postponed},
+		"deleted":                          {Answer{Status: Deleted}, []tweak{inactive, caughtUp}, differs},
+		"not found, and never relayed":     {Answer{Status: Deleted}, []tweak{headless}, inStep},
+		"not found just after a move":      {Answer{Status: Deleted}, []tweak{moved, caughtUp}, postponed},
+		"not yet activated after a move":   {Answer{Status: deactivated}, []tweak{moved, caughtUp}, postponed},
+		"never activated after a move":     {Answer{Status: deactivated}, []tweak{moved, caughtUp, later}, differs},
+		"activated unannounced":            {hostAt(5), []tweak{inactive, moved, caughtUp}, differs},
+	} {
+		account := model.Account{Identity: home, Head: head(5), Mark: 1}
+		c := Case{Basis: account, Current: account, Answer: test.answer, HostAdded: epoch, Now: at(10)}
+		for _, change := range test.given {
+			change(&c)
+		}
+		got := Judge(&c)
+		require.Equal(t, got.Action == Postpone, got.Reason != "", name)
+		got.Reason = ""
+		require.Equal(t, test.want, got, name)
+	}
+}
+
+func TestSuspect(t *testing.T) {
+	host := model.Host{Name: home.Host, Added: at(4)}
+	known := model.Account{Identity: home, Head: head(5)}
+	for name, test := range map[string]struct {
+		account model.Account
+		listed  Answer
+		want    bool
+	}{
+		"in step":                  {known, hostAt(5), false},
+		"ahead":                    {known, hostAt(6), true},
+		"behind":                   {known, hostAt(3), true},
+		"other status":             {known, Answer{Status: deactivated}, true},
+		"both inactive":            {model.Account{Identity: home, Head: head(5), HostStatus: deactivated}, Answer{Status: deactivated}, false},
+		"already marked":           {model.Account{Identity: home, Head: head(5), Mark: 1}, hostAt(6), false},
+		"moved away":               {model.Account{Identity: model.Identity{Host: "new.example"}, Head: head(5)}, hostAt(6), false},
+		"unknown, and long quiet":  {model.Account{}, hostAt(3), false},
+		"unknown, and wrote":       {model.Account{}, hostAt(5), true},
+		"unknown, and inactive":    {model.Account{}, Answer{Status: deactivated, Rev: head(5).Rev}, false},
+		"status alone, long quiet": {model.Account{Identity: home, StatusSeq: 1}, hostAt(3), false},
+	} {
+		require.Equal(t, test.want, Suspect(&test.account, test.listed, host), name)
+	}
+}

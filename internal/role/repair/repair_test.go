@@ -1,0 +1,238 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/test/atptest"
+)
+
+func TestQuietHost(t *testing.T) {
+	w := newWorld(t)
+	healthy, _ := w.add("healthy", 0)
+	lost, _ := w.add("lost", 2)
+	rotated, _ := w.add("rotated", 0)
+	rotated.RotateKey()
+	rotated.Post()
+	gone, deleted := w.add("gone", 0)
+	delete(w.repos, gone.DID)
+	w.repairer.Watch(w.host)
+
+	w.requireEnd(healthy, model.InStep)
+	w.requireEnd(lost, model.Resynced)
+	w.requireEnd(rotated, model.Resynced)
+	w.await(func() bool { return deleted.HostStatus == policy.Deleted })
+	w.do(func() { require.Equal(t, 2, w.calls["getRepo"]) })
+}
+
+func TestBacklogIsNotAGap(t *testing.T) {
+	for name, idleSince := range map[string]time.Time{"draining": {}, "half-open": time.Now()} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			late, account := w.add("late", 1)
+			lost, _ := w.add("lost", 1)
+			w.do(func() { w.hostSeq, w.progress.IdleSince = 500, idleSince })
+			w.repairer.Watch(w.host)
+			w.await(func() bool { return w.calls["subscribeRepos"] > 0 })
+			require.Never(t, func() bool {
+				job, _ := w.repairer.Job(w.host.ID, lost.DID)
+				return job.Stage != Waiting && job.Stage != Asking
+			}, 1500*time.Millisecond, 10*time.Millisecond)
+
+			w.do(func() { account.Head, w.progress.Read, w.progress.Settled = headOf(late), w.hostSeq, w.hostSeq })
+			w.requireEnd(late, model.InStep)
+			w.await(func() bool {
+				w.progress.Read, w.progress.Settled = w.hostSeq, w.hostSeq
+				return len(w.findings) == 2
+			})
+			w.requireEnd(lost, model.Resynced)
+		})
+	}
+}
+
+func TestTroubledExports(t *testing.T) {
+	w := newWorld(t)
+	const writing = "a write removes a block"
+	firstReply := map[string]func(http.ResponseWriter){}
+	for name, reply := range map[string]func(out http.ResponseWriter, repo, backup *atptest.Account){
+		writing: func(out http.ResponseWriter, repo, _ *atptest.Account) {
+			blocks := repo.Blocks(0)
+			rootNode := len(blocks) - 2
+			_, _ = out.Write(atptest.CAR(repo.Head.Commit, slices.Delete(blocks, rootNode, rootNode+1)...))
+			repo.Commit(repo.NewPosts(30)...)
+		},
+		"breaks off":     func(out http.ResponseWriter, repo, _ *atptest.Account) { _, _ = out.Write(repo.Export(0)[:200]) },
+		"stale copy":     func(out http.ResponseWriter, _, backup *atptest.Account) { _, _ = out.Write(backup.Export(0)) },
+		"a proxy's page": func(out http.ResponseWriter, _, _ *atptest.Account) { fmt.Fprint(out, "<html>") },
+		"rate limited":   func(out http.ResponseWriter, _, _ *atptest.Account) { out.WriteHeader(http.StatusTooManyRequests) },
+	} {
+		repo, account := w.add(name, 1)
+		backup := repo.Fork()
+		account.ParkedRev = repo.Post().Head.Rev
+		firstReply[repo.DID] = func(out http.ResponseWriter) { reply(out, repo, backup) }
+	}
+	toppedUp := map[string]bool{}
+	w.methods["getRepo"] = func(out http.ResponseWriter, r *http.Request) {
+		did := r.FormValue("did")
+		if reply := firstReply[did]; reply != nil {
+			delete(firstReply, did)
+			reply(out)
+			return
+		}
+		toppedUp[did] = toppedUp[did] || r.FormValue("since") != ""
+		w.answer(out, r)
+	}
+	w.repairer.Watch(w.host)
+	for _, repo := range w.repos {
+		w.requireEnd(repo, model.Resynced)
+	}
+	require.True(t, toppedUp[atptest.NewAccount(writing).DID])
+}
+
+func TestExportWithTheOldKeyWaitsForAWrite(t *testing.T) {
+	w := newWorld(t)
+	repo, account := w.add("moved", 1)
+	repo.RotateKey()
+	account.Identity.Key = repo.Key
+	w.repairer.Watch(w.host)
+	require.Eventually(t, func() bool {
+		jobs := w.repairer.Jobs()
+		return len(jobs) == 1 && jobs[0].Stage == Postponed && strings.Contains(jobs[0].LastError, "not signed with")
+	}, time.Minute, time.Millisecond)
+	w.do(func() {
+		require.Equal(t, 1, w.calls["getRepo"])
+		repo.Post()
+	})
+	w.requireEnd(repo, model.Resynced)
+}
+
+func TestStuckAccountsDoNotStarveTheRest(t *testing.T) {
+	w := newWorld(t)
+	for i := range 3 * hostJobs {
+		did := fmt.Sprint("did:plc:0stuck", i)
+		w.accounts[did] = &model.Account{DID: did, Identity: model.Identity{Host: w.host.Name}, Mark: 1}
+	}
+	last, _ := w.add("last", 0)
+	w.methods["getRepoStatus"] = http.NotFound
+	w.methods["getLatestCommit"] = func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("did") != last.DID {
+			out.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		w.answer(out, r)
+	}
+	w.repairer.Watch(w.host)
+	w.requireEnd(last, model.InStep)
+
+	w.repairer.Forget(w.host.ID)
+	require.Empty(t, w.repairer.Jobs())
+	require.Eventually(t, func() bool { return w.repairer.jobSlots.TryAcquire(nodeJobs) }, time.Minute, time.Millisecond)
+}
+
+func TestOfflineHostIsAskedNothing(t *testing.T) {
+	w := newWorld(t)
+	repo, _ := w.add("alice", 0)
+	w.do(func() { w.progress.Connected = false })
+	w.repairer.Watch(w.host)
+	time.Sleep(500 * time.Millisecond)
+	w.do(func() {
+		require.Empty(t, w.calls)
+		w.progress.Connected = true
+	})
+	w.requireEnd(repo, model.InStep)
+}
+
+func TestNewEpochFindsLostCommits(t *testing.T) {
+	w := newWorld(t)
+	_, healthy := w.add("healthy", 0)
+	_, behind := w.add("behind", 1)
+	_, unknown := w.add("unknown", 0)
+	healthy.Mark, behind.Mark, *unknown = 0, 0, model.Account{DID: unknown.DID}
+	w.host.Marked = 0
+	w.repairer.Watch(w.host)
+	w.do(func() { w.progress.Epoch = 3 })
+	w.await(func() bool { return w.compared == 3 })
+	require.Equal(t, []uint64{0, 1, 1}, []uint64{healthy.Mark, behind.Mark, unknown.Mark})
+	require.True(t, unknown.Identity.Exists())
+}
+
+func TestNewEpochFindsAccountsThatTheHostNoLongerLists(t *testing.T) {
+	w := newWorld(t)
+	_, listed := w.add("listed", 0)
+	_, gone := w.add("gone", 0)
+	_, deleted := w.add("deleted", 0)
+	listed.Mark, gone.Mark, deleted.Mark, deleted.HostStatus = 0, 0, 0, policy.Deleted
+	delete(w.repos, gone.DID)
+	delete(w.repos, deleted.DID)
+	w.host.Marked = 0
+	w.repairer.Watch(w.host)
+	w.do(func() { w.progress.Epoch = 1 })
+	w.await(func() bool { return w.compared == 1 })
+	require.Equal(t, []uint64{0, 1, 0}, []uint64{listed.Mark, gone.Mark, deleted.Mark})
+}
+
+func TestGateHonoursRetryAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGate(1), time.Now()
+		require.Error(t, g.pass(t.Context(), func() error { return &outbound.StatusError{Status: 429, RetryAfter: 5 * time.Minute} }))
+		require.Error(t, g.pass(t.Context(), func() error { return &outbound.StatusError{Status: 500} }))
+		require.NoError(t, g.pass(t.Context(), func() error { return nil }))
+		require.Equal(t, 5*time.Minute, time.Since(began))
+	})
+}
+
+// drip gives so many bytes a second, for ever.
+type drip struct {
+	ctx   context.Context
+	bytes int
+}
+
+func (d drip) Read(p []byte) (int, error) {
+	if n := min(len(p), max(d.bytes, 1)); d.bytes > 0 && wait.Sleep(d.ctx, time.Duration(n)*time.Second/time.Duration(d.bytes)) {
+		return n, nil
+	}
+	<-d.ctx.Done()
+	return 0, context.Cause(d.ctx)
+}
+
+func TestDownloadLimits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(New(Config{}), model.Host{})
+		read := func(rate int, size int64) (*lane, error) {
+			ctx, cancel := context.WithCancelCause(t.Context())
+			defer cancel(nil)
+			lane, err := h.enterLane(ctx, false)
+			require.NoError(t, err)
+			watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
+			defer watchdog.Stop()
+			_, err = io.CopyN(io.Discard, &meter{ctx, newJob(h, ""), lane, drip{ctx, rate}, watchdog, stallLimit}, size)
+			return lane, err
+		}
+		for _, rate := range []int{0, 100, leastSmallRate / 2} {
+			_, err := read(rate, 1<<20)
+			require.ErrorIs(t, err, errTrickle)
+		}
+		_, err := read(2*leastSmallRate, 4<<20)
+		require.NoError(t, err)
+		for range nodeLargeFetches {
+			lane, err := read(1<<30, 2*smallExport)
+			require.NoError(t, err)
+			require.True(t, lane.large)
+		}
+		_, err = read(1<<30, 2*smallExport)
+		require.ErrorContains(t, err, "waits its turn")
+	})
+}

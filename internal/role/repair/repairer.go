@@ -1,0 +1,171 @@
+// Package repair brings marked accounts back in step with their hosts. It runs
+// beside ingest, for the hosts that the node reads, and keeps nothing that must
+// last: marks are the sequencer's, so after a restart the checks begin again.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// Limits for one node. Each is well above its limit for one host, and waiting is
+// first come, first served, so no host can starve another.
+const (
+	nodeJobs         = 4096 // beyond those that each host may always have
+	nodeCalls        = 256
+	nodeProbes       = 512
+	nodeFetches      = 64
+	nodeLargeFetches = 2
+	// exportRatePerCore, in bytes a second, leaves most of each core to live events.
+	exportRatePerCore = 32 << 20
+	histories         = 1 << 16
+)
+
+const (
+	tick = 100 * time.Millisecond
+	// epochScanGap is the time between looks for hosts that have reset their stream.
+	epochScanGap = time.Second
+)
+
+// Config describes a Repairer.
+type Config struct {
+	Dir      string // holds exports while they are verified
+	Control  *control.Client
+	Outbound *outbound.Client
+	Verifier *verify.Verifier
+	// Progress reports on a host's stream. It must be quick, and safe for concurrent use.
+	Progress func(model.HostID) (model.StreamProgress, bool)
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer // may be nil
+}
+
+// Repairer is safe for concurrent use.
+type Repairer struct {
+	config  Config
+	log     *slog.Logger
+	metrics metrics
+	life    context.Context
+	end     context.CancelFunc
+	tasks   sync.WaitGroup
+
+	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots *semaphore.Weighted
+
+	exportRate *rate.Limiter
+	histories  *lru.Cache[string, history]
+
+	mu    sync.Mutex // taken before a host's
+	hosts map[model.HostID]*host
+}
+
+// history is an account's, with the host at which it was made.
+type history struct {
+	policy.History
+	host model.HostID
+}
+
+// New returns a Repairer that watches no host yet.
+func New(config Config) *Repairer {
+	r := &Repairer{
+		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
+		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
+		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
+		largeSlots: semaphore.NewWeighted(nodeLargeFetches),
+		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*machine.Cores()), exportBurst),
+		hosts:      map[model.HostID]*host{},
+	}
+	r.histories, _ = lru.New[string, history](histories) // fails only for a size below 1
+	r.life, r.end = context.WithCancel(context.Background())
+	return r
+}
+
+// Run works until ctx ends, and returns nil once all work has stopped.
+func (r *Repairer) Run(ctx context.Context) error {
+	for wait.Sleep(ctx, epochScanGap) {
+		for _, h := range r.watched() {
+			if progress, ok := r.config.Progress(h.id); ok {
+				h.sawEpoch(progress.Epoch)
+			}
+		}
+	}
+	r.mu.Lock()
+	r.end()
+	r.mu.Unlock()
+	r.tasks.Wait()
+	return nil
+}
+
+// Watch takes in the latest state of a host that the node reads. It does not block.
+func (r *Repairer) Watch(state model.Host) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.life.Err() != nil {
+		return
+	}
+	h := r.hosts[state.ID]
+	if h == nil {
+		h = newHost(r, state)
+		r.hosts[state.ID] = h
+	}
+	h.update(state)
+}
+
+// Forget stops all work for a host. It does not block.
+func (r *Repairer) Forget(id model.HostID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h := r.hosts[id]; h != nil {
+		h.end()
+		delete(r.hosts, id)
+	}
+}
+
+func (r *Repairer) host(id model.HostID) *host {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.hosts[id]
+}
+
+func (r *Repairer) watched() []*host {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Values(r.hosts))
+}
+
+func (r *Repairer) accounts(ctx context.Context, dids ...string) ([]model.Account, error) {
+	accounts, err := control.Call(ctx, r.config.Control, control.Accounts, &dids)
+	if err != nil {
+		return nil, err
+	}
+	return *accounts, nil
+}
+
+func (r *Repairer) account(ctx context.Context, did string) (model.Account, error) {
+	accounts, err := r.accounts(ctx, did)
+	if err != nil {
+		return model.Account{}, err
+	}
+	return accounts[0], nil
+}
+
+// lookUp has the sequencer resolve a DID again.
+func (r *Repairer) lookUp(ctx context.Context, did string) (*model.Identity, error) {
+	return control.Call(ctx, r.config.Control, control.Lookup, &did)
+}

@@ -1,0 +1,112 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+func (s *Service) handleCalls() {
+	control.Submit.Handle(s.Net, func(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
+		return s.inOffice(ctx, func(ctx context.Context, o *office) error { return o.submit(ctx, pipe) })
+	})
+	probeDirectory.Handle(s.Net, s.probeDirectory)
+
+	serve(s, control.BeginSession, (*office).beginSession)
+	serve(s, control.OpenExtent, (*office).openExtent)
+	serve(s, control.Assignments, (*office).assignments)
+	serve(s, control.ReportHosts, (*office).reportHosts)
+	serve(s, control.Identities, (*office).storedIdentities)
+	serve(s, control.Lookup, (*office).lookup)
+
+	serve(s, control.Accounts, current((*office).accounts))
+	serve(s, control.Marked, (*office).marked)
+	serve(s, control.Hosted, (*office).hosted)
+	serve(s, control.Conclude, (*office).conclude)
+	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
+	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
+
+	serve(s, control.PlanStore, (*office).planStore)
+	serve(s, control.ReadOrder, (*office).readOrder)
+	serve(s, control.ConfirmBounds, current((*office).confirmBounds))
+
+	serve(s, control.Admissible, (*office).admissible)
+	serve(s, control.CrawlHosts, (*office).crawl)
+	serve(s, control.GetHost, current((*office).getHost))
+	serve(s, control.ListHosts, current((*office).listHosts))
+	serve(s, control.ListAccounts, current((*office).listAccounts))
+	serve(s, control.ListTakedowns, current((*office).listTakedowns))
+	serve(s, control.GetPolicy, current((*office).policy))
+	serve(s, control.GetStatus, (*office).status)
+	serve(s, control.Drain, (*office).drain)
+	serve(s, control.Remove, (*office).remove)
+	serveCommand(s, control.Moderate, func(r *control.Moderation) *state.Command { return &state.Command{Moderate: r} })
+}
+
+func (o *office) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
+	// Until the first voters are seated, a seq would rest on one disk.
+	err := o.await(ctx, func(s *state.Summary) bool {
+		n, member := s.View.Node(*node)
+		return s.Formed && member && !n.Down
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, err := o.commit(ctx, &state.Command{BeginSession: node})
+	if err != nil {
+		return nil, err
+	}
+	return &result.Session, nil
+}
+
+func (o *office) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		seen := o.state.Summary()
+		reply, err := o.state.Assignments(r)
+		if err != nil || r.Since == 0 || len(reply.Hosts)+len(reply.Gone) > 0 {
+			return reply, err
+		}
+		select {
+		case <-seen.HostsOutdated:
+		case <-ctx.Done():
+			return reply, nil
+		}
+	}
+}
+
+func (o *office) accounts(_ context.Context, dids *[]string) (*[]model.Account, error) {
+	accounts, err := o.state.Accounts(*dids)
+	return &accounts, err
+}
+
+func (o *office) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+	accounts, err := o.state.Marked(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
+	return &accounts, err
+}
+
+func (o *office) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
+	return &accounts, err
+}
+
+func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
+	// A finding can put an event on the feed, so the directory is heard first.
+	if err := o.fence.pass(ctx, time.Now()); err != nil {
+		return nil, err
+	}
+	result, err := o.commit(ctx, &state.Command{Conclude: f})
+	if err != nil {
+		return nil, err
+	}
+	return &result.Account, nil
+}
+
+func (o *office) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
+	return &o.state.Summary().Bounds, nil
+}

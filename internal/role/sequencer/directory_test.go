@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"driftwood.example/driftwood/test/atptest"
+)
+
+// fakeDirectory has a feed that can only be polled. Its fields are used within do.
+type fakeDirectory struct {
+	url string
+
+	mu        sync.Mutex
+	feed      []string
+	documents map[string][]byte
+	down      bool
+	feedDown  bool
+	pollDelay time.Duration
+	// beforeAnswer runs once a lookup has read its document.
+	beforeAnswer func()
+}
+
+func newFakeDirectory(t *testing.T) *fakeDirectory {
+	d := &fakeDirectory{documents: map[string][]byte{}, beforeAnswer: func() {}}
+	server := httptest.NewServer(d)
+	t.Cleanup(server.Close)
+	d.url = server.URL
+	return d
+}
+
+func (d *fakeDirectory) do(change func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change()
+}
+
+// cache makes lookups name a host, whatever the feed says.
+func (d *fakeDirectory) cache(a *atptest.Account, host string) {
+	d.do(func() { d.documents[a.DID] = a.Document("https://" + host) })
+}
+
+func (d *fakeDirectory) publish(a *atptest.Account, host string) {
+	d.cache(a, host)
+	d.do(func() {
+		d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":"https://%s"}}`,
+			len(d.feed)+1, a.DID, time.Now().Format(time.RFC3339Nano), a.Key, host))
+	})
+}
+
+func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	status, body, wait := http.StatusOK, []byte(nil), func() {}
+	d.do(func() {
+		switch document := d.documents[r.URL.Path[1:]]; {
+		case d.down, d.feedDown && r.URL.Path == "/export":
+			status = http.StatusServiceUnavailable
+		case r.URL.Path == "/export":
+			after, _ := strconv.Atoi(r.FormValue("after"))
+			body = []byte(strings.Join(d.feed[min(after, len(d.feed)):], "\n"))
+			delay := d.pollDelay
+			wait = func() { time.Sleep(delay) }
+		case document == nil:
+			status = http.StatusNotFound
+		default:
+			body, wait = document, d.beforeAnswer
+		}
+	})
+	wait()
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}

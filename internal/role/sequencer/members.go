@@ -1,0 +1,99 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// statusReuse is how many times as long as it took to make that a status is
+// served. Every node asks when its metrics are scraped, and each count walks all hosts.
+const statusReuse = 50
+
+type recentStatus struct {
+	sync.Mutex
+	status *control.ClusterStatus
+	until  time.Time
+}
+
+func (o *office) status(context.Context, *control.None) (*control.ClusterStatus, error) {
+	recent := &o.recentStatus
+	recent.Lock()
+	defer recent.Unlock()
+	if began := time.Now(); !began.Before(recent.until) {
+		recent.status = o.countStatus()
+		recent.until = began.Add(min(statusReuse*time.Since(began), time.Second))
+	}
+	return recent.status, nil
+}
+
+func (o *office) countStatus() *control.ClusterStatus {
+	summary := o.state.Summary()
+	status := &control.ClusterStatus{
+		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
+		Bounds: summary.Bounds, Hosts: map[control.HostStatus]int{},
+		BacklogRate: o.grant.Load().backlogRate,
+	}
+	status.DirectoryProblem, _ = o.fence.problem()
+	if summary.Bounds.Head > summary.Bounds.Trimmed {
+		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
+	}
+	hosts := map[model.NodeID]int{}
+	o.state.EachHost(0, func(h model.Host) bool {
+		hosts[h.Node]++
+		status.Hosts[o.reports.status(&h)]++
+		status.Accounts, status.Marked = status.Accounts+h.Accounts, status.Marked+h.Marked
+		return true
+	})
+	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
+	status.Extents, status.Bytes = census.Extents, census.Bytes
+	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
+	for _, n := range summary.View.Nodes {
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
+	}
+	return status
+}
+
+func (o *office) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
+	o.membership.Lock()
+	defer o.membership.Unlock()
+	view := o.state.Summary().View
+	n, member := view.Node(change.Node)
+	if !member {
+		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
+	}
+	if n.Draining = !change.Undo; n.Draining {
+		if reason := plan.Indispensable(view, n); reason != "" {
+			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)
+		}
+	}
+	_, err := o.commit(ctx, &state.Command{SetNodes: []model.Node{n}})
+	return &control.None{}, err
+}
+
+func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, error) {
+	o.membership.Lock()
+	defer o.membership.Unlock()
+	summary := o.state.Summary()
+	n, member := summary.View.Node(*id)
+	switch {
+	case summary.WasRemoved(*id):
+		return &control.None{}, nil
+	case !member:
+		return nil, fmt.Errorf("node %s: %w", *id, control.ErrNotFound)
+	case !n.Draining:
+		return nil, fmt.Errorf("%w: drain %s first", control.ErrUnsafe, n.Addr)
+	}
+	if extents, hosts := o.state.Holdings(*id); n.Voter || extents > 0 || hosts > 0 {
+		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, extents, hosts, n.Voter)
+	}
+	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
+	o.contacts.forget(*id)
+	return &control.None{}, err
+}

@@ -1,0 +1,188 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// office is this node's time as leader. All that it holds is lost with the term.
+type office struct {
+	*Service
+	ctx        context.Context
+	term       *consensus.Term
+	identities *identities
+	fence      *fence
+	order      *orderLog
+
+	// calls is held for reading by each call, so that the state is not closed under one.
+	calls sync.RWMutex
+	// membership orders the changes that rewrite a node's whole entry.
+	membership   sync.Mutex
+	reports      hostReports
+	recentStatus recentStatus
+	storePlans   storePlans
+	grant        atomic.Pointer[grant]
+}
+
+func (s *Service) lead(ctx context.Context, term *consensus.Term) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer context.AfterFunc(term.Context(), end)()
+	o := &office{Service: s, ctx: ctx, term: term}
+	if o.prepare() != nil {
+		return
+	}
+	o.identities, o.order = newIdentities(o), newOrderLog(o)
+	o.fence = newFence(o, o.identities.follow())
+	grantCredit := o.grantCredit()
+	_ = grantCredit() // it never fails, and no pulse may go out without a grant
+	s.Log.Info("leading", "term", term.Number())
+	s.office.Store(o)
+
+	var duties sync.WaitGroup
+	duties.Go(o.fence.run)
+	for _, d := range []struct {
+		interval time.Duration
+		do       func() error
+	}{
+		{watchInterval, o.watchNodes()},
+		{watchInterval, o.placeHosts()},
+		{voterInterval, o.seatVoters},
+		{repairInterval, o.watchCopies()},
+		{creditInterval, grantCredit},
+		{tickInterval, o.keepTime()},
+		{tickInterval, o.order.trim},
+		{tickInterval, o.order.seal},
+	} {
+		duties.Go(func() { o.every(d.interval, d.do) })
+	}
+	duties.Wait()
+	s.office.Store(nil)
+	o.calls.Lock()
+	defer o.calls.Unlock()
+	s.Log.Info("no longer leading", "term", term.Number())
+}
+
+// prepare records what must precede the first batch.
+func (o *office) prepare() error {
+	summary := o.state.Summary()
+	if len(summary.View.Nodes) == 0 {
+		if _, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)}); err != nil {
+			return err
+		}
+	}
+	if o.FirstSeq > summary.Bounds.Head+1 {
+		_, err := o.commit(o.ctx, &state.Command{FirstSeq: o.FirstSeq})
+		return err
+	}
+	return nil
+}
+
+// every repeats a duty until the term ends. A duty that fails is tried again the next time.
+func (o *office) every(interval time.Duration, duty func() error) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for o.ctx.Err() == nil {
+		if err := duty(); err != nil && o.ctx.Err() == nil && !errors.Is(err, control.ErrNotLeader) {
+			o.Log.Warn("a duty of the leader failed", "problem", err)
+		}
+		select {
+		case <-o.ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// proposal is a command on its way through the log.
+type proposal struct {
+	command *state.Command
+	raft    *consensus.Proposal
+}
+
+// propose appends a command. Commands apply in the order of the calls.
+func (o *office) propose(c *state.Command) proposal {
+	c.At = time.Now().UTC().Round(0)
+	return proposal{c, o.term.Propose(c.Encode(), c)}
+}
+
+func (p proposal) wait(ctx context.Context) (*state.Result, error) {
+	if err := p.raft.Wait(ctx); err != nil {
+		return nil, control.ErrNotLeader
+	}
+	return &p.command.Result, p.command.Result.Err
+}
+
+func (o *office) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
+	return o.propose(c).wait(ctx)
+}
+
+// await returns once the state satisfies a condition, or with ctx's error.
+func (o *office) await(ctx context.Context, ready func(*state.Summary) bool) error {
+	for summary := o.state.Summary(); !ready(summary); summary = o.state.Summary() {
+		select {
+		case <-summary.Outdated:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// inOffice runs a call under a context that also ends with the term.
+func (s *Service) inOffice(ctx context.Context, call func(context.Context, *office) error) error {
+	o := s.office.Load()
+	if o == nil || !o.calls.TryRLock() {
+		return control.ErrNotLeader
+	}
+	defer o.calls.RUnlock()
+	if o.ctx.Err() != nil {
+		return control.ErrNotLeader
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(o.ctx, cancel)()
+	err := call(ctx, o)
+	if err != nil && (o.ctx.Err() != nil || errors.Is(err, consensus.ErrTermOver)) {
+		return control.ErrNotLeader
+	}
+	return err
+}
+
+// serve answers a method while this node leads.
+func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*office, context.Context, *Q) (*A, error)) {
+	method.Handle(s.Net, func(ctx context.Context, request *Q) (reply *A, err error) {
+		err = s.inOffice(ctx, func(ctx context.Context, o *office) error {
+			reply, err = answer(o, ctx, request)
+			return err
+		})
+		return reply, err
+	})
+}
+
+// current makes a query reflect all that was committed before it. A leader that
+// was paused or cut off may not know yet that it has been replaced.
+func current[Q, A any](query func(*office, context.Context, *Q) (*A, error)) func(*office, context.Context, *Q) (*A, error) {
+	return func(o *office, ctx context.Context, request *Q) (*A, error) {
+		if err := o.term.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		return query(o, ctx, request)
+	}
+}
+
+// serveCommand answers a method by committing one command.
+func serveCommand[Q any](s *Service, method rpc.Method[Q, control.None], command func(*Q) *state.Command) {
+	serve(s, method, func(o *office, ctx context.Context, request *Q) (*control.None, error) {
+		_, err := o.commit(ctx, command(request))
+		return &control.None{}, err
+	})
+}

@@ -1,0 +1,180 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const (
+	maxOrderPage        = 4096
+	defaultChunkRecords = 16384 // about 600 KB
+	maxChunkInline      = 2 << 20
+	cachedChunks        = 48
+	storeTimeout        = 10 * time.Second
+	// maxTick is the most by which a record's time can fall short of the truth.
+	maxTick = 2 * tickInterval
+)
+
+// orderLog reads, trims and seals the order log. Its newest records are in the
+// state, and the rest in chunks in the stores.
+type orderLog struct {
+	o      *office
+	reader *extent.Reader
+	chunks *lru.Cache[model.Location, []model.OrderRecord]
+	oldest atomic.Int64 // the log time of the oldest record
+	sealAt uint64       // until Summary.Records reaches this, there are too few to seal
+}
+
+func newOrderLog(o *office) *orderLog {
+	chunks, _ := lru.New[model.Location, []model.OrderRecord](cachedChunks) // fails only for a size below 1
+	return &orderLog{o: o, reader: extent.NewReader(o.Net, o.Control), chunks: chunks}
+}
+
+func (o *office) readOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+	if r.Wait > 0 && o.state.Summary().Bounds.Head <= r.After {
+		waiting, cancel := context.WithTimeout(ctx, r.Wait)
+		_ = o.await(waiting, func(s *state.Summary) bool { return s.Bounds.Head > r.After }) // an empty reply says that it timed out
+		cancel()
+	}
+	bounds, records, err := o.order.read(ctx, r.After, min(cmp.Or(max(r.Limit, 0), maxOrderPage), maxOrderPage))
+	reply := &control.OrderReply{Bounds: bounds, Records: records, Stores: map[model.ExtentID][]model.NodeID{}}
+	for i := range records {
+		if id := records[i].Location.Extent; id != 0 && reply.Stores[id] == nil {
+			reply.Stores[id] = o.state.StoresOf(id)
+		}
+	}
+	return reply, err
+}
+
+func (l *orderLog) read(ctx context.Context, after model.Seq, limit int) (control.Bounds, []model.OrderRecord, error) {
+	bounds, records, chunk, err := l.o.state.Order(after, limit)
+	if chunk != nil {
+		records, err = l.load(ctx, chunk.Location)
+		records = state.RecordsAfter(records, after, limit)
+	}
+	return bounds, records, err
+}
+
+func (l *orderLog) load(ctx context.Context, at model.Location) ([]model.OrderRecord, error) {
+	records, ok := l.chunks.Get(at)
+	if ok {
+		return records, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	payloads, err := l.reader.Read(ctx, l.o.state.StoresOf(at.Extent), []model.Location{at}, rpc.Live)
+	if err == nil {
+		err = codec.Unmarshal(payloads[0], &records)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read sealed order records from extent %d: %w", at.Extent, err)
+	}
+	l.chunks.Add(at, records)
+	return records, nil
+}
+
+// trim drops the records that are older than the retention.
+func (l *orderLog) trim() error {
+	summary, retention := l.o.state.Summary(), l.o.retention()
+	through, err := l.expiredThrough(summary.Bounds.Trimmed, summary.Now-retention-maxTick)
+	if through > summary.Bounds.Trimmed {
+		_, failed := l.o.commit(l.o.ctx, &state.Command{Tick: &state.Tick{Retention: retention, Trim: through}})
+		err = errors.Join(err, failed)
+	}
+	return err
+}
+
+func (l *orderLog) expiredThrough(through model.Seq, cutoff time.Duration) (model.Seq, error) {
+	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
+		// A chunk that has expired is not read, so one that is lost cannot stop trimming for good.
+		if _, _, chunk, _ := l.o.state.Order(through, 1); chunk != nil && chunk.Time <= cutoff {
+			through = chunk.Last
+			continue
+		}
+		_, records, err := l.read(l.o.ctx, through, limit)
+		if len(records) == 0 {
+			return through, err
+		}
+		for _, r := range records {
+			if r.Time > cutoff {
+				l.oldest.Store(int64(r.Time))
+				return through, nil
+			}
+			through = r.Last()
+		}
+	}
+}
+
+// seal moves the oldest records to the stores, a chunk at a time, while that leaves as many behind.
+func (l *orderLog) seal() error {
+	size := cmp.Or(l.o.ChunkRecords, defaultChunkRecords)
+	for {
+		summary := l.o.state.Summary()
+		if summary.Sealing { // a spare, or what a failed attempt left, would keep its stores from draining
+			if _, err := l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{}}); err != nil {
+				return err
+			}
+		}
+		if summary.Bounds.Head-summary.SealedThrough < model.Seq(2*size) || summary.Records < l.sealAt {
+			return nil
+		}
+		_, records, _, err := l.o.state.Order(summary.SealedThrough, 2*size)
+		if err != nil {
+			return err
+		}
+		if missing := 2*size - len(records); missing > 0 {
+			l.sealAt = summary.Records + uint64(missing)
+			return nil
+		}
+		if err := l.store(firstChunk(records[:size])); err != nil {
+			return err
+		}
+	}
+}
+
+// firstChunk cuts records short if the events inside them would make a chunk large.
+func firstChunk(records []model.OrderRecord) []model.OrderRecord {
+	inline := 0
+	for i := range records {
+		if inline += len(records[i].Inline); inline > maxChunkInline {
+			return records[:i+1]
+		}
+	}
+	return records
+}
+
+func (l *orderLog) store(records []model.OrderRecord) error {
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	ctx, cancel := context.WithTimeout(l.o.ctx, storeTimeout)
+	defer cancel()
+	writer := extent.NewWriter(l.o.Net, l.o.Control, func(ctx context.Context, avoid []model.NodeID) (model.Extent, error) {
+		issued, err := l.o.openExtent(ctx, &control.ExtentRequest{Node: l.o.Self.ID, Avoid: avoid})
+		if err != nil {
+			return model.Extent{}, err
+		}
+		return *issued, nil
+	}, storeTimeout, l.o.Log)
+	writing.Go(func() { _ = writer.Run(ctx) }) // Wait reports its failure
+	at, err := writer.Append(codec.Marshal(records)).Wait(ctx)
+	if err != nil {
+		return fmt.Errorf("seal order records: %w", err)
+	}
+	last := &records[len(records)-1]
+	_, err = l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
+	return err
+}

@@ -1,0 +1,64 @@
+package plan
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Census counts the copies of extents.
+type Census struct {
+	Bytes                        int64 // of one copy
+	Extents                      int
+	UnderReplicated, Unavailable int
+	Held                         map[model.NodeID]int
+}
+
+// CountCopies takes a census at a log time. Only copies on stores that serve them count.
+func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Duration) Census {
+	up, stores := map[model.NodeID]bool{}, 0
+	for _, n := range view.Nodes {
+		up[n.ID] = n.Serves()
+		if n.Roles.Has(model.Store) && !n.Draining && !Superseded(view, n) {
+			stores++
+		}
+	}
+	isUp := func(id model.NodeID) bool { return up[id] }
+	census := Census{Held: map[model.NodeID]int{}}
+	for e := range extents {
+		census.Extents++
+		census.Bytes += int64(e.Length)
+		holders := e.Holders()
+		for _, id := range holders {
+			census.Held[id]++
+		}
+		copies := e.Whole
+		if now < e.ReportsDue {
+			copies = holders
+		}
+		if e.Sealed && count(copies, isUp) < min(stores, model.Copies) {
+			census.UnderReplicated++
+		}
+		if e.Length > 0 && count(holders, isUp) == 0 {
+			census.Unavailable++
+		}
+	}
+	return census
+}
+
+// Indispensable says what the cluster would lack without a node, or "".
+func Indispensable(view *model.View, leaving model.Node) string {
+	for role := model.Ingest; role <= model.Edge; role <<= 1 {
+		need := 1
+		if role == model.Store {
+			need = view.SyncCopies
+		}
+		left := count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Takes(role) })
+		if leaving.Roles.Has(role) && left < need {
+			return fmt.Sprintf("the cluster would have %d working %s nodes, and needs %d", left, role, need)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,113 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// Stores describes the stores for the choice of where copies go.
+type Stores struct {
+	View *model.View
+	Lost map[model.NodeID]bool  // down for so long that their copies are made again
+	Free map[model.NodeID]int64 // bytes
+}
+
+// roomiest lists the stores that take new data, those with most room first.
+func (s Stores) roomiest() (ids []model.NodeID) {
+	for _, n := range s.View.Nodes {
+		if n.Takes(model.Store) && !n.Full {
+			ids = append(ids, n.ID)
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(s.Free[b], s.Free[a]) })
+	return ids
+}
+
+// NewExtent chooses stores for a writer: its own, which costs no network, and
+// those that take the fewest open extents. It returns nil if there are too few.
+func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, open []model.Extent) []model.NodeID {
+	cost := map[model.NodeID]int{}
+	for _, e := range open {
+		for _, id := range e.Stores {
+			cost[id]++
+		}
+	}
+	cost[writer] = -1
+	const shunned = 1 << 30
+	for _, id := range avoid {
+		cost[id] = shunned
+	}
+	ids := s.roomiest()
+	if len(ids) < max(s.View.SyncCopies, 1) {
+		return nil
+	}
+	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
+	liked := count(ids, func(id model.NodeID) bool { return cost[id] < shunned })
+	return ids[:min(model.Copies, max(liked, s.View.SyncCopies, 1))]
+}
+
+// Repairs returns new placements for the sealed extents that lack a store, or
+// have one that is lost, failing, draining, or too full to finish its copy.
+func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
+	nodes := make(map[model.NodeID]model.Node, len(s.View.Nodes))
+	for _, n := range s.View.Nodes {
+		nodes[n.ID] = n
+	}
+	spare, turn := s.roomiest(), 0
+	for _, e := range extents {
+		// Whole copies come first, so a store that returns gets its place back.
+		var good, poor []model.NodeID
+		for _, id := range e.Holders() {
+			switch n := nodes[id]; {
+			case !n.Roles.Has(model.Store) || n.Draining:
+			case s.Lost[id] || n.Failing || (n.Full && !slices.Contains(e.Whole, id)):
+				poor = append(poor, id)
+			default:
+				good = append(good, id)
+			}
+		}
+		for i := 0; i < len(spare) && len(good) < model.Copies; i++ {
+			if turn++; !slices.Contains(good, spare[turn%len(spare)]) {
+				good = append(good, spare[turn%len(spare)])
+			}
+		}
+		want := append(good, poor...)
+		want = want[:min(len(want), model.Copies)]
+		if count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
+			// Any of the old stores may have one of the synced copies of some record.
+			want = (&model.Extent{Whole: want, Stores: e.Stores}).Holders()
+		}
+		if len(want) >= max(s.View.SyncCopies, 1) && !sameSet(want, e.Stores) {
+			placements = append(placements, state.Placement{Extent: e.ID, Stores: want})
+		}
+	}
+	return placements
+}
+
+// Strays judges a store's copies of extents that are not placed on it. It must keep one until every
+// store that should have the extent is known to, and is given the extent if too few others can serve it.
+// Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
+func Strays(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
+	serves := func(id model.NodeID) bool {
+		n, member := view.Node(id)
+		return member && n.Serves()
+	}
+	for _, e := range extents {
+		doubtful := func(id model.NodeID) bool { return !checked(id, e.ID) || !serves(id) || !slices.Contains(e.Whole, id) }
+		scarce := count(e.Whole, serves) < max(view.SyncCopies, 1)
+		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
+			keep = append(keep, e.ID)
+		}
+		if scarce && e.Sealed && !e.HeldBy(store) {
+			placements = append(placements, state.Placement{Extent: e.ID, Stores: append(slices.Clip(e.Stores), store)})
+		}
+	}
+	return keep, placements
+}
+
+func sameSet(a, b []model.NodeID) bool {
+	return len(a) == len(b) && count(a, func(id model.NodeID) bool { return slices.Contains(b, id) }) == len(a)
+}

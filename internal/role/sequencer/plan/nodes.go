@@ -1,0 +1,133 @@
+// Package plan holds the leader's decisions as pure functions: who is up, who
+// votes, who reads each host, where copies belong, and how fast backlog may drain.
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// DownAfter leaves time, within two seconds, to dial a dead node's hosts elsewhere.
+	DownAfter = 600 * time.Millisecond
+	// maxSkew is well within the five minutes by which a rev may lie ahead.
+	maxSkew = time.Minute
+)
+
+// Contact is the last that was heard from a node.
+type Contact struct {
+	Node    model.Node // as it describes itself
+	Silence time.Duration
+	Skew    time.Duration // its clock less the leader's
+}
+
+// Nodes returns the nodes whose entry in the view is missing or wrong. A member
+// with no contact has been silent for unheard.
+func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Duration, voters []model.NodeID) (changed []model.Node) {
+	if !anyHeard(contacts) {
+		return nil // the leader misses even its own heartbeats, and nobody could take over
+	}
+	usual := usualSkew(contacts)
+	consider := func(old model.Node) {
+		n := old
+		if c, heard := contacts[old.ID]; heard && c.Silence <= DownAfter {
+			n = c.Node
+			n.Down, n.Draining, n.BadClock = false, old.Draining, usual != nil && (c.Skew-*usual).Abs() > maxSkew
+		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
+			n.Down = true
+		}
+		if n.Voter = slices.Contains(voters, n.ID); n != old {
+			changed = append(changed, n)
+		}
+	}
+	members := make(map[model.NodeID]bool, len(view.Nodes))
+	for _, n := range view.Nodes {
+		members[n.ID] = true
+		consider(n)
+	}
+	for id, c := range contacts {
+		if !members[id] && c.Silence <= DownAfter {
+			consider(model.Node{ID: id})
+		}
+	}
+	return changed
+}
+
+func anyHeard(contacts map[model.NodeID]Contact) bool {
+	for _, c := range contacts {
+		if c.Silence <= DownAfter {
+			return true
+		}
+	}
+	return false
+}
+
+func addressTaken(contacts map[model.NodeID]Contact, addr string) bool {
+	for _, c := range contacts {
+		if c.Node.Addr == addr {
+			return true
+		}
+	}
+	return false
+}
+
+// usualSkew is the median clock, or nil if there are too few to say whose is wrong.
+func usualSkew(contacts map[model.NodeID]Contact) *time.Duration {
+	var skews []time.Duration
+	for _, c := range contacts {
+		skews = append(skews, c.Skew)
+	}
+	if len(skews) < 3 {
+		return nil
+	}
+	slices.Sort(skews)
+	return &skews[len(skews)/2]
+}
+
+// Superseded reports whether a node is down and another now runs at its address.
+func Superseded(view *model.View, n model.Node) bool {
+	return n.Down && slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
+}
+
+// Voters chooses up to five voters. One that is lost keeps its seat until another
+// node can take it, so the quorum never shrinks because nodes are down.
+func Voters(view *model.View, lost map[model.NodeID]bool) []model.Node {
+	var candidates []model.Node
+	for _, n := range view.Nodes {
+		if n.Roles.Has(model.Sequencer) && !n.Draining && !Superseded(view, n) && (n.Voter || !n.Down) {
+			candidates = append(candidates, n)
+		}
+	}
+	rank := func(n model.Node) int {
+		switch {
+		case lost[n.ID]:
+			return 2
+		case n.Voter:
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(candidates, func(a, b model.Node) int { return cmp.Compare(rank(a), rank(b)) })
+	seats := min(len(candidates), 5)
+	if seats == 4 {
+		seats = 3
+	}
+	// Five candidates of which one is lost are a cluster of three with a new spare,
+	// or a cluster of five that waits for one.
+	if sitting := count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && lost[candidates[4].ID] {
+		seats = 3
+	}
+	return candidates[:seats]
+}
+
+func count[T any](items []T, match func(T) bool) (n int) {
+	for _, item := range items {
+		if match(item) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,262 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+type ids = []model.NodeID
+
+// cluster has nodes 1 to n, with every role, of which the first voters vote.
+func cluster(n, voters int) *model.View {
+	view := &model.View{SyncCopies: min(n, 2)}
+	for i := range n {
+		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: string(rune('a' + i)), Roles: model.AllRoles, Voter: i < voters})
+	}
+	return view
+}
+
+func idsOf(nodes []model.Node) (out ids) {
+	for _, n := range nodes {
+		out = append(out, n.ID)
+	}
+	return out
+}
+
+func TestNodesFollowTheirHeartbeats(t *testing.T) {
+	view := cluster(4, 0)
+	view.Nodes[0].Draining = true
+	plain := cluster(5, 0).Nodes
+	contacts := map[model.NodeID]Contact{
+		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2], Skew: time.Hour}, 5: {Node: plain[4]},
+	}
+	plain[1].Down, plain[2].BadClock, plain[3].Down = true, true, true
+	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil))
+	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil), "node 4 has had its time to call")
+}
+
+func TestALoneNodeIsNeverDown(t *testing.T) {
+	view := cluster(1, 1)
+	require.Empty(t, Nodes(view, map[model.NodeID]Contact{1: {Node: view.Nodes[0], Silence: time.Minute}}, time.Hour, ids{1}))
+}
+
+func TestVoters(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, voters int
+		lost          model.NodeID
+		want          ids
+	}{
+		"one grows to three":                {3, 1, 0, ids{1, 2, 3}},
+		"four seat three":                   {4, 3, 0, ids{1, 2, 3}},
+		"many seat five":                    {9, 3, 0, ids{1, 2, 3, 4, 5}},
+		"a lost voter keeps its seat":       {3, 3, 2, ids{1, 2, 3}},
+		"also among five":                   {5, 5, 2, ids{1, 2, 3, 4, 5}},
+		"until there is a spare":            {4, 3, 2, ids{1, 3, 4}},
+		"a lost voter does not make a five": {5, 3, 2, ids{1, 3, 4}},
+	} {
+		view := cluster(c.nodes, c.voters)
+		if c.lost != 0 {
+			view.Nodes[c.lost-1].Down = true
+		}
+		require.ElementsMatch(t, c.want, idsOf(Voters(view, map[model.NodeID]bool{c.lost: true})), name)
+	}
+}
+
+func TestHostsEvenOutAndThenStay(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	hosts := make([]HostLoad, 3000)
+	for i := range hosts {
+		hosts[i] = HostLoad{ID: model.HostID(i + 1), Node: model.NodeID(1 + random.IntN(2)), Load: uint64(50_000 / (i + 5))}
+	}
+	view := cluster(4, 0)
+	view.Nodes[0].Down = true
+	view.Nodes[3].Roles = model.Edge
+	settle := func() {
+		for range 10 {
+			for _, move := range Hosts(view, hosts, true) {
+				hosts[move.Host-1].Node = move.Node
+			}
+		}
+		require.Empty(t, Hosts(view, hosts, true))
+	}
+	loads := func() map[model.NodeID]int64 {
+		loads := map[model.NodeID]int64{}
+		for _, h := range hosts {
+			loads[h.Node] += h.weight()
+		}
+		return loads
+	}
+	settle()
+	require.Len(t, loads(), 2)
+	require.InEpsilon(t, loads()[2], loads()[3], 0.2)
+
+	view.Nodes[0].Down = false
+	require.Empty(t, Hosts(view, hosts, false))
+	settle()
+	require.InEpsilon(t, loads()[2], loads()[1], 0.2)
+}
+
+func TestNewExtent(t *testing.T) {
+	s := Stores{View: cluster(5, 0)}
+	busy := []model.Extent{{Stores: ids{1, 2, 4}}}
+	require.Equal(t, ids{4, 3, 5}, s.NewExtent(4, nil, busy))
+	require.Equal(t, ids{4, 2}, s.NewExtent(4, ids{1, 3, 5}, busy))
+	require.Len(t, s.NewExtent(4, ids{1, 2, 3, 4, 5}, nil), 2)
+	for i := range 4 {
+		s.View.Nodes[i].Full = true
+	}
+	require.Nil(t, s.NewExtent(4, nil, nil), "one store cannot make two copies")
+}
+
+func TestRepairs(t *testing.T) {
+	s := Stores{View: cluster(4, 0), Lost: map[model.NodeID]bool{1: true}}
+	s.View.Nodes[0].Down = true
+	repair := func(stores, whole ids) []state.Placement {
+		return s.Repairs([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
+	}
+	require.Empty(t, repair(ids{2, 3, 4}, nil))
+	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
+	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{1})[0].Stores, "no store is dropped before a live one is whole")
+	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{2})[0].Stores, "nor while it may have the second synced copy")
+
+	s.View.Nodes[0].Down, s.Lost = false, nil
+	require.ElementsMatch(t, ids{1, 2, 3}, repair(ids{2, 3, 4}, ids{1, 2, 3})[0].Stores, "a store that returns saves the copying")
+
+	s.View = cluster(3, 0)
+	s.View.Nodes[0].Draining = true
+	require.ElementsMatch(t, ids{2, 3}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
+	require.Contains(t, Indispensable(s.View, s.View.Nodes[1]), "1 working store nodes, and needs 2")
+}
+
+func TestStrayIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
+	view := cluster(7, 0)
+	view.Nodes[3].Down, view.Nodes[4].Failing = true, true
+	checked := func(holder model.NodeID, _ model.ExtentID) bool { return holder != 6 }
+	for name, c := range map[string]struct {
+		stores, whole ids
+		open, keep    bool
+		placed        ids
+	}{
+		"three good copies":          {stores: ids{1, 2, 3}, whole: ids{1, 2, 3}},
+		"one is still being made":    {stores: ids{1, 2, 3}, whole: ids{1, 2}, keep: true},
+		"one is down":                {stores: ids{1, 2, 4}, whole: ids{1, 2, 4}, keep: true},
+		"one has not checked":        {stores: ids{1, 2, 6}, whole: ids{1, 2, 6}, keep: true},
+		"only one can serve":         {stores: ids{1, 4, 5}, whole: ids{1, 4, 5}, keep: true, placed: ids{1, 4, 5, 7}},
+		"its stores were removed":    {keep: true, placed: ids{7}},
+		"placed here meanwhile":      {stores: ids{4, 7}, whole: ids{4}, keep: true},
+		"open in the restored state": {stores: ids{1, 2, 3}, open: true, keep: true},
+	} {
+		keep, placements := Strays(view, checked, 7, []model.Extent{{ID: 9, Sealed: !c.open, Stores: c.stores, Whole: c.whole}})
+		require.Equal(t, c.keep, slices.Contains(keep, 9), name)
+		if c.placed == nil {
+			require.Empty(t, placements, name)
+		} else {
+			require.Equal(t, []state.Placement{{Extent: 9, Stores: c.placed}}, placements, name)
+		}
+	}
+}
+
+func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
+	require.Zero(t, Credit(0).Next(Traffic{Rate: 50_000}))
+	credit := Credit(0).Next(Traffic{Rate: 50_000, Lagging: true})
+	require.InDelta(t, 35_000, float64(credit), 1)
+	for range 50 {
+		credit = credit.Next(Traffic{Rate: 50_000, Lagging: true})
+	}
+	require.EqualValues(t, creditFloor, credit)
+	for range 100 {
+		credit = credit.Next(Traffic{Rate: 50_000})
+	}
+	require.Zero(t, credit)
+}
+
+func TestBeforeACrowdCreditGrowsOnlyWhileItIsUsed(t *testing.T) {
+	var credit Credit
+	after := func(steps int, draining bool) float64 {
+		for range steps {
+			credit = credit.Next(Traffic{Rate: 6000, Consumers: 300, Draining: draining})
+		}
+		return float64(credit)
+	}
+	require.EqualValues(t, creditFloor, after(100, false))
+	require.Less(t, after(4, true), 1.5*creditFloor)
+	require.Greater(t, after(80, true), 50.0*creditFloor)
+	require.EqualValues(t, creditFloor, after(60, false))
+}
+
+func TestTheFloorSinksAsMoreOfACrowdIsLate(t *testing.T) {
+	for want, traffic := range map[float64]Traffic{
+		creditFloor: {Live: 10, Late: 10},
+		1800:        {Live: 300, Late: 15},
+		crowdFloor:  {Live: 300, Late: 200},
+	} {
+		traffic.Rate, traffic.Lagging, traffic.Consumers = 8000, true, traffic.Live
+		for _, credit := range []Credit{0, crowdFloor, 50_000} {
+			for range 100 {
+				credit = credit.Next(traffic)
+			}
+			require.InDelta(t, want, float64(credit), 1)
+		}
+	}
+}
+
+func TestAfterARestartCreditWaitsForConsumersToComeBack(t *testing.T) {
+	require.Zero(t, FirstCredit(0))
+	credit := FirstCredit(1)
+	for range 4 {
+		credit = credit.Next(Traffic{Draining: true})
+	}
+	require.InDelta(t, creditFloor, float64(credit), creditFloor/2)
+	for range 70 {
+		credit = credit.Next(Traffic{Draining: true})
+	}
+	require.Zero(t, credit)
+}
+
+func TestAnEdgesShareIsRoundedUp(t *testing.T) {
+	require.Equal(t, 7, Traffic{Edges: 49, Consumers: 300}.Share())
+	require.Equal(t, 300, Traffic{Edges: 1, Consumers: 300}.Share())
+	require.Zero(t, Traffic{}.Share())
+}
+
+func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
+	view := cluster(3, 0)
+	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}, ReportsDue: time.Second}}
+	require.Zero(t, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), time.Second).UnderReplicated)
+	view.Nodes[2].Down = true
+	require.Equal(t, 1, CountCopies(view, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+}
+
+func TestCopiesLeaveAFailingDisk(t *testing.T) {
+	s := Stores{View: cluster(4, 0)}
+	s.View.Nodes[0].Failing = true
+	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
+	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.Repairs(extents)[0].Stores)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
+}
+
+func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
+	view := cluster(1, 0)
+	old, successor := view.Nodes[0], view.Nodes[0]
+	old.Down, successor.ID = true, 2
+	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil))
+}
+
+func TestHostsLeaveAStrandedNodeIfAnotherCanReadThem(t *testing.T) {
+	view, hosts := cluster(2, 0), []HostLoad{{ID: 1, Node: 1}, {ID: 2, Node: 2}}
+	view.Nodes[0].Stranded = true
+	require.Equal(t, []state.Assignment{{Host: 1, Node: 2}}, Hosts(view, hosts, false))
+	view.Nodes[1].Stranded = true
+	require.Empty(t, Hosts(view, hosts, true))
+	view.Nodes[1].Down = true
+	require.Equal(t, []state.Assignment{{Host: 2, Node: 1}}, Hosts(view, hosts, false))
+}

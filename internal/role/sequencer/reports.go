@@ -1,0 +1,56 @@
+package sequencer
+
+import (
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const idleAfter = time.Hour
+
+// hostReports holds what each host's reader last said. It is safe for concurrent use.
+type hostReports struct {
+	mu   sync.RWMutex
+	byID []model.HostReport // ids are dense, so a walk over all hosts reads memory in order
+}
+
+func (r *hostReports) put(reports []model.HostReport) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, report := range reports {
+		if missing := int(report.Host) + 1 - len(r.byID); missing > 0 {
+			r.byID = append(r.byID, make([]model.HostReport, missing)...)
+		}
+		if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
+			report.LastRefusal = r.byID[report.Host].LastRefusal
+		}
+		r.byID[report.Host] = report
+	}
+}
+
+func (r *hostReports) get(id model.HostID) (report model.HostReport) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if int(id) < len(r.byID) {
+		report = r.byID[id]
+	}
+	return report
+}
+
+func (r *hostReports) status(h *model.Host) control.HostStatus {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	switch {
+	case h.Banned:
+		return control.HostBanned
+	case int(h.ID) >= len(r.byID) || !r.byID[h.ID].Connected:
+		return control.HostOffline
+	case h.Throttled() || (h.Rate() > 0 && r.byID[h.ID].Paused):
+		return control.HostThrottled
+	case h.Load == 0 && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
+		return control.HostIdle
+	}
+	return control.HostActive
+}

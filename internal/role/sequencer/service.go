@@ -1,0 +1,141 @@
+// Package sequencer is the role that orders events. It keeps a replica of the
+// state and, while it leads, answers the calls of package control and runs the
+// cluster.
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// Config is what a sequencer needs.
+type Config struct {
+	Dir       string
+	FS        vfs.FS // nil for the real one
+	Self      model.Node
+	Net       *rpc.Network
+	Control   *control.Client
+	Directory *directory.Client
+	Peers     []string // addresses from --join
+
+	// Founders are the first members, given to the node that creates the cluster.
+	Founders []model.Node
+	// ForceAlone makes this node the only voter.
+	ForceAlone bool
+	// FirstSeq is the least that the next seq may be.
+	FirstSeq model.Seq
+
+	// DirectoryLag is how old a round trip to the directory may be and still fence a batch.
+	DirectoryLag time.Duration
+	// HoldInOutage stops the feed while the directory cannot be reached.
+	HoldInOutage bool
+	// MirrorDirectory stores every identity in the directory, not only those in use.
+	MirrorDirectory bool
+	// RepairAfter is how long a node may be down before its copies and its vote go to others.
+	RepairAfter time.Duration
+	// ChunkRecords is how many order records are sealed at a time; 0 means the default.
+	ChunkRecords int
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Service is one node's sequencer.
+type Service struct {
+	Config
+	state    *state.Machine
+	raft     *consensus.Node
+	contacts *contacts
+	metrics  *metrics
+	office   atomic.Pointer[office]
+}
+
+// Open opens the replica in cfg.Dir and starts to answer calls.
+func Open(cfg Config) (*Service, error) {
+	machine, err := state.Open(cmp.Or(cfg.FS, vfs.Default), stateFolder(cfg.Dir), cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	raft, err := consensus.Open(consensus.Config{
+		Dir: logFolder(cfg.Dir), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
+		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, FS: cfg.FS,
+		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone,
+	})
+	if err != nil {
+		return nil, errors.Join(err, machine.Close())
+	}
+	s := &Service{Config: cfg, state: machine, raft: raft, contacts: newContacts()}
+	s.metrics = newMetrics(s)
+	s.handleCalls()
+	return s, nil
+}
+
+func logFolder(dir string) string   { return filepath.Join(dir, "log") }
+func stateFolder(dir string) string { return filepath.Join(dir, "state") }
+
+// Run serves until ctx ends or the disk fails.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.raft.Run(ctx) })
+	group.Go(func() error {
+		for {
+			term, err := s.raft.Lead(ctx)
+			if err != nil {
+				return nil // raft.Run tells why
+			}
+			s.lead(ctx, term)
+		}
+	})
+	return errors.Join(group.Wait(), s.state.Close())
+}
+
+// HandOver passes leadership to another voter, if this node has it.
+func (s *Service) HandOver(ctx context.Context) error {
+	if o := s.office.Load(); o != nil {
+		return o.term.HandOver(ctx)
+	}
+	return nil
+}
+
+// Waiting says whom this voter must hear from before it may vote, or "".
+func (s *Service) Waiting() string {
+	if status := s.raft.Status(); status.Recovering {
+		return status.Waiting
+	}
+	return ""
+}
+
+// SkipRecovery lets this voter vote at once. It is safe only if its disk is current.
+func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }
+
+// Beat takes a heartbeat.
+func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
+	summary := s.state.Summary()
+	pulse := control.Pulse{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
+	if !pulse.Removed {
+		s.contacts.record(beat)
+	}
+	if o := s.office.Load(); o != nil && o.ctx.Err() == nil {
+		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
+		grant := o.grant.Load()
+		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
+		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
+	}
+	return pulse
+}

@@ -1,0 +1,101 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// newSealedRig has seqs 1 to 6, of which the state holds only the last two.
+func newSealedRig(t *testing.T) *rig {
+	r := newRig(t, Config{ChunkRecords: 2})
+	for range 6 {
+		require.Equal(t, model.Sequenced, <-r.send())
+	}
+	r.eventually(func() bool { return r.state.Summary().SealedThrough == 4 })
+	return r
+}
+
+func (r *rig) age(by time.Duration) {
+	call(r, control.ConfirmBounds, control.None{})
+	_, err := r.office.Load().commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
+	require.NoError(r.t, err)
+}
+
+func (r *rig) awaitTrimmed(through model.Seq) {
+	r.t.Helper()
+	r.eventually(func() bool { return r.state.Summary().Bounds.Trimmed == through })
+}
+
+func TestOrderRecordsAreSealedReadBackAndTrimmed(t *testing.T) {
+	r := newSealedRig(t)
+	r.restart()
+	require.Equal(t, []model.Seq{1, 2, 3, 4, 5, 6}, r.orderLog())
+
+	r.age(40 * time.Minute)
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.age(40 * time.Minute)
+	r.awaitTrimmed(6)
+	require.Equal(t, []model.Seq{7}, r.orderLog())
+	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).Extents == 1 })
+}
+
+func TestLostOrderRecordsDoNotStopTrimming(t *testing.T) {
+	r := newSealedRig(t)
+	r.storeDisk = vfs.NewMem()
+	r.restart()
+	r.age(2 * time.Hour)
+	r.awaitTrimmed(6)
+}
+
+// An open extent would keep its stores from ever being removed.
+func TestExtentLeftOpenByAnEarlierSealIsClosed(t *testing.T) {
+	r := newRig(t, Config{})
+	call(r, control.OpenExtent, control.ExtentRequest{Node: r.Self.ID})
+	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).Extents == 0 })
+}
+
+func TestDrainAndRemoveRefuseWhatIsNeeded(t *testing.T) {
+	r := newRig(t, Config{})
+	_, err := try(r, control.Drain, control.NodeChange{Node: r.Self.ID})
+	require.ErrorIs(t, err, control.ErrUnsafe)
+	_, err = try(r, control.Drain, control.NodeChange{Node: 2})
+	require.ErrorIs(t, err, control.ErrNotFound)
+
+	edge := &control.Heartbeat{Node: model.Node{ID: 2, Addr: "edge", Roles: model.Edge}, Clock: time.Now()}
+	r.eventually(func() bool { return len(r.Beat(edge).View.Nodes) == 2 })
+	_, err = try(r, control.Remove, edge.Node.ID)
+	require.ErrorContains(t, err, "drain edge first")
+	call(r, control.Drain, control.NodeChange{Node: edge.Node.ID})
+	call(r, control.Remove, edge.Node.ID)
+	call(r, control.Remove, edge.Node.ID)
+	require.True(t, r.Beat(edge).Removed)
+	require.Len(t, r.Beat(edge).View.Nodes, 1)
+}
+
+func TestExtentThatLacksAStoreGetsOneThoughNoStoreHasChanged(t *testing.T) {
+	r := newSealedRig(t)
+	id := collect(r.state.Catalog().SealedSince(0))[0].ID
+	time.Sleep(2 * repairInterval) // the first round looks at every extent anyway
+	_, err := r.office.Load().commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
+	require.NoError(t, err)
+	r.eventually(func() bool { return slices.Equal(r.state.StoresOf(id), []model.NodeID{r.Self.ID}) })
+}
+
+func TestFullDiskPushesBackAndRecovers(t *testing.T) {
+	r := newRig(t, Config{})
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.diskFull.Store(true)
+	verdict := r.send()
+	r.eventually(func() bool { return r.refusals.Load() > 2 })
+	require.Empty(t, verdict)
+	r.diskFull.Store(false)
+	require.Equal(t, model.Sequenced, <-verdict)
+}

@@ -1,0 +1,141 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/system/machine"
+)
+
+const (
+	// The cache has room for 2.7 M accounts on a machine of 4 GB, and for 21 M on one of 32 GB.
+	memoryShare   = 6
+	maxCacheBytes = 6 << 30
+	cacheGrain    = 256
+	usualRowBytes = 208
+	// readersPerCore is above 1, because a cold read waits for the disk.
+	readersPerCore = 8
+)
+
+func newAccountCache() (*kv.Cache, error) {
+	limit, err := machine.Memory()
+	if err != nil {
+		return nil, fmt.Errorf("find the size of memory: %w", err)
+	}
+	return kv.NewCache(int(min(limit/memoryShare, maxCacheBytes)), placeOf)
+}
+
+// readAccounts reads from the cache, and the rest from the store. It adds those to
+// the cache, since ingest asks for an account just before it claims for it.
+func (m *Machine) readAccounts(dids []string) ([]account, error) {
+	accounts, cached := make([]account, len(dids)), make([]bool, len(dids))
+	err := inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
+		var key, row []byte
+		for i := from; i < to && err == nil; i++ {
+			key = accountTable.appendName(key[:0], dids[i])
+			if row, cached[i] = m.cache.Get(row[:0], key); cached[i] {
+				err = accounts[i].decode(row)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var missing []int
+	for i := range dids {
+		if !cached[i] {
+			missing = append(missing, i)
+		}
+	}
+	return accounts, inParallel(len(missing), 8, cap(m.readers), func(from, to int) error {
+		m.readers <- struct{}{}
+		defer func() { <-m.readers }()
+		return m.readStored(dids, accounts, missing[from:to])
+	})
+}
+
+// readStored fills in the accounts at the wanted indexes.
+func (m *Machine) readStored(dids []string, accounts []account, wanted []int) error {
+	var keys [][]byte
+	var into []*account
+	moment := m.cache.Moment()
+	for _, i := range wanted {
+		if row := m.unflushed.get(dids[i]); row == nil {
+			keys, into = append(keys, accountTable.byName(dids[i])), append(into, &accounts[i])
+		} else if err := accounts[i].decode(row); err != nil {
+			return err
+		}
+	}
+	return m.db.GetEach(keys, func(k int, row []byte) error {
+		m.cache.Offer(keys[k], row, moment)
+		return into[k].decode(row)
+	})
+}
+
+// prefetch opens the accounts that the commands will need, unknown ones included.
+func (m *Machine) prefetch(commands []*Command) error {
+	var dids []string
+	for _, c := range commands {
+		if c != nil {
+			c.eachDID(func(did string) { dids = append(dids, did) })
+		}
+	}
+	slices.Sort(dids)
+	m.opened, m.dirty.accounts = make(map[string]*account, len(dids)), make(map[string]*account, len(dids))
+	return m.openAccounts(slices.Compact(dids))
+}
+
+func (m *Machine) openAccounts(dids []string) error {
+	accounts, err := m.readAccounts(dids)
+	for i := range accounts {
+		m.opened[dids[i]] = &accounts[i]
+	}
+	return err
+}
+
+func (m *Machine) account(did string) open {
+	if m.opened[did] == nil {
+		m.opened[did] = new(account)
+		m.check(m.openAccounts([]string{did}))
+	}
+	return open{m.opened[did], did}
+}
+
+// shareAccounts encodes the changed accounts for queries, the next Apply and the next flush.
+func (m *Machine) shareAccounts() {
+	dids := slices.AppendSeq(make([]string, 0, len(m.dirty.accounts)), maps.Keys(m.dirty.accounts))
+	rows := make([][]byte, len(dids))
+	_ = inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) error {
+		var key []byte
+		buffer := make([]byte, 0, (to-from)*usualRowBytes)
+		for i := from; i < to; i++ {
+			key, buffer = accountTable.appendName(key[:0], dids[i]), m.dirty.accounts[dids[i]].appendTo(buffer[len(buffer):])
+			m.cache.Set(key, buffer)
+			rows[i] = buffer
+		}
+		return nil
+	})
+	m.unflushed.Lock()
+	defer m.unflushed.Unlock()
+	for i, did := range dids {
+		m.unflushed.rows[did] = rows[i]
+	}
+}
+
+// inParallel divides n items into at most so many runs, each of at least grain.
+func inParallel(n, grain, runs int, run func(from, to int) error) error {
+	if runs = min(n/grain, runs); runs <= 1 {
+		return run(0, n)
+	}
+	var group errgroup.Group
+	for i := range runs {
+		group.Go(func() error { return run(n*i/runs, n*(i+1)/runs) })
+	}
+	return group.Wait()
+}

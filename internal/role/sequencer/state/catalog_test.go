@@ -1,0 +1,109 @@
+package state
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+type extentsByID = map[model.ExtentID]model.Extent
+
+func listed(extents iter.Seq[*model.Extent]) extentsByID {
+	all := extentsByID{}
+	for e := range extents {
+		all[e.ID] = *e
+	}
+	return all
+}
+
+func (r *rig) rows(match func(*extentRow) bool) extentsByID {
+	all := extentsByID{}
+	for id, e := range r.extents {
+		if match(e) {
+			all[id] = e.Extent
+		}
+	}
+	return all
+}
+
+func (r *rig) changeExtentsAtRandom(t *rapid.T, stores []model.NodeID) {
+	store, some := rapid.SampledFrom(stores).Draw(t, "store"), rapid.SliceOfN(rapid.SampledFrom(r.extentIDs()), 1, 3).Draw(t, "extents")
+	switch rapid.IntRange(0, 8).Draw(t, "step") {
+	case 0:
+		r.nextExtent()
+		r.submit(r.claim(model.ClaimIdentity, bob))
+	case 1, 2:
+		r.must(Command{Copies: &control.StoreReport{Node: store, Whole: r.extentIDs()}})
+	case 3:
+		r.must(Command{Copies: &control.StoreReport{Node: store, Lost: some}})
+	case 4:
+		r.must(Command{Place: []Placement{{Extent: some[0], Stores: rapid.Permutation(stores).Draw(t, "stores")[:rapid.IntRange(1, 2).Draw(t, "copies")]}}})
+	case 5:
+		r.must(Command{SetNodes: []model.Node{{ID: store, Roles: model.AllRoles, Failing: rapid.Bool().Draw(t, "failing")}}})
+	case 6:
+		store = max(store, node+1) // the writer stays
+		r.must(Command{SetNodes: []model.Node{{ID: store}}})
+		r.must(Command{RemoveNode: &RemoveNode{ID: store}})
+		require.Empty(t, r.rows(func(e *extentRow) bool { return e.HeldBy(store) }))
+	case 7:
+		r.must(Command{Tick: &Tick{Elapsed: time.Second, Trim: min(r.totals.Trimmed+1, r.totals.Head)}})
+		require.Empty(t, r.rows(func(e *extentRow) bool {
+			r.dropSurplus(e)
+			return e.unfiled || (e.Sealed && e.LastSeq <= r.totals.Trimmed)
+		}), "the tick left work undone")
+	case 8:
+		require.NoError(t, r.flush())
+		before := r.rows(func(*extentRow) bool { return true })
+		require.NoError(t, r.load())
+		require.Equal(t, before, r.rows(func(*extentRow) bool { return true }))
+	}
+}
+
+func TestCatalogsListWhatTheRowsHeldAtTheirTime(t *testing.T) {
+	stores := []model.NodeID{node, node + 1, node + 2}
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		for range 80 {
+			old, oldRows := r.Catalog(), r.rows(func(*extentRow) bool { return true })
+			r.changeExtentsAtRandom(t, stores)
+			require.Equal(t, oldRows, listed(old.All()))
+
+			catalog := r.Catalog()
+			require.Equal(t, r.totals.LastExtent+1, catalog.Issued)
+			require.Equal(t, r.rows(func(e *extentRow) bool { return !e.Sealed }), listed(catalog.Open()))
+			for _, store := range stores {
+				require.Equal(t, r.rows(func(e *extentRow) bool { return e.HeldBy(store) }), listed(catalog.HeldBy(store)))
+			}
+			maps.DeleteFunc(oldRows, func(id model.ExtentID, _ model.Extent) bool { return r.extents[id] == nil })
+			maps.Copy(oldRows, listed(catalog.SealedSince(old.Version)))
+			maps.Copy(oldRows, listed(catalog.Open()))
+			require.Equal(t, r.rows(func(*extentRow) bool { return true }), oldRows)
+			require.Empty(t, slices.Collect(catalog.SealedSince(catalog.Version)))
+		}
+	})
+}
+
+func TestOrderIsWholeWhereverItsRecordsAre(t *testing.T) {
+	for name, forget := range map[string]int{"in the store and the tail": 2, "in neither until a flush": 3} {
+		r := newRig(t)
+		for n := range 4 {
+			if r.submit(r.claim(model.ClaimIdentity, alice)); n == 1 {
+				require.NoError(t, r.flush())
+			}
+		}
+		r.tail = r.tail[forget:]
+		events := r.feed()
+		if forget > 2 {
+			events = append(events, r.feed()...)
+		}
+		require.Len(t, events, 4, name)
+	}
+}

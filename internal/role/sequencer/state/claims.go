@@ -1,0 +1,180 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func (m *Machine) applyBatch(b *model.Batch) (model.Receipt, error) {
+	receipt := model.Receipt{Number: b.Number}
+	n := m.inSession(b.Node, b.Session)
+	switch {
+	case n == nil:
+		return receipt, control.ErrSessionOver
+	case b.Number <= n.LastBatch:
+		return receipt, nil
+	case b.Number != n.LastBatch+1:
+		return receipt, ErrBatchOrder
+	case b.Location.Length > 0 && !slices.Contains(n.Open, b.Location.Extent):
+		m.endSession(n)
+		return receipt, control.ErrSessionOver
+	}
+	n.LastBatch = b.Number
+	m.dirty.nodes[n.ID] = true
+	n.Open = m.sealBelow(n.Open, b.Location.Extent)
+	if b.Location.Length > 0 {
+		m.extend(b.Location)
+	}
+
+	at := spot{Location: b.Location}
+	for i := range b.Claims {
+		c := &b.Claims[i]
+		verdict := m.judge(n.ID, c, at)
+		m.verdicts[verdict]++
+		// Moving a host makes it replay, so replays must not be a reason to move it again.
+		if verdict != model.Replayed && verdict != model.StaleAssignment {
+			m.addLoad(m.host(c.Host))
+		}
+		if c.Kind != model.ClaimRefusal {
+			at.Index++
+		}
+		if !slices.Contains([]model.Verdict{model.Sequenced, model.Replayed, model.Parked, model.Noted}, verdict) {
+			receipt.Refused = append(receipt.Refused, model.RefusedClaim{Index: i, Verdict: verdict})
+		}
+	}
+	for _, p := range b.Progress {
+		if h := m.assigned(n.ID, p.Host, p.Assignment); h != nil {
+			m.advance(h, p.Position)
+		}
+	}
+	return receipt, nil
+}
+
+// judge decides one claim, and acts on the decision.
+func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdict {
+	h := m.assigned(from, c.Host, c.Assignment)
+	if h == nil {
+		return model.StaleAssignment
+	}
+	m.noteClaimed(h, c)
+	a := m.account(c.DID)
+	if a.Identity.Host != h.Name {
+		if a.Identity.Exists() && a.Mark == 0 {
+			m.note(a, "refused an event from "+h.Name+", which the directory does not name")
+		}
+		if c.Kind == model.ClaimRefusal {
+			return model.Noted
+		}
+		return model.WrongHost
+	}
+	m.moveHome(a, h)
+	switch c.Kind {
+	case model.ClaimCommit, model.ClaimSync:
+		return m.judgeCommit(a, c, at)
+	case model.ClaimIdentity, model.ClaimAccount:
+		return m.judgeNotice(a, c, at)
+	}
+	m.mark(a, "refused an event: "+c.Reason)
+	return model.Noted
+}
+
+func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
+	if a.hasHead() && c.Head.Rev <= a.Head.Rev {
+		// An old rev in a new event is a replay, or the first sign of a rewind.
+		if c.Head != a.Head && a.LastCommit.sameStream(c) && c.HostSeq > a.LastCommit.Seq {
+			m.mark(a, "the host sent a rev that is not above the last one")
+		}
+		return model.Replayed
+	}
+	switch {
+	case c.Key != a.Identity.Key:
+		m.mark(a, "refused a commit signed with a key that the directory has replaced")
+		return model.WrongKey
+	case a.TakenDown:
+		m.change(a).Missed = true
+		return model.TakenDown
+	case a.HostStatus.Inactive:
+		m.park(a, c, at)
+		m.mark(a, "the host sent a commit while the account was inactive")
+		return model.Parked
+	case !a.chains(c):
+		m.park(a, c, at)
+		m.mark(a, "a commit does not chain from the last one relayed")
+		return model.Parked
+	}
+	m.accept(a, c, at)
+	m.releaseParked(a)
+	return model.Sequenced
+}
+
+// chains reports whether a claim with a higher rev may follow the head. A #sync
+// always may, since it announces the break, and so may an account's first commit.
+func (a *account) chains(c *model.Claim) bool {
+	return c.Kind == model.ClaimSync || !a.hasHead() || (c.Since == a.Head.Rev && c.PrevData == a.Head.Root)
+}
+
+func (m *Machine) accept(a open, c *model.Claim, at spot) {
+	m.sequence(at)
+	m.setHead(a, c.Head)
+	if !a.LastCommit.sameStream(c) || c.HostSeq > a.LastCommit.Seq {
+		a.LastCommit = sightingOf(c)
+	}
+}
+
+func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
+	last := a.LastNotice
+	if last.sameStream(c) && c.HostSeq <= last.Seq {
+		return model.Replayed
+	}
+	isStatus := c.Kind == model.ClaimAccount
+	if last.predates(c, m.at) {
+		// Times are only a hint, so the host is asked if the status is at stake.
+		if isStatus && c.Status != a.HostStatus {
+			m.mark(a, "the host sent a status that is older than its last one")
+		}
+		return model.Replayed
+	}
+	m.change(a).LastNotice = sightingOf(c)
+	switch {
+	case !isStatus && a.TakenDown:
+		return model.TakenDown
+	case !isStatus:
+		m.sequence(at)
+		return model.Sequenced
+	}
+	if last.Host == c.Host && last.Epoch != c.Epoch {
+		m.mark(a, "the host sent a status after it reset its stream")
+	}
+	a.HostStatus = c.Status
+	if a.TakenDown {
+		return model.TakenDown
+	}
+	a.StatusSeq, a.Announced = m.sequence(at), c.Status
+	m.resume(a)
+	return model.Sequenced
+}
+
+func sightingOf(c *model.Claim) sighting {
+	return sighting{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Time: c.Time}
+}
+
+func (s sighting) sameStream(c *model.Claim) bool { return s.Host == c.Host && s.Epoch == c.Epoch }
+
+// clockSlack is how far a host's clock may step back without its events looking like replays.
+const clockSlack = int64(time.Second / time.Microsecond)
+
+// predates reports whether, by the host's own clock, c is no news after s.
+func (s sighting) predates(c *model.Claim, now time.Time) bool {
+	switch future := now.UnixMicro() + clockSlack; {
+	case s.Host != c.Host || c.Time == 0:
+		return false
+	case s.Time > future && c.Time <= future: // the host's clock has been put right
+		return false
+	case s.Epoch != c.Epoch:
+		return c.Time <= s.Time
+	}
+	return c.Time < s.Time-clockSlack
+}

@@ -1,0 +1,186 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Command is one entry of the log. Exactly one of its actions is set.
+type Command struct {
+	// At is the leader's wall clock. It dates events and notes, and ages nothing.
+	At time.Time
+
+	Batch        *model.Batch         `cbor:",omitempty"`
+	BeginSession *model.NodeID        `cbor:",omitempty"`
+	OpenExtent   *OpenExtent          `cbor:",omitempty"`
+	Identities   *Identities          `cbor:",omitempty"`
+	Suspect      *control.Suspicion   `cbor:",omitempty"`
+	Conclude     *model.Finding       `cbor:",omitempty"`
+	Compared     *control.Comparison  `cbor:",omitempty"`
+	Copies       *control.StoreReport `cbor:",omitempty"`
+	Place        []Placement          `cbor:",omitempty"`
+	Assign       []Assignment         `cbor:",omitempty"`
+	SetNodes     []model.Node         `cbor:",omitempty"`
+	RemoveNode   *RemoveNode          `cbor:",omitempty"`
+	Tick         *Tick                `cbor:",omitempty"`
+	SealOrder    *Chunk               `cbor:",omitempty"`
+	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
+	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
+	Crawl        *control.Crawl       `cbor:",omitempty"`
+	Moderate     *control.Moderation  `cbor:",omitempty"`
+
+	// Result is set when the command is applied.
+	Result Result `cbor:"-"`
+}
+
+// Result is what a command gave. A command that gives Err may still have changed the state.
+type Result struct {
+	Err     error
+	Receipt model.Receipt
+	Session model.Session
+	Extent  model.Extent
+	Account model.Account
+	Added   int
+}
+
+// ErrBatchOrder means that a batch came before the one that precedes it.
+var ErrBatchOrder = errors.New("batch out of order")
+
+// OpenExtent issues an extent to a session or, with Session 0, to the leader for order records.
+type OpenExtent struct {
+	Node    model.NodeID
+	Session model.Session
+	Stores  []model.NodeID
+}
+
+// Identities installs what the directory said, and moves its change feed's cursor if one is given.
+type Identities struct {
+	Changes []IdentityChange
+	Cursor  string
+}
+
+// IdentityChange is ignored for an unknown DID unless Create is set.
+type IdentityChange struct {
+	_        struct{} `cbor:",toarray"`
+	DID      string
+	Identity model.Identity
+	Create   bool
+	Fed      bool // it comes from the change feed
+}
+
+// Placement says where a sealed extent's copies belong.
+type Placement struct {
+	Extent model.ExtentID
+	Stores []model.NodeID
+}
+
+// Assignment gives a host to a node.
+type Assignment struct {
+	_    struct{} `cbor:",toarray"`
+	Host model.HostID
+	Node model.NodeID
+}
+
+// RemoveNode drops a member. Unless ForGood is set, it may join again.
+type RemoveNode struct {
+	ID      model.NodeID
+	ForGood bool
+}
+
+// Tick advances log time, trims the log through a seq, and expires extents.
+type Tick struct {
+	Elapsed   time.Duration
+	Retention time.Duration
+	Trim      model.Seq
+}
+
+// Chunk is a run of order records that has been moved to the stores. Sealing one
+// closes the extents that were opened for it, which is all that the zero value does.
+type Chunk struct {
+	Last     model.Seq
+	Time     time.Duration // of its last record
+	Location model.Location
+}
+
+// Encode returns the command's log entry.
+func (c *Command) Encode() []byte { return append([]byte{formatVersion}, codec.Marshal(c)...) }
+
+func decodeCommand(entry []byte) (*Command, error) {
+	if entry[0] > formatVersion {
+		return nil, newerFormat(int(entry[0]))
+	}
+	c := new(Command)
+	return c, codec.Unmarshal(entry[1:], c)
+}
+
+func newerFormat(version int) error {
+	return fmt.Errorf("the sequencer's data has format %d, and this program reads up to %d: run a newer driftwood", version, formatVersion)
+}
+
+func (m *Machine) execute(c *Command) (r Result) {
+	m.at = c.At
+	switch {
+	case c.Batch != nil:
+		r.Receipt, r.Err = m.applyBatch(c.Batch)
+	case c.BeginSession != nil:
+		r.Session, r.Err = m.beginSession(*c.BeginSession)
+	case c.OpenExtent != nil:
+		r.Extent, r.Err = m.openExtent(c.OpenExtent)
+	case c.Identities != nil:
+		m.installIdentities(c.Identities)
+	case c.Suspect != nil:
+		m.suspect(c.Suspect)
+	case c.Conclude != nil:
+		r.Account = m.conclude(c.Conclude)
+	case c.Compared != nil:
+		m.noteCompared(c.Compared)
+	case c.Copies != nil:
+		m.noteCopies(c.Copies)
+	case c.Place != nil:
+		m.place(c.Place)
+	case c.Assign != nil:
+		m.assign(c.Assign)
+	case c.SetNodes != nil:
+		m.setNodes(c.SetNodes)
+	case c.RemoveNode != nil:
+		m.removeNode(c.RemoveNode)
+	case c.Tick != nil:
+		m.tick(c.Tick)
+	case c.SealOrder != nil:
+		r.Err = m.sealOrder(c.SealOrder)
+	case c.FirstSeq != 0:
+		m.totals.Head = max(m.totals.Head, c.FirstSeq-1)
+		// Stores may have extents that a state from a backup has yet to issue.
+		m.totals.LastExtent = max(m.totals.LastExtent, model.ExtentID(c.FirstSeq))
+	case c.Formed:
+		m.totals.Formed = true
+	case c.Crawl != nil:
+		r.Added, r.Err = m.crawl(c.Crawl)
+	case c.Moderate != nil:
+		r.Err = m.moderate(c.Moderate)
+	}
+	return r
+}
+
+// eachDID names the accounts that the command will read, so that they can be fetched ahead.
+func (c *Command) eachDID(visit func(string)) {
+	switch {
+	case c.Batch != nil:
+		for i := range c.Batch.Claims {
+			visit(c.Batch.Claims[i].DID)
+		}
+	case c.Identities != nil:
+		for i := range c.Identities.Changes {
+			visit(c.Identities.Changes[i].DID)
+		}
+	case c.Suspect != nil:
+		for _, did := range c.Suspect.DIDs {
+			visit(did)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/hostname"
+)
+
+func (m *Machine) moderate(mod *control.Moderation) error {
+	switch mod.Action {
+	case control.TakeDownAccount:
+		m.takeDown(mod.Subject, !mod.Undo)
+	case control.CloseCrawl:
+		m.policy.CrawlClosed, m.dirty.policy = !mod.Undo, true
+	case control.BanDomain:
+		m.banDomain(mod.Subject, !mod.Undo)
+	case control.BanHost, control.LimitHost:
+		return m.moderateHost(mod)
+	}
+	return nil
+}
+
+func (m *Machine) moderateHost(mod *control.Moderation) error {
+	h := m.byName[mod.Subject]
+	if h == nil && mod.Action == control.BanHost && !mod.Undo {
+		h = m.addHost(mod.Subject, 0)
+	}
+	if h == nil {
+		return fmt.Errorf("host %s: %w", mod.Subject, control.ErrNotFound)
+	}
+	if mod.Action == control.BanHost {
+		h.Banned = !mod.Undo
+	}
+	if mod.EventsPerSecond != nil {
+		h.Limits.EventsPerSecond = *mod.EventsPerSecond
+	}
+	if mod.Accounts != nil {
+		h.Limits.Accounts = *mod.Accounts
+	}
+	m.enforceBan(h)
+	return nil
+}
+
+func (m *Machine) banDomain(domain string, banned bool) {
+	domains := without(m.policy.BannedDomains, domain)
+	if banned {
+		domains = append(domains, domain)
+		slices.Sort(domains)
+	}
+	m.policy.BannedDomains, m.dirty.policy = domains, true
+	for _, h := range m.hosts {
+		if hostname.Under(h.Name, domain) {
+			h.DomainBanned = m.domainBanned(h.Name)
+			m.enforceBan(h)
+		}
+	}
+}
+
+// enforceBan takes a banned host from its node, which voids its claims in flight.
+func (m *Machine) enforceBan(h *hostRow) {
+	if h.banned() && h.Node != 0 {
+		m.setReader(h, 0)
+	}
+	m.changeHost(h)
+}

@@ -1,0 +1,96 @@
+package state
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	tailRecords = 8192
+	// pinLimit is how long past retention parked commits keep an extent. After
+	// that their accounts are resynced instead.
+	pinLimit = time.Hour
+)
+
+// sequence gives the next seq to a stored event.
+func (m *Machine) sequence(at spot) model.Seq {
+	m.totals.Head++
+	e := m.extents[at.Location.Extent]
+	e.LastSeq, e.Used = m.totals.Head, m.totals.Now
+	m.changeExtent(e)
+	if r := &m.growing; r.Count > 0 && r.Location == at.Location && r.Skip+r.Count == at.Index {
+		r.Count++
+	} else {
+		m.startRecord(model.OrderRecord{Skip: at.Index, Location: at.Location})
+	}
+	return m.totals.Head
+}
+
+// sequenceOwn gives the next seq to an event that the relay wrote itself.
+func (m *Machine) sequenceOwn(event model.Payload) model.Seq {
+	m.totals.Head++
+	m.startRecord(model.OrderRecord{Inline: event})
+	return m.totals.Head
+}
+
+func (m *Machine) startRecord(r model.OrderRecord) {
+	m.endRecord()
+	r.First, r.Count, r.Time = m.totals.Head, 1, m.totals.Now
+	m.growing = r
+}
+
+// endRecord stores the record that has been growing. None outlives its command.
+func (m *Machine) endRecord() {
+	if m.growing.Count == 0 {
+		return
+	}
+	m.write.Blind.Set(orderTable.byNumber(uint64(m.growing.Last())), codec.Marshal(&m.growing))
+	if len(m.tail) >= tailRecords {
+		m.tail = slices.Clone(m.tail[tailRecords/2:])
+	}
+	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
+	m.records++
+}
+
+// dropRecords deletes the order records through a seq, which ends one of them.
+func (m *Machine) dropRecords(through model.Seq) {
+	if from := m.totals.SealedThrough; through > from {
+		m.write.Blind.DeleteRange(orderTable.byNumber(uint64(from+1)), orderTable.byNumber(uint64(through+1)))
+		m.totals.SealedThrough = through
+	}
+}
+
+// sealOrder swaps order records for a durable copy in the stores.
+func (m *Machine) sealOrder(chunk *Chunk) error {
+	defer func() { m.totals.OrderExtents = m.sealBelow(m.totals.OrderExtents, m.totals.LastExtent+1) }()
+	if chunk.Last == 0 {
+		return nil
+	}
+	if !slices.Contains(m.totals.OrderExtents, chunk.Location.Extent) || chunk.Last <= m.totals.SealedThrough {
+		return errors.New("the order records were sealed or trimmed meanwhile")
+	}
+	m.extend(chunk.Location).LastSeq = chunk.Last
+	m.write.Visible.Set(chunkTable.byNumber(uint64(chunk.Last)), codec.Marshal(chunk))
+	m.dropRecords(chunk.Last)
+	return nil
+}
+
+func (m *Machine) tick(t *Tick) {
+	m.totals.Now += t.Elapsed
+	m.expireFed(m.totals.Now - t.Elapsed)
+	if t.Trim > m.totals.Trimmed {
+		m.check(eachRow(m.write.Reader, chunkTable.key(), number(uint64(m.totals.Trimmed)), func(_ []byte, chunk *Chunk) bool {
+			if chunk.Last <= t.Trim {
+				m.write.Visible.Delete(chunkTable.byNumber(uint64(chunk.Last)))
+			}
+			return chunk.Last < t.Trim
+		}))
+		m.totals.Trimmed = t.Trim
+		m.dropRecords(t.Trim)
+	}
+	m.tendExtents(t.Retention)
+}

@@ -1,0 +1,45 @@
+package state
+
+import "driftwood.example/driftwood/internal/cluster/codec"
+
+// The rows that change with every event are packed. The others are CBOR.
+
+func (a *account) appendTo(dst []byte) []byte {
+	p := codec.Packing(dst)
+	a.pack(&p)
+	return p.Packed()
+}
+
+func (a *account) decode(value []byte) error {
+	p := codec.Unpacking(value)
+	a.pack(&p)
+	return p.End()
+}
+
+func (a *account) pack(p *codec.Packer) {
+	p.Text(&a.Identity.Host)
+	p.Fixed(a.Identity.Key[:])
+	codec.Number(p, &a.Resolved)
+	codec.Number(p, &a.Fed)
+	codec.Number(p, &a.Home)
+	a.Head.Pack(p)
+	a.LastCommit.pack(p)
+	a.LastNotice.pack(p)
+	a.HostStatus.Pack(p)
+	a.Announced.Pack(p)
+	codec.Number(p, &a.StatusSeq)
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed)
+	codec.Number(p, &a.Mark)
+	codec.Number(p, &a.Parked)
+	codec.Number(p, &a.ParkedRev)
+	codec.Number(p, &a.ParkedFrom)
+	p.Text(&a.Trouble)
+	codec.Number(p, &a.TroubleAt)
+}
+
+func (s *sighting) pack(p *codec.Packer) {
+	codec.Number(p, &s.Host)
+	codec.Number(p, &s.Epoch)
+	codec.Number(p, &s.Seq)
+	codec.Number(p, &s.Time)
+}

@@ -1,0 +1,138 @@
+package state
+
+import (
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Accounts are read without the machine's lock, so these queries hold up Apply for a flush at most.
+
+// Accounts returns accounts in the order asked. An unknown one has only its DID.
+func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
+	stored, err := m.readAccounts(dids)
+	accounts := make([]model.Account, len(stored))
+	for i := range stored {
+		accounts[i] = stored[i].export(dids[i])
+	}
+	return accounts, err
+}
+
+// maxSkipped bounds the work for one page when most accounts have no commit yet.
+const maxSkipped = 20_000
+
+// ListAccounts pages through the accounts that have a head, by DID.
+func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error) {
+	if err := m.flush(); err != nil {
+		return nil, err
+	}
+	reply, skipped := new(control.AccountPage), 0
+	return reply, m.db.Scan(accountTable.key(), justAfter(page.After), func(did, value []byte) (bool, error) {
+		var a account
+		if err := a.decode(value); err != nil {
+			return false, err
+		}
+		if a.hasHead() {
+			reply.Accounts = append(reply.Accounts, a.export(string(did)))
+		} else {
+			skipped++
+		}
+		if len(reply.Accounts) >= page.Limit || skipped >= maxSkipped {
+			reply.Next = string(did)
+		}
+		return reply.Next == "", nil
+	})
+}
+
+// Marked pages through a host's marked accounts.
+func (m *Machine) Marked(r *control.AccountsOfHost) ([]model.Account, error) {
+	page, err := m.indexed(markKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	return page.Accounts, err
+}
+
+// Hosted pages through all the accounts that a host has spoken for.
+func (m *Machine) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
+	page, err := m.indexed(homeKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	return page.Accounts, err
+}
+
+// Takedowns pages through the accounts that are taken down.
+func (m *Machine) Takedowns(page *control.Page) (*control.AccountPage, error) {
+	return m.indexed(takedownTable.key(), page)
+}
+
+// indexed reads a page of the accounts whose DIDs follow prefix in an index.
+func (m *Machine) indexed(prefix []byte, page *control.Page) (*control.AccountPage, error) {
+	reply := new(control.AccountPage)
+	if err := m.flush(); err != nil {
+		return reply, err
+	}
+	var dids []string
+	err := m.db.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
+		if dids = append(dids, string(did)); len(dids) >= page.Limit {
+			reply.Next = string(did)
+		}
+		return reply.Next == "", nil
+	})
+	if err == nil {
+		reply.Accounts, err = m.Accounts(dids)
+	}
+	return reply, err
+}
+
+func justAfter(key string) []byte { return append([]byte(key), 0) }
+
+// Host finds a host by name.
+func (m *Machine) Host(name string) (model.Host, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if h := m.byName[name]; h != nil {
+		return h.export(m.totals.Now), true
+	}
+	return model.Host{}, false
+}
+
+// hostsPerLock keeps a walk over all hosts from holding up Apply.
+const hostsPerLock = 2048
+
+// EachHost visits the hosts with ids above after, until visit returns false.
+// Visit must be quick, and must not call the machine.
+func (m *Machine) EachHost(after model.HostID, visit func(model.Host) bool) {
+	for next, more := int(after), true; more; {
+		m.mu.RLock()
+		for range hostsPerLock {
+			if more = next < len(m.hosts) && visit(m.hosts[next].export(m.totals.Now)); !more {
+				break
+			}
+			next++
+		}
+		m.mu.RUnlock()
+	}
+}
+
+// Holdings counts the extents that a node holds, and the hosts that it reads.
+func (m *Machine) Holdings(id model.NodeID) (extents, hosts int) {
+	for range m.Catalog().HeldBy(id) {
+		extents++
+	}
+	m.EachHost(0, func(h model.Host) bool {
+		if h.Node == id {
+			hosts++
+		}
+		return true
+	})
+	return extents, hosts
+}
+
+// Admissible tells why anyone's request to crawl a host would be refused.
+func (m *Machine) Admissible(name string) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.admissible(name, false)
+}
+
+// Policy returns the operator's standing decisions.
+func (m *Machine) Policy() control.Policy {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return control.Policy{CrawlClosed: m.policy.CrawlClosed, BannedDomains: m.policy.BannedDomains}
+}

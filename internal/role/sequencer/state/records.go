@@ -1,0 +1,67 @@
+package state
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+)
+
+// Order returns up to limit records, from the one that holds the first seq above
+// after. If those have been moved to the stores it returns their chunk instead.
+// Below Bounds.Trimmed it returns neither.
+func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
+	for {
+		m.mu.RLock()
+		bounds, tail, flushed := m.bounds(), m.tail, m.write == nil
+		inTail := func(after model.Seq) bool { return len(tail) > 0 && after >= tail[0].First-1 }
+		switch {
+		case after < bounds.Trimmed || after >= bounds.Head:
+			m.mu.RUnlock()
+			return bounds, nil, nil, nil
+		case inTail(after):
+			m.mu.RUnlock()
+			return bounds, RecordsAfter(tail, after, limit), nil, nil
+		}
+		// The store is behind at worst, and is read without the lock.
+		stored := m.db.Freeze()
+		m.mu.RUnlock()
+		records, chunk, err = storedOrder(stored.Reader, after, limit)
+		if n := len(records); n > 0 && inTail(records[n-1].Last()) {
+			records = append(records, RecordsAfter(tail, records[n-1].Last(), limit-n)...)
+		}
+		if err = errors.Join(err, stored.Close()); err != nil || flushed || len(records) > 0 || chunk != nil {
+			return bounds, records, chunk, err
+		}
+		if err := m.flush(); err != nil {
+			return bounds, nil, nil, err
+		}
+	}
+}
+
+func storedOrder(r kv.Reader, after model.Seq, limit int) (records []model.OrderRecord, chunk *Chunk, err error) {
+	var t totals
+	switch err = r.Get(totalsTable.key(), into(&t)); {
+	case err != nil:
+	case after < t.SealedThrough:
+		err = eachRow(r, chunkTable.key(), number(uint64(after+1)), func(_ []byte, c *Chunk) bool {
+			chunk = c
+			return false
+		})
+	default:
+		err = eachRow(r, orderTable.key(), number(uint64(after+1)), func(_ []byte, record *model.OrderRecord) bool {
+			records = append(records, *record)
+			return len(records) < limit
+		})
+	}
+	return records, chunk, err
+}
+
+// RecordsAfter returns up to limit of the records, from the one that holds the first seq above after.
+func RecordsAfter(records []model.OrderRecord, after model.Seq, limit int) []model.OrderRecord {
+	records = records[sort.Search(len(records), func(i int) bool { return records[i].Last() > after }):]
+	return slices.Clip(records[:min(limit, len(records))])
+}

@@ -1,0 +1,179 @@
+package state
+
+import (
+	"encoding/binary"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// formatVersion covers the commands, the keys and the rows.
+const formatVersion = 1
+
+// table is the first byte of a key. Numbers in keys are big-endian.
+type table byte
+
+const (
+	accountTable  table = 'a' // DID: account
+	progressTable table = 'c' // host id: hostProgress
+	extentTable   table = 'e' // extent id: extentRow
+	fedTable      table = 'f' // period, DID: model.Identity
+	totalsTable   table = 'g' // totals
+	hostTable     table = 'h' // host id: hostSettings
+	homeTable     table = 'i' // host id, DID: nothing
+	markTable     table = 'm' // host id, DID: nothing
+	nodeTable     table = 'n' // node id: nodeRow
+	orderTable    table = 'o' // last seq: model.OrderRecord
+	parkedTable   table = 'p' // DID, 0, since: parkedCommit
+	policyTable   table = 'q' // policy
+	chunkTable    table = 's' // last seq: Chunk
+	takedownTable table = 't' // DID: nothing
+	versionTable  table = 'v' // formatVersion
+)
+
+func (t table) key() []byte               { return []byte{byte(t)} }
+func (t table) byName(name string) []byte { return append(t.key(), name...) }
+func (t table) byNumber(n uint64) []byte  { return append(t.key(), number(n)...) }
+
+func (t table) appendName(dst []byte, name string) []byte {
+	return append(append(dst, byte(t)), name...)
+}
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func markKey(host model.HostID, did string) []byte {
+	return append(markTable.byNumber(uint64(host)), did...)
+}
+
+func homeKey(host model.HostID, did string) []byte {
+	return append(homeTable.byNumber(uint64(host)), did...)
+}
+
+func parkedPrefix(did string) []byte { return append(parkedTable.byName(did), 0) }
+
+func parkedKey(did string, since tid.TID) []byte {
+	return append(parkedPrefix(did), number(uint64(since))...)
+}
+
+// into returns a function that decodes a value into row.
+func into(row any) func([]byte) error {
+	return func(value []byte) error { return codec.Unmarshal(value, row) }
+}
+
+// totals is the state that changes with nearly every entry.
+type totals struct {
+	Applied         uint64
+	Now             time.Duration // log time
+	Head, Trimmed   model.Seq
+	SealedThrough   model.Seq // order records up to here are in the stores, or trimmed
+	LastMark        uint64
+	LastSession     model.Session
+	LastExtent      model.ExtentID
+	OrderExtents    []model.ExtentID // open, for sealing order records
+	DirectoryCursor string
+	ViewVersion     uint64
+	SyncCopies      int
+	Formed          bool
+}
+
+// policy is what operators have decided.
+type policy struct {
+	CrawlClosed   bool
+	BannedDomains []string // sorted
+	Removed       []model.NodeID
+}
+
+type nodeRow struct {
+	model.Node
+	Session   model.Session // 0 if none is open
+	LastBatch uint64
+	Open      []model.ExtentID
+}
+
+type extentRow struct {
+	model.Extent
+	LastSeq model.Seq     // the newest event stored in it, or described by it
+	Used    time.Duration // log time of its newest use
+	Pins    int           // parked commits stored in it
+
+	filed   *filing // nil until the catalog has it
+	unfiled bool    // it has changed since
+}
+
+type hostRow struct {
+	hostSettings
+	hostProgress
+}
+
+// hostSettings change seldom, and the host's ingest node is told when they do.
+type hostSettings struct {
+	ID           model.HostID
+	Name         string
+	Added        time.Time
+	Node         model.NodeID
+	Assignment   uint32
+	Compared     uint32
+	Crawls       uint32
+	Banned       bool
+	DomainBanned bool
+	Limits       model.Limits
+}
+
+// hostProgress changes with the host's events.
+type hostProgress struct {
+	_        struct{} `cbor:",toarray"`
+	Position model.StreamPosition
+	Claimed  model.StreamPosition
+	Accounts int64
+	Marked   int64
+	Parked   int64
+	Load     uint64
+	LoadAt   time.Duration
+}
+
+// account is the stored form of model.Account.
+type account struct {
+	Identity model.Identity
+	Resolved int64 // Unix seconds
+	Fed      int64 // when the change feed last stated Identity; only in rows from before fedTable
+	// Home is the host that counts the account, and under which it is marked;
+	// 0 until that host has spoken for it.
+	Home model.HostID
+	Head model.Head
+	// LastCommit and LastNotice are the host's newest events of each sort.
+	LastCommit, LastNotice sighting
+	HostStatus             model.Status
+	Announced              model.Status // what consumers were last told
+	StatusSeq              model.Seq
+	TakenDown              bool
+	Rewound                bool
+	Missed                 bool // commits may have gone by while it was inactive
+	Mark                   uint64
+	Parked                 uint32
+	ParkedRev              tid.TID
+	ParkedFrom             tid.TID // no parked commit has a lower since
+	Trouble                string
+	TroubleAt              int64 // Unix seconds
+}
+
+// sighting places an event in a host's stream.
+type sighting struct {
+	Host  model.HostID
+	Epoch uint32
+	Seq   int64
+	Time  int64
+}
+
+// parkedCommit is a valid commit, already stored, that does not chain yet.
+type parkedCommit struct {
+	Claim model.Claim
+	At    spot
+}
+
+// spot is where an event's bytes are.
+type spot struct {
+	Location model.Location
+	Index    uint32
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Summary is the state in brief, as of one entry. It is never modified, and
+// reading it never waits for Apply.
+type Summary struct {
+	Applied         uint64
+	Now             time.Duration // log time
+	Bounds          control.Bounds
+	SealedThrough   model.Seq
+	Sealing         bool // extents are open for order records
+	View            *model.View
+	Removed         []model.NodeID
+	hostsVersion    uint64
+	Records         uint64 // order records that this process has made
+	Unassigned      uint64 // rises when a host may need a reader
+	DirectoryCursor string
+	Formed          bool
+	// Outdated is closed when there is a newer summary.
+	Outdated chan struct{}
+	// HostsOutdated is closed only when the view or a host's settings change, so that an entry need not wake every node's call.
+	HostsOutdated chan struct{}
+}
+
+// Summary returns the newest summary.
+func (m *Machine) Summary() *Summary { return m.summary.Load() }
+
+func (m *Machine) publish() {
+	t, old := &m.totals, m.Summary()
+	s := &Summary{
+		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
+		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
+		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
+		Outdated: make(chan struct{}),
+	}
+	if old != nil && old.View.Version == t.ViewVersion {
+		s.View = old.View
+	} else {
+		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies}
+		for _, n := range m.nodes {
+			s.View.Nodes = append(s.View.Nodes, n.Node)
+		}
+		slices.SortFunc(s.View.Nodes, func(a, b model.Node) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	if old != nil && old.View == s.View && old.hostsVersion == s.hostsVersion {
+		s.HostsOutdated = old.HostsOutdated
+	} else {
+		s.HostsOutdated = make(chan struct{})
+	}
+	m.summary.Store(s)
+	if old == nil {
+		return
+	}
+	if close(old.Outdated); old.HostsOutdated != s.HostsOutdated {
+		close(old.HostsOutdated)
+	}
+}
+
+func (m *Machine) bounds() control.Bounds {
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head}
+}
+
+// Verdicts counts the claims that this process has applied.
+func (m *Machine) Verdicts() map[model.Verdict]uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return maps.Clone(m.verdicts)
+}
+
+// WasRemoved reports whether an operator has removed the node for good.
+func (s *Summary) WasRemoved(id model.NodeID) bool { return slices.Contains(s.Removed, id) }

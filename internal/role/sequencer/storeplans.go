@@ -1,0 +1,66 @@
+package sequencer
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// storePlans remembers each store's last plan, so that the next need hold only what has changed.
+type storePlans struct {
+	last sync.Map      // *sentPlan by node id
+	sent atomic.Uint64 // numbers the plans of all stores, from 1
+}
+
+type sentPlan struct {
+	tag, number uint64
+	extents     []*model.Extent // the catalog's, by id; it replaces one that changes
+	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
+	answered uint64
+	// offered has, for each of its strays, the plan that followed its first report of it.
+	offered map[model.ExtentID]uint64
+}
+
+// checks returns, as of now, whether a holder has looked at its disk since a store first reported a stray.
+func (s *storePlans) checks(store model.NodeID) func(holder model.NodeID, stray model.ExtentID) bool {
+	last := map[model.NodeID]sentPlan{}
+	for id, sent := range s.last.Range {
+		last[id.(model.NodeID)] = *sent.(*sentPlan)
+	}
+	return func(holder model.NodeID, stray model.ExtentID) bool {
+		since, offered := last[store].offered[stray]
+		return offered && last[holder].answered > since
+	}
+}
+
+func (s *storePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
+	plan := &control.StorePlan{Issued: issued, Tag: rand.Uint64() | 1}
+	var had sentPlan
+	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
+		plan.Partial, had = true, *last.(*sentPlan)
+	}
+	sent := &sentPlan{tag: plan.Tag, number: s.sent.Add(1), extents: held, answered: had.number, offered: map[model.ExtentID]uint64{}}
+	for _, id := range r.Strays {
+		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
+	}
+	s.last.Store(r.Node, sent)
+	old := had.extents
+	for len(held)+len(old) > 0 {
+		switch {
+		case len(held) > 0 && len(old) > 0 && held[0] == old[0]:
+			held, old = held[1:], old[1:]
+		case len(held) == 0 || (len(old) > 0 && old[0].ID < held[0].ID):
+			plan.Gone, old = append(plan.Gone, old[0].ID), old[1:]
+		default:
+			if len(old) > 0 && old[0].ID == held[0].ID {
+				old = old[1:]
+			}
+			plan.Extents, held = append(plan.Extents, *held[0]), held[1:]
+		}
+	}
+	return plan
+}

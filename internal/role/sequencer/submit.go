@@ -1,0 +1,65 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// pipelineDepth is how many of a session's batches may wait at each stage.
+// Their bytes are bounded by what ingest keeps in flight.
+const pipelineDepth = 256
+
+type arrival struct {
+	batch *model.Batch
+	at    time.Time
+}
+
+// submit takes a session's batches through the fence and the log, in order.
+func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	arrivals, proposals := make(chan arrival, pipelineDepth), make(chan proposal, pipelineDepth)
+	stage := func(step func() error) {
+		for ctx.Err() == nil {
+			if err := step(); err != nil {
+				fail(err)
+			}
+		}
+	}
+	go stage(func() error {
+		batch, err := pipe.Recv()
+		if err != nil {
+			return err
+		}
+		wait.Send(ctx, arrivals, arrival{batch, time.Now()})
+		return nil
+	})
+	go stage(func() error {
+		next, err := wait.Receive(ctx, arrivals)
+		if err == nil && len(next.batch.Claims) > 0 {
+			err = o.fence.pass(ctx, next.at)
+		}
+		if err != nil {
+			return err
+		}
+		wait.Send(ctx, proposals, o.propose(&state.Command{Batch: next.batch}))
+		return nil
+	})
+	stage(func() error {
+		next, err := wait.Receive(ctx, proposals)
+		if err != nil {
+			return err
+		}
+		result, err := next.wait(ctx)
+		if err != nil {
+			return err
+		}
+		return pipe.Send(&result.Receipt)
+	})
+	return context.Cause(ctx)
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// chores hands the newest findings to the menders and the scrubber. It is safe
+// for concurrent use.
+type chores struct {
+	mu       sync.Mutex
+	findings Findings
+	next     int // in findings.Mend
+	busy     map[model.ExtentID]bool
+	setbacks map[model.ExtentID]setback
+	changed  chan struct{}
+}
+
+// setback delays another try at a copy that could not be mended.
+type setback struct {
+	pause time.Duration
+	until time.Time
+}
+
+const (
+	minMendPause = 250 * time.Millisecond
+	maxMendPause = 15 * time.Second
+)
+
+func newChores() *chores {
+	return &chores{busy: map[model.ExtentID]bool{}, setbacks: map[model.ExtentID]setback{}, changed: make(chan struct{})}
+}
+
+func (c *chores) set(findings Findings) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.findings, c.next = findings, 0
+	wanted := make(map[model.ExtentID]bool, len(findings.Mend))
+	for _, e := range findings.Mend {
+		wanted[e.ID] = true
+	}
+	maps.DeleteFunc(c.setbacks, func(id model.ExtentID, _ setback) bool { return !wanted[id] })
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// take returns a copy to mend, which the caller must finish, or else a channel
+// that is closed when there may be one.
+func (c *chores) take(now time.Time) (model.Extent, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.next < len(c.findings.Mend) {
+		e := c.findings.Mend[c.next]
+		c.next++
+		if !c.busy[e.ID] && !now.Before(c.setbacks[e.ID].until) {
+			c.busy[e.ID] = true
+			return e, nil
+		}
+	}
+	return model.Extent{}, c.changed
+}
+
+// finish returns how long the copy is now left alone: 0 after a success.
+func (c *chores) finish(id model.ExtentID, err error, now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.busy, id)
+	if err == nil {
+		delete(c.setbacks, id)
+		return 0
+	}
+	pause := min(max(2*c.setbacks[id].pause, minMendPause), maxMendPause)
+	c.setbacks[id] = setback{pause, now.Add(pause)}
+	return pause
+}
+
+func (c *chores) mending(id model.ExtentID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.busy[id]
+}
+
+func (c *chores) backlog() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.findings.Mend)
+}
+
+func (c *chores) toScrub() []model.Extent {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.findings.Scrub)
+}

@@ -1,0 +1,180 @@
+// Package disk keeps a store's copies of extents as files. Every call does its
+// I/O before it returns, through a vfs.FS, and there are no goroutines or clocks,
+// so a test can cut the power between any two steps.
+//
+// A file holds an extent's records and nothing else. Its name is the extent's id
+// and the format's version.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+const formatVersion = 1
+
+var errRemoved = errors.New("the extent was deleted")
+
+// Copy is what is known of an extent's file.
+type Copy struct {
+	Size uint32
+	// Sound is how far the file is known to be synced and to pass its checksums.
+	// It is 0 after a start.
+	Sound uint32
+	// Damaged is set when a read or write fails, until the copy is mended.
+	Damaged bool
+}
+
+// entry's fields are guarded by Disk.mu.
+type entry struct {
+	Copy
+	id model.ExtentID
+	// poisoned is set by a failed write or sync, after which the page cache may
+	// show bytes that the disk lacks and that no later sync would write.
+	poisoned bool
+	removed  bool
+}
+
+// Disk is a folder of copies. It is safe for concurrent use.
+type Disk struct {
+	fs  vfs.FS
+	dir string
+
+	mu      sync.Mutex // never held during I/O
+	entries map[model.ExtentID]*entry
+	space   space
+}
+
+// Open counts the copies in dir, which it creates if need be. They may take up
+// maxBytes, or the whole disk but a reserve if that is 0.
+func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
+	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, space: space{limit: maxBytes}}
+	if err := files.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := volume.SyncFolder(files, files.PathDir(dir)); err != nil {
+		return nil, err
+	}
+	names, err := files.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if err := d.count(name); err != nil {
+			return nil, err
+		}
+	}
+	return d, d.Measure()
+}
+
+func (d *Disk) count(name string) error {
+	stem, suffix, _ := strings.Cut(name, ".v")
+	id, idErr := strconv.ParseUint(stem, 10, 64)
+	version, versionErr := strconv.Atoi(suffix)
+	if idErr != nil || versionErr != nil {
+		return nil // not ours, such as lost+found
+	}
+	path := d.fs.PathJoin(d.dir, name)
+	if version > formatVersion {
+		return fmt.Errorf("%s has format %d, and this program reads only format %d: run a newer driftwood", path, version, formatVersion)
+	}
+	e := &entry{id: model.ExtentID(id)}
+	if path != d.path(e.id) {
+		return nil
+	}
+	d.entries[e.id] = e
+	if info, err := d.fs.Stat(path); err == nil {
+		d.resize(e, uint32(info.Size()))
+	} else {
+		e.Damaged = true // one bad file must not keep the others from being served
+	}
+	return nil
+}
+
+func (d *Disk) path(id model.ExtentID) string {
+	return d.fs.PathJoin(d.dir, fmt.Sprintf("%012d.v%d", id, formatVersion))
+}
+
+// Copies returns the state of every copy.
+func (d *Disk) Copies() map[model.ExtentID]Copy {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	copies := make(map[model.ExtentID]Copy, len(d.entries))
+	for id, e := range d.entries {
+		copies[id] = e.Copy
+	}
+	return copies
+}
+
+// Recount marks the copies whose files have vanished or shrunk, which a scrub can take days to reach.
+func (d *Disk) Recount() {
+	for id, known := range d.Copies() {
+		var size int64
+		if info, err := d.fs.Stat(d.path(id)); err == nil {
+			size = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if size < int64(known.Size) {
+			d.noteShrunk(id, uint32(size))
+		}
+	}
+}
+
+func (d *Disk) noteShrunk(id model.ExtentID, size uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.entries[id]; e != nil {
+		d.resize(e, size)
+		e.Damaged, e.Sound = true, 0
+	}
+}
+
+// Remove deletes a copy. Whoever is still writing it gets an error.
+func (d *Disk) Remove(id model.ExtentID) error {
+	if err := d.fs.Remove(d.path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.entries[id]; e != nil {
+		d.resize(e, 0)
+		e.removed = true
+		delete(d.entries, id)
+	}
+	return nil
+}
+
+// state returns a snapshot of an entry.
+func (d *Disk) state(e *entry) entry {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return *e
+}
+
+// resize needs d.mu.
+func (d *Disk) resize(e *entry, size uint32) {
+	if !e.removed {
+		d.space.add(int64(size) - int64(e.Size))
+		e.Size = size
+	}
+}
+
+// noteDamage records that the bytes at an offset are bad.
+func (d *Disk) noteDamage(e *entry, offset uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.Damaged = true
+	if offset < e.Sound {
+		e.Sound = 0 // the only offset that is surely the start of a record
+	}
+}

@@ -1,0 +1,97 @@
+package disk
+
+import (
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/extent"
+)
+
+const (
+	// maxReserve is kept free for the sequencer's log, without which nothing
+	// could be trimmed.
+	maxReserve = 256 << 20
+	// maxMargin is the room that a full store waits for, so that it does not flap.
+	maxMargin = 64 << 20
+)
+
+// Usage is how much room a store takes and has.
+type Usage struct {
+	DiskFree, DiskTotal, Stored int64
+	Full                        bool
+}
+
+// space accounts for room. DiskFree is an estimate between measurements.
+type space struct {
+	Usage
+	limit   int64 // on Stored; 0 for none
+	refused int64 // the size of the record that did not fit
+}
+
+func (s *space) add(n int64) {
+	s.Stored += n
+	s.DiskFree -= n
+}
+
+func (s *space) capacity() int64 {
+	if s.limit > 0 {
+		return min(s.limit, s.DiskTotal)
+	}
+	return s.DiskTotal
+}
+
+func (s *space) room() int64 {
+	return min(s.capacity()-s.Stored, s.DiskFree-min(maxReserve, s.DiskTotal/4))
+}
+
+func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
+
+// admit makes the store full if a new record does not fit.
+func (s *space) admit(n int64) error {
+	if !s.Full && n > s.room() {
+		s.Full, s.refused = true, n
+	}
+	if s.Full {
+		return extent.ErrFull
+	}
+	return nil
+}
+
+func (s *space) measured(free, total int64) {
+	s.DiskFree, s.DiskTotal = free, total
+	switch room := s.room(); {
+	case room <= 0:
+		s.Full = true
+	case room >= max(s.margin(), s.refused):
+		s.Full, s.refused = false, 0
+	}
+}
+
+// Measure asks the file system for its free space. Call it a few times a second:
+// it is how a full store recovers.
+func (d *Disk) Measure() error {
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	if errors.Is(err, vfs.ErrUnsupported) { // a file system in memory
+		usage, err = vfs.DiskUsage{AvailBytes: math.MaxInt64 / 2, TotalBytes: math.MaxInt64 / 2}, nil
+	}
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.space.measured(int64(usage.AvailBytes), int64(usage.TotalBytes))
+	return nil
+}
+
+// Usage returns the present figures, as if the disk were no larger than the limit.
+func (d *Disk) Usage() Usage {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	usage := d.space.Usage
+	if limit := d.space.limit; limit > 0 {
+		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
+	}
+	return usage
+}

@@ -1,0 +1,181 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+// cachedTail is how much of a growing copy stays in the page cache, for the live
+// feed. The rest would push out the sequencer's state, and is seldom read.
+const cachedTail = 4 << 20
+
+var errPoisoned = errors.New("an earlier write or sync failed")
+
+// output is a copy's file, open for writing.
+type output struct {
+	disk  *Disk
+	entry *entry
+	file  vfs.File
+	named bool // its directory entry is synced
+}
+
+func (d *Disk) openOutput(e *entry) (*output, error) {
+	o := &output{disk: d, entry: e}
+	var err error
+	if o.file, err = d.fs.OpenReadWrite(d.path(e.id), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, o.poison(err)
+	}
+	if d.state(e).removed { // it was just made anew, and nothing would count it
+		return nil, errors.Join(errRemoved, o.file.Close(), d.Remove(e.id))
+	}
+	return o, nil
+}
+
+// write puts parts one after another at an offset. Readers see them only once all are there.
+func (o *output) write(offset uint32, parts ...[]byte) error {
+	done, err := writeTogether(o.file, parts, offset)
+	for _, part := range parts {
+		written := min(done, len(part))
+		if done -= written; written < len(part) && err == nil {
+			_, err = o.file.WriteAt(part[written:], int64(offset)+int64(written))
+		}
+		offset += uint32(len(part))
+	}
+	if err != nil {
+		return o.poison(err)
+	}
+	o.disk.mu.Lock()
+	defer o.disk.mu.Unlock()
+	o.disk.resize(o.entry, max(o.entry.Size, offset))
+	return nil
+}
+
+// sync makes the file durable, and extends the sound part to end if it reached start.
+func (o *output) sync(start, end uint32) error {
+	if err := o.file.SyncData(); err != nil {
+		return o.poison(err)
+	}
+	if !o.named {
+		if err := volume.SyncFolder(o.disk.fs, o.disk.dir); err != nil {
+			return o.poison(err)
+		}
+		o.named = true
+	}
+	o.disk.mu.Lock()
+	defer o.disk.mu.Unlock()
+	if o.entry.removed {
+		return errRemoved
+	}
+	if o.entry.Sound >= start {
+		o.entry.Sound = max(o.entry.Sound, end)
+	}
+	return nil
+}
+
+func (o *output) poison(err error) error {
+	if o.file != nil {
+		evict(o.file, 0, 0) // so that even after a restart, reads show what the disk has
+	}
+	o.disk.mu.Lock()
+	defer o.disk.mu.Unlock()
+	o.entry.poisoned, o.entry.Damaged, o.entry.Sound = true, true, 0
+	if volume.IsFull(err) {
+		o.disk.space.Full = true
+		err = errors.Join(extent.ErrFull, err)
+	}
+	return fmt.Errorf("writing %s: %w", o.disk.path(o.entry.id), err)
+}
+
+// Appender writes a new copy from its first record on. One goroutine may append
+// while another syncs. After a failed write or sync, every call fails.
+type Appender struct {
+	out     *output
+	written atomic.Uint32
+	synced  uint32
+	evicted uint32
+	failed  atomic.Bool
+}
+
+// Create begins a copy. It fails if there is one already.
+func (d *Disk) Create(id model.ExtentID) (*Appender, error) {
+	e, isNew := d.ensure(id)
+	if !isNew {
+		return nil, fmt.Errorf("extent %d was begun already", id)
+	}
+	out, err := d.openOutput(e)
+	if err != nil {
+		return nil, err
+	}
+	return &Appender{out: out}, nil
+}
+
+func (d *Disk) ensure(id model.ExtentID) (e *entry, isNew bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e = d.entries[id]; e != nil {
+		return e, false
+	}
+	d.entries[id] = &entry{id: id}
+	return d.entries[id], true
+}
+
+// Extent is the extent that a writes.
+func (a *Appender) Extent() model.ExtentID { return a.out.entry.id }
+
+// Append writes the next record. It returns extent.ErrFull if there is no room.
+func (a *Appender) Append(at model.Location, payload []byte) error {
+	switch {
+	case a.failed.Load():
+		return errPoisoned
+	case at.Extent != a.Extent() || at.Offset != a.written.Load() || at.End() < at.Offset:
+		return fmt.Errorf("record %+v does not follow offset %d of extent %d", at, a.written.Load(), a.Extent())
+	case len(payload) == 0 || len(payload) > extent.MaxPayload || int(at.Length) != extent.HeaderSize+len(payload):
+		return fmt.Errorf("record %+v cannot have a payload of %d bytes", at, len(payload))
+	case extent.Checksum(payload) != at.Checksum:
+		return fmt.Errorf("record %+v: %w", at, extent.ErrCorrupt)
+	}
+	if err := a.out.disk.admit(at.Length); err != nil {
+		return err
+	}
+	header := extent.Header(at)
+	if err := a.out.write(at.Offset, header[:], payload); err != nil {
+		a.failed.Store(true)
+		return err
+	}
+	a.written.Store(at.End())
+	return nil
+}
+
+func (d *Disk) admit(n uint32) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.space.admit(int64(n))
+}
+
+// Sync makes all the records so far durable, and returns where they end.
+func (a *Appender) Sync() (uint32, error) {
+	if a.failed.Load() {
+		return 0, errPoisoned
+	}
+	end := a.written.Load()
+	if err := a.out.sync(a.synced, end); err != nil {
+		a.failed.Store(true)
+		return 0, err
+	}
+	if a.synced = end; end-a.evicted >= 2*cachedTail {
+		// From the start, since a large page that straddled the last range was kept.
+		a.evicted = end - cachedTail
+		evict(a.out.file, 0, a.evicted)
+	}
+	return end, nil
+}
+
+// Close releases the file, without syncing it.
+func (a *Appender) Close() error { return a.out.file.Close() }

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	minPlanInterval = 500 * time.Millisecond
+	// planTimePerExtent keeps the work of reviewing level as a store fills.
+	planTimePerExtent = time.Second / 5000
+	planTimeout       = 30 * time.Second
+)
+
+// followPlan reports to the sequencer and acts on its plans.
+func (s *Store) followPlan(ctx context.Context) {
+	plan := &control.StorePlan{}
+	for {
+		s.disk.Recount()
+		report := Review(s.self, plan, s.disk.Copies()).Report
+		report.Has = plan.Tag
+		next, err := s.exchange(ctx, report)
+		if err == nil {
+			plan = next.Complete(plan)
+			findings := Review(s.self, plan, s.disk.Copies())
+			s.chores.set(findings)
+			s.remove(ctx, report.Strays, findings.Report.Strays, plan.Keep)
+		} else if ctx.Err() == nil {
+			s.log.Warn("the store got no plan", "error", err)
+		}
+		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents)+len(plan.Keep))*planTimePerExtent)) {
+			return
+		}
+	}
+}
+
+func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*control.StorePlan, error) {
+	ctx, cancel := context.WithTimeout(ctx, planTimeout)
+	defer cancel()
+	plan, err := control.Call(ctx, s.control, control.PlanStore, &report)
+	if err == nil && len(report.Lost) > 0 {
+		s.metrics.lost.Add(float64(len(report.Lost)))
+		s.log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
+	}
+	return plan, err
+}
+
+// remove deletes the copies that two plans in a row did not name, unless they are to be kept.
+// The wait also lets reads finish that were sent here just before a copy moved.
+func (s *Store) remove(ctx context.Context, reported, strays, keep []model.ExtentID) {
+	for _, id := range strays {
+		_, twice := slices.BinarySearch(reported, id)
+		_, kept := slices.BinarySearch(keep, id)
+		if !twice || kept || s.chores.mending(id) || ctx.Err() != nil {
+			continue
+		}
+		if err := s.disk.Remove(id); err != nil {
+			s.log.Error("cannot delete an extent", "extent", id, "error", err)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"context"
+
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/role/store/disk"
+)
+
+// bulkReads is how many of each kind run at once. It bounds the disk's queue, behind which a
+// live sync must wait.
+const bulkReads = 2
+
+func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	if payloads, length := s.recent.find(request); length > 0 && s.accept(request.Store) == nil {
+		s.metrics.read.WithLabelValues("live").Add(float64(length))
+		return (&extent.ReadReply{Count: len(payloads), Payloads: payloads}).Narrow(request)
+	}
+	reply, err := s.read(request, disk.Cached, "live")
+	if err != nil {
+		return nil, err
+	}
+	return reply.Narrow(request)
+}
+
+func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	// Repair queues apart, or dozens of replays would leave it almost nothing.
+	turns := s.historyTurns
+	if request.Repair {
+		turns = s.repairTurns
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer turns.Release(1)
+	var reply *extent.ReadReply
+	err := s.pacer.do(ctx, func() (n int, err error) {
+		if reply, err = s.read(request, disk.Once, "bulk"); err != nil {
+			return 0, err
+		}
+		return len(reply.Records), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Narrow(request)
+}
+
+func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {
+	if err := s.accept(request.Store); err != nil {
+		return nil, err
+	}
+	records, err := s.disk.Read(request.Extent, request.Offset, request.Limit, caching)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.read.WithLabelValues(lane).Add(float64(len(records)))
+	return &extent.ReadReply{Records: records}, nil
+}

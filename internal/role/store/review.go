@@ -1,0 +1,53 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store/disk"
+)
+
+// Findings is how a store's copies differ from its plan.
+type Findings struct {
+	Report control.StoreReport
+	Mend   []model.Extent // to check or complete, those with the fewest whole copies first
+	Scrub  []model.Extent // believed whole
+}
+
+// Review compares a store's copies with its plan. It does no I/O.
+func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentID]disk.Copy) Findings {
+	f := Findings{Report: control.StoreReport{Node: self}}
+	named := make(map[model.ExtentID]bool, len(plan.Extents))
+	for _, e := range plan.Extents {
+		named[e.ID] = true
+		if e.Sealed {
+			f.review(self, e, copies[e.ID])
+		}
+	}
+	for id := range copies {
+		if id < plan.Issued && !named[id] {
+			f.Report.Strays = append(f.Report.Strays, id)
+		}
+	}
+	slices.Sort(f.Report.Strays)
+	slices.SortStableFunc(f.Mend, func(a, b model.Extent) int { return cmp.Compare(len(a.Whole), len(b.Whole)) })
+	return f
+}
+
+func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
+	listed := slices.Contains(e.Whole, self)
+	intact := held.Size >= e.Length && !held.Damaged
+	switch {
+	case intact && listed: // it was proven before, perhaps by an earlier process
+		f.Scrub = append(f.Scrub, e)
+	case intact && held.Sound >= e.Length:
+		f.Report.Whole = append(f.Report.Whole, e.ID)
+	case !listed:
+		f.Mend = append(f.Mend, e)
+	default: // the plan goes on naming a lost copy, whose good records may be the last
+		f.Report.Lost = append(f.Report.Lost, e.ID)
+		f.Mend = append(f.Mend, e)
+	}
+}

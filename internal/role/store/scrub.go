@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store/disk"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	scrubRate = 16 << 20 // bytes a second
+	scrubStep = 1 << 20
+	// scrubMinCharge accounts for the seek that even a tiny read costs.
+	scrubMinCharge = 64 << 10
+	// A store that is soon read through rests between passes, for ten times as long.
+	scrubRestFactor = 10
+	minScrubRest    = time.Second
+	maxScrubRest    = 30 * time.Second
+)
+
+// scrub reads every whole copy from the disk, over and over. The disk notes any
+// damage, and the next review acts on it.
+func (s *Store) scrub(ctx context.Context) {
+	limiter := rate.NewLimiter(scrubRate, scrubStep)
+	for rest := minScrubRest; ; {
+		// Listing before the rest spares the newest extents, which edges read from the page cache.
+		extents := s.chores.toScrub()
+		if !wait.Sleep(ctx, rest) {
+			return
+		}
+		start := time.Now()
+		// In a fixed order, a store that restarts often would never reach the last ones.
+		rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
+		for _, e := range extents {
+			s.scrubCopy(ctx, e, limiter)
+		}
+		rest = min(max(scrubRestFactor*time.Since(start), minScrubRest), maxScrubRest)
+	}
+}
+
+func (s *Store) scrubCopy(ctx context.Context, e model.Extent, limiter *rate.Limiter) {
+	for offset := uint32(0); offset < e.Length && ctx.Err() == nil; {
+		records, err := s.disk.Read(e.ID, offset, min(scrubStep, e.Length-offset), disk.Uncached)
+		if err != nil || waitBytes(ctx, limiter, max(len(records), scrubMinCharge)) != nil {
+			return
+		}
+		s.metrics.scrubbed.Add(float64(len(records)))
+		offset += uint32(len(records))
+	}
+}

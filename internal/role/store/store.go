@@ -1,0 +1,139 @@
+// Package store is the role that keeps extents. It takes writers' records,
+// answers reads, and keeps its copies as the sequencer's plan says: whole,
+// checked, and no longer than they are needed. Stores need no consensus, because
+// the bytes at an offset never change.
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/store/disk"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const measureInterval = 200 * time.Millisecond
+
+var errStopped = fmt.Errorf("%w: the store has stopped", rpc.ErrUnreachable)
+
+// Config is what a store needs.
+type Config struct {
+	Dir       string
+	Self      model.NodeID
+	Net       *rpc.Network
+	Control   *control.Client
+	MaxBytes  int64         // 0 for the whole disk
+	FailAfter time.Duration // how long the disk must fail for Failing; 0 for the default
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
+	FS        vfs.FS                // nil for the real one
+}
+
+// Usage is how much room a store takes and has.
+type Usage = disk.Usage
+
+// Store is one node's store. It is safe for concurrent use.
+type Store struct {
+	self                      model.NodeID
+	control                   *control.Client
+	log                       *slog.Logger
+	disk                      *disk.Disk
+	recent                    *recent
+	reader                    *extent.Reader
+	pacer                     *pacer
+	historyTurns, repairTurns *semaphore.Weighted
+	chores                    *chores
+	metrics                   *metrics
+	stopped                   chan struct{}
+	failAfter                 time.Duration
+	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
+}
+
+// Open counts the copies on disk and begins to answer calls.
+func Open(config Config) (*Store, error) {
+	d, err := disk.Open(cmp.Or(config.FS, vfs.Default), config.Dir, config.MaxBytes)
+	if err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	s := &Store{
+		self:         config.Self,
+		control:      config.Control,
+		log:          cmp.Or(config.Log, slog.Default()),
+		disk:         d,
+		recent:       newRecent(),
+		reader:       extent.NewReader(config.Net, config.Control),
+		pacer:        newPacer(),
+		historyTurns: semaphore.NewWeighted(bulkReads),
+		repairTurns:  semaphore.NewWeighted(bulkReads),
+		chores:       newChores(),
+		stopped:      make(chan struct{}),
+		failAfter:    cmp.Or(config.FailAfter, defaultFailAfter),
+	}
+	s.metrics = newMetrics(config.Metrics, s)
+	extent.AppendCall.Handle(config.Net, s.serveAppends)
+	extent.LiveRead.Handle(config.Net, s.serveLiveRead)
+	extent.BulkRead.Handle(config.Net, s.serveBulkRead)
+	return s, nil
+}
+
+// Run repairs, scrubs and deletes copies until ctx ends. After that the store
+// refuses calls. Faults of the disk are logged and worked around, so it returns nil.
+func (s *Store) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	workers.Go(func() { s.watchSpace(ctx) })
+	workers.Go(func() { s.probeDisk(ctx) })
+	workers.Go(func() { s.followPlan(ctx) })
+	workers.Go(func() { s.scrub(ctx) })
+	for range menders {
+		workers.Go(func() { s.mendCopies(ctx) })
+	}
+	<-ctx.Done()
+	close(s.stopped)
+	workers.Wait()
+	return nil
+}
+
+// Usage returns the present figures.
+func (s *Store) Usage() Usage { return s.disk.Usage() }
+
+func (s *Store) watchSpace(ctx context.Context) {
+	wasFull := false
+	for wait.Sleep(ctx, measureInterval) {
+		if err := s.disk.Measure(); err != nil {
+			s.log.Debug("cannot measure the disk", "error", err)
+		}
+		usage := s.Usage()
+		if usage.Full && !wasFull {
+			s.log.Error("the store is full and takes no records: add a store or disk space, or shorten the retention", "stored", usage.Stored, "free", usage.DiskFree)
+		} else if wasFull && !usage.Full {
+			s.log.Info("the store has room again", "stored", usage.Stored, "free", usage.DiskFree)
+		}
+		wasFull = usage.Full
+	}
+}
+
+// accept checks that a request may be served here.
+func (s *Store) accept(store model.NodeID) error {
+	select {
+	case <-s.stopped:
+		return errStopped
+	default:
+	}
+	if store != s.self {
+		return fmt.Errorf("%w: this is %s, not %s", extent.ErrWrongStore, s.self, store)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package dst
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 12, "how many seeds to run")
+	trace = flag.Bool("events", false, "print faults, starts and elections")
+)
+
+func TestSeeds(t *testing.T) {
+	var mu sync.Mutex
+	tally := map[string]int{}
+	t.Cleanup(func() { t.Log(tally) })
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			out := io.Discard
+			if *trace {
+				out = t.Output()
+			}
+			w, err := simulate(seed, sabotage{}, out)
+			if err != nil {
+				t.Fatalf("%v\nRepeat it with: go test ./test/dst -run Seeds -first %d -seeds 1 -events", err, seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range w.oracle.tally {
+				tally[name] += n
+			}
+			tally["term"] += len(w.oracle.leaders)
+		})
+	}
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	t.Parallel()
+	var runs [2]strings.Builder
+	for i := range runs {
+		w, err := simulate(*first, sabotage{}, &runs[i])
+		require.NoError(t, err)
+		fmt.Fprintln(&runs[i], w.serial, w.rand.Uint64(), w.oracle.feed)
+	}
+	require.Equal(t, runs[0].String(), runs[1].String())
+}

@@ -1,0 +1,181 @@
+package dst
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/volume"
+)
+
+// Small sizes, so that a short run compacts often and needs snapshots.
+const segmentBytes = 16 << 10
+
+var retention = core.Retention{SyncEvery: 64 << 10, Always: 8 << 10, ForAbsent: 32 << 10, ForPresent: 256 << 10}
+
+// sequencer drives a replica as consensus.Node does, with events for goroutines.
+type sequencer struct {
+	*process
+	*consensus.Replica
+	server  *server
+	machine *state.Machine
+	seeds   []string
+
+	writes    []core.Change
+	tasks     []core.Task
+	writing   bool
+	applying  bool
+	inboxBusy bool
+	seen      model.Seq // the oracle has checked the order log up to here
+}
+
+func startSequencer(s *server, bootstrap bool) *sequencer {
+	w := s.world
+	machine, err := state.Open(s.disks.state, "/", w.log)
+	must(err)
+	q := &sequencer{process: s.process, server: s, machine: machine, seeds: w.nemesis.joinList()}
+	s.sequencer = q
+	q.Replica, err = consensus.OpenReplica(consensus.ReplicaConfig{
+		Config: core.Config{Self: s.Member, Seeds: q.seeds, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
+		FS:     s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
+		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap,
+	})
+	must(err)
+	if w.sabotage.skipRecovery {
+		q.Core.SkipRecovery()
+	}
+	w.oracle.checkOrder(q)
+	q.every(core.TickInterval, q.Core.Tick)
+	q.every(dutyInterval, q.doDuties)
+	q.after(0, func() {})
+	return q
+}
+
+func (q *sequencer) settle() {
+	out := q.Core.Output()
+	q.world.oracle.checkLeader(q)
+	for _, e := range out.Send {
+		if e.Lost != 0 && !q.server.rolledBack && !q.world.sabotage.logSkipsSync {
+			failf("needless election: %d says that it lost entries", q.node)
+		}
+		if to := q.world.serverAt(e.To.Addr); to != nil {
+			q.sendTo(to, func() { to.sequencer.Core.Receive(e) })
+		}
+	}
+	if q.writes = append(q.writes, out.Write...); len(q.writes) > 0 && !q.writing {
+		q.write(len(q.writes))
+	}
+	if q.tasks = append(q.tasks, out.Apply...); len(q.tasks) > 0 && !q.applying {
+		q.applying = true
+		q.after(q.applyLatency(), q.apply)
+	}
+	if out.Sync {
+		q.after(q.world.between(ms, 100*ms), q.sync)
+	}
+	for _, to := range out.Snapshot {
+		q.after(q.world.between(0, 5*ms), func() { q.sendSnapshot(to) })
+	}
+}
+
+func (q *sequencer) write(n int) {
+	q.writing = true
+	latency := q.server.diskLatency()
+	if !slices.ContainsFunc(q.writes[:n], func(c core.Change) bool { return c.Sync }) {
+		latency -= q.server.syncTime
+	}
+	q.after(latency, func() {
+		q.server.largestWrite = max(q.server.largestWrite, entryBytes(q.writes[:n]))
+		err := q.Log.Write(q.writes[:n])
+		if volume.IsFull(err) {
+			q.after(100*ms, func() { q.write(n) })
+			return
+		}
+		must(err)
+		q.writes, q.writing = q.writes[n:], false
+		q.Core.Written(n)
+	})
+}
+
+func entryBytes(changes []core.Change) (total int) {
+	for _, change := range changes {
+		for _, e := range change.Entries {
+			total += proto.Size(e)
+		}
+	}
+	return total
+}
+
+func (q *sequencer) apply() {
+	tasks := core.Merge(q.tasks)
+	task := tasks[0]
+	q.tasks, q.applying = tasks[1:], false
+	q.world.oracle.checkEntries(q, task.Entries)
+	must(q.Perform(task))
+	if task.Restore != 0 {
+		q.world.tracef("%d restores entry %d", q.node, task.Restore)
+		q.world.oracle.tally["restore"]++
+		q.inboxBusy, q.seen = false, 0
+	}
+	q.world.oracle.checkOrder(q)
+	// The loop hears of it a little later, and may have moved on.
+	q.applying = true
+	q.after(q.world.between(0, ms), func() { q.applying = false; q.Core.Applied(task) })
+}
+
+func (q *sequencer) applyLatency() time.Duration {
+	if q.world.chance(q.world.nemesis.slowApplies) {
+		n, latency := &q.world.nemesis, q.world.between(0, 500*ms)
+		n.slowSpells = append(n.slowSpells, spell{q.world.now, q.world.now + latency})
+		return latency
+	}
+	return q.world.between(0, 2*ms)
+}
+
+func (q *sequencer) sync() {
+	index, err := q.machine.Sync()
+	must(err)
+	q.after(q.world.between(0, 5*ms), func() { q.Core.Synced(index) })
+}
+
+func (q *sequencer) export() (uint64, []byte) {
+	snapshot, err := q.machine.Snapshot()
+	must(err)
+	defer snapshot.Close()
+	var data bytes.Buffer
+	_, err = snapshot.WriteTo(&data)
+	must(err)
+	return snapshot.Index(), data.Bytes()
+}
+
+func (q *sequencer) sendSnapshot(to core.Member) {
+	index, data := q.export()
+	delivered := false
+	head, ok := q.Core.Describe(to, index)
+	if s := q.world.serverAt(to.Addr); ok && s != nil {
+		q.after(q.world.between(0, 100*ms), func() {
+			q.sendTo(s, func() { delivered = s.sequencer.receiveSnapshot(head, data) })
+		})
+	}
+	q.after(150*ms, func() { q.Core.SnapshotSent(to.ID, delivered) })
+}
+
+func (q *sequencer) receiveSnapshot(head core.Transfer, data []byte) bool {
+	if q.inboxBusy || !q.Core.Wants(head) {
+		return false
+	}
+	if err := q.Inbox.Save(bytes.NewReader(data)); err != nil {
+		must(q.Inbox.Clear())
+		return false
+	}
+	q.world.nemesis.mayInterrupt(q.server)
+	if q.inboxBusy = q.Core.Offer(head); !q.inboxBusy {
+		must(q.Inbox.Clear())
+	}
+	return true
+}

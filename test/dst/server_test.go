@@ -1,0 +1,128 @@
+package dst
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+const (
+	serverCount = 6
+	logDir      = "/log"
+	storeDir    = "/store"
+)
+
+// server is a machine that runs a sequencer and a store.
+type server struct {
+	consensus.Member
+	world *world
+	disks disks
+	// fuse, if positive, counts the disk operations until the power fails.
+	fuse                 int
+	slowUntil, fullUntil time.Duration
+	syncTime             time.Duration
+	restartDelay         time.Duration
+	keepsUnsynced        bool
+	largestWrite         int // to its log, in bytes of entries
+	rolledBack, broken   bool
+
+	process   *process
+	sequencer *sequencer
+	store     *store
+}
+
+// disks are kept apart because Pebble works in the background, and so must not
+// draw on the seed.
+type disks struct{ log, state, store *vfs.MemFS }
+
+func (w *world) newServer(addr string) *server {
+	return &server{
+		Member: consensus.Member{ID: w.newID(), Addr: addr}, world: w, process: &process{world: w, dead: true},
+		disks: disks{vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem()},
+	}
+}
+
+func (s *server) up() bool { return !s.process.dead }
+
+func (s *server) start(bootstrap bool) {
+	if s.up() || s.broken {
+		return
+	}
+	s.world.tracef("%d starts at %s", s.ID, s.Addr)
+	s.fuse, s.fullUntil = 0, 0
+	s.process = &process{world: s.world, node: s.ID, settle: func() { s.sequencer.settle() }}
+	s.sequencer = startSequencer(s, bootstrap)
+	s.store = startStore(s)
+}
+
+// halt ends the process, and leaves the disks as they are.
+func (s *server) halt() {
+	if s.up() && s.sequencer != nil {
+		_ = s.sequencer.machine.Close()
+	}
+	s.process.dead, s.sequencer, s.store = true, nil, nil
+}
+
+// crash kills the process or, unless it keeps what is unsynced, cuts the power.
+func (s *server) crash() {
+	if !s.up() {
+		return
+	}
+	s.world.tracef("%d crashes; keeps unsynced writes: %v", s.ID, s.keepsUnsynced)
+	after := s.image()
+	if s.keepsUnsynced {
+		after.log, after.store = s.disks.log, s.disks.store
+	} else {
+		testkit.Tear(after.log, s.disks.log, logDir, s.world.rand)
+		testkit.Tear(after.store, s.disks.store, storeDir, s.world.rand)
+	}
+	s.halt()
+	s.disks = after
+	s.world.after(s.restartDelay, func() { s.start(false) })
+}
+
+func (s *server) image() disks { return s.disks.clone() }
+
+func (d disks) clone() disks {
+	var synced vfs.CrashCloneCfg
+	return disks{d.log.CrashClone(synced), d.state.CrashClone(synced), d.store.CrashClone(synced)}
+}
+
+// powerCut is the panic that stops a server in the middle of its work.
+type powerCut struct{ server *server }
+
+// faulty puts a disk under the server's fuse, and lets it fill up.
+func (s *server) faulty(fs vfs.FS) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		if s.fuse--; s.fuse == 0 {
+			panic(powerCut{s})
+		}
+		if op.Kind != errorfs.OpRemove && op.Kind != errorfs.OpFileClose && s.world.now < s.fullUntil && s.world.chance(0.5) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func (s *server) logBytes() (total int) {
+	names, err := s.disks.log.List(logDir)
+	must(err)
+	for _, name := range names {
+		info, err := s.disks.log.Stat(s.disks.log.PathJoin(logDir, name))
+		must(err)
+		total += int(info.Size())
+	}
+	return total
+}
+
+func (s *server) diskLatency() time.Duration {
+	return max(s.syncTime+s.world.between(ms/2, 6*ms), s.slowUntil-s.world.now)
+}

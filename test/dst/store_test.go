@@ -1,0 +1,185 @@
+package dst
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	stores "driftwood.example/driftwood/internal/role/store"
+	"driftwood.example/driftwood/internal/role/store/disk"
+)
+
+const (
+	planInterval = 500 * ms
+	linkTimeout  = time.Second
+)
+
+// store keeps a server's copies in line with the leader's plan.
+type store struct {
+	*process
+	server *server
+	disk   *disk.Disk
+}
+
+func startStore(s *server) *store {
+	d, err := disk.Open(s.faulty(s.world.sabotage.storeDisk(s.disks.store)), storeDir, 0)
+	must(err)
+	st := &store{process: s.process, server: s, disk: d}
+	st.every(planInterval, st.askForPlan)
+	return st
+}
+
+func (st *store) askForPlan() {
+	must(st.disk.Measure())
+	st.toLeader(func(q *sequencer) {
+		q.confirmed(func() {
+			var plan control.StorePlan
+			plan.Extents, plan.Issued = q.machine.Extents(func(e *model.Extent) bool { return e.HeldBy(st.node) })
+			q.reply(st.process, func() { st.follow(&plan) })
+		})
+	})
+}
+
+func (st *store) follow(plan *control.StorePlan) {
+	findings := stores.Review(st.node, plan, st.disk.Copies())
+	if report := findings.Report; len(report.Whole)+len(report.Lost) > 0 {
+		st.call(state.Command{Copies: &report}, func(state.Result) {})
+	}
+	for _, id := range findings.Report.Strays {
+		must(st.disk.Remove(id))
+	}
+	for _, e := range findings.Mend {
+		// A failure is tried again with the next plan.
+		for whole, err := false, error(nil); !whole && err == nil; {
+			_, whole, err = st.disk.Mend(e.ID, e.Length, st.fetcher(e))
+		}
+	}
+}
+
+func (st *store) fetcher(e model.Extent) disk.Fetch {
+	return func(offset, limit uint32) ([]byte, error) {
+		for _, id := range slices.Concat(e.Whole, e.Stores) {
+			if s := st.world.serverOf(id); s != nil && s != st.server && s.up() && st.world.connected(id, st.node) {
+				if records, err := s.store.disk.Read(e.ID, offset, limit, disk.Cached); err == nil {
+					st.world.oracle.tally["repair"]++
+					return records, nil
+				}
+			}
+		}
+		return nil, extent.ErrNotHeld
+	}
+}
+
+// link is a writer's stream to a store. It keeps its order, and breaks rather than lose anything.
+type link struct {
+	ingest *ingest
+	node   model.NodeID
+	store  *store // nil if nothing answers
+	file   *disk.Appender
+	// down and up are what is on its way to the store, and back.
+	down, up       []func()
+	broken, closed bool
+}
+
+func (in *ingest) dial(node model.Node) *link {
+	l := &link{ingest: in, node: node.ID}
+	if s := in.world.serverAt(node.Addr); s != nil && s.ID == node.ID {
+		l.store = s.store
+	}
+	l.toStore(func() { l.toWriter(func() { in.writer.Greeted(l.node) }) })
+	return l
+}
+
+func (l *link) fail(after time.Duration) {
+	l.broken = true
+	l.ingest.after(after, func() {
+		if !l.closed {
+			l.closed = true
+			l.ingest.writer.Failed(l.node, l.ingest.world.clock())
+		}
+	})
+}
+
+func (l *link) carry(queue *[]func(), from model.NodeID, to *process, run func()) {
+	w := l.ingest.world
+	if l.broken || !w.connected(from, to.node) {
+		l.fail(linkTimeout)
+		return
+	}
+	*queue = append(*queue, run)
+	to.after(w.latency(), func() {
+		next := (*queue)[0]
+		*queue = (*queue)[1:]
+		next()
+	})
+}
+
+func (l *link) toStore(run func()) {
+	if l.store == nil {
+		l.fail(5 * ms)
+		return
+	}
+	l.carry(&l.down, l.ingest.node, l.store.process, run)
+	l.watch()
+}
+
+// watch notices a store that dies with a request unanswered.
+func (l *link) watch() {
+	l.ingest.after(linkTimeout, func() {
+		if l.store.dead {
+			l.fail(0)
+		}
+	})
+}
+
+func (l *link) toWriter(run func()) {
+	l.carry(&l.up, l.node, l.ingest.process, func() {
+		if !l.closed {
+			run()
+		}
+	})
+}
+
+func (l *link) append(at model.Location, payload []byte) {
+	l.toStore(func() {
+		if err := l.write(at, payload); err != nil {
+			l.fail(5 * ms)
+			return
+		}
+		file := l.file
+		l.store.after(l.store.server.diskLatency(), func() {
+			if file == l.file {
+				l.sync()
+			}
+		})
+	})
+}
+
+func (l *link) write(at model.Location, payload []byte) (err error) {
+	if l.broken {
+		return errors.New("the stream has ended")
+	}
+	if l.file == nil || l.file.Extent() != at.Extent {
+		if l.file != nil {
+			l.sync()
+		}
+		if l.file, err = l.store.disk.Create(at.Extent); err != nil {
+			return err
+		}
+	}
+	return l.file.Append(at, payload)
+}
+
+func (l *link) sync() {
+	end, err := l.file.Sync()
+	if err != nil {
+		l.fail(5 * ms)
+		return
+	}
+	id := l.file.Extent()
+	l.toWriter(func() { l.ingest.writer.Synced(l.node, id, end, l.ingest.world.clock()) })
+}
