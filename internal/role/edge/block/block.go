@@ -16,7 +16,8 @@ type Block struct {
 	Data        []byte `cbor:"-"` // travels as an attachment
 	Events      []Event
 	Cover       model.Cover
-	Omitted     int // bytes of the events outside Cover
+	Detail      model.Detail `cbor:",omitempty"`
+	Omitted     int          // bytes of the whole feed that Cover and Detail leave out
 	// Seen is when this edge learnt of the events.
 	Seen time.Time `cbor:"-"`
 }
@@ -28,6 +29,21 @@ type Event struct {
 	Time     time.Duration // log time
 	End      uint32        // the offset just past the message
 	ShardKey uint32
+}
+
+// Selection is the part of the log that the block holds.
+func (b *Block) Selection() model.Selection { return model.Selection{Cover: b.Cover, Detail: b.Detail} }
+
+// Frame returns event i without its WebSocket header.
+func (b *Block) Frame(i int) []byte {
+	message := b.Data[b.offset(i):b.offset(i+1)]
+	switch message[1] { // a length, or the mark of a longer one
+	case 126:
+		return message[4:]
+	case 127:
+		return message[10:]
+	}
+	return message[2:]
 }
 
 // Size is about how much memory the block takes.
