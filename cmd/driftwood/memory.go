@@ -1,31 +1,48 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"runtime/debug"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
 
-	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
 	gcPercent = 150
-	// memoryShare leaves the rest of the machine or container to sockets, the page
-	// cache and the sequencer's database.
-	memoryShare = 0.6
 	// hugeHeap is how much of the heap may be backed by huge pages.
 	hugeHeap = 2 << 30
 )
 
+// divideMemory turns --memory and --edge-cache, of which either may be 0, into a budget.
+func divideMemory(total, edgeCache byteSize) (memory.Budget, error) {
+	budget := memory.Divide(cmp.Or(int64(total), memory.Default()))
+	if budget.Total < memory.Least {
+		return budget, fmt.Errorf("--memory must be at least %s", humanize.IBytes(memory.Least))
+	}
+	if edgeCache > 0 {
+		budget.Edge, budget.EdgeSpare = int64(edgeCache), 0
+	}
+	if total > 0 && budget.Edge > budget.Heap/2 {
+		return budget, fmt.Errorf("--edge-cache does not fit in --memory: lower it to %s, or raise --memory", humanize.IBytes(uint64(budget.Heap/2)))
+	}
+	return budget, nil
+}
+
 // tuneMemory trades memory for time while there is enough, unless the operator
 // has set GOGC or GOMEMLIMIT: the live heap is mostly bounded caches, and frames
 // pass through at high rates.
-func tuneMemory() {
-	// If the size of memory is unknown, there is no limit.
-	limit, _ := memlimit.Set(memlimit.WithRatio(memoryShare), memlimit.WithProvider(machine.Memory))
+func tuneMemory(budget memory.Budget) {
+	memory.Use(budget)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget.Heap)
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	useHugePages(int(min(limit, hugeHeap)))
+	// Half, since a huge page is held whole however little of it is in use.
+	useHugePages(int(min(debug.SetMemoryLimit(-1)/2, hugeHeap)))
 }

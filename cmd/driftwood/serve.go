@@ -22,6 +22,7 @@ type serveCommand struct {
 	Listen    string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
 	Retention time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
 	MaxDisk   byteSize      `placeholder:"SIZE" help:"Most that stored events may take, such as 500GB. By default, the whole disk."`
+	Memory    byteSize      `placeholder:"SIZE" help:"Most memory that the node may take, such as 4GiB. Every cache and buffer is a share of it. Default: 80% of the machine or container."`
 	FirstSeq  int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
 	PlcURL            string        `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory."`
@@ -35,7 +36,7 @@ type serveCommand struct {
 	TrustedProxies    []prefix `group:"Public port" placeholder:"CIDR" help:"Proxies whose X-Forwarded-For is believed."`
 	MaxConsumers      int      `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
 	MaxPerAddress     int      `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
-	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: 384MiB, and up to an eighth of memory more while consumers are behind."`
+	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: a share of --memory, which grows while consumers are behind."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
 
 	ClusterListen     string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
@@ -54,7 +55,11 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneMemory()
+	budget, err := divideMemory(c.Memory, c.EdgeCache)
+	if err != nil {
+		return err
+	}
+	tuneMemory(budget)
 	tuneThreads()
 	n, err := node.Open(config)
 	if err != nil {
@@ -66,7 +71,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 func (c *serveCommand) config() (config node.Config, err error) {
 	config = node.Config{
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
-		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, EdgeCache: int64(c.EdgeCache), RepairAfter: c.RepairAfter,
+		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, RepairAfter: c.RepairAfter,
 		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
 		AllowPrivate: c.AllowPrivateHosts, Retention: c.Retention, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/machine"
 )
 
 // Config is a node's settings, already checked.
@@ -25,7 +24,6 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	MaxConsumers   int
 	MaxPerAddress  int
-	EdgeCache      int64
 
 	// ClusterListen is empty for a node that runs alone.
 	ClusterListen string
@@ -43,15 +41,6 @@ type Config struct {
 	Retention time.Duration
 	MaxDisk   int64
 	FirstSeq  model.Seq
-}
-
-// edgeSpare is what an edge may take for consumers that fall behind, unless the operator has sized its memory.
-func (c *Config) edgeSpare() int64 {
-	memory, err := machine.Memory()
-	if c.EdgeCache > 0 || err != nil {
-		return 0
-	}
-	return int64(min(memory/8, 2<<30))
 }
 
 // extentAge is how long an extent is written to. Data outlives the retention by up to this much.

@@ -28,6 +28,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // Node is one relay process.
@@ -122,7 +123,7 @@ func (n *Node) openRoles() (err error) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
 			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, TrustedProxies: n.TrustedProxies,
-			CacheBytes: n.EdgeCache, SpareBytes: n.edgeSpare(),
+			CacheBytes: memory.Shares().Edge, SpareBytes: memory.Shares().EdgeSpare,
 		})
 	}
 	if n.Roles.Has(model.Ingest) {

@@ -19,13 +19,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
-const (
-	cacheBytes    = 256 << 20 // memtables count against it
-	memtableBytes = 32 << 20
-)
+// memtables is how many fill the block cache, against which they count.
+const memtables = 8
 
 // DB is safe for concurrent use. No key may start with 0xff.
 type DB struct {
@@ -45,8 +44,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		FS:                          files,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
-		CacheSize:                   cacheBytes,
-		MemTableSize:                memtableBytes,
+		CacheSize:                   memory.Shares().Database,
+		MemTableSize:                uint64(memory.Shares().Database / memtables),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       1000, // a stalled apply stops the whole feed

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -9,13 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
-	"driftwood.example/driftwood/internal/system/machine"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
-	// The cache has room for 2.7 M accounts on a machine of 4 GB, and for 21 M on one of 32 GB.
-	memoryShare   = 6
-	maxCacheBytes = 6 << 30
 	cacheGrain    = 256
 	usualRowBytes = 208
 	// readersPerCore is above 1, because a cold read waits for the disk.
@@ -23,11 +19,7 @@ const (
 )
 
 func newAccountCache() (*kv.Cache, error) {
-	limit, err := machine.Memory()
-	if err != nil {
-		return nil, fmt.Errorf("find the size of memory: %w", err)
-	}
-	return kv.NewCache(int(min(limit/memoryShare, maxCacheBytes)), placeOf)
+	return kv.NewCache(int(memory.Shares().Accounts), placeOf)
 }
 
 // readAccounts reads from the cache, and the rest from the store. It adds those to
