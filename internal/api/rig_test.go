@@ -41,7 +41,7 @@ func (operator) SkipRecovery() error               { return errors.New("nothing 
 
 func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	network := rpc.NewLone()
-	view := &model.View{Version: 1, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
+	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
 	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
 		return &control.Pulse{Term: 1, Leading: true, View: view}, nil
 	})

@@ -204,6 +204,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
 	}
+	beat.Vitals.Release, beat.Vitals.Version = n.Version, model.NewestVersion
 	beat.Vitals.CreditUsed = n.ingest != nil && n.ingest.CreditUsed()
 	if n.edge != nil {
 		beat.Vitals.Audience = n.edge.Audience()

@@ -60,6 +60,9 @@ func (q *sequencer) doDuties() {
 	if term == 0 {
 		return
 	}
+	if !q.machine.Summary().View.Upgraded() {
+		q.propose(state.Command{Upgrade: model.NewestVersion}, nil)
+	}
 	q.admitNodes()
 	q.assignHosts()
 	q.placeCopies()

@@ -12,20 +12,29 @@ import (
 )
 
 var (
-	encoder = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode())
-	// Text from hosts travels in these messages, and must never make one unreadable.
-	decoder = must(cbor.DecOptions{
+	encoder       = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoder       = newDecoder(cbor.ExtraDecErrorNone)
+	strictDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
+)
+
+func newDecoder(refuse cbor.ExtraDecErrorCond) cbor.DecMode {
+	return must(cbor.DecOptions{
 		MaxArrayElements: math.MaxInt32,
 		MaxMapPairs:      math.MaxInt32,
-		UTF8:             cbor.UTF8DecodeInvalid,
+		// Text from hosts travels in these messages, and must never make one unreadable.
+		UTF8:              cbor.UTF8DecodeInvalid,
+		ExtraReturnErrors: refuse,
 	}.DecMode())
-)
+}
 
 // Marshal encodes v. It panics on a type that has no encoding, which is a bug.
 func Marshal(v any) []byte { return must(encoder.Marshal(v)) }
 
 // Unmarshal decodes data into v, which keeps no reference to data.
 func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+
+// UnmarshalStrict is Unmarshal, but refuses a field that v has no place for.
+func UnmarshalStrict(data []byte, v any) error { return strictDecoder.Unmarshal(data, v) }
 
 func must[T any](v T, err error) T {
 	if err != nil {

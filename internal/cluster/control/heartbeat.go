@@ -27,6 +27,10 @@ type Heartbeat struct {
 
 // Vitals are a node's own figures.
 type Vitals struct {
+	// Release names the node's program, and Version is the highest that it can apply. The first release states neither.
+	Release string
+	Version model.ClusterVersion
+
 	DiskFree, DiskTotal, Stored int64
 	Audience
 	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.

@@ -83,6 +83,8 @@ type View struct {
 	Version    uint64
 	Nodes      []Node // sorted by ID
 	SyncCopies int    // how many stores must sync a batch before it is claimed
+	// ClusterVersion is 0 until the node has heard from a sequencer that states one.
+	ClusterVersion ClusterVersion
 }
 
 // Node finds a member.

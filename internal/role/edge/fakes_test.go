@@ -240,5 +240,5 @@ func (l *fakeLog) since(after model.Seq) []loggedEvent {
 func (l *fakeLog) join(node model.Node) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.view = &model.View{Version: l.view.Version + 1, Nodes: append(slices.Clone(l.view.Nodes), node)}
+	l.view = &model.View{Version: l.view.Version + 1, ClusterVersion: model.NewestVersion, Nodes: append(slices.Clone(l.view.Nodes), node)}
 }

@@ -101,7 +101,7 @@ func answer[Q, A any](c *cluster, network *rpc.Network, method rpc.Method[Q, A],
 func (c *cluster) serve(network *rpc.Network) {
 	self := model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}
 	answer(c, network, control.Beat, func(control.Heartbeat) control.Pulse {
-		view := &model.View{Version: uint64(1 + len(c.peers)), SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
+		view := &model.View{Version: uint64(1 + len(c.peers)), ClusterVersion: model.NewestVersion, SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
 		return control.Pulse{Term: 1, Leading: true, View: view, BacklogRate: c.backlogRate}
 	})
 	answer(c, network, control.BeginSession, func(model.NodeID) model.Session {

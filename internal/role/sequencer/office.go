@@ -57,6 +57,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{watchInterval, o.watchNodes()},
 		{watchInterval, o.placeHosts()},
 		{voterInterval, o.seatVoters},
+		{voterInterval, o.upgrade},
 		{repairInterval, o.watchCopies()},
 		{creditInterval, grantCredit},
 		{tickInterval, o.keepTime()},
@@ -74,6 +75,9 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 
 // prepare records what must precede the first batch.
 func (o *office) prepare() error {
+	if err := o.upgrade(); err != nil {
+		return err
+	}
 	summary := o.state.Summary()
 	if len(summary.View.Nodes) == 0 {
 		if _, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)}); err != nil {

@@ -80,7 +80,7 @@ func background(tb testing.TB, run func(context.Context)) (stop func()) {
 
 func newCluster(tb testing.TB, stores int) *cluster {
 	c := &cluster{tb: tb, net: listen(tb, "127.0.0.1:0"), nodes: map[model.NodeID]*node{}, extents: map[model.ExtentID]*model.Extent{}}
-	c.view = model.View{Version: 1, SyncCopies: min(max(stores, 1), 2)}
+	c.view = model.View{Version: 1, ClusterVersion: model.NewestVersion, SyncCopies: min(max(stores, 1), 2)}
 	control.Beat.Handle(c.net, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()

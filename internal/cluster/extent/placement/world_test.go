@@ -63,7 +63,7 @@ func newWorld(t require.TestingT, seed uint64, stores int) *world {
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0),
 		machine: placement.New[int](time.Minute), sent: map[place]int{},
-		view: model.View{SyncCopies: min(stores, 2)},
+		view: model.View{ClusterVersion: model.NewestVersion, SyncCopies: min(stores, 2)},
 	}
 	for range stores {
 		w.addStore()

@@ -16,7 +16,7 @@ type ids = []model.NodeID
 
 // cluster has nodes 1 to n, with every role, of which the first voters vote.
 func cluster(n, voters int) *model.View {
-	view := &model.View{SyncCopies: min(n, 2)}
+	view := &model.View{ClusterVersion: model.NewestVersion, SyncCopies: min(n, 2)}
 	for i := range n {
 		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: string(rune('a' + i)), Roles: model.AllRoles, Voter: i < voters})
 	}

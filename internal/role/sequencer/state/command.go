@@ -2,10 +2,8 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -33,6 +31,7 @@ type Command struct {
 	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
+	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 
 	// Result is set when the command is applied.
 	Result Result `cbor:"-"`
@@ -107,21 +106,6 @@ type Chunk struct {
 	Location model.Location
 }
 
-// Encode returns the command's log entry.
-func (c *Command) Encode() []byte { return append([]byte{formatVersion}, codec.Marshal(c)...) }
-
-func decodeCommand(entry []byte) (*Command, error) {
-	if entry[0] > formatVersion {
-		return nil, newerFormat(int(entry[0]))
-	}
-	c := new(Command)
-	return c, codec.Unmarshal(entry[1:], c)
-}
-
-func newerFormat(version int) error {
-	return fmt.Errorf("the sequencer's data has format %d, and this program reads up to %d: run a newer driftwood", version, formatVersion)
-}
-
 func (m *Machine) execute(c *Command) (r Result) {
 	m.at = c.At
 	switch {
@@ -157,6 +141,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.totals.Head = max(m.totals.Head, c.FirstSeq-1)
 		// Stores may have extents that a state from a backup has yet to issue.
 		m.totals.LastExtent = max(m.totals.LastExtent, model.ExtentID(c.FirstSeq))
+	case c.Upgrade != 0:
+		m.upgrade(c.Upgrade)
 	case c.Formed:
 		m.totals.Formed = true
 	case c.Crawl != nil:

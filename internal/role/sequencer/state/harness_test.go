@@ -55,9 +55,12 @@ type cleanupT interface {
 	Cleanup(func())
 }
 
-func newRig(t cleanupT) *rig {
+func newRig(t cleanupT) *rig { return newRigAt(t, model.NewestVersion) }
+
+func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
 	r := &rig{Machine: openMachine(t, vfs.NewMem()), t: t, labels: map[spot]string{}}
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	r.must(Command{Upgrade: version})
 	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles}}})
 	r.must(Command{Crawl: &control.Crawl{Names: []string{hostNames[hostA], hostNames[hostB]}}})
 	r.must(Command{Assign: []Assignment{{Host: hostA, Node: node}, {Host: hostB, Node: node}}})

@@ -14,12 +14,12 @@ import (
 func (m *Machine) load() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var version int
+	var version model.ClusterVersion
 	if err := m.db.Get(versionTable.key(), into(&version)); err != nil {
 		return err
 	}
-	if version > formatVersion {
-		return newerFormat(version)
+	if err := checkFormat(version); err != nil {
+		return err
 	}
 	m.totals, m.policy, m.hosts, m.tail = totals{}, policy{}, nil, nil
 	m.preloading.end()

@@ -18,7 +18,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
@@ -110,7 +109,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 		m.write = m.db.Begin()
 	}
 	if m.totals.Applied == 0 {
-		m.write.Blind.Set(versionTable.key(), codec.Marshal(formatVersion))
+		m.storeFormat()
 	}
 	for i, c := range commands {
 		m.totals.Applied, m.writeBytes = entries[i].Index, m.writeBytes+len(entries[i].Data)

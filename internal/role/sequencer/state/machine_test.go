@@ -124,9 +124,9 @@ func TestRestoreReplacesEverythingOrNothing(t *testing.T) {
 func TestNewerFormatsAreRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	m := openMachine(t, disk)
-	require.ErrorContains(t, m.Apply([]consensus.Entry{{Index: 1, Data: []byte{formatVersion + 1}}}), "run a newer driftwood")
+	require.ErrorContains(t, m.Apply([]consensus.Entry{{Index: 1, Data: []byte{byte(model.NewestVersion + 1)}}}), "run a newer driftwood")
 	w := m.db.Begin()
-	w.Blind.Set(versionTable.key(), codec.Marshal(formatVersion+1))
+	w.Blind.Set(versionTable.key(), codec.Marshal(model.NewestVersion+1))
 	require.NoError(t, w.Commit())
 	require.NoError(t, m.Close())
 	_, err := Open(disk, "state", slog.New(slog.DiscardHandler))

@@ -9,9 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// formatVersion covers the commands, the keys and the rows.
-const formatVersion = 1
-
 // table is the first byte of a key. Numbers in keys are big-endian.
 type table byte
 
@@ -30,7 +27,7 @@ const (
 	policyTable   table = 'q' // policy
 	chunkTable    table = 's' // last seq: Chunk
 	takedownTable table = 't' // DID: nothing
-	versionTable  table = 'v' // formatVersion
+	versionTable  table = 'v' // model.ClusterVersion
 )
 
 func (t table) key() []byte               { return []byte{byte(t)} }
@@ -76,6 +73,7 @@ type totals struct {
 	ViewVersion     uint64
 	SyncCopies      int
 	Formed          bool
+	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 }
 
 // policy is what operators have decided.

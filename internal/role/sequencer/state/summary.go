@@ -45,7 +45,7 @@ func (m *Machine) publish() {
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View
 	} else {
-		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies}
+		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies, ClusterVersion: m.clusterVersion()}
 		for _, n := range m.nodes {
 			s.View.Nodes = append(s.View.Nodes, n.Node)
 		}

@@ -1,0 +1,17 @@
+package model
+
+// ClusterVersion says which commands, formats and calls the nodes of a cluster
+// may use. It is replicated, and rises once every member can apply the next.
+type ClusterVersion uint32
+
+const (
+	// Version1 is the first release, whose nodes state no version.
+	Version1 ClusterVersion = 1
+	// Version2 records jumps of the seq, and is the first that is decoded strictly.
+	Version2 ClusterVersion = 2
+	// NewestVersion is the highest that this program can apply.
+	NewestVersion = Version2
+)
+
+// Upgraded reports whether the cluster is known to be at Version2 or later.
+func (v *View) Upgraded() bool { return v.ClusterVersion >= Version2 }
