@@ -171,4 +171,5 @@ type OrderReply struct {
 type Bounds struct {
 	Trimmed model.Seq // the last seq that expired; 0 if none has
 	Head    model.Seq
+	Untimed model.Untimed `cbor:",omitzero"`
 }

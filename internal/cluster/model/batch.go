@@ -24,6 +24,8 @@ type Batch struct {
 	// event in the payload; every other claim has exactly one.
 	Claims   Claims
 	Progress []HostProgress
+	// Ops counts the ops of each claim's event. It is empty in Version1.
+	Ops []byte `cbor:",omitempty"`
 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.

@@ -1,13 +1,17 @@
 package model
 
-import "time"
+import (
+	"iter"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+)
 
 // Seq is an event's position in the relay's feed.
 type Seq = int64
 
 // OrderRecord gives consecutive seqs to consecutive events of one payload.
-// Each record starts where the one before it ends, except where an operator
-// has made the seq jump.
+// Each record starts where the one before it ends, except where the seq has jumped.
 type OrderRecord struct {
 	_     struct{} `cbor:",toarray"`
 	First Seq
@@ -18,7 +22,85 @@ type OrderRecord struct {
 	// The payload is at Location or, for an event that the relay wrote itself, in Inline.
 	Location Location
 	Inline   Payload
+	// Micros is the first event's time in Unix microseconds, or 0 in a record of Version1.
+	Micros int64
+	// Widths are the microseconds that the events take, one for each op. Those past its end take one.
+	Widths []byte
 }
 
 // Last is the seq of the record's last event.
 func (r OrderRecord) Last() Seq { return r.First + Seq(r.Count) - 1 }
+
+// Times yields the seq of each of the record's events, and its time in Unix microseconds.
+func (r *OrderRecord) Times(untimed Untimed) iter.Seq2[Seq, int64] {
+	return func(yield func(Seq, int64) bool) {
+		micros := r.Micros
+		for i := range int(r.Count) {
+			seq := r.First + Seq(i)
+			if r.Micros == 0 {
+				micros = untimed.Micros(seq)
+			}
+			if !yield(seq, micros) {
+				return
+			}
+			if i < len(r.Widths) {
+				micros += int64(r.Widths[i])
+			} else {
+				micros++
+			}
+		}
+	}
+}
+
+// timedRecord is an OrderRecord without its methods, and untimedRecord is one of Version1.
+type (
+	timedRecord   OrderRecord
+	untimedRecord struct {
+		_           struct{} `cbor:",toarray"`
+		First       Seq
+		Count, Skip uint32
+		Time        time.Duration
+		Location    Location
+		Inline      Payload
+	}
+)
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *OrderRecord) MarshalCBOR() ([]byte, error) {
+	if r.Micros != 0 {
+		return codec.Marshal((*timedRecord)(r)), nil
+	}
+	return codec.Marshal(&untimedRecord{First: r.First, Count: r.Count, Skip: r.Skip, Time: r.Time, Location: r.Location, Inline: r.Inline}), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *OrderRecord) UnmarshalCBOR(data []byte) error {
+	const arrayOfSix = 0x86
+	if data[0] != arrayOfSix {
+		return codec.Unmarshal(data, (*timedRecord)(r))
+	}
+	var old untimedRecord
+	err := codec.Unmarshal(data, &old)
+	*r = OrderRecord{First: old.First, Count: old.Count, Skip: old.Skip, Time: old.Time, Location: old.Location, Inline: old.Inline}
+	return err
+}
+
+// Untimed dates the events of Version1, which recorded no wall-clock time. They
+// are spread evenly over the time before the upgrade. It is zero until then.
+type Untimed struct {
+	After, Last Seq   // the events that were kept at the upgrade
+	End         int64 // its time, in Unix microseconds
+	Spacing     int64 // in microseconds, and enough for any commit's ops
+}
+
+// Micros is the time of an event of Version1, or 0 before the upgrade.
+func (u Untimed) Micros(seq Seq) int64 {
+	switch before := u.Last + 1 - seq; {
+	case u.End == 0:
+		return 0
+	case before > u.End/2/u.Spacing: // the seq jumped by far in between
+		return (seq - u.After) * u.Spacing
+	default:
+		return u.End - before*u.Spacing
+	}
+}

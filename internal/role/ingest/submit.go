@@ -47,15 +47,27 @@ func (s *submitter) pack(ctx context.Context) error {
 	for {
 		select {
 		case batch := <-s.loop.batches:
+			var ops []byte
+			if s.config.Control.View().Upgraded() {
+				ops = countOps(batch.Items)
+			}
 			claims, payload := packItems(batch.Items)
 			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
-				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress},
+				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress, Ops: ops},
 			})
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+func countOps(items []*triage.Item) []byte {
+	ops := make([]byte, len(items))
+	for i, it := range items {
+		ops[i] = byte(len(it.Event.Ops)) // at most event.MaxOps, unless it is refused
+	}
+	return ops
 }
 
 func packItems(items []*triage.Item) ([]model.Claim, model.Payload) {

@@ -56,15 +56,22 @@ func eachEvent(plan Plan, payloads map[model.Location]model.Payload, visit func(
 		if len(rest) == 0 {
 			rest = payloads[record.Location]
 		}
-		for seq := record.First - model.Seq(record.Skip); seq <= min(record.Last(), plan.Last); seq++ {
-			stored, next, err := rest.Next()
-			if err == nil && seq >= record.First && seq > plan.After {
-				err = visit(block.Event{Seq: seq, Time: record.Time, ShardKey: stored.ShardKey}, stored)
+		var stored model.StoredEvent
+		var err error
+		for i := uint32(0); i < record.Skip && err == nil; i++ {
+			_, rest, err = rest.Next()
+		}
+		for seq, micros := range record.Times(plan.Untimed) {
+			if err != nil || seq > plan.Last {
+				break
 			}
-			if err != nil {
-				return fmt.Errorf("the record at seq %d, in extent %d: %w", record.First, record.Location.Extent, err)
+			stored, rest, err = rest.Next()
+			if err == nil && seq > plan.After {
+				err = visit(block.Event{Seq: seq, Time: record.Time, ShardKey: stored.ShardKey, Micros: micros}, stored)
 			}
-			rest = next
+		}
+		if err != nil {
+			return fmt.Errorf("the record at seq %d, in extent %d: %w", record.First, record.Location.Extent, err)
 		}
 	}
 	return nil

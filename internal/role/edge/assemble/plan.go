@@ -15,6 +15,7 @@ type Plan struct {
 	After, Last model.Seq
 	Records     []model.OrderRecord
 	Stores      map[model.ExtentID][]model.NodeID
+	Untimed     model.Untimed
 	Bytes       int64 // of the payloads to be read
 }
 
@@ -36,7 +37,7 @@ func Split(after model.Seq, reply *control.OrderReply, size int64) []Plan {
 		// Records that share a payload stay together, so that it is read once.
 		shared := len(record.Inline) == 0 && record.Location == previous
 		if len(plans) == 0 || (!shared && plans[len(plans)-1].Bytes >= size) {
-			plans = append(plans, Plan{After: after, Stores: reply.Stores})
+			plans = append(plans, Plan{After: after, Stores: reply.Stores, Untimed: reply.Bounds.Untimed})
 		}
 		plan := &plans[len(plans)-1]
 		if !shared {

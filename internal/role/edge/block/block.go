@@ -29,6 +29,9 @@ type Event struct {
 	Time     time.Duration // log time
 	End      uint32        // the offset just past the message
 	ShardKey uint32
+	// Micros is the event's time in Unix microseconds, and its op i has Micros+i, which
+	// is below the next event's. In a block from before the upgrade it is 0: see model.Untimed.
+	Micros int64 `cbor:"-"` // travels beside the events
 }
 
 // Selection is the part of the log that the block holds.
@@ -48,7 +51,7 @@ func (b *Block) Frame(i int) []byte {
 
 // Size is about how much memory the block takes.
 func (b *Block) Size() int64 {
-	const blockSize, eventSize = 128, 24
+	const blockSize, eventSize = 128, 32
 	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events))
 }
 

@@ -200,3 +200,8 @@ func (c *Cache) build(plan assemble.Plan, cover model.Cover) (*block.Block, erro
 	defer c.building.Release(weight)
 	return c.assembler.Build(c.ctx, plan, cover, rpc.Bulk)
 }
+
+// Seek is the assembler's.
+func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
+	return c.assembler.Seek(ctx, bounds, micros)
+}

@@ -32,6 +32,9 @@ func (m *Machine) applyBatch(b *model.Batch) (model.Receipt, error) {
 	at := spot{Location: b.Location}
 	for i := range b.Claims {
 		c := &b.Claims[i]
+		if i < len(b.Ops) && m.upgraded() {
+			at.Width = max(b.Ops[i], 1)
+		}
 		verdict := m.judge(n.ID, c, at)
 		m.verdicts[verdict]++
 		// Moving a host makes it replay, so replays must not be a reason to move it again.

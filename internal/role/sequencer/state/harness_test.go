@@ -73,7 +73,9 @@ func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
 
 // do applies a command as a follower would log it, and as the leader would apply it.
 func (r *rig) do(c Command) Result {
-	c.At = start
+	if c.At.IsZero() {
+		c.At = start
+	}
 	r.log = append(r.log, c.Encode())
 	require.NoError(r.t, r.Apply([]consensus.Entry{{Index: uint64(len(r.log)), Data: r.log[len(r.log)-1], Local: &c}}))
 	return c.Result
@@ -157,7 +159,7 @@ func (r *rig) feed() (events []string) {
 		require.Equal(r.t, r.read+1, record.First)
 		for i := range record.Count {
 			if record.Inline == nil {
-				events = append(events, r.labels[spot{record.Location, record.Skip + i}])
+				events = append(events, r.labels[spot{Location: record.Location, Index: record.Skip + i}])
 			} else {
 				events = append(events, r.ownLabel(record.Inline))
 			}

@@ -1,10 +1,13 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -27,13 +30,15 @@ func (m *Machine) sequence(at spot) model.Seq {
 	} else {
 		m.startRecord(model.OrderRecord{Skip: at.Index, Location: at.Location})
 	}
+	m.date(cmp.Or(at.Width, event.MaxOps))
 	return m.totals.Head
 }
 
 // sequenceOwn gives the next seq to an event that the relay wrote itself.
-func (m *Machine) sequenceOwn(event model.Payload) model.Seq {
+func (m *Machine) sequenceOwn(own model.Payload) model.Seq {
 	m.totals.Head++
-	m.startRecord(model.OrderRecord{Inline: event})
+	m.startRecord(model.OrderRecord{Inline: own})
+	m.date(1)
 	return m.totals.Head
 }
 
@@ -41,6 +46,37 @@ func (m *Machine) startRecord(r model.OrderRecord) {
 	m.endRecord()
 	r.First, r.Count, r.Time = m.totals.Head, 1, m.totals.Now
 	m.growing = r
+}
+
+// date gives the newest event its time: the leader's, unless that would not rise.
+func (m *Machine) date(width uint8) {
+	if !m.upgraded() {
+		return
+	}
+	t, r := &m.totals, &m.growing
+	if r.Count == 1 {
+		t.NextMicros = max(t.NextMicros, m.at.UnixMicro(), 1)
+		r.Micros = t.NextMicros
+	}
+	if width > 1 {
+		r.Widths = append(append(r.Widths, bytes.Repeat([]byte{1}, int(r.Count)-1-len(r.Widths))...), width)
+	}
+	t.NextMicros += int64(width)
+}
+
+// dateUntimed fixes the times of the events that were sequenced before the upgrade.
+func (m *Machine) dateUntimed() {
+	t := &m.totals
+	if t.Head == t.Trimmed {
+		return
+	}
+	var retention time.Duration
+	for _, n := range m.nodes {
+		retention = max(retention, n.Retention)
+	}
+	t.NextMicros = m.at.UnixMicro()
+	spacing := max(min(t.Now, retention).Microseconds()/(t.Head-t.Trimmed), event.MaxOps)
+	t.Untimed = model.Untimed{After: t.Trimmed, Last: t.Head, End: t.NextMicros, Spacing: spacing}
 }
 
 // endRecord stores the record that has been growing. None outlives its command.

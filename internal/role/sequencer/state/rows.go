@@ -73,6 +73,8 @@ type totals struct {
 	ViewVersion     uint64
 	SyncCopies      int
 	Formed          bool
+	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
+	Untimed         model.Untimed        `cbor:",omitzero"`
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 }
 
@@ -174,4 +176,5 @@ type parkedCommit struct {
 type spot struct {
 	Location model.Location
 	Index    uint32
+	Width    uint8 `cbor:",omitempty"` // the microseconds that it takes; 0 if its ops were not counted
 }

@@ -66,7 +66,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) bounds() control.Bounds {
-	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head}
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Untimed: m.totals.Untimed}
 }
 
 // Verdicts counts the claims that this process has applied.

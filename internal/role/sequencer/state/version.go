@@ -20,6 +20,9 @@ func (m *Machine) upgrade(to model.ClusterVersion) {
 	if to <= m.clusterVersion() {
 		return
 	}
+	if !m.upgraded() {
+		m.dateUntimed()
+	}
 	m.totals.ClusterVersion, m.totals.ViewVersion = to, m.totals.Applied
 	m.storeFormat()
 }
