@@ -108,5 +108,5 @@ func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account
 }
 
 func (o *office) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
-	return &o.state.Summary().Bounds, nil
+	return new(o.order.offered(o.state.Summary().Bounds)), nil
 }

@@ -37,7 +37,7 @@ func (o *office) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
-		Bounds: summary.Bounds, Hosts: map[control.HostStatus]int{},
+		Bounds: o.order.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
 		BacklogRate: o.grant.Load().backlogRate,
 	}
 	status.DirectoryProblem, _ = o.fence.problem()

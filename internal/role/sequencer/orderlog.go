@@ -32,11 +32,12 @@ const (
 // orderLog reads, trims and seals the order log. Its newest records are in the
 // state, and the rest in chunks in the stores.
 type orderLog struct {
-	o      *office
-	reader *extent.Reader
-	chunks *lru.Cache[model.Location, []model.OrderRecord]
-	oldest atomic.Int64 // the log time of the oldest record
-	sealAt uint64       // until Summary.Records reaches this, there are too few to seal
+	o       *office
+	reader  *extent.Reader
+	chunks  *lru.Cache[model.Location, []model.OrderRecord]
+	oldest  atomic.Int64 // the log time of the oldest record
+	expired atomic.Int64 // the last seq that is older than the retention
+	sealAt  uint64       // until Summary.Records reaches this, there are too few to seal
 }
 
 func newOrderLog(o *office) *orderLog {
@@ -87,10 +88,16 @@ func (l *orderLog) load(ctx context.Context, at model.Location) ([]model.OrderRe
 	return records, nil
 }
 
-// trim drops the records that are older than the retention.
+// trim drops the records that have been expired for the grace period.
 func (l *orderLog) trim() error {
 	summary, retention := l.o.state.Summary(), l.o.retention()
-	through, err := l.expiredThrough(summary.Bounds.Trimmed, summary.Now-retention-maxTick)
+	cutoff := summary.Now - retention - maxTick
+	through, err := l.expiredThrough(summary.Bounds.Trimmed, cutoff-trimGrace(retention))
+	if err == nil {
+		var expired model.Seq
+		expired, err = l.expiredThrough(max(through, l.expired.Load()), cutoff)
+		l.expired.Store(expired)
+	}
 	if through > summary.Bounds.Trimmed {
 		_, failed := l.o.commit(l.o.ctx, &state.Command{Tick: &state.Tick{Retention: retention, Trim: through}})
 		err = errors.Join(err, failed)
