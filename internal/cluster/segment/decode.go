@@ -1,0 +1,136 @@
+package segment
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+type decoder struct {
+	records, proofs streamReader
+	withProofs      bool
+	frame           frame
+}
+
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+// Decode visits a block's events that lie in a cover, in order. If proofs is nil,
+// commits come without them. An event's frame is valid only during its visit.
+func Decode(records, proofs []byte, cover model.Cover, visit func(Event) error) error {
+	d := decoders.Get().(*decoder)
+	defer func() {
+		d.records.hashes, d.proofs.hashes = nil, nil
+		decoders.Put(d)
+	}()
+	if err := d.open(records, proofs); err != nil {
+		return err
+	}
+	var ev Event
+	for len(d.records.text) > 0 {
+		slot := d.read(&ev)
+		if d.records.failed || d.proofs.failed {
+			return ErrCorrupt
+		}
+		if !cover.Has(ev.ShardKey) {
+			continue
+		}
+		if !d.frame.fill() {
+			return ErrCorrupt
+		}
+		ev.Before, ev.After = d.frame.data[:slot:slot], d.frame.data[slot:]
+		if err := visit(ev); err != nil {
+			return err
+		}
+	}
+	if len(d.proofs.text) > 0 {
+		return ErrCorrupt
+	}
+	return nil
+}
+
+func (d *decoder) open(records, proofs []byte) error {
+	d.withProofs, d.proofs.text, d.proofs.failed = proofs != nil, nil, false
+	if err := d.records.open(records); err != nil || !d.withProofs {
+		return err
+	}
+	return d.proofs.open(proofs)
+}
+
+// read moves ev on to the next event, and returns where the seq belongs in its frame.
+func (d *decoder) read(ev *Event) (slot int) {
+	r, f := &d.records, &d.frame
+	ev.Seq += r.signed()
+	ev.Time += time.Duration(r.signed())
+	ev.Wall += r.signed()
+	if key := r.take(4); key != nil {
+		ev.ShardKey = binary.LittleEndian.Uint32(key)
+	}
+	f.reset()
+	kept := r.number() - 1
+	r.piece(f, r.number())
+	slot = len(f.data)
+	r.piece(f, r.number())
+	if kept >= 0 {
+		d.readCAR(kept)
+		r.piece(f, r.number())
+	}
+	return slot
+}
+
+func (d *decoder) readCAR(kept int) {
+	r, f := &d.records, &d.frame
+	size, proofs := r.number(), 0
+	if d.withProofs {
+		proofs = d.proofs.number()
+		size += d.proofs.number()
+	}
+	if kept > len(r.text) || proofs > len(d.proofs.text) {
+		r.fail()
+		return
+	}
+	f.addBlocks(kept + proofs)
+	f.data = cbor.AppendBytesHead(f.data, size)
+	end := len(f.data) + size
+	r.piece(f, r.number())
+	nextProof := kept
+	for number := range kept {
+		nextProof = d.readProofs(nextProof)
+		readBlock(r, f, number)
+	}
+	if d.readProofs(nextProof) != kept+proofs || len(f.data) != end {
+		r.fail()
+	}
+}
+
+// readProofs reads the proof's blocks that stand next, and returns the number of the one after them.
+func (d *decoder) readProofs(first int) (next int) {
+	if !d.withProofs {
+		return first
+	}
+	next = first + d.proofs.number()
+	if next > len(d.frame.blocks) {
+		d.proofs.fail()
+		return first
+	}
+	for number := first; number < next; number++ {
+		readBlock(&d.proofs, &d.frame, number)
+	}
+	return next
+}
+
+func readBlock(r *streamReader, f *frame, number int) {
+	size := r.number()
+	if size == 0 {
+		r.piece(f, r.number())
+		return
+	}
+	f.data = append(car.AppendSectionHead(f.data, size), make([]byte, digestSize)...)
+	b := frameBlock{start: len(f.data), firstHole: len(f.holes), state: unhashed}
+	r.piece(f, size)
+	b.end, b.endHole = len(f.data), len(f.holes)
+	f.blocks[number] = b
+}

@@ -1,0 +1,118 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
+// Encoder makes blocks, one after another. The zero value is ready, and is large:
+// keep it. It is not safe for concurrent use.
+type Encoder struct {
+	records, proofs streamWriter
+	last            Event // without its frame
+
+	parts   event.Parts
+	kept    []carBlock
+	proof   []carBlock
+	numbers blockNumbers
+}
+
+type carBlock struct {
+	car.Section
+	named        bool // its link is the hash of its data, and so can be computed
+	proofsBefore int
+}
+
+// Add appends an event to the block. It keeps no reference to the frame.
+func (e *Encoder) Add(ev Event) {
+	w := &e.records
+	w.signed(ev.Seq - e.last.Seq)
+	w.signed(int64(ev.Time - e.last.Time))
+	w.signed(ev.Wall - e.last.Wall)
+	w.text = binary.LittleEndian.AppendUint32(w.text, ev.ShardKey)
+	e.last = Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Wall}
+
+	e.numbers.reset()
+	if e.parts.Load(ev.Before, ev.After) {
+		e.addCommit(ev.Before)
+		return
+	}
+	w.number(0)
+	w.piece(ev.Before, &e.numbers)
+	w.piece(ev.After, &e.numbers)
+}
+
+// addCommit numbers the commit and record blocks first, and lets the records link
+// only to those, so that they decode alone.
+func (e *Encoder) addCommit(before []byte) {
+	e.sortBlocks()
+	w := &e.records
+	w.number(1 + len(e.kept))
+	keptSize := e.number(e.kept, 0)
+	w.piece(before, &e.numbers)
+	w.piece(e.parts.Head, &e.numbers)
+	w.number(len(e.parts.CARHeader) + keptSize)
+	w.piece(e.parts.CARHeader, &e.numbers)
+	for _, block := range e.kept {
+		e.addBlock(w, block)
+	}
+	w.piece(e.parts.Tail, &e.numbers)
+
+	w = &e.proofs
+	w.number(len(e.proof))
+	w.number(e.number(e.proof, len(e.kept)))
+	written := 0
+	writeUntil := func(end int) {
+		w.number(end - written)
+		for ; written < end; written++ {
+			e.addBlock(w, e.proof[written])
+		}
+	}
+	for _, block := range e.kept {
+		writeUntil(block.proofsBefore)
+	}
+	writeUntil(len(e.proof))
+}
+
+func (e *Encoder) sortBlocks() {
+	e.kept, e.proof = e.kept[:0], e.proof[:0]
+	for _, section := range e.parts.Blocks {
+		digest, isCBOR := section.Link.CID()
+		block := carBlock{Section: section, named: isCBOR && len(section.Data) > 0 && digest == cid.Sum(section.Data), proofsBefore: len(e.proof)}
+		if e.parts.IsProof(section) {
+			e.proof = append(e.proof, block)
+		} else {
+			e.kept = append(e.kept, block)
+		}
+	}
+}
+
+// number lets links name the blocks, and returns their size in the CAR.
+func (e *Encoder) number(blocks []carBlock, first int) (size int) {
+	for i, block := range blocks {
+		if block.named {
+			e.numbers.add(cid.CID(block.Link[len(cid.Prefix):]), first+i)
+		}
+		size += len(block.Whole)
+	}
+	return size
+}
+
+// addBlock writes a block's data or, after a zero, all of its section.
+func (e *Encoder) addBlock(w *streamWriter, block carBlock) {
+	if block.named {
+		w.piece(block.Data, &e.numbers)
+		return
+	}
+	w.number(0)
+	w.piece(block.Whole, &e.numbers)
+}
+
+// Finish returns the two parts of the block, and starts the next.
+func (e *Encoder) Finish() (records, proofs []byte) {
+	e.last = Event{}
+	return e.records.finish(nil), e.proofs.finish(nil)
+}

@@ -1,0 +1,58 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// blockBytes is the size of the frames at which a block ends.
+const blockBytes = 2 << 20
+
+// Writer builds a segment in memory. The zero value is ready. The same events
+// always give the same bytes. It is not safe for concurrent use.
+type Writer struct {
+	encoder         Encoder
+	open            Block
+	blocks          []Block
+	keys            []byte
+	records, proofs [][]byte
+	size            int
+}
+
+// Add appends an event, whose seq is above the last one's. It keeps no reference to the frame.
+func (w *Writer) Add(ev Event) {
+	w.encoder.Add(ev)
+	w.keys = binary.LittleEndian.AppendUint32(w.keys, ev.ShardKey)
+	b := &w.open
+	if b.Count == 0 {
+		b.First = ev.Seq
+	}
+	b.Last, b.LastTime, b.LastWall = ev.Seq, ev.Time, ev.Wall
+	b.Count++
+	b.FrameBytes += uint32(len(ev.Before) + len(ev.After))
+	if b.FrameBytes >= blockBytes {
+		w.endBlock()
+	}
+}
+
+func (w *Writer) endBlock() {
+	records, proofs := w.encoder.Finish()
+	w.records, w.proofs = append(w.records, records), append(w.proofs, proofs)
+	w.size += len(records) + len(proofs)
+	w.open.Records.Length, w.open.Proofs.Length = uint32(len(records)), uint32(len(proofs))
+	w.blocks, w.open = append(w.blocks, w.open), Block{}
+}
+
+// Size is about how large the segment would be now. It must stay under 4 GiB.
+func (w *Writer) Size() int { return w.size + len(w.keys) + int(w.open.FrameBytes)/2 }
+
+// Finish returns the segment, and starts the next.
+func (w *Writer) Finish() []byte {
+	if w.open.Count > 0 {
+		w.endBlock()
+	}
+	parts := append([][]byte{encodeIndex(w.blocks), appendChecksum(w.keys, 0)}, w.records...)
+	file := bytes.Join(append(parts, w.proofs...), nil)
+	w.blocks, w.keys, w.records, w.proofs, w.size = nil, nil, nil, nil, 0
+	return file
+}
