@@ -1,0 +1,72 @@
+// Package fakebucket is an S3 server in memory, on loopback, that can be made slow or broken.
+package fakebucket
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/stretchr/testify/require"
+)
+
+// Name is the bucket that a Server has.
+const Name = "archive"
+
+// Server holds one bucket.
+type Server struct {
+	URL     string
+	Backend *s3mem.Backend
+	fault   atomic.Pointer[Fault]
+}
+
+// Fault sees each request first, and reports whether it has answered it.
+type Fault func(http.ResponseWriter, *http.Request) (answered bool)
+
+// Start runs a server until the test ends.
+func Start(tb testing.TB) *Server {
+	s := &Server{Backend: s3mem.New()}
+	require.NoError(tb, s.Backend.CreateBucket(Name))
+	handler := gofakes3.New(s.Backend, gofakes3.WithTimeSkewLimit(0)).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if fault := s.fault.Load(); fault == nil || *fault == nil || !(*fault)(w, r) {
+			handler.ServeHTTP(w, r)
+		}
+	}))
+	tb.Cleanup(server.Close)
+	s.URL = server.URL
+	return s
+}
+
+// SetFault replaces the fault. Nil ends it.
+func (s *Server) SetFault(fault Fault) { s.fault.Store(&fault) }
+
+// Refuse answers every request with one of S3's errors, such as 503 SlowDown.
+func Refuse(status int, code string) Fault {
+	return func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+		return true
+	}
+}
+
+// Env is the variables that lead an S3 client to an endpoint, and to nothing else.
+func Env(endpoint string) []string {
+	return []string{
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test-secret",
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_PROFILE=", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
+	}
+}
+
+// Setenv sets Env in this process, until the test ends.
+func Setenv(tb testing.TB, endpoint string) {
+	for _, setting := range Env(endpoint) {
+		name, value, _ := strings.Cut(setting, "=")
+		tb.Setenv(name, value)
+	}
+}
