@@ -2,6 +2,6 @@
 # The backlog's drain gives capacity, and the steady load after it gives latency.
 name: bench
 network: {hosts: 1000, accounts: 20000}
-load: {backlog: 600000, rate: 6000, duration: 20s}
+load: {backlog: 600000, rate: 6000, duration: 20s, frame_bytes: 5000}
 relay:
   nodes: [{cores: 8}]

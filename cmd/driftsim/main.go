@@ -21,6 +21,7 @@ type commands struct {
 	Run       runCommand       `cmd:"" help:"Run a scenario against a relay, and judge it."`
 	Network   networkCommand   `cmd:"" help:"Serve one part of a scenario's network, for a run on several machines."`
 	Consumers consumersCommand `cmd:"" help:"Serve consumers, for a run on several machines."`
+	Frames    framesCommand    `cmd:"" help:"Write a scenario's commits to a file."`
 }
 
 func main() {

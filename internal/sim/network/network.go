@@ -93,7 +93,7 @@ func (n *Network) build(ctx context.Context) error {
 	}
 	var anyFree bool
 	if n.activity, anyFree = layout.NewActivity(plan.Layout, n.scenario, plan.Free); !anyFree {
-		return errors.New("the misbehaviour leaves no account for the load: raise network.accounts")
+		return errNoWriter
 	}
 	hosts, err := hostAddresses(plan, n.parts)
 	if err != nil {

@@ -39,7 +39,7 @@ type Network struct {
 	P256Share float64 `yaml:"p256_share"`
 	// WebAccounts is how many accounts use did:web. Each needs its own host, in a part named localhost or 127.0.0.1.
 	WebAccounts int `yaml:"web_accounts"`
-	// RepoRecords is the typical number of records that a repository holds at the start.
+	// RepoRecords is the typical number of records in a repository that misbehaves, and in every one if FrameBytes is set.
 	RepoRecords int `yaml:"repo_records"`
 	// ReplayMemory and ReplayDisk bound, for each part, the frames that its hosts keep for replay.
 	ReplayMemory Bytes `yaml:"replay_memory"`
@@ -76,7 +76,7 @@ type Load struct {
 	Phases   []Phase       `yaml:"phases"`
 	// Zipf is the exponent of the accounts' activity. Zero makes all accounts equally busy.
 	Zipf float64 `yaml:"zipf"`
-	// FrameBytes is the mean size that records are padded to give a frame. Proofs alone may exceed it.
+	// FrameBytes, if set, replaces the public network's shapes by random letters, padded to give frames of this mean size.
 	FrameBytes Bytes `yaml:"frame_bytes"`
 	// Ops is the number of ops in every commit. Zero gives the usual mix: nearly always one.
 	Ops int `yaml:"ops"`
@@ -97,7 +97,7 @@ type Phase struct {
 }
 
 func defaultLoad() Load {
-	return Load{Rate: 100, Duration: 10 * time.Second, Zipf: 0.8, FrameBytes: 5000, OtherEvents: 0.002}
+	return Load{Rate: 100, Duration: 10 * time.Second, Zipf: 0.8, OtherEvents: 0.002}
 }
 
 // Schedule returns the load's phases, however the file wrote them.

@@ -137,15 +137,16 @@ func (s *Session) record(label Label, event record.Event) {
 	s.shard.events = append(s.shard.events, event)
 }
 
-// Shape returns the shape of the load's commits. Unless the scenario sets the size of records,
-// it is found by trial, as the size that brings the mean frame to what the scenario asks for.
+// Shape returns the shape of the load's commits. If the scenario sets the size of frames,
+// the size of records that gives it is found by trial.
 func (s *Store) Shape() repo.Shape {
 	load := s.scenario.Load
 	shape := repo.Shape{Ops: load.Ops, RecordBytes: int(load.RecordBytes)}
-	if shape.RecordBytes != 0 {
+	if shape.RecordBytes != 0 || load.FrameBytes == 0 {
 		return shape
 	}
-	const rounds, trials = 2, 4 * templateCount
+	const rounds, trials = 2, 4 * wholeTemplates
+	shape.RecordBytes = 1
 	now := time.Now()
 	for range rounds {
 		total := 0
@@ -154,7 +155,7 @@ func (s *Store) Shape() repo.Shape {
 			commit := r.Write(s.Shared.Ring, mst.TID(2e15+i)<<10, shape)
 			total += len(frame.Commit(nil, commit, commit.AppendCAR(nil), now, frame.Omit{}).Bytes)
 		}
-		shape.RecordBytes = max(0, shape.RecordBytes+(int(load.FrameBytes)-total/trials)/max(1, load.Ops))
+		shape.RecordBytes = max(1, shape.RecordBytes+(int(load.FrameBytes)-total/trials)/max(1, load.Ops))
 	}
 	return shape
 }

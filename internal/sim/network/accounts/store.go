@@ -3,7 +3,6 @@
 package accounts
 
 import (
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/keys"
 	"driftwood.example/driftwood/internal/sim/network/layout"
-	"driftwood.example/driftwood/internal/sim/network/mst"
 	"driftwood.example/driftwood/internal/sim/network/pds"
 	"driftwood.example/driftwood/internal/sim/network/plc"
 	"driftwood.example/driftwood/internal/sim/network/repo"
@@ -23,11 +21,6 @@ import (
 
 // Shards is the number of locks. Account n is under lock n % Shards.
 const Shards = 1024
-
-const (
-	templateCount       = 64
-	templateRecordBytes = 200
-)
 
 // Replica is an account as one host has it. After a migration there are two. A copy is a snapshot.
 type Replica struct {
@@ -61,7 +54,7 @@ type Store struct {
 	Hosts []*pds.Host
 
 	scenario               *scenario.Scenario
-	templates              []mst.Tree
+	templates              templates
 	shards                 [Shards]shard
 	commits, events, bytes atomic.Int64
 
@@ -84,16 +77,7 @@ func NewStore(s *scenario.Scenario, plan *layout.Plan, names []string, part int,
 	for i := range store.shards {
 		store.shards[i].replicas = map[place]*Replica{}
 	}
-	store.templates = make([]mst.Tree, templateCount)
-	var builders sync.WaitGroup
-	for i := range store.templates {
-		// From a quarter of the typical size to twice it.
-		records := float64(s.Network.RepoRecords) * math.Exp2(3*float64(i)/templateCount-2)
-		builders.Go(func() {
-			store.templates[i] = repo.NewTemplate(s.Seed+uint64(i), max(2, int(records)), templateRecordBytes)
-		})
-	}
-	builders.Wait()
+	store.templates = newTemplates(s)
 	return store
 }
 
@@ -102,7 +86,12 @@ func (s *Store) Fresh(host, account uint32) Replica {
 	const goldenRatio = 0x9e3779b9
 	scattered := account * goldenRatio
 	key := keys.Key{Account: account, P256: float64(scattered) < s.scenario.Network.P256Share*(1<<32)}
-	return Replica{Repo: repo.New(s.did(account), key, s.templates[scattered>>16%templateCount]), Host: host}
+	return Replica{Repo: repo.New(s.did(account), key, s.templates.pick(scattered>>16, s.struck(account))), Host: host}
+}
+
+// struck reports whether a misbehaviour touches the account or its host, so that a relay may fetch its repository.
+func (s *Store) struck(account uint32) bool {
+	return len(s.Plan.Strikes) > 0 && int(account) < s.Plan.Accounts() && (!s.Plan.Free(account) || s.Plan.HostFault(s.Plan.Home(account)) != "")
 }
 
 func (s *Store) did(account uint32) string {

@@ -6,11 +6,26 @@ import (
 	"math/bits"
 )
 
-// Collections are the collections that a key can name, in the order of their paths.
-var Collections = [...]string{"app.bsky.feed.like", "app.bsky.feed.post", "app.bsky.feed.repost", "app.bsky.graph.follow"}
+// The collections that a key can name, in the order of their paths.
+const (
+	Status = iota
+	Like
+	Post
+	Repost
+	Block
+	Follow
+	Music
+)
+
+// Collections holds their names.
+var Collections = [...]string{
+	"app.bsky.actor.status", "app.bsky.feed.like", "app.bsky.feed.post", "app.bsky.feed.repost",
+	"app.bsky.graph.block", "app.bsky.graph.follow", "org.example.music.playing",
+}
 
 const (
-	tidBits     = 62
+	// tidBits holds any time before the year 2041.
+	tidBits     = 61
 	tidAlphabet = "234567abcdefghijklmnopqrstuvwxyz"
 	maxPathLen  = 40
 )
@@ -32,7 +47,12 @@ func (t TID) String() string { return string(t.Append(make([]byte, 0, 13))) }
 type Key uint64
 
 // NewKey returns the key of a record in one of the Collections.
-func NewKey(collection int, record TID) Key { return Key(collection)<<tidBits | Key(record) }
+func NewKey(collection int, record TID) Key {
+	return Key(collection)<<tidBits | Key(record)%(1<<tidBits)
+}
+
+// Split undoes NewKey.
+func (k Key) Split() (collection int, record TID) { return int(k >> tidBits), TID(k % (1 << tidBits)) }
 
 // Collection returns the first half of the path.
 func (k Key) Collection() string { return Collections[k>>tidBits] }
@@ -44,7 +64,8 @@ func (k Key) Append(b []byte) []byte {
 
 func (k Key) String() string { return string(k.Append(make([]byte, 0, maxPathLen))) }
 
-func (k Key) height() int {
+// Height is the level of the node that holds the key.
+func (k Key) Height() int {
 	digest := sha256.Sum256(k.Append(make([]byte, 0, maxPathLen)))
 	return bits.LeadingZeros64(binary.BigEndian.Uint64(digest[:])) / 2
 }

@@ -74,7 +74,7 @@ func (n *Node) pruned() *Node {
 
 // Put adds a record, or replaces the one with its key.
 func (t *Tree) Put(r Record) {
-	height := r.Key.height()
+	height := r.Key.Height()
 	for ; t.height < height; t.height++ {
 		t.root = &Node{left: t.root.pruned()}
 	}

@@ -26,11 +26,11 @@ type Commit struct {
 	Proof    []*mst.Node
 }
 
-// Shape says what a commit holds. The zero value gives the usual mix, with the smallest records.
+// Shape says what a commit holds. The zero value gives the usual mix.
 type Shape struct {
 	// Ops is the exact number of ops, all of them creates. Zero gives the usual mix.
 	Ops int
-	// RecordBytes is the size of each new record.
+	// RecordBytes is the size of each new record. Zero gives each the shape that is usual in its collection.
 	RecordBytes int
 	Flavour     Flavour
 	// PathTwice makes the commit create a record and then update it.
@@ -66,25 +66,25 @@ func (r *Repo) First(ring *keys.Ring, rev mst.TID) *Commit {
 	return &Commit{Head: r.sign(ring, tree), Proof: []*mst.Node{tree.Root()}}
 }
 
-// chooseOps draws the usual mix: 98% of commits have one op, and of the ops 93% create, 6% delete and 1% update.
+// chooseOps draws the usual mix: 98% of commits have one op, and of the ops 96% create, 3% delete and 1% update.
 func (r *Repo) chooseOps(tree mst.Tree, rev mst.TID, shape Shape) []Op {
 	random := rand.New(rand.NewPCG(cmp.Or(shape.Luck, uint64(rev)), uint64(r.Key.Account)))
 	record := func(key mst.Key) mst.Record {
 		return newRecord(key, rev, r.Key.Account, shape.RecordBytes, shape.Flavour)
 	}
 	if shape.PathTwice {
-		first := record(mst.NewKey(0, rev))
+		first := record(mst.NewKey(mst.Like, r.recordKey(rev)))
 		shape.RecordBytes = max(shape.RecordBytes, minText+recordOverhead) + 1
 		return []Op{{Record: first}, {Record: record(first.Key), Prev: first.CID}}
 	}
 	count := max(1, shape.Ops)
 	if shape.Ops == 0 && random.IntN(100) < 2 {
 		count = 2 + random.IntN(3)
-		shape.RecordBytes /= count
+		shape.RecordBytes = (shape.RecordBytes + count - 1) / count
 	}
 	ops := make([]Op, 0, count)
 	for i := range count {
-		if draw := random.IntN(100); shape.Ops == 0 && draw < 7 {
+		if draw := random.IntN(100); shape.Ops == 0 && draw < 4 {
 			old, ok := tree.Pick(random.Uint64())
 			if ok && !slices.ContainsFunc(ops, func(op Op) bool { return op.Key == old.Key }) {
 				op := Op{Record: mst.Record{Key: old.Key}, Prev: old.CID}
@@ -95,8 +95,15 @@ func (r *Repo) chooseOps(tree mst.Tree, rev mst.TID, shape Shape) []Op {
 				continue
 			}
 		}
-		collection := collectionMix[random.IntN(len(collectionMix))]
-		ops = append(ops, Op{Record: record(mst.NewKey(collection, rev+mst.TID(i)))})
+		ops = append(ops, Op{Record: record(mst.NewKey(drawCollection(random), r.recordKey(rev)+mst.TID(i)))})
 	}
 	return ops
+}
+
+// recordKey is some milliseconds before the rev, as on a real host. Each account keeps its own distance, so no key comes twice.
+func (r *Repo) recordKey(rev mst.TID) mst.TID {
+	if lead := mst.TID(1000+r.Key.Account*2654435761%20_000) << 10; rev > templateEpoch<<10 {
+		return rev - lead
+	}
+	return rev
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
+	"driftwood.example/driftwood/internal/sim/network/lexicon"
 	"driftwood.example/driftwood/internal/sim/network/mst"
 )
 
@@ -26,9 +27,12 @@ const (
 	minText = 32
 )
 
-// newRecord returns a record of at most size bytes. Its bytes are not kept: appendRecord makes them from the recipe.
+// newRecord returns a record of at most size bytes, or of its usual shape if size is zero. Its bytes are not kept: appendRecord makes them from the recipe.
 func newRecord(key mst.Key, rev mst.TID, owner uint32, size int, flavour Flavour) mst.Record {
 	text := max(minText, size-recordOverhead)
+	if size == 0 && flavour == Plain {
+		text = 0
+	}
 	r := mst.Record{Key: key, Rev: rev, Recipe: uint64(owner)<<32 | uint64(flavour)<<24 | uint64(text)}
 	var scratch [4096]byte
 	r.CID = dagcbor.Sum(appendRecord(scratch[:0], r))
@@ -37,11 +41,14 @@ func newRecord(key mst.Key, rev mst.TID, owner uint32, size int, flavour Flavour
 
 func appendRecord(b []byte, r mst.Record) []byte {
 	length, flavour := int(r.Recipe%(1<<24)), Flavour(r.Recipe>>24)
+	var random rand.PCG
+	random.Seed(uint64(r.Key)*0x9e3779b97f4a7c15^r.Recipe, uint64(r.Rev))
+	if length == 0 {
+		return lexicon.Append(b, r.Key, random)
+	}
 	b = dagcbor.TextHead(dagcbor.Text(dagcbor.Map(b, 3), "text"), length)
 	start := len(b)
 	b = slices.Grow(b, length+recordOverhead)
-	var random rand.PCG
-	random.Seed(uint64(r.Key)*0x9e3779b97f4a7c15^r.Recipe, uint64(r.Rev))
 	for len(b) < start+length {
 		// Eight letters from a to p.
 		b = binary.LittleEndian.AppendUint64(b, random.Uint64()&0x0f0f0f0f0f0f0f0f+0x6161616161616161)

@@ -3,7 +3,6 @@
 package repo
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
@@ -17,28 +16,6 @@ const maxChanges = 24
 
 // GenesisRev is the rev of every template, one microsecond after 1970 began. Any clock gives a higher one.
 const GenesisRev mst.TID = 1 << 10
-
-// templateEpoch is the time of a template's first record, 1 January 2024, in Unix microseconds.
-const templateEpoch = 1_704_067_200_000_000
-
-// collectionMix holds the collections' shares of new records, in tenths.
-var collectionMix = [10]int{0, 0, 0, 0, 0, 0, 1, 2, 3, 3}
-
-// NewTemplate builds a tree for repositories to start from.
-func NewTemplate(seed uint64, records, recordBytes int) mst.Tree {
-	random := rand.New(rand.NewPCG(seed, 0))
-	var tree mst.Tree
-	at := mst.TID(templateEpoch << 10)
-	// The records span about a year, whatever their number.
-	step := int64(6e13)<<10/int64(max(1, records)) + 1
-	for range records {
-		at += mst.TID(1 + random.Int64N(step))
-		key := mst.NewKey(collectionMix[random.IntN(len(collectionMix))], at)
-		tree.Put(newRecord(key, GenesisRev, uint32(seed), recordBytes, Plain))
-	}
-	tree.Seal(GenesisRev)
-	return tree
-}
 
 // Repo is a repository at one commit. A copy is a snapshot, and the two can be written to separately.
 type Repo struct {
