@@ -39,7 +39,7 @@ type Network struct {
 	P256Share float64 `yaml:"p256_share"`
 	// WebAccounts is how many accounts use did:web. Each needs its own host, in a part named localhost or 127.0.0.1.
 	WebAccounts int `yaml:"web_accounts"`
-	// RepoRecords is the typical number of records in a repository that misbehaves, and in every one if FrameBytes is set.
+	// RepoRecords is the typical number of records in a repository that misbehaves, and in every one if records are padded.
 	RepoRecords int `yaml:"repo_records"`
 	// ReplayMemory and ReplayDisk bound, for each part, the frames that its hosts keep for replay.
 	ReplayMemory Bytes `yaml:"replay_memory"`

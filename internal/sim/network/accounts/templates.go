@@ -26,7 +26,7 @@ type templates struct{ whole, thin []mst.Tree }
 
 func newTemplates(s *scenario.Scenario) templates {
 	var t templates
-	padded := s.Load.FrameBytes > 0
+	padded := s.Load.FrameBytes > 0 || s.Load.RecordBytes > 0
 	if padded || len(s.Misbehaviour) > 0 {
 		t.whole = buildTemplates(wholeTemplates, s.Network.RepoRecords, func(i uint64, records int) mst.Tree {
 			return repo.NewTemplate(s.Seed+i, records, templateRecordBytes)
