@@ -29,10 +29,10 @@ faults: build shifted
 	done; \
 	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
 
-# The reference PDS, directory and consumer, against one node and three. It needs Node.js 22.
+# The reference PDS, directory and consumer, against one node and three. It needs Node.js 22 and SeaweedFS.
 interop:
 	@test/interop/install.sh
-	go test -tags interop -count=1 -v ./test/interop
+	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 
 # Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
 lint:

@@ -18,6 +18,8 @@ import (
 // Name is the bucket that a Server has.
 const Name = "archive"
 
+const accessKey, secretKey = "test", "test-secret"
+
 // Server holds one bucket.
 type Server struct {
 	URL     string
@@ -58,7 +60,7 @@ func Refuse(status int, code string) Fault {
 // Env is the variables that lead an S3 client to an endpoint, and to nothing else.
 func Env(endpoint string) []string {
 	return []string{
-		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test-secret",
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey,
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_PROFILE=", "AWS_CONFIG_FILE=" + os.DevNull, "AWS_SHARED_CREDENTIALS_FILE=" + os.DevNull,
 	}
 }
