@@ -16,6 +16,7 @@ type scenarioFlags struct {
 	Duration *time.Duration `help:"Length of the load, in place of the scenario's."`
 	Backlog  *int           `help:"Commits that exist before the run, in place of the scenario's."`
 	Seed     *uint64        `help:"Seed, in place of the scenario's."`
+	TLS      *bool          `name:"tls" negatable:"" help:"Whether to use TLS, in place of the scenario's choice."`
 }
 
 func (f scenarioFlags) read() (*scenario.Scenario, error) {
@@ -29,6 +30,7 @@ func (f scenarioFlags) read() (*scenario.Scenario, error) {
 	override(&s.Load.Rate, f.Rate)
 	override(&s.Load.Duration, f.Duration)
 	override(&s.Load.Backlog, f.Backlog)
+	override(&s.Network.TLS, f.TLS)
 	override(&s.Seed, f.Seed)
 	return s, s.Validate()
 }
@@ -41,7 +43,7 @@ func override[T any](field, flag *T) {
 
 // args returns the arguments that make another process read the same scenario as s.
 func (f scenarioFlags) args(s *scenario.Scenario) []string {
-	args := []string{f.Scenario, fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--backlog=", s.Load.Backlog)}
+	args := []string{f.Scenario, fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--backlog=", s.Load.Backlog), fmt.Sprint("--tls=", s.Network.TLS)}
 	if len(s.Load.Phases) == 0 {
 		args = append(args, fmt.Sprint("--rate=", s.Load.Rate), fmt.Sprint("--duration=", s.Load.Duration))
 	}

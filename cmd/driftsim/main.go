@@ -22,6 +22,7 @@ type commands struct {
 	Network   networkCommand   `cmd:"" help:"Serve one part of a scenario's network, for a run on several machines."`
 	Consumers consumersCommand `cmd:"" help:"Serve consumers, for a run on several machines."`
 	Frames    framesCommand    `cmd:"" help:"Write a scenario's commits to a file."`
+	Certs     certsCommand     `cmd:"" help:"Write the files that a relay needs for a scenario with TLS."`
 }
 
 func main() {

@@ -30,6 +30,7 @@ type serveCommand struct {
 	DirectoryOutage   string        `group:"Directory and hosts" enum:"flow,hold" default:"flow" help:"While the directory is unreachable: flow relays known accounts, hold stops the feed."`
 	DirectoryMirror   bool          `group:"Directory and hosts" help:"Store every identity in the directory. On a new relay, import them all before relaying."`
 	AllowPrivateHosts bool          `group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
+	PrivateHostsTLS   bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
 
 	TLSCert           string   `group:"Public port" name:"tls-cert" type:"existingfile" and:"tls" placeholder:"FILE" help:"Serve TLS with this PEM certificate chain. A renewed file is picked up within a minute."`
 	TLSKey            string   `group:"Public port" name:"tls-key" type:"existingfile" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
@@ -73,7 +74,7 @@ func (c *serveCommand) config() (config node.Config, err error) {
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
 		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, RepairAfter: c.RepairAfter,
 		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
-		AllowPrivate: c.AllowPrivateHosts, Retention: c.Retention, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
+		AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)

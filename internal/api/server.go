@@ -65,10 +65,10 @@ func New(config Config) *Server {
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.subscribe)
 	(&public.API{
-		Control: config.Control, Crawls: crawls, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
+		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)
 	(&admin.API{
-		Control: config.Control, Crawls: crawls, Survey: s.survey, Health: config.Health,
+		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, Survey: s.survey, Health: config.Health,
 		Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
 		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)

@@ -37,6 +37,7 @@ type Config struct {
 	HoldInOutage    bool
 	MirrorDirectory bool
 	AllowPrivate    bool
+	PrivateTLS      bool
 
 	Retention time.Duration
 	MaxDisk   int64

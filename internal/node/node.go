@@ -105,7 +105,7 @@ func (n *Node) listen() (err error) {
 
 func (n *Node) openRoles() (err error) {
 	agent := "driftwood/" + n.Version + " (atproto-relay)"
-	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, UserAgent: agent})
+	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
 	n.directory, err = directory.New(directory.Config{URL: n.DirectoryURL, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log})
 	if err != nil {

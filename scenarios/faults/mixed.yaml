@@ -1,6 +1,6 @@
 # Random faults while hosts misbehave.
 name: mixed
-network: {hosts: 200, accounts: 5000}
+network: {hosts: 200, accounts: 5000, tls: true}
 load: {rate: 500, duration: 45s}
 relay:
   nodes: [{count: 3}]

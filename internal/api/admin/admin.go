@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 // Operator is what only the node itself can do. An error's text says what to do next.
@@ -32,6 +33,7 @@ type Operator interface {
 type API struct {
 	Control                 *control.Client
 	Crawls                  *crawl.Desk
+	Outbound                *outbound.Client
 	Survey                  *survey.Survey
 	Health                  func() (warning string, err error)
 	Operator                Operator

@@ -109,7 +109,7 @@ func (a *API) everyHost(r *http.Request) (any, error) {
 		}
 		for _, h := range page.Hosts {
 			hosts = append(hosts, referenceHost{
-				ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: !hostname.IsPrivate(h.Name), Cursor: h.Position.Cursor,
+				ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(a.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
 				Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
 				RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: h.Limits.Accounts,
 				PerSecondEventRate: referenceRate{cmp.Or(h.Rate(), -1), 1},

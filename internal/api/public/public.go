@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 const prefix = "/xrpc/com.atproto.sync."
@@ -16,6 +17,7 @@ const prefix = "/xrpc/com.atproto.sync."
 type API struct {
 	Control        *control.Client
 	Crawls         *crawl.Desk
+	Outbound       *outbound.Client
 	AllowPrivate   bool
 	TrustedProxies []netip.Prefix
 }

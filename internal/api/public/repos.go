@@ -9,7 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 // maxEmptyPages bounds the search for an account to list. Some clients take an empty page for the last one.
@@ -96,7 +95,7 @@ func (a *API) getRepo(r *http.Request) (any, error) {
 		}
 		query.Set("since", since)
 	}
-	return http.RedirectHandler(hostname.URL(account.Identity.Host)+prefix+"getRepo?"+query.Encode(), http.StatusFound), nil
+	return http.RedirectHandler(a.Outbound.HostURL(account.Identity.Host)+prefix+"getRepo?"+query.Encode(), http.StatusFound), nil
 }
 
 func repoNotFound(why string) error {

@@ -142,7 +142,7 @@ func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity
 			return nil, err
 		}
 		defer c.webSlots.Release(1)
-		return c.web.Get(ctx, hostname.URL(host)+"/.well-known/did.json", maxDocument)
+		return c.web.Get(ctx, c.web.HostURL(host)+"/.well-known/did.json", maxDocument)
 	})
 	if err != nil && !errors.Is(err, outbound.ErrForbiddenAddress) && !errors.Is(err, outbound.ErrTooLarge) {
 		return model.Identity{}, err

@@ -27,7 +27,7 @@ var names = idna.New(idna.MapForLookup(), idna.BidiRule(), idna.CheckHyphens(fal
 // its one spelling: lower-case ASCII with no scheme.
 //
 // A public host is a domain name, and is reached over TLS on port 443. With
-// allowPrivate, NAME:PORT is valid too, and is reached over plain HTTP.
+// allowPrivate, NAME:PORT is valid too, and is reached as URL says.
 func Normalize(text string, allowPrivate bool) (string, error) {
 	host, err := normalize(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")), allowPrivate)
 	if err != nil {
@@ -102,12 +102,12 @@ func isIPv4(name string) bool {
 	return err == nil && addr.Is4()
 }
 
-// IsPrivate reports whether a normalised host has a port, and so speaks plain HTTP.
+// IsPrivate reports whether a normalised host has a port.
 func IsPrivate(host string) bool { return strings.Contains(host, ":") }
 
-// URL returns the address of a normalised host, with no final slash.
-func URL(host string) string {
-	if IsPrivate(host) {
+// URL returns the address of a normalised host, with no final slash. A private one speaks plain HTTP, unless privateTLS is set.
+func URL(host string, privateTLS bool) string {
+	if IsPrivate(host) && !privateTLS {
 		return "http://" + host
 	}
 	return "https://" + host

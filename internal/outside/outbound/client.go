@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 const (
@@ -30,7 +32,9 @@ type Config struct {
 	// AllowPrivate admits loopback and private addresses, and any port.
 	// Link-local and cloud metadata addresses stay refused.
 	AllowPrivate bool
-	UserAgent    string
+	// PrivateTLS makes NAME:PORT hosts speak TLS, as public ones do.
+	PrivateTLS bool
+	UserAgent  string
 	// IdlePerHost is how many connections to one server are kept for reuse; 16 if 0.
 	IdlePerHost int
 	// Dial, if set, stands in for DNS and the network. Literal addresses are
@@ -42,19 +46,21 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	userAgent string
-	dial      dialFunc
-	tls       *tls.Config
-	http      *http.Client
+	userAgent  string
+	privateTLS bool
+	dial       dialFunc
+	tls        *tls.Config
+	http       *http.Client
 }
 
 // New returns a client. It never uses a proxy, which would hide the real
 // target from the address check.
 func New(config Config) *Client {
 	c := &Client{
-		userAgent: cmp.Or(config.UserAgent, "driftwood"),
-		dial:      guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
-		tls:       cmp.Or(config.TLS, &tls.Config{}),
+		userAgent:  cmp.Or(config.UserAgent, "driftwood"),
+		privateTLS: config.PrivateTLS,
+		dial:       guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
+		tls:        cmp.Or(config.TLS, &tls.Config{}),
 	}
 	c.http = &http.Client{
 		CheckRedirect: checkRedirect,
@@ -71,6 +77,9 @@ func New(config Config) *Client {
 	}
 	return c
 }
+
+// HostURL returns the address of a normalised host, with no final slash.
+func (c *Client) HostURL(host string) string { return hostname.URL(host, c.privateTLS) }
 
 // CloseIdle closes the connections that are kept for reuse.
 func (c *Client) CloseIdle() { c.http.CloseIdleConnections() }

@@ -18,7 +18,6 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 // MaxMessage is the protocol's limit on a frame, in bytes.
@@ -82,7 +81,7 @@ func (c *Client) dialServer(ctx context.Context, u *url.URL) (net.Conn, error) {
 
 // Dial opens a connection to a host and closes it, which shows only that the way there is open.
 func (c *Client) Dial(ctx context.Context, host string) error {
-	u, err := url.Parse(hostname.URL(host))
+	u, err := url.Parse(c.HostURL(host))
 	if err != nil {
 		return err
 	}

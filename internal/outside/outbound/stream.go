@@ -23,7 +23,7 @@ func (c *Client) Subscribe(ctx context.Context, host string, cursor int64) (*Str
 	if cursor != model.Live {
 		query.Set("cursor", strconv.FormatInt(cursor, 10))
 	}
-	socket, err := c.OpenSocket(ctx, xrpcURL(host, "sync.subscribeRepos", query))
+	socket, err := c.OpenSocket(ctx, c.xrpcURL(host, "sync.subscribeRepos", query))
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 const (
@@ -106,7 +105,7 @@ func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, st
 
 // ListHosts returns a page of the hosts that a relay knows, and the next cursor or "".
 func (c *Client) ListHosts(ctx context.Context, relay, cursor string) ([]ListedHost, string, error) {
-	body, err := c.Get(ctx, xrpcURL(relay, "sync.listHosts", pageQuery(cursor)), maxPage)
+	body, err := c.Get(ctx, c.xrpcURL(relay, "sync.listHosts", pageQuery(cursor)), maxPage)
 	var answer struct {
 		Cursor string
 		Hosts  []ListedHost
@@ -127,7 +126,7 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 	if since != 0 {
 		query.Set("since", since.String())
 	}
-	response, err := c.open(ctx, xrpcURL(host, "sync.getRepo", query))
+	response, err := c.open(ctx, c.xrpcURL(host, "sync.getRepo", query))
 	if err != nil {
 		return nil, fmt.Errorf("getRepo: %w", err)
 	}
@@ -136,7 +135,7 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 
 // query calls a method of a server that must not be a relay.
 func (c *Client) query(ctx context.Context, host, method string, query url.Values, limit int64, answer any) error {
-	body, header, err := c.get(ctx, xrpcURL(host, method, query), limit)
+	body, header, err := c.get(ctx, c.xrpcURL(host, method, query), limit)
 	if err == nil && isRelay(header.Get("Server")) {
 		err = ErrIsRelay
 	}
@@ -157,8 +156,8 @@ func decode(body []byte, answer any) error {
 	return nil
 }
 
-func xrpcURL(host, method string, query url.Values) string {
-	address := hostname.URL(host) + "/xrpc/com.atproto." + method
+func (c *Client) xrpcURL(host, method string, query url.Values) string {
+	address := c.HostURL(host) + "/xrpc/com.atproto." + method
 	if len(query) > 0 {
 		address += "?" + query.Encode()
 	}

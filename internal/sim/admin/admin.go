@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"driftwood.example/driftwood/internal/sim/certs"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	crawlTimeout = 20 * time.Second
 )
 
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second}}
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 20 * time.Second, TLSClientConfig: certs.Client()}}
 
 // Node is one node's public address.
 type Node struct{ URL, Password string }

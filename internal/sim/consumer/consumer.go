@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/pace"
 )
@@ -131,7 +132,7 @@ func (c *Consumer) follow(ctx context.Context, use func(*socket) error) {
 func (c *Consumer) connect(ctx context.Context, patience time.Duration, use func(*socket) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, early, _, err := ws.Dialer{Timeout: patience}.Dial(ctx, c.address())
+	conn, early, _, err := ws.Dialer{Timeout: patience, TLSConfig: certs.Client()}.Dial(ctx, c.address())
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluesky-social/indigo/atproto/identity"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/report"
@@ -54,7 +55,8 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	result := r.describe(in, consumers)
 	result.Replays, result.ClockDrift = replays, check.Latency(slices.Max(drifts))
 	result.Measures = check.Judge(in, &r.findings)
-	directory := &identity.BaseDirectory{PLCURL: r.directoryURL(), HTTPClient: http.Client{Timeout: reachLimit}, SkipHandleVerification: true}
+	client := http.Client{Timeout: reachLimit, Transport: &http.Transport{TLSClientConfig: certs.Client()}}
+	directory := &identity.BaseDirectory{PLCURL: r.directoryURL(), HTTPClient: client, SkipHandleVerification: true}
 	result.Verified = check.VerifySamples(ctx, in, directory, &r.findings)
 	result.Usage, result.Violations = r.usage(result.Timeline), r.findings.Violations()
 	return result, nil
@@ -116,6 +118,9 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 
 func (r *run) setup() string {
 	text := fmt.Sprintf("%d hosts, %d accounts, %d nodes", r.Scenario.Network.Hosts, r.Scenario.Network.Accounts, len(r.nodes))
+	if r.Scenario.Network.TLS {
+		text = "TLS, " + text
+	}
 	switch {
 	case r.cluster == nil:
 		return text + " started by others"

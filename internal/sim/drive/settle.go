@@ -20,7 +20,9 @@ const (
 
 // fetchLedgers puts the merged truth of all parts into in.
 func (r *run) fetchLedgers(ctx context.Context, in *check.Input) error {
-	ledgers, err := ask(ctx, r, r.parts, func(part *worker.PartClient) (*record.Ledger, error) { return network.FetchLedger(ctx, part.Address) })
+	ledgers, err := ask(ctx, r, r.parts, func(part *worker.PartClient) (*record.Ledger, error) {
+		return network.FetchLedger(ctx, part.Address, part.TLS)
+	})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/launch"
@@ -62,7 +63,7 @@ func (r *run) startNetwork(ctx context.Context) error {
 		return err
 	}
 	r.onExit(func() { part.Close() })
-	r.Parts = []string{strings.TrimPrefix(part.DirectoryURL(), "http://")}
+	r.Parts = []string{part.Address()}
 	return nil
 }
 
@@ -86,7 +87,7 @@ func (r *run) startParts(count int) error {
 
 func (r *run) reachParts(ctx context.Context) error {
 	for _, address := range r.Parts {
-		r.parts = append(r.parts, &worker.PartClient{Client: worker.Client{Address: address}})
+		r.parts = append(r.parts, &worker.PartClient{Client: worker.Client{Address: address, TLS: r.Scenario.Network.TLS}})
 	}
 	r.onExit(r.dismissWorkers)
 	limit := reachLimit
@@ -135,7 +136,7 @@ func (r *run) dismissWorkers() {
 	_ = forEach(r.workers(), func(c *worker.Client) error { return c.Exit(ctx) }) // a worker may exit before it answers
 }
 
-func (r *run) directoryURL() string { return "http://" + r.Parts[0] }
+func (r *run) directoryURL() string { return certs.URL(r.Parts[0], r.Scenario.Network.TLS) }
 
 func (r *run) startRelay(ctx context.Context) error {
 	if r.RelayBinary == "" {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/pace"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -51,6 +52,7 @@ type Cluster struct {
 	nodes     []*node
 	links     links
 	listeners []net.Listener
+	tlsFlags  []string
 }
 
 // Start launches the nodes, and returns when all are serving.
@@ -69,6 +71,13 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 	}
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") })
 	env = append(env, "DRIFTWOOD_ADMIN_PASSWORD="+c.Password, "DRIFTWOOD_CLUSTER_SECRET="+rand.Text())
+	if opts.Scenario.Network.TLS {
+		files, err := certs.Write(opts.Data, "localhost")
+		if err != nil {
+			return err
+		}
+		env, c.tlsFlags = append(env, files.Env()), files.Flags()
+	}
 	var rest []int
 	if rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs()); c.Pinned {
 		if err := pinSelf(rest); err != nil {
@@ -101,7 +110,7 @@ func (c *Cluster) layOut(opts Options) error {
 		}
 		name := fmt.Sprint("relay", i)
 		n := &node{
-			Node: admin.Node{URL: "http://" + public, Password: c.Password}, name: name, group: group,
+			Node: admin.Node{URL: certs.URL(public, opts.Scenario.Network.TLS), Password: c.Password}, name: name, group: group, public: public,
 			listen: cluster, advertise: cluster, cpus: group.CPUs, died: opts.Died,
 			data: filepath.Join(opts.Data, name), log: filepath.Join(opts.Logs, name+".log"),
 		}
@@ -133,7 +142,7 @@ func freeAddress(port *int) (string, error) {
 func (c *Cluster) commandOf(n *node, opts Options) []string {
 	relay := opts.Scenario.Relay
 	command := []string{
-		opts.Binary, "serve", "--data", n.data, "--listen", strings.TrimPrefix(n.URL, "http://"),
+		opts.Binary, "serve", "--data", n.data, "--listen", n.public,
 		"--plc-url", opts.Directory, "--retention", relay.Retention.String(), "--allow-private-hosts",
 	}
 	if len(c.nodes) > 1 {
@@ -146,7 +155,7 @@ func (c *Cluster) commandOf(n *node, opts Options) []string {
 	if len(n.group.Roles) > 0 {
 		command = append(command, "--roles", strings.Join(n.group.Roles, ","))
 	}
-	return slices.Concat(command, relay.Flags, n.group.Flags)
+	return slices.Concat(command, c.tlsFlags, relay.Flags, n.group.Flags)
 }
 
 func assignments(env map[string]string) []string {

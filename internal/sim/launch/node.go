@@ -17,8 +17,9 @@ import (
 // node is one relay process and its disk, through any number of restarts.
 type node struct {
 	admin.Node
-	name  string
-	group scenario.NodeGroup
+	name   string
+	group  scenario.NodeGroup
+	public string
 	// listen is the cluster address that it binds, and advertise the one that its peers dial.
 	listen, advertise string
 	data, log, cpus   string

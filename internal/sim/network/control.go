@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/network/plc"
 	"driftwood.example/driftwood/internal/sim/record"
 )
@@ -15,7 +16,7 @@ import (
 const maxPublishBytes = 4096
 
 // partClient keeps enough idle connections for a burst of migrations, and takes no proxy from the environment.
-var partClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var partClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: certs.Client()}}
 
 // ownHandler serves the part's own port. The directory's misbehaviour does not affect the paths under /sim/.
 func (n *Network) ownHandler() http.Handler {
@@ -43,6 +44,7 @@ func (n *Network) servePublish(w http.ResponseWriter, r *http.Request) {
 
 // publish returns once the directory, in whichever part, has published the identity.
 func (n *Network) publish(ctx context.Context, id plc.Identity) error {
+	id.TLS = n.scenario.Network.TLS
 	if n.directory != nil {
 		return n.directory.Publish(ctx, id)
 	}
@@ -50,25 +52,25 @@ func (n *Network) publish(ctx context.Context, id plc.Identity) error {
 	if err != nil {
 		return err
 	}
-	_, err = call(ctx, http.MethodPost, n.parts[0].String(), "/sim/publish", body, io.ReadAll)
+	_, err = call(ctx, http.MethodPost, n.DirectoryURL()+"/sim/publish", body, io.ReadAll)
 	return err
 }
 
 // FetchLedger gets the ledger of the part at NAME:PORT.
-func FetchLedger(ctx context.Context, part string) (*record.Ledger, error) {
-	ledger, err := call(ctx, http.MethodGet, part, "/sim/ledger", nil, record.Read)
+func FetchLedger(ctx context.Context, part string, secure bool) (*record.Ledger, error) {
+	at, err := parseAddress(part)
+	if err != nil {
+		return nil, err
+	}
+	ledger, err := call(ctx, http.MethodGet, certs.URL(at.String(), secure)+"/sim/ledger", nil, record.Read)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the ledger of %s: %w", part, err)
 	}
 	return ledger, nil
 }
 
-func call[T any](ctx context.Context, method, part, path string, body []byte, decode func(io.Reader) (T, error)) (none T, err error) {
-	at, err := parseAddress(part)
-	if err != nil {
-		return none, err
-	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+at.String()+path, bytes.NewReader(body))
+func call[T any](ctx context.Context, method, url string, body []byte, decode func(io.Reader) (T, error)) (none T, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return none, err
 	}

@@ -6,7 +6,10 @@ package network
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"sync"
@@ -14,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/network/accounts"
 	"driftwood.example/driftwood/internal/sim/network/layout"
 	"driftwood.example/driftwood/internal/sim/network/plc"
@@ -82,7 +86,9 @@ func Start(ctx context.Context, s *scenario.Scenario, opts Options) (*Network, e
 	if err := n.build(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	n.serve(lifetime)
+	if err := n.serve(lifetime); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	return n, nil
 }
 
@@ -120,9 +126,19 @@ func (n *Network) build(ctx context.Context) error {
 	return errors.Join(n.play(ctx, n.activity.Backlog(), time.Time{}), n.frames.Err())
 }
 
-func (n *Network) serve(lifetime context.Context) {
+func (n *Network) serve(lifetime context.Context) error {
+	leaf, err := certs.Leaf(n.parts[n.opts.Part].name)
+	if err != nil {
+		return err
+	}
+	secure := &tls.Config{Certificates: []tls.Certificate{leaf}}
+	// A relay that is killed, or only probes a port, breaks handshakes off.
+	silent := log.New(io.Discard, "", 0)
 	for _, l := range n.listeners {
 		server := &http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Second}
+		if n.scenario.Network.TLS {
+			l.Listener, server.ErrorLog = tls.NewListener(l.Listener, secure), silent
+		}
 		server.BaseContext = func(net.Listener) context.Context { return lifetime }
 		if l.host < 0 {
 			server.Handler, server.IdleTimeout = n.ownHandler(), 5*time.Minute
@@ -132,10 +148,14 @@ func (n *Network) serve(lifetime context.Context) {
 		n.servers = append(n.servers, server)
 		n.serving.Go(func() { _ = server.Serve(l) }) // It retries a failed accept, and returns when closed.
 	}
+	return nil
 }
 
 // DirectoryURL is the URL to give a relay as its directory.
-func (n *Network) DirectoryURL() string { return "http://" + n.parts[0].String() }
+func (n *Network) DirectoryURL() string { return certs.URL(n.Address(), n.scenario.Network.TLS) }
+
+// Address is NAME:PORT of part 0.
+func (n *Network) Address() string { return n.parts[0].String() }
 
 // Hosts returns the names of the hosts of all parts, largest first, except those that are offered to the relay later.
 func (n *Network) Hosts() []string {

@@ -282,7 +282,7 @@ func runParts(t *testing.T, yaml string) (*network.Network, *record.Ledger) {
 	require.NoError(t, group.Wait())
 	merged := new(record.Ledger)
 	for i, part := range parts {
-		ledger, err := network.FetchLedger(t.Context(), part)
+		ledger, err := network.FetchLedger(t.Context(), part, false)
 		require.NoError(t, err)
 		require.Positive(t, networks[i].Stats().Commits)
 		merged.Merge(ledger)

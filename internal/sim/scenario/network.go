@@ -33,6 +33,8 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 type Network struct {
 	Hosts    int `yaml:"hosts"`
 	Accounts int `yaml:"accounts"`
+	// TLS makes the hosts, the directory and the relay's public port speak TLS.
+	TLS bool `yaml:"tls"`
 	// LargestHost caps the accounts on one host. Zero chooses a cap that gives a few large hosts and many small ones.
 	LargestHost int `yaml:"largest_host"`
 	// P256Share is the share of accounts that sign with P-256. The others use k256.

@@ -11,6 +11,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"driftwood.example/driftwood/internal/sim/certs"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	bulkTimeout = 5 * time.Minute
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{}}
+var httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: certs.Client()}}
 
 // ErrRefused is wrapped by the error of a call that the worker answered and would not carry out.
 // A call that failed in any other way may be made again.
@@ -58,6 +60,7 @@ func newMux(exit func()) *http.ServeMux {
 type Client struct {
 	// Address is NAME:PORT.
 	Address string
+	TLS     bool
 	// Clock is how far the worker's clock is ahead of ours, in microseconds, as of the last SyncClock.
 	Clock int64
 	// ClockError is the most by which that measurement can be wrong.
@@ -65,6 +68,9 @@ type Client struct {
 }
 
 func (c *Client) String() string { return c.Address }
+
+// URL is the worker's address with its scheme.
+func (c *Client) URL() string { return certs.URL(c.Address, c.TLS) }
 
 func call[Answer any](ctx context.Context, c *Client, name string, request any) (Answer, error) {
 	return callWithin[Answer](ctx, callTimeout, c, name, request)
@@ -77,7 +83,7 @@ func callWithin[Answer any](ctx context.Context, timeout time.Duration, c *Clien
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return answer, err
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Address+"/control/"+name, &body)
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL()+"/control/"+name, &body)
 	if err != nil {
 		return answer, err
 	}

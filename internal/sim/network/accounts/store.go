@@ -104,7 +104,7 @@ func (s *Store) did(account uint32) string {
 
 func (s *Store) firstIdentity(account uint32) plc.Identity {
 	r := s.Fresh(s.Plan.Home(account), account)
-	return plc.Identity{DID: r.DID, Key: r.Key, Host: s.Names[r.Host]}
+	return plc.Identity{DID: r.DID, Key: r.Key, Host: s.Names[r.Host], TLS: s.scenario.Network.TLS}
 }
 
 // Genesis returns the identity with which an account starts in the directory, if it does.

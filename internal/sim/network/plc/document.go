@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
 	"driftwood.example/driftwood/internal/sim/network/keys"
 )
@@ -19,6 +20,7 @@ type Identity struct {
 	Key keys.Key
 	// Host is NAME:PORT, and empty for a tombstone.
 	Host string
+	TLS  bool
 }
 
 // Handle returns an account's handle. Nothing resolves it.
@@ -40,7 +42,7 @@ func (id Identity) Document(ring *keys.Ring) any {
 		"id":                 id.DID,
 		"alsoKnownAs":        []string{"at://" + Handle(id.Key.Account)},
 		"verificationMethod": []any{method},
-		"service":            []any{map[string]string{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": "http://" + id.Host}},
+		"service":            []any{map[string]string{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": certs.URL(id.Host, id.TLS)}},
 	}
 }
 
@@ -68,7 +70,7 @@ func (id Identity) exportLine(ring *keys.Ring, seq uint64, at time.Time) []byte 
 	if id.Host != "" {
 		op.Type, op.Methods.Atproto = "plc_operation", "did:key:"+ring.Multikey(id.Key)
 		op.RotationKeys, op.AlsoKnownAs = []string{op.Methods.Atproto}, []string{"at://" + Handle(id.Key.Account)}
-		op.Services.PDS.Type, op.Services.PDS.Endpoint = "AtprotoPersonalDataServer", "http://"+id.Host
+		op.Services.PDS.Type, op.Services.PDS.Endpoint = "AtprotoPersonalDataServer", certs.URL(id.Host, id.TLS)
 	}
 	line, err := json.Marshal(struct {
 		Type      string    `json:"type"`
