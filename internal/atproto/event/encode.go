@@ -1,6 +1,7 @@
 package event
 
 import (
+	"bytes"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
@@ -49,6 +50,14 @@ func (ev *Event) AppendCanonical(dst []byte, now time.Time) (out []byte, slot in
 		return ev.appendAfterSeq(out, ev.Time), slot
 	}
 	return ev.appendAfterSeq(out, now.Truncate(time.Millisecond)), slot
+}
+
+// nullSince first occurs after a canonical commit's seq where its since is.
+const nullSince = "\x65blobs\x80\x65since" + cbor.Null
+
+// FillSince returns a copy of what follows the seq in a canonical #commit, with a rev in place of its null since.
+func FillSince(afterSeq []byte, since tid.TID) []byte {
+	return bytes.Replace(afterSeq, []byte(nullSince), appendRev([]byte("\x65blobs\x80"), "since", since), 1)
 }
 
 func appendHeader(dst []byte, kind Kind) []byte {

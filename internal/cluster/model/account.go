@@ -43,6 +43,9 @@ type Status struct {
 	Reason   string // deactivated, takendown, ...; an open set
 }
 
+// MaxParked is the most commits of one account that wait for the ones before them.
+const MaxParked = 16_384
+
 // Account is the sequencer's record of a DID.
 type Account struct {
 	DID      string

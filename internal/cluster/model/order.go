@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 )
 
@@ -26,6 +27,8 @@ type OrderRecord struct {
 	Micros int64
 	// Widths are the microseconds that the events take, one for each op. Those past its end take one.
 	Widths []byte
+	// Since is set for a single commit that was stored without one. Pass it to StoredEvent.WithSince.
+	Since tid.TID
 }
 
 // Last is the seq of the record's last event.

@@ -67,7 +67,7 @@ func eachEvent(plan Plan, payloads map[model.Location]model.Payload, visit func(
 			}
 			stored, rest, err = rest.Next()
 			if err == nil && seq > plan.After {
-				err = visit(block.Event{Seq: seq, Time: record.Time, ShardKey: stored.ShardKey, Micros: micros}, stored)
+				err = visit(block.Event{Seq: seq, Time: record.Time, ShardKey: stored.ShardKey, Micros: micros}, stored.WithSince(record.Since))
 			}
 		}
 		if err != nil {

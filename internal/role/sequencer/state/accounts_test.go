@@ -114,13 +114,13 @@ func TestFindingClearsOnlyTheMarkThatItSaw(t *testing.T) {
 func TestParkingKeepsTheNewestCommits(t *testing.T) {
 	r := newRig(t)
 	claims := []model.Claim{r.commit(alice, 0, 1)}
-	const last = 2 * maxParkedPerAccount
+	const last = 2 * model.MaxParked
 	for rev := tid.TID(3); rev <= last; rev++ {
 		claims = append(claims, r.commit(alice, rev-1, rev))
 	}
 	r.submit(claims...)
-	require.EqualValues(t, maxParkedPerAccount, r.get(alice).Parked)
-	r.resync(r.get(alice), last-maxParkedPerAccount)
+	require.EqualValues(t, model.MaxParked, r.get(alice).Parked)
+	r.resync(r.get(alice), last-model.MaxParked)
 	require.Equal(t, head(last), r.get(alice).Head)
 }
 

@@ -103,7 +103,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 		m.park(a, c, at)
 		m.mark(a, "the host sent a commit while the account was inactive")
 		return model.Parked
-	case !a.chains(c):
+	case !m.chains(a, c):
 		m.park(a, c, at)
 		m.mark(a, "a commit does not chain from the last one relayed")
 		return model.Parked
@@ -115,12 +115,18 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 
 // chains reports whether a claim with a higher rev may follow the head. A #sync
 // always may, since it announces the break, and so may an account's first commit.
-func (a *account) chains(c *model.Claim) bool {
-	return c.Kind == model.ClaimSync || !a.hasHead() || (c.Since == a.Head.Rev && c.PrevData == a.Head.Root)
+func (m *Machine) chains(a open, c *model.Claim) bool {
+	return c.Kind == model.ClaimSync || !a.hasHead() || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
 }
 
+func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.upgraded() }
+
 func (m *Machine) accept(a open, c *model.Claim, at spot) {
-	m.sequence(at)
+	if m.fillsSince(c) && a.hasHead() {
+		m.sequenceWithSince(at, a.Head.Rev)
+	} else {
+		m.sequence(at)
+	}
 	m.setHead(a, c.Head)
 	if !a.LastCommit.sameStream(c) || c.HostSeq > a.LastCommit.Seq {
 		a.LastCommit = sightingOf(c)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -32,6 +33,14 @@ func (m *Machine) sequence(at spot) model.Seq {
 	}
 	m.date(cmp.Or(at.Width, event.MaxOps))
 	return m.totals.Head
+}
+
+// sequenceWithSince gives the next seq to a stored commit that lacks its since. It gets a record of its own.
+func (m *Machine) sequenceWithSince(at spot, since tid.TID) {
+	m.endRecord()
+	m.sequence(at)
+	m.growing.Since = since
+	m.endRecord()
 }
 
 // sequenceOwn gives the next seq to an event that the relay wrote itself.

@@ -1,46 +1,65 @@
 package state
 
 import (
-	"math"
+	"encoding/binary"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Over either limit the account's oldest parked commit makes room, since a
-// resync lands near the newest.
+// Over either limit the account's oldest parked commit makes room.
 const (
-	maxParkedPerAccount = 1024
-	maxParkedPerHost    = 1 << 16
+	maxParkedPerHost  = 1 << 16
+	version1MaxParked = 1024
 )
 
-// park keeps a commit under its since, which is the head that releases it. A
-// #sync cannot wait that way: the mark brings one from the host if it is needed.
+func (m *Machine) maxParked() uint32 {
+	if m.upgraded() {
+		return model.MaxParked
+	}
+	return version1MaxParked
+}
+
+// parkedCommit is a valid commit, already stored, that does not chain yet.
+type parkedCommit struct {
+	Claim model.Claim
+	At    spot
+
+	// place ends its key. It is the commit's since, or the highest that a missing one can be.
+	place tid.TID
+}
+
+// park keeps a commit until the head that releases it. A #sync cannot wait
+// that way: the mark brings one from the host if it is needed.
 func (m *Machine) park(a open, c *model.Claim, at spot) {
 	m.change(a).ParkedRev = max(a.ParkedRev, c.Head.Rev)
 	if c.Kind != model.ClaimCommit {
 		return
 	}
-	if twin := m.firstParked(a, c.Since); twin != nil && twin.Claim.Since == c.Since {
+	place := c.Since
+	if m.fillsSince(c) {
+		place = c.Head.Rev - 1
+	}
+	if twin := m.firstParked(a, place); twin != nil && twin.place == place {
 		m.unpark(a, twin)
-	} else if a.Parked >= maxParkedPerAccount || m.host(a.Home).Parked >= maxParkedPerHost {
+	} else if a.Parked >= m.maxParked() || m.host(a.Home).Parked >= maxParkedPerHost {
 		oldest := m.firstParked(a, a.ParkedFrom)
 		if oldest == nil {
 			return
 		}
 		m.unpark(a, oldest)
-		a.ParkedFrom = oldest.Claim.Since
+		a.ParkedFrom = oldest.place
 	}
-	if a.Parked == 0 || c.Since < a.ParkedFrom {
-		a.ParkedFrom = c.Since
+	if a.Parked == 0 || place < a.ParkedFrom {
+		a.ParkedFrom = place
 	}
-	m.write.Visible.Set(parkedKey(a.did, c.Since), codec.Marshal(&parkedCommit{*c, at}))
+	m.write.Visible.Set(parkedKey(a.did, place), codec.Marshal(&parkedCommit{Claim: *c, At: at}))
 	m.countParked(a, at, +1)
 }
 
 func (m *Machine) unpark(a open, p *parkedCommit) {
-	m.write.Visible.Delete(parkedKey(a.did, p.Claim.Since))
+	m.write.Visible.Delete(parkedKey(a.did, p.place))
 	m.countParked(a, p.At, -1)
 }
 
@@ -55,25 +74,25 @@ func (m *Machine) countParked(a open, at spot, delta int) {
 	}
 }
 
-// firstParked returns the account's parked commit with the lowest since at or above from.
+// firstParked returns the account's parked commit with the lowest place at or above from.
 func (m *Machine) firstParked(a open, from tid.TID) (first *parkedCommit) {
 	if a.Parked > 0 {
-		m.check(eachRow(m.write.Reader, parkedPrefix(a.did), number(uint64(from)), func(_ []byte, p *parkedCommit) bool {
-			first = p
+		m.check(eachRow(m.write.Reader, parkedPrefix(a.did), number(uint64(from)), func(place []byte, p *parkedCommit) bool {
+			first, p.place = p, tid.TID(binary.BigEndian.Uint64(place))
 			return false
 		}))
 	}
 	return first
 }
 
-// takeParked unparks and returns the first commit whose since is at most upTo.
-func (m *Machine) takeParked(a open, upTo tid.TID) *parkedCommit {
+// takeParked unparks and returns the first commit, if it is due.
+func (m *Machine) takeParked(a open, due func(*parkedCommit) bool) *parkedCommit {
 	p := m.firstParked(a, a.ParkedFrom)
-	if p == nil || p.Claim.Since > upTo {
+	if p == nil || !due(p) {
 		return nil
 	}
 	m.unpark(a, p)
-	a.ParkedFrom = p.Claim.Since
+	a.ParkedFrom = p.place
 	return p
 }
 
@@ -81,24 +100,24 @@ func (m *Machine) takeParked(a open, upTo tid.TID) *parkedCommit {
 // never can. The account is active, and a move has already dropped what its old
 // host sent.
 func (m *Machine) releaseParked(a open) {
+	due := func(p *parkedCommit) bool { return p.place <= a.Head.Rev || m.chains(a, &p.Claim) }
 	for a.Parked > 0 {
-		upTo := a.Head.Rev
-		if !a.hasHead() {
-			upTo = math.MaxUint64
-		}
-		p := m.takeParked(a, upTo)
+		p := m.takeParked(a, due)
 		if p == nil {
 			return
 		}
-		c := &p.Claim
-		if c.Head.Rev > a.Head.Rev && a.chains(c) && c.Key == a.Identity.Key && m.extents[p.At.Location.Extent] != nil {
-			m.accept(a, c, p.At)
+		if m.releasable(a.account, p) && m.chains(a, &p.Claim) {
+			m.accept(a, &p.Claim, p.At)
 		}
 	}
 }
 
+func (m *Machine) releasable(a *account, p *parkedCommit) bool {
+	return p.Claim.Head.Rev > a.Head.Rev && p.Claim.Key == a.Identity.Key && m.extents[p.At.Location.Extent] != nil
+}
+
 func (m *Machine) dropParked(a open) {
-	for m.takeParked(a, math.MaxUint64) != nil {
+	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
 	}
 	m.change(a).ParkedRev = 0
 }

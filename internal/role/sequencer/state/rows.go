@@ -166,12 +166,6 @@ type sighting struct {
 	Time  int64
 }
 
-// parkedCommit is a valid commit, already stored, that does not chain yet.
-type parkedCommit struct {
-	Claim model.Claim
-	At    spot
-}
-
 // spot is where an event's bytes are.
 type spot struct {
 	Location model.Location
