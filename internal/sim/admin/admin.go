@@ -91,6 +91,15 @@ func (n Node) RequestCrawl(ctx context.Context, hostname string) error {
 	return err
 }
 
+// Redact takes an account down, and its events out of the log.
+func (n Node) Redact(ctx context.Context, did string) error {
+	body, err := json.Marshal(map[string]string{"did": did})
+	if err == nil {
+		_, err = n.call(ctx, crawlTimeout, http.MethodPost, "/admin/repo/redact", body)
+	}
+	return err
+}
+
 // Cluster is what a node knows of its cluster.
 type Cluster struct {
 	// Leader is a cluster address.

@@ -25,6 +25,8 @@ const (
 	RightHost  Rule = "P3 only the named host"
 	Timely     Rule = "P4 latency"
 	NoSkip     Rule = "P5 no silent skip"
+	Records    Rule = "records feed unlike the whole feed"
+	Redacted   Rule = "wrong redaction"
 	Lost       Rule = "lost event"
 	Duplicate  Rule = "duplicate event"
 	Resync     Rule = "needless resync"
@@ -86,6 +88,8 @@ type Input struct {
 	Crawled, Start int64
 	// Outages are the times when the whole relay was down.
 	Outages []consumer.Span
+	// Redactions holds, by DID, the time from the request to its answer.
+	Redactions map[string]consumer.Span
 	// Censuses are in order of time.
 	Censuses []Census
 	// Memory holds the resident bytes of the largest node, by Unix second.
@@ -99,6 +103,8 @@ type Input struct {
 func Judge(in Input, findings *Findings) Measures {
 	h := newHistory(in, findings)
 	h.judgeAccounts()
+	h.judgeOps()
+	h.judgeLines()
 	inParallel(in.Records, h.judgeConsumer)
 	if outdated := in.Ledger.Stats.Outdated; outdated > 0 {
 		findings.Add(InvalidRun, "hosts dropped events from their replay window %d times; raise network.replay_disk", outdated)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 )
 
 // retentionSlack allows for the clocks of the relay and the coordinator to differ.
@@ -16,21 +17,21 @@ func (h *history) judgeConsumer(r *consumer.Record) {
 	for _, problem := range r.Broken {
 		h.findings.Add(SameBytes, "%s: %s", r.Spec.Name, problem)
 	}
-	after := max(r.After, r.Spec.After)
+	after, filter := max(r.After, r.Spec.After), r.Spec.Filter()
 	if r.Trimmed && r.Frames > 0 {
-		after = h.judgeTrimmedStart(r, after)
+		after = h.judgeTrimmedStart(r, filter, after)
 	}
-	h.compare(r, after)
-	h.judgeEnd(r, max(after, r.Last))
+	h.compare(r, h.expected(r, filter, after))
+	h.judgeEnd(r, filter, max(after, r.Position()))
 	if r.Spec.Stall > 0 && !h.Disturbed && r.Connections > 1 && r.TooSlow == 0 && r.Ended == "" {
 		h.findings.Add(NoSkip, "%s was cut off with no error frame: %s", r.Spec.Name, r.LastFailure)
 	}
 }
 
 // judgeTrimmedStart judges a stream that began with an #info, and returns the seq after which it must be whole.
-func (h *history) judgeTrimmedStart(r *consumer.Record, after int64) int64 {
+func (h *history) judgeTrimmedStart(r *consumer.Record, filter *frame.Filter, after int64) int64 {
 	for _, d := range slices.Backward(h.events[h.indexAfter(after):h.indexAfter(r.First-1)]) {
-		if !r.Spec.Shard.Holds(d.DID) {
+		if !filter.WantsEvent(d.Event) {
 			continue
 		}
 		if r.After > 0 {
@@ -53,13 +54,31 @@ func (h *history) judgeExpiry(r *consumer.Record, d delivery, moment int64) {
 	}
 }
 
-func (h *history) compare(r *consumer.Record, after int64) {
-	var want consumer.Digests
-	for _, d := range h.events[h.indexAfter(after):h.indexAfter(max(after, r.Last))] {
-		if r.Spec.Shard.Holds(d.DID) {
-			want.Add(d.Seq, d.Hash)
+// expected returns the digests of all that a consumer is owed, as far as it got.
+func (h *history) expected(r *consumer.Record, filter *frame.Filter, after int64) (want consumer.Digests) {
+	replaced := h.judgeTakedowns(r, filter)
+	owe := func(seq int64, did, hash uint64) {
+		if replaced[seq] {
+			return
+		}
+		if redaction, redacted := h.redactions[did]; redacted && redaction.To < r.Dialled-r.Clock {
+			h.findings.Add(Redacted, "%s connected after the redaction of the account at seq %d, and did not get a takedown there", r.Spec.Name, seq)
+		}
+		want.Add(seq, hash)
+	}
+	if r.Spec.Records {
+		h.eachOwedLine(r, filter, after, owe)
+		return want
+	}
+	for _, d := range h.events[h.indexAfter(after):h.indexAfter(max(after, r.Position()))] {
+		if filter.WantsEvent(d.Event) {
+			owe(d.Seq, d.DID, d.Hash)
 		}
 	}
+	return want
+}
+
+func (h *history) compare(r *consumer.Record, want consumer.Digests) {
 	for got := r.Digests; len(want) > 0 || len(got) > 0; want, got = want[1:], got[1:] {
 		switch {
 		case len(got) == 0 || len(want) > 0 && want[0].Index < got[0].Index:
@@ -82,15 +101,15 @@ func (h *history) differ(r *consumer.Record, want, got consumer.Digest) {
 	if got.Count < want.Count {
 		rule = NoSkip
 	}
-	h.findings.Add(rule, "%s and the first live consumer differ in seqs %d to %d (%d events against %d)", r.Spec.Name, from, to, got.Count, want.Count)
+	h.findings.Add(rule, "%s and the witness of its feed differ in seqs %d to %d (%d events against %d)", r.Spec.Name, from, to, got.Count, want.Count)
 }
 
 // judgeEnd judges where and how a consumer stopped.
-func (h *history) judgeEnd(r *consumer.Record, position int64) {
+func (h *history) judgeEnd(r *consumer.Record, filter *frame.Filter, position int64) {
 	next := h.indexAfter(position)
 	rest := h.events[next:]
 	owed := slices.IndexFunc(rest, func(d delivery) bool {
-		return r.Spec.Shard.Holds(d.DID) && (r.Spec.Until == 0 || d.Seq <= r.Spec.Until)
+		return filter.WantsEvent(d.Event) && (r.Spec.Until == 0 || d.Seq <= r.Spec.Until)
 	})
 	failure := cmp.Or(r.LastFailure, "its connection is open")
 	switch {

@@ -56,7 +56,7 @@ func (m *meter) timeLag(r *consumer.Record) Straggler {
 	own, into := newHistogram(), recorder{series: m.lag}
 	defer into.release()
 	m.eachArrival(r, func(first, last int, arrived int64) {
-		if r.Spec.Shard.Of > 1 { // the earlier ones may be other shards'
+		if r.Spec.Shard.Of > 1 || r.Spec.Filtered() { // the earlier ones may not be for it
 			first = last
 		}
 		// The run's middle event stands for all of it.

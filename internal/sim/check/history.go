@@ -31,6 +31,9 @@ type history struct {
 	events   []delivery
 	dids     map[uint64]string
 	hosts    map[uint32]record.Host
+	// lines is the records feed as its witness saw it. redactions is keyed by frame.HashDID.
+	lines      []frame.Line
+	redactions map[uint64]consumer.Span
 	// lost holds the commits that are owed and were not delivered.
 	lost   []*record.Event
 	lostMu sync.Mutex
@@ -45,6 +48,13 @@ func newHistory(in Input, findings *Findings) *history {
 		if r.Spec.Witness {
 			h.addWitness(r)
 		}
+		if r.Spec.RecordsWitness {
+			h.lines = r.Lines
+		}
+	}
+	h.redactions = map[uint64]consumer.Span{}
+	for did, span := range in.Redactions {
+		h.redactions[frame.HashDID([]byte(did))] = span
 	}
 	slices.SortFunc(h.events, func(a, b delivery) int { return cmp.Compare(a.Seq, b.Seq) })
 	for i := 1; i < len(h.events); i++ {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
@@ -53,6 +54,7 @@ type timed struct {
 	did              uint64
 	second, position int32
 	small            bool
+	collections      frame.Collections
 }
 
 // meter counts a run's commits by second.
@@ -105,7 +107,7 @@ func (m *meter) count() Measures {
 		out.Commits++
 		m.tally(m.delivered, d.arrived)
 		if t, counts := m.timing(d.source); counts && !slices.ContainsFunc(m.drains, func(o Drain) bool { return o.covers(t.scheduled) }) {
-			t.seq, t.did, t.position = d.Seq, d.DID, int32(i)
+			t.seq, t.did, t.collections, t.position = d.Seq, d.DID, d.Collections, int32(i)
 			m.commits = append(m.commits, t)
 		}
 	}
@@ -134,6 +136,7 @@ func (m *meter) second(moment int64) int32 {
 
 // timeReceipts adds the latency of every timed commit at one consumer.
 func (m *meter) timeReceipts(r *consumer.Record) {
+	filter := r.Spec.Filter()
 	for _, part := range []struct {
 		series    series
 		onlySmall bool
@@ -141,7 +144,7 @@ func (m *meter) timeReceipts(r *consumer.Record) {
 		into, rest := recorder{series: part.series}, m.commits
 		addUpTo := func(seq, arrived int64) {
 			for ; len(rest) > 0 && rest[0].seq <= seq; rest = rest[1:] {
-				if t := rest[0]; (t.small || !part.onlySmall) && r.Spec.Shard.Holds(t.did) {
+				if t := rest[0]; (t.small || !part.onlySmall) && filter.Wants(t.did, record.Commit, t.collections) {
 					into.add(t.second, arrived-t.scheduled)
 				}
 			}

@@ -26,18 +26,20 @@ type event struct {
 	kind, did, padding         string
 	rev, since, root, prevData uint64
 	active                     bool
+	ops                        []any
 }
 
 // world is a correct run for tests to break: one account on one host commits once a second.
 type world struct {
-	t        *testing.T
-	scenario *scenario.Scenario
-	ledger   record.Ledger
-	feed     []event
-	delay    func(i int) time.Duration
-	outages  []consumer.Span
-	censuses []check.Census
-	memory   map[int64]int64
+	t          *testing.T
+	scenario   *scenario.Scenario
+	ledger     record.Ledger
+	feed       []event
+	delay      func(i int) time.Duration
+	outages    []consumer.Span
+	censuses   []check.Census
+	memory     map[int64]int64
+	redactions map[string]consumer.Span
 
 	hostClock, consumerClock int64
 }
@@ -101,7 +103,7 @@ func (w *world) info(name string) []byte {
 
 func (w *world) frames() (frames [][]byte) {
 	for i, e := range w.feed {
-		body := map[string]any{"seq": i + 1, "did": e.did, "time": "2027-01-01T00:00:00Z", "active": e.active}
+		body := map[string]any{"seq": i + 1, "did": e.did, "time": "2027-01-01T00:00:00Z", "active": e.active, "ops": e.ops}
 		if e.rev != 0 {
 			body["rev"], body["blocks"] = syntax.NewTIDFromInteger(e.rev).String(), w.blocks(e)
 		}
@@ -130,7 +132,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Censuses: w.censuses, Memory: w.memory, Scenario: w.scenario,
+		Start: start, Outages: w.outages, Censuses: w.censuses, Memory: w.memory, Redactions: w.redactions, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

@@ -1,23 +1,19 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
-	"driftwood.example/driftwood/internal/sim/certs"
-	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
 const (
@@ -33,9 +29,9 @@ var errDone = errors.New("the consumer has finished")
 type Consumer struct {
 	spec Spec
 	urls []string
-	// edge and lostAt belong to the goroutine in Run.
-	edge   int
-	lostAt int64
+	// These belong to the goroutine in Run. startTime is the time cursor that findCursor chose.
+	edge              int
+	lostAt, startTime int64
 
 	mu     sync.Mutex
 	record *Record
@@ -82,7 +78,7 @@ func (c *Consumer) Run(ctx context.Context, start time.Time) {
 		return
 	}
 	c.update(func(r *Record) { r.Dialled = time.Now().UnixMicro() })
-	c.follow(ctx, c.consume)
+	c.follow(ctx, c.spec, c.consume)
 }
 
 // findCursor listens to the live feed for one event, at the moment that the consumer is later to start from.
@@ -94,14 +90,17 @@ func (c *Consumer) findCursor(ctx context.Context, start time.Time) {
 	if pace.Until(ctx, start.Add(c.spec.Join-c.spec.Behind)) != nil {
 		return
 	}
-	c.follow(ctx, func(s *socket) error {
+	c.follow(ctx, Spec{ConsumerGroup: scenario.ConsumerGroup{Records: c.spec.Records}}, func(s *socket) error {
 		data, err := newStream(s).next()
 		if err != nil {
 			return err
 		}
-		h, err := frame.ReadHeader(data)
+		h, err := c.spec.readHeader(data)
 		if err != nil || h.Kind == 0 {
 			return errors.Join(err, errors.New("the live feed did not begin with an event"))
+		}
+		if c.spec.Records {
+			h.Seq, c.startTime = h.Seq-1, h.Time
 		}
 		c.update(func(r *Record) { r.After = h.Seq })
 		return errDone
@@ -109,14 +108,14 @@ func (c *Consumer) findCursor(ctx context.Context, start time.Time) {
 }
 
 // follow connects to one edge after another. It pauses, and grows more patient, only after a whole round without an event.
-func (c *Consumer) follow(ctx context.Context, use func(*socket) error) {
+func (c *Consumer) follow(ctx context.Context, spec Spec, use func(*socket) error) {
 	for failures := 0; ctx.Err() == nil; c.edge++ {
 		patience := longPatience
 		if len(c.urls) > 1 {
 			patience = quickPatience * time.Duration(min(1+failures/len(c.urls), 2))
 		}
 		before := c.Status().Frames
-		err := c.connect(ctx, patience, use)
+		err := c.connect(ctx, spec, patience, use)
 		if errors.Is(err, errDone) || ctx.Err() != nil {
 			return
 		}
@@ -129,37 +128,35 @@ func (c *Consumer) follow(ctx context.Context, use func(*socket) error) {
 	}
 }
 
-func (c *Consumer) connect(ctx context.Context, patience time.Duration, use func(*socket) error) error {
+func (c *Consumer) connect(ctx context.Context, spec Spec, patience time.Duration, use func(*socket) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, early, _, err := ws.Dialer{Timeout: patience, TLSConfig: certs.Client()}.Dial(ctx, c.address())
+	s, err := dial(ctx, c.url(), spec, c.cursor(), patience)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
 	c.update(func(r *Record) { c.hangUp, r.Edge = cancel, c.url() })
-	return use(&socket{ctx: ctx, conn: conn, early: early, patience: patience})
+	return use(s)
 }
 
 func (c *Consumer) url() string { return c.urls[c.edge%len(c.urls)] }
 
-func (c *Consumer) address() string {
-	query := url.Values{}
-	c.update(func(r *Record) {
-		cursor := r.After
-		if r.Frames > 0 {
-			cursor = r.Last
-		} else if r.Connections > 0 && c.spec.Live() {
-			cursor = 0 // a run begins with an empty log, and no cursor would skip what came meanwhile
-		}
-		if cursor >= 0 {
-			query.Set("cursor", strconv.FormatInt(cursor, 10))
-		}
-	})
-	if shard := c.spec.Shard; shard.Of > 1 {
-		query.Set("shard", fmt.Sprintf("%d/%d", shard.Index, shard.Of))
+// cursor returns where to go on from, or -1 for the head. The records feed starts at its cursor, and the whole feed after it.
+func (c *Consumer) cursor() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch r := c.record; {
+	case r.LastTime > 0:
+		return r.LastTime + 1
+	case r.Position() > 0:
+		return r.Position()
+	case c.spec.Live() && (r.Connections > 0 || saysHello(c.spec)):
+		return 0 // a run begins with an empty log, and no cursor would skip what came meanwhile
+	case c.spec.Records && r.After > 0:
+		return cmp.Or(c.startTime, r.After+1)
+	default:
+		return r.After
 	}
-	return "ws" + strings.TrimPrefix(c.url(), "http") + "/xrpc/com.atproto.sync.subscribeRepos?" + query.Encode()
 }
 
 func (c *Consumer) consume(s *socket) error {
@@ -177,19 +174,23 @@ func (c *Consumer) consume(s *socket) error {
 	}
 	for messages := newStream(s); ; {
 		data, err := messages.next()
+		if errors.Is(err, errGarbled) {
+			c.update(func(r *Record) { _ = r.broken("after seq %d: %w", r.Last, err) })
+		}
 		if err != nil {
 			return err
 		}
-		if err := c.receive(data, s.readAt); err != nil {
+		if err := c.receive(data, messages.wire, s.readAt); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Consumer) receive(data []byte, now int64) error {
+func (c *Consumer) receive(data []byte, wire int, now int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := c.record
+	r.Wire += int64(wire)
 	h, err := r.Add(data, now)
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -47,14 +48,21 @@ func (d *Digests) Add(seq int64, hash uint64) {
 // Mark says that the events after the previous mark, up to Seq, had arrived by Time, in Unix microseconds.
 type Mark struct{ Seq, Time int64 }
 
+// Takedown is an account event with the status takendown. DID is a frame.HashDID, and Arrived is on the consumer's clock.
+type Takedown struct {
+	Seq, Arrived int64
+	DID, Hash    uint64
+}
+
 // Span is a stretch of time in Unix microseconds.
 type Span struct{ From, To int64 }
 
 // Status is the small part of a record, for watching a run.
 type Status struct {
-	First, Last            int64
-	Frames, Commits, Bytes int64
-	Connections            int
+	First, Last int64
+	// Frames and Commits count messages. Bytes is their length, and Wire that before decompression.
+	Frames, Commits, Bytes, Wire int64
+	Connections                  int
 	// Ended names the error frame that ended the consumer for good.
 	Ended string
 	// LastFailure is why the last connection ended.
@@ -67,6 +75,10 @@ type Record struct {
 	Status
 	// After is the cursor that the consumer started from, and -1 if it had none.
 	After int64
+	// Passed is the seq of the last notice of progress, and LastTime the time_us of the last message.
+	Passed, LastTime int64
+	// Takedowns are left out of Digests, since a redaction puts one in the place of any event.
+	Takedowns []Takedown
 	// Trimmed says that the relay announced, before the first event, that older ones are gone.
 	Trimmed bool
 	// Dialled, FirstAt and EndedAt are in Unix microseconds.
@@ -89,6 +101,8 @@ type Record struct {
 	Events  []frame.Event
 	DIDs    map[uint64]string
 	Samples [][]byte
+	// Only the records witness has Lines.
+	Lines []frame.Line
 
 	closedMark   Mark
 	markOpened   int64
@@ -104,17 +118,25 @@ func NewRecord(spec Spec) *Record {
 	return r
 }
 
+// Position is the seq up to which the relay has sent, or claims to have filtered, everything.
+func (r *Record) Position() int64 { return max(r.Last, r.Passed) }
+
 // Add records a frame that arrived at now, in Unix microseconds.
 func (r *Record) Add(data []byte, now int64) (frame.Header, error) {
-	h, err := frame.ReadHeader(data)
+	h, err := r.Spec.readHeader(data)
 	switch {
 	case err != nil:
 		return h, r.broken("after seq %d: %w", r.Last, err)
 	case h.Info == OutdatedCursor && r.Frames == 0:
 		r.Trimmed = true
-	case h.Kind == 0 || h.Seq <= r.Spec.After || r.Spec.Until > 0 && h.Seq > r.Spec.Until:
-	case h.Seq <= max(r.Last, r.After):
-		_ = r.broken("seq %d came after %d", h.Seq, max(r.Last, r.After))
+	case h.Seq == 0 || h.Seq <= r.Spec.After || r.Spec.Until > 0 && h.Seq > r.Spec.Until:
+	case r.Spec.Records && h.Time <= r.LastTime:
+		_ = r.broken("time_us %d came after %d, at seq %d", h.Time, r.LastTime, h.Seq)
+	case h.Kind == 0:
+		r.Passed, r.LastTime = h.Seq, h.Time
+	// Each op of a commit is a message of its own in the records feed.
+	case h.Seq <= max(r.Passed, r.After) || h.Seq < r.Last || h.Seq == r.Last && !r.Spec.Records:
+		_ = r.broken("seq %d came after %d", h.Seq, max(r.Position(), r.After))
 	default:
 		r.addEvent(h, data, now)
 	}
@@ -125,18 +147,47 @@ func (r *Record) addEvent(h frame.Header, data []byte, now int64) {
 	if r.Frames == 0 {
 		r.First, r.FirstAt = h.Seq, now
 	}
-	r.Last = h.Seq
+	r.Last, r.LastTime = h.Seq, h.Time
 	r.Frames++
 	r.Bytes += int64(len(data))
 	if h.Kind == record.Commit {
 		r.Commits++
 	}
 	hash := frame.Hash(data)
-	r.Digests.Add(h.Seq, hash)
+	if did, takenDown := r.takedown(h); takenDown {
+		r.Takedowns = append(r.Takedowns, Takedown{Seq: h.Seq, Arrived: now, DID: did, Hash: hash})
+	} else {
+		r.Digests.Add(h.Seq, hash)
+	}
 	r.mark(Mark{h.Seq, now})
 	if r.Spec.Witness {
 		r.witness(h, data, hash)
 	}
+	if r.Spec.RecordsWitness {
+		r.witnessLine(h, hash)
+	}
+}
+
+// takedown passes over a message that it cannot read, which then fails to match the witness's.
+func (r *Record) takedown(h frame.Header) (did uint64, takenDown bool) {
+	if h.Kind != record.Account || !bytes.Contains(h.Body, []byte(frame.TakenDown)) {
+		return 0, false
+	}
+	if r.Spec.Records {
+		line, err := frame.ReadLine(h)
+		return line.DID, err == nil && line.TakenDown && !line.Active
+	}
+	event, _, err := frame.ReadEvent(h)
+	return event.DID, err == nil && event.TakenDown && !event.Active
+}
+
+func (r *Record) witnessLine(h frame.Header, hash uint64) {
+	line, err := frame.ReadLine(h)
+	if err != nil {
+		_ = r.broken("seq %d: %w", h.Seq, err)
+	}
+	line.Hash = hash
+	r.Lines = append(r.Lines, line)
 }
 
 func (r *Record) mark(m Mark) {

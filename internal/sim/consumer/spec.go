@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/network/layout"
+	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
@@ -19,19 +21,30 @@ type Spec struct {
 	Edge int
 	// Witness consumers keep every event's fields. Together they hold the history that all others are compared with.
 	Witness bool
+	// RecordsWitness is the one consumer that parses and keeps every message of the records feed.
+	RecordsWitness bool
+	// Number is its place in its group. With the scenario's Seed and Accounts, that decides which DIDs it asks for.
+	Number, Accounts int
+	Seed             uint64
 	// Events up to After are ignored, and the consumer ends at Until unless that is zero.
 	After, Until int64
 }
 
-// Plan returns a spec for every consumer. The witnesses come first in the first live group, one for each shard.
-func Plan(groups []scenario.ConsumerGroup) []Spec {
+// Plan returns a spec for every consumer. The witnesses come first in the first group that can be, one for each shard.
+func Plan(s *scenario.Scenario) []Spec {
 	var specs []Spec
-	witnesses := slices.IndexFunc(groups, scenario.ConsumerGroup.Live)
+	groups := s.Consumers
+	witnesses := slices.IndexFunc(groups, scenario.ConsumerGroup.CanWitness)
+	recordsWitness := slices.IndexFunc(groups, scenario.ConsumerGroup.CanWitnessRecords)
 	for g, group := range groups {
 		count, shards := max(1, group.Count), max(1, group.Shards)
 		for i := range count {
 			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards}
+			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed
 			spec.Name = fmt.Sprintf("%s-%d", cmp.Or(group.Name, fmt.Sprint("group", g)), i)
+			if slices.ContainsFunc(groups[:g], func(earlier scenario.ConsumerGroup) bool { return group.Name != "" && earlier.Name == group.Name }) {
+				spec.Name += fmt.Sprint("-of-group", g)
+			}
 			spec.Shard = frame.Shard{Index: i % shards, Of: shards}
 			if group.Spread {
 				spec.Behind = group.Behind * time.Duration(i+1) / time.Duration(count)
@@ -44,3 +57,24 @@ func Plan(groups []scenario.ConsumerGroup) []Spec {
 
 // MustFinish reports whether the consumer reads fast enough to be expected at the head when the run ends.
 func (s Spec) MustFinish() bool { return !s.NeverReads && s.ReadRate == 0 }
+
+// WantedDIDs returns the DIDs that it asks for. The accounts are dealt out to a group from the busiest down.
+func (s Spec) WantedDIDs() []string {
+	dids := make([]string, s.DIDs)
+	for i := range dids {
+		dids[i] = record.PLCDID(s.Seed, layout.Shuffle(s.Seed, uint64(s.Number+i*max(1, s.Count)), s.Accounts))
+	}
+	return dids
+}
+
+// Filter returns what it is owed.
+func (s Spec) Filter() *frame.Filter {
+	filter := &frame.Filter{Shard: s.Shard, Records: s.Records, Collections: frame.MatchCollections(s.Collections)}
+	if s.DIDs > 0 {
+		filter.DIDs = map[uint64]bool{}
+	}
+	for _, did := range s.WantedDIDs() {
+		filter.DIDs[frame.HashDID([]byte(did))] = true
+	}
+	return filter
+}

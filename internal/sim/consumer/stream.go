@@ -12,6 +12,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/sim/scenario"
 )
 
 const (
@@ -27,6 +29,7 @@ type socket struct {
 	early *bufio.Reader
 	// patience is the silence after which the peer counts as gone.
 	patience time.Duration
+	compress string
 	limiter  *rate.Limiter
 	// readAt is the time of the last read, in Unix microseconds.
 	readAt int64
@@ -74,9 +77,13 @@ func (s *socket) send(f ws.Frame) error {
 
 // stream yields a WebSocket's messages straight from its read buffer.
 type stream struct {
-	socket *socket
-	buffer *bufio.Reader
-	joined []byte
+	socket   *socket
+	buffer   *bufio.Reader
+	joined   []byte
+	inflater inflater
+	// first is the header of the last message's first frame, and wire its length before decompression.
+	first ws.Header
+	wire  int
 }
 
 func newStream(s *socket) *stream {
@@ -85,6 +92,26 @@ func newStream(s *socket) *stream {
 
 // next returns a message that is valid until the next call.
 func (s *stream) next() ([]byte, error) {
+	message, err := s.join()
+	s.wire = len(message)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.first.Rsv1() && s.socket.compress == scenario.Deflate:
+		message, err = s.inflater.expand(message)
+	case s.socket.compress == scenario.Zstd:
+		message, err = expandZstd(message)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errGarbled, err)
+	}
+	return message, nil
+}
+
+var errGarbled = errors.New("a message cannot be decompressed")
+
+// join returns the next message as it was sent.
+func (s *stream) join() ([]byte, error) {
 	s.joined = s.joined[:0]
 	for {
 		header, err := ws.ReadHeader(s.buffer)
@@ -97,6 +124,9 @@ func (s *stream) next() ([]byte, error) {
 		payload, err := s.payload(int(header.Length))
 		if err != nil {
 			return nil, err
+		}
+		if header.OpCode == ws.OpText || header.OpCode == ws.OpBinary {
+			s.first = header
 		}
 		switch {
 		case header.OpCode == ws.OpClose:

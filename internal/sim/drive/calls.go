@@ -100,7 +100,7 @@ func tell[W fmt.Stringer](ctx context.Context, r *run, workers []W, do func(W) e
 func (r *run) lose(address string, cause error) error {
 	err := fmt.Errorf("lost the worker at %s: %w", address, cause)
 	hasWitness := slices.ContainsFunc(r.consumers, func(pool *worker.ConsumersClient) bool {
-		return pool.Address == address && slices.ContainsFunc(pool.Specs, func(spec consumer.Spec) bool { return spec.Witness })
+		return pool.Address == address && slices.ContainsFunc(pool.Specs, func(spec consumer.Spec) bool { return spec.Witness || spec.RecordsWitness })
 	})
 	if r.start.IsZero() || address == r.Parts[0] || hasWitness {
 		return err

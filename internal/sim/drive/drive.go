@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/report"
 	"driftwood.example/driftwood/internal/sim/scenario"
@@ -55,6 +56,7 @@ type run struct {
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census
+	redactions     map[string]consumer.Span
 	hostReports    map[string]check.HostReport
 	// These readings are taken at the edges of the backlog's drain and of the load.
 	beforeCrawl, beforeLoad, afterLoad reading
@@ -74,7 +76,7 @@ func Run(ctx context.Context, opts Options) (*report.Report, error) {
 		return nil, errors.New("the scenario has faults, which need a relay that driftsim launches; pass --relay-bin, or --no-faults")
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	r := &run{Options: opts, abort: abort, hostReports: map[string]check.HostReport{}, lost: map[string]bool{}}
+	r := &run{Options: opts, abort: abort, hostReports: map[string]check.HostReport{}, lost: map[string]bool{}, redactions: map[string]consumer.Span{}}
 	defer func() {
 		abort(nil)
 		for _, cleanUp := range slices.Backward(r.cleanUps) {

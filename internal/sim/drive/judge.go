@@ -22,7 +22,7 @@ import (
 func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	in := check.Input{
 		Scenario: r.asRun(), Crawled: r.crawled.UnixMicro(), Start: r.start.UnixMicro(),
-		Disturbed: r.cluster == nil || len(r.strikes) > 0,
+		Disturbed: r.cluster == nil || len(r.strikes) > 0, Redactions: r.redactions,
 	}
 	if err := r.settle(ctx, &in); err != nil {
 		return nil, err
@@ -100,6 +100,7 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 		sum := &result.Consumers
 		sum.Count++
 		sum.Bytes += c.Bytes
+		sum.Wire += c.Wire
 		sum.Reconnects += max(0, c.Connections-1)
 		sum.TooSlow += c.TooSlow
 		if c.Ended != "" {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
@@ -128,7 +130,7 @@ func (r *run) awaitBacklog(ctx context.Context) error {
 	return r.await(ctx, patience, func(l look) int64 { return l.bytes }, look.level)
 }
 
-// level reports whether every live consumer has got as far as the witness of its shard, if there is one.
+// level reports whether every live consumer with no filter has got as far as the witness of its shard, if there is one.
 func (l look) level() bool {
 	heads := map[frame.Shard]int64{}
 	for i, spec := range l.specs {
@@ -137,7 +139,7 @@ func (l look) level() bool {
 		}
 	}
 	for i, spec := range l.specs {
-		if spec.Live() && l.statuses[i].Last < heads[spec.Shard] {
+		if spec.Live() && !spec.Filtered() && l.statuses[i].Last < heads[spec.Shard] {
 			return false
 		}
 	}
@@ -157,8 +159,9 @@ func (r *run) load(ctx context.Context) error {
 	go r.passOnCrawls(ctx)
 	striking, stopStriking := context.WithCancel(ctx)
 	defer stopStriking()
-	faults := make(chan error, 1)
-	go func() { faults <- r.runFaults(striking) }()
+	var faults errgroup.Group
+	faults.Go(func() error { return r.runFaults(striking) })
+	faults.Go(func() error { return r.redact(striking) })
 	err := r.watch(ctx)
 	if err == nil {
 		r.afterLoad, err = r.takeReading(ctx)
@@ -166,7 +169,7 @@ func (r *run) load(ctx context.Context) error {
 	if err != nil || r.endedEarly() {
 		stopStriking()
 	}
-	return errors.Join(err, <-faults)
+	return errors.Join(err, faults.Wait())
 }
 
 func (r *run) runFaults(ctx context.Context) error {

@@ -68,15 +68,13 @@ func (r *run) settle(ctx context.Context, in *check.Input) error {
 	}
 }
 
-// awaitConsumers waits until every consumer that can has reached the last event of its shard.
+// awaitConsumers waits until every consumer that can has reached the last event that it wants.
 func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) error {
-	lasts := map[frame.Shard]int64{}
+	lasts := map[string]int64{}
 	var patience time.Duration
 	for _, pool := range r.consumers {
 		for _, spec := range pool.Specs {
-			if _, known := lasts[spec.Shard]; !known {
-				lasts[spec.Shard] = lastSeq(witnesses, spec.Shard)
-			}
+			lasts[spec.Name] = lastSeq(witnesses, spec.Filter())
 			patience = max(patience, time.Until(r.start.Add(spec.Join+spec.Stall)))
 		}
 	}
@@ -90,7 +88,7 @@ func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) 
 	}
 	return r.await(ctx, patience+r.Scenario.Expect.Settle, progress, func(l look) bool {
 		for i, status := range l.statuses {
-			if l.specs[i].MustFinish() && status.Ended == "" && status.Last < lasts[l.specs[i].Shard] {
+			if l.specs[i].MustFinish() && status.Ended == "" && status.Last < lasts[l.specs[i].Name] {
 				return false
 			}
 		}
@@ -98,10 +96,10 @@ func (r *run) awaitConsumers(ctx context.Context, witnesses []*consumer.Record) 
 	})
 }
 
-func lastSeq(witnesses []*consumer.Record, shard frame.Shard) (last int64) {
+func lastSeq(witnesses []*consumer.Record, filter *frame.Filter) (last int64) {
 	for _, witness := range witnesses {
 		for _, event := range slices.Backward(witness.Events) {
-			if shard.Holds(event.DID) {
+			if filter.WantsEvent(&event) {
 				last = max(last, event.Seq)
 				break
 			}

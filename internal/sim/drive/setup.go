@@ -192,7 +192,7 @@ func (r *run) startConsumers(ctx context.Context) error {
 			}
 		}()
 	}
-	for i, spec := range consumer.Plan(r.Scenario.Consumers) {
+	for i, spec := range consumer.Plan(r.Scenario) {
 		pool := r.consumers[i%len(r.consumers)]
 		pool.Specs = append(pool.Specs, spec)
 	}

@@ -15,14 +15,19 @@ import (
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
+// Progress is the Info of a notice that a filter has passed over events.
+const Progress = "Progress"
+
 // Header says what a frame is.
 type Header struct {
-	// Kind and Seq are zero for anything but the four kinds of event.
+	// Kind is zero for anything but the four kinds of event. Seq is theirs, or that of a notice of Progress.
 	Kind record.Kind
 	Seq  int64
+	// Time is the time_us of a message of the records feed.
+	Time int64
 	// Error is the name in an error frame, and Info the name in an #info.
 	Error, Info string
-	// Body is the frame's second CBOR map.
+	// Body is the frame's second CBOR map, or a whole message of the records feed.
 	Body []byte
 }
 
@@ -38,7 +43,10 @@ func ReadHeader(frame []byte) (Header, error) {
 			s.skip()
 		}
 	}
-	h.Kind, h.Body = kindOf(name), s.rest
+	if bare, marked := bytes.CutPrefix(name, []byte("#")); marked {
+		h.Kind = kindNamed(bare)
+	}
+	h.Body = s.rest
 	switch {
 	case h.Kind != 0 && s.seek("seq"):
 		h.Seq = int64(s.expect(majorUint))
@@ -46,6 +54,9 @@ func ReadHeader(frame []byte) (Header, error) {
 		h.Error = string(s.text())
 	case string(name) == "#info" && s.seek("name"):
 		h.Info = string(s.text())
+		if again := (scanner{rest: h.Body}); h.Info == Progress && again.seek("seq") {
+			h.Seq = int64(again.expect(majorUint))
+		}
 	}
 	if s.bad {
 		return h, errMalformed
@@ -56,15 +67,15 @@ func ReadHeader(frame []byte) (Header, error) {
 	return h, nil
 }
 
-func kindOf(name []byte) record.Kind {
+func kindNamed(name []byte) record.Kind {
 	switch string(name) {
-	case "#commit":
+	case "commit":
 		return record.Commit
-	case "#sync":
+	case "sync":
 		return record.Sync
-	case "#identity":
+	case "identity":
 		return record.Identity
-	case "#account":
+	case "account":
 		return record.Account
 	}
 	return 0
@@ -91,8 +102,11 @@ type Event struct {
 	// Time is the time field of an #identity or #account, in Unix microseconds.
 	Time   int64
 	Blocks uint32
-	Kind   record.Kind
-	Active bool
+	// Ops is as in the ledger, and Collections holds those that the ops touch.
+	Ops               uint32
+	Collections       Collections
+	Kind              record.Kind
+	Active, TakenDown bool
 }
 
 // Hash stands for a frame's bytes.
@@ -134,6 +148,10 @@ func ReadEvent(h Header) (Event, []byte, error) {
 			blocks = s.bytes()
 		case "time":
 			stamp = s.text()
+		case "ops":
+			e.readOps(&s)
+		case "status":
+			e.TakenDown = string(s.text()) == TakenDown
 		case "active":
 			e.Active = s.expect(majorSimple) == simpleTrue
 		default:
@@ -151,6 +169,30 @@ func ReadEvent(h Header) (Event, []byte, error) {
 	moment, err := time.Parse(time.RFC3339Nano, string(stamp))
 	e.Time = moment.UnixMicro()
 	return e, did, err
+}
+
+func (e *Event) readOps(s *scanner) {
+	for n := s.expect(majorArray); n > 0 && !s.bad; n-- {
+		var action, path, cid []byte
+		for key := range s.keys {
+			if s.null() {
+				continue
+			}
+			switch string(key) {
+			case "action":
+				action = s.text()
+			case "path":
+				path = s.text()
+			case "cid":
+				cid = s.link()
+			default:
+				s.skip()
+			}
+		}
+		collection, _, _ := bytes.Cut(path, []byte("/"))
+		e.Ops = record.AddOp(e.Ops, record.HashOp(string(action), path, record.ShortCID(cid)))
+		e.Collections |= collectionOf(string(collection))
+	}
 }
 
 func (s *scanner) rev() uint64 {

@@ -64,6 +64,9 @@ func (n *Network) play(ctx context.Context, turns iter.Seq[layout.Turn], start t
 }
 
 func (n *Network) write(turn layout.Turn, start time.Time) {
+	if from, redacted := n.silentFrom[turn.Account]; redacted && turn.Due > from {
+		return
+	}
 	host, backlog := n.store.Plan.Home(turn.Account), start.IsZero()
 	healthy, directoryUp := n.store.Plan.HostFault(host) == "", backlog || !n.directoryTroubled(turn.Due)
 	label := accounts.Label{At: start.Add(turn.Due), Verdict: record.Must}

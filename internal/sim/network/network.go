@@ -58,6 +58,7 @@ type Network struct {
 	activity          *layout.Activity
 	shape             repo.Shape
 	directoryTroubled func(time.Duration) bool
+	silentFrom        map[uint32]time.Duration
 	lag               lagHistogram
 
 	listeners []listener
@@ -123,6 +124,7 @@ func (n *Network) build(ctx context.Context) error {
 		Publish: n.publish, RequestCrawl: n.opts.RequestCrawl,
 	}
 	n.stage.Prepare()
+	n.silentFrom = n.planRedactions()
 	return errors.Join(n.play(ctx, n.activity.Backlog(), time.Time{}), n.frames.Err())
 }
 

@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"maps"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Kind is the type of an event.
@@ -38,7 +40,7 @@ const (
 	WrongHost
 )
 
-// Event is one event, recorded once however often a host repeats it. It holds no pointer and takes 40 bytes.
+// Event is one event, recorded once however often a host repeats it. It holds no pointer and takes 48 bytes.
 type Event struct {
 	// Scheduled is when the event was due, in Unix microseconds. It is also the frame's time field and, except
 	// with a wrong clock, Rev>>10 (a few microseconds later if one account writes twice in one microsecond).
@@ -46,7 +48,9 @@ type Event struct {
 	// Rev is the TID as an integer, and CID the commit's ShortCID. Both are zero for #identity and #account.
 	Rev, CID uint64
 	// Blocks is the Checksum of the frame's blocks field.
-	Blocks  uint32
+	Blocks uint32
+	// Ops is the AddOp of a commit's ops.
+	Ops     uint32
 	Account uint32
 	// Host is the Index of the host that sent it.
 	Host    uint32
@@ -195,3 +199,13 @@ func ShortCID(cid []byte) uint64 {
 
 // Checksum stands for a frame's blocks field in the ledger.
 func Checksum(blocks []byte) uint32 { return crc32.ChecksumIEEE(blocks) }
+
+const mixer = 0x9e3779b97f4a7c15
+
+// HashOp stands for one op. A deletion has a ShortCID of zero.
+func HashOp(action string, path []byte, shortCID uint64) uint64 {
+	return xxhash.Sum64String(action) + (xxhash.Sum64(path)+shortCID*mixer)*mixer
+}
+
+// AddOp extends the digest of a commit's ops, which starts at zero and depends on their order.
+func AddOp(digest uint32, op uint64) uint32 { return uint32((uint64(digest)*mixer + op) * mixer >> 32) }

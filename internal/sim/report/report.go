@@ -42,6 +42,7 @@ type Network struct {
 type Consumers struct {
 	Count      int   `json:"count"`
 	Bytes      int64 `json:"bytes"`
+	Wire       int64 `json:"bytes_before_decompression"`
 	Reconnects int   `json:"reconnects"`
 	TooSlow    int   `json:"too_slow_errors"`
 	Refused    int   `json:"refused_cursors"`

@@ -12,9 +12,11 @@ var Roles = []string{"ingest", "store", "sequencer", "edge"}
 
 // Run holds the sections about the relay and its consumers.
 type Run struct {
-	Relay        Relay           `yaml:"relay"`
-	Consumers    []ConsumerGroup `yaml:"consumers"`
-	Faults       []Fault         `yaml:"faults"`
+	Relay     Relay           `yaml:"relay"`
+	Consumers []ConsumerGroup `yaml:"consumers"`
+	Faults    []Fault         `yaml:"faults"`
+	// Redactions holds the moments at which one busy account each is redacted.
+	Redactions   []time.Duration `yaml:"redactions"`
 	RandomFaults RandomFaults    `yaml:"random_faults"`
 	Expect       Expect          `yaml:"expect"`
 }
@@ -63,6 +65,12 @@ func (r Relay) Cores() (cores int) {
 type ConsumerGroup struct {
 	Name  string `yaml:"name"`
 	Count int    `yaml:"count"`
+	// Records makes them read /subscribe, and not the whole feed. Compress is Deflate, Zstd or empty.
+	Records  bool   `yaml:"records"`
+	Compress string `yaml:"compress"`
+	// Collections filters the records feed. DIDs gives each consumer that many accounts of its own to ask for.
+	Collections []string `yaml:"collections"`
+	DIDs        int      `yaml:"dids"`
 	// Shards makes consumer i read shard i modulo Shards.
 	Shards int `yaml:"shards"`
 	// Join is when the consumers connect, from the start of the load.
@@ -136,9 +144,7 @@ func (s *Scenario) validateRun() error {
 	for i, group := range s.Consumers {
 		errs = append(errs, group.validate(fmt.Sprintf("consumers[%d].", i)))
 	}
-	if !slices.ContainsFunc(s.Consumers, ConsumerGroup.Live) {
-		errs = append(errs, errors.New("consumers needs one live group, whose feed the checker reads"))
-	}
+	errs = append(errs, s.validateFeeds())
 	if err := s.Relay.validate(); err != nil {
 		return errors.Join(append(errs, err)...)
 	}

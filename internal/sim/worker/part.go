@@ -28,7 +28,7 @@ type PartStatus struct {
 
 // Fingerprint stands for everything that a part and its coordinator must agree on.
 func Fingerprint(s *scenario.Scenario, part, parts int) string {
-	text, _ := json.Marshal([]any{s.Seed, s.Network, s.Load, s.Misbehaviour, part, max(1, parts)}) // plain data always encodes
+	text, _ := json.Marshal([]any{s.Seed, s.Network, s.Load, s.Misbehaviour, s.Redactions, part, max(1, parts)}) // plain data always encodes
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 

@@ -17,12 +17,13 @@ type Range struct {
 	Name                 string
 	Edge                 int
 	Cursor, After, Until int64
+	Records              bool
 	// Patience is how long the reader may make no progress.
 	Patience time.Duration
 }
 
 func (r Range) spec() consumer.Spec {
-	return consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Name: r.Name, Cursor: &r.Cursor}, Edge: r.Edge, After: r.After, Until: r.Until}
+	return consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Name: r.Name, Cursor: &r.Cursor, Records: r.Records}, Edge: r.Edge, After: r.After, Until: r.Until}
 }
 
 // Read reads from the edges at urls until the range ends, an error frame comes, or its patience runs out.

@@ -76,7 +76,7 @@ func (s *Session) Commit(w Write) {
 	}
 	f := frame.Commit(b.frame, commit, b.blocks, w.At, w.Omit)
 	b.frame = f.Bytes
-	s.record(w.Label, record.Event{Kind: record.Commit, Rev: uint64(rev), CID: s.cid, Blocks: record.Checksum(b.blocks)})
+	s.record(w.Label, record.Event{Kind: record.Commit, Rev: uint64(rev), CID: s.cid, Blocks: record.Checksum(b.blocks), Ops: digestOps(commit.Ops)})
 	if w.Verdict == record.Unsent {
 		return
 	}
@@ -86,6 +86,14 @@ func (s *Session) Commit(w Write) {
 	} else {
 		s.Send(f)
 	}
+}
+
+func digestOps(ops []repo.Op) (digest uint32) {
+	var path [64]byte
+	for i := range ops {
+		digest = record.AddOp(digest, record.HashOp(ops[i].Action(), ops[i].Key.Append(path[:0]), record.ShortCID(ops[i].CID[:])))
+	}
+	return digest
 }
 
 // Sync announces the repository's head.

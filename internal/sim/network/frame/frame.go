@@ -74,11 +74,9 @@ func Commit(buffer []byte, c *repo.Commit, blocks []byte, at time.Time, omit Omi
 }
 
 func appendOp(b []byte, op *repo.Op) []byte {
-	action, fields := "update", 4
-	if op.Prev == (dagcbor.CID{}) {
-		action, fields = "create", 3
-	} else if op.CID == (dagcbor.CID{}) {
-		action = "delete"
+	action, fields := op.Action(), 4
+	if action == "create" {
+		fields = 3
 	}
 	b = dagcbor.Link(dagcbor.Text(dagcbor.Map(b, fields), "cid"), &op.CID)
 	b = dagcbor.Field(b, "path", op.Key.String())

@@ -102,3 +102,9 @@ func (a *Activity) Live() iter.Seq[Turn] {
 		}
 	}
 }
+
+// Redacted returns the account of a scenario's redaction number i. It is among the busiest.
+func Redacted(s *scenario.Scenario, i int) uint32 {
+	const firstRank = 10
+	return Shuffle(s.Seed, uint64(firstRank+i), s.Network.Accounts)
+}

@@ -16,6 +16,17 @@ type Op struct {
 	Prev dagcbor.CID
 }
 
+// Action is what a frame calls the op.
+func (op *Op) Action() string {
+	switch (dagcbor.CID{}) {
+	case op.Prev:
+		return "create"
+	case op.CID:
+		return "delete"
+	}
+	return "update"
+}
+
 // Commit is a head with the diff that leads to it. A caller may spoil any field before it asks for the CAR.
 type Commit struct {
 	Head

@@ -1,0 +1,117 @@
+package frame
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/bluesky-social/indigo/atproto/atdata"
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"github.com/ipfs/go-cid"
+
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+// TakenDown is the status of an account that was taken down or redacted.
+const TakenDown = "takendown"
+
+// ReadLineHeader reads the first fields of a message of the records feed. It searches for their names, since hundreds of
+// consumers cannot afford to parse JSON. Their bytes are compared with those of the one that does, in ReadLine.
+func ReadLineHeader(line []byte) (Header, error) {
+	h := Header{Body: line}
+	_, kind, _ := bytes.Cut(line, []byte(`"kind":"`))
+	head := line[:len(line)-len(kind)]
+	kind, _, _ = bytes.Cut(kind, []byte(`"`))
+	switch string(kind) {
+	case "error", "info":
+		var notice struct{ Error, Info struct{ Name string } }
+		err := json.Unmarshal(line, &notice)
+		return Header{Error: notice.Error.Name, Info: notice.Info.Name}, err
+	case "progress":
+		h.Info = Progress
+	default:
+		h.Kind = kindNamed(kind)
+	}
+	h.Time, h.Seq = numberAfter(head, `"time_us":`), numberAfter(head, `"cursor":`)
+	if h.Time <= 0 || h.Seq <= 0 || h.Kind == 0 && h.Info == "" {
+		return h, fmt.Errorf("a message does not begin with time_us, cursor and a known kind: %.100q", line)
+	}
+	return h, nil
+}
+
+func numberAfter(text []byte, name string) int64 {
+	_, rest, _ := bytes.Cut(text, []byte(name))
+	digits, _, _ := bytes.Cut(rest, []byte(","))
+	number, _ := strconv.ParseInt(string(digits), 10, 64) // the caller refuses zero
+	return number
+}
+
+// Line is what the checker keeps of a message of the records feed.
+type Line struct {
+	Seq, Time      int64
+	Hash, DID, Rev uint64
+	// Op is the message's op alone, as record.HashOp gives it.
+	Op         uint64
+	Collection Collections
+	Kind       record.Kind
+	// WrongRecord says that the record is missing, or is not the one that its CID names.
+	WrongRecord       bool
+	Active, TakenDown bool
+}
+
+// subject holds the fields of any of the four kinds of event.
+type subject struct {
+	DID        string          `json:"did"`
+	Seq        int64           `json:"seq"`
+	Rev        string          `json:"rev"`
+	Operation  string          `json:"operation"`
+	Collection string          `json:"collection"`
+	RKey       string          `json:"rkey"`
+	CID        string          `json:"cid"`
+	Record     json.RawMessage `json:"record"`
+	Active     bool            `json:"active"`
+	Status     string          `json:"status"`
+}
+
+// ReadLine parses a whole message, apart from Hash, and checks its record against its CID.
+func ReadLine(h Header) (Line, error) {
+	line := Line{Seq: h.Seq, Time: h.Time, Kind: h.Kind}
+	var message struct {
+		DID                             string
+		Commit, Sync, Identity, Account *subject
+	}
+	if err := json.Unmarshal(h.Body, &message); err != nil {
+		return line, err
+	}
+	s := [...]*subject{record.Commit: message.Commit, record.Sync: message.Sync, record.Identity: message.Identity, record.Account: message.Account}[h.Kind]
+	if s == nil || h.Kind != record.Commit && (s.DID != message.DID || s.Seq != h.Seq) {
+		return line, errors.New("the message lacks the object of its kind, or that has another DID or seq")
+	}
+	line.DID, line.Active, line.TakenDown = HashDID([]byte(message.DID)), s.Active, s.Status == TakenDown
+	if rev, err := syntax.ParseTID(s.Rev); err == nil {
+		line.Rev = rev.Integer()
+	}
+	if h.Kind == record.Commit {
+		id, _ := cid.Decode(s.CID) // a bad one gives the wrong Op
+		line.Op = record.HashOp(s.Operation, []byte(s.Collection+"/"+s.RKey), record.ShortCID(id.Bytes()))
+		line.Collection, line.WrongRecord = collectionOf(s.Collection), !names(id, s.Record)
+	}
+	return line, nil
+}
+
+// names reports whether the CID is that of the record, or both are absent.
+func names(id cid.Cid, text json.RawMessage) bool {
+	if !id.Defined() || text == nil {
+		return !id.Defined() && text == nil
+	}
+	value, err := atdata.UnmarshalJSON(text)
+	if err != nil {
+		return false
+	}
+	block, err := atdata.MarshalCBOR(value)
+	digest := sha256.Sum256(block)
+	return err == nil && bytes.HasSuffix(id.Bytes(), digest[:])
+}

@@ -1,0 +1,57 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The ways in which a consumer can ask for compression.
+const (
+	Deflate = "deflate"
+	Zstd    = "zstd"
+)
+
+// RedactionLead is how long before its redaction an account stops writing, so that the live consumers have all its events.
+const RedactionLead = 5 * time.Second
+
+// Filtered reports whether the group asks for only some accounts or collections, other than by shard.
+func (g ConsumerGroup) Filtered() bool { return g.DIDs > 0 || len(g.Collections) > 0 }
+
+// CanWitness reports whether the group sees every frame.
+func (g ConsumerGroup) CanWitness() bool { return g.Live() && !g.Records && !g.Filtered() }
+
+// CanWitnessRecords reports whether each of the group sees every message of the records feed.
+func (g ConsumerGroup) CanWitnessRecords() bool {
+	return g.Live() && g.Records && !g.Filtered() && g.Shards <= 1
+}
+
+// ReadsRecords reports whether any consumer takes the records feed.
+func (r Run) ReadsRecords() bool {
+	return slices.ContainsFunc(r.Consumers, func(g ConsumerGroup) bool { return g.Records })
+}
+
+func (s *Scenario) validateFeeds() error {
+	var errs []error
+	if !slices.ContainsFunc(s.Consumers, ConsumerGroup.CanWitness) {
+		errs = append(errs, errors.New("consumers needs one live group on the whole feed with no filter, which the checker reads"))
+	}
+	if s.ReadsRecords() && !slices.ContainsFunc(s.Consumers, ConsumerGroup.CanWitnessRecords) {
+		errs = append(errs, errors.New("consumers needs one live group on the records feed with no filter or shards, which the checker reads"))
+	}
+	for i, g := range s.Consumers {
+		name := fmt.Sprintf("consumers[%d].", i)
+		errs = append(errs, within(name+"dids", g.DIDs, 0, 10_000))
+		if g.Compress != "" {
+			errs = append(errs, oneOf(name+"compress", g.Compress, []string{Deflate, Zstd}))
+		}
+		if !g.Records && (g.Compress == Zstd || len(g.Collections) > 0) {
+			errs = append(errs, fmt.Errorf("%srecords must be true for zstd or collections", name))
+		}
+	}
+	for i, at := range s.Redactions {
+		errs = append(errs, within(fmt.Sprintf("redactions[%d]", i), at, RedactionLead, s.Load.Length()))
+	}
+	return errors.Join(errs...)
+}
