@@ -22,11 +22,14 @@ const (
 )
 
 // hello asks a node who it is, and which cluster it is in.
-var hello = rpc.Method[control.None, greeting]{Name: "node.Hello"}
+var hello = rpc.Method[introduction, greeting]{Name: "node.Hello"}
+
+type introduction struct{ Version model.ClusterVersion }
 
 type greeting struct {
 	Node    model.Node
 	Cluster uint64 // 0 for none yet
+	Version model.ClusterVersion
 	err     error
 }
 
@@ -36,6 +39,7 @@ func (g greeting) failed() bool { return g.err != nil }
 func (n *Node) settleMode() error {
 	n.self = model.Node{ID: n.dir.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
 	n.cluster.Store(n.dir.Cluster)
+	n.voters.Store(new(n.dir.Voters))
 	switch clustered := n.ClusterListen != ""; {
 	case clustered && !n.dir.Clustered:
 		n.dir.Clustered = true
@@ -67,8 +71,12 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 	return nil
 }
 
+func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
+	return &greeting{Node: n.self, Cluster: n.cluster.Load(), Version: model.NewestVersion}, n.admit(caller.Version)
+}
+
 func (n *Node) greet(ctx context.Context, addr string) error {
-	_, err := hello.Call(ctx, n.net, addr, &control.None{})
+	_, err := hello.Call(ctx, n.net, addr, &introduction{model.NewestVersion})
 	return err
 }
 
@@ -80,7 +88,7 @@ func (n *Node) greetPeers(ctx context.Context) []greeting {
 	var calls sync.WaitGroup
 	for i, addr := range n.Join {
 		calls.Go(func() {
-			if g, err := hello.Call(ctx, n.net, addr, &control.None{}); err == nil {
+			if g, err := hello.Call(ctx, n.net, addr, &introduction{model.NewestVersion}); err == nil {
 				greetings[i] = *g
 			} else {
 				greetings[i].err = fmt.Errorf("%s: %w", addr, err)
@@ -180,6 +188,9 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	}
 	founders := []model.Node{n.self}
 	for _, g := range greetings {
+		if g.Version < model.NewestVersion {
+			return fmt.Errorf("%s runs an older driftwood, and a new cluster starts at version %d: upgrade it, and try again", g.Node.Addr, model.NewestVersion)
+		}
 		founders = append(founders, g.Node)
 	}
 	return n.enter(datadir.NewID(), founders)
@@ -204,7 +215,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
 	}
-	beat.Vitals.Release, beat.Vitals.Version = n.Version, model.NewestVersion
+	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, n.mayBeOld.Load()
 	beat.Vitals.CreditUsed = n.ingest != nil && n.ingest.CreditUsed()
 	if n.edge != nil {
 		beat.Vitals.Audience = n.edge.Audience()
@@ -216,6 +227,9 @@ func (n *Node) heartbeat() control.Heartbeat {
 func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.Pulse, error) {
 	if beat.Cluster != n.cluster.Load() {
 		return nil, errors.New("a heartbeat from another cluster")
+	}
+	if err := n.admit(beat.Vitals.Version); err != nil {
+		return nil, err
 	}
 	pulse, view := control.Pulse{}, n.control.View()
 	if service := n.sequencer.Load(); service != nil {

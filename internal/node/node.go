@@ -2,13 +2,13 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -51,8 +51,11 @@ type Node struct {
 
 	dirMu   sync.Mutex
 	dir     *datadir.Dir
-	cluster atomic.Uint64 // dir.Cluster, for heartbeats
+	cluster atomic.Uint64                      // dir.Cluster, for heartbeats
+	voters  atomic.Pointer[[]consensus.Member] // dir.Voters, for the sequencer
 	resting atomic.Bool
+	// mayBeOld is set while the sequencer's folder may be a copy that the cluster has since moved on from.
+	mayBeOld atomic.Bool
 }
 
 // Open claims the node's folder and ports. Run must follow.
@@ -143,12 +146,10 @@ func (n *Node) openRoles() (err error) {
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
 	})
 	if !n.Roles.Has(model.Sequencer) {
-		consensus.Abstain(n.net)
+		consensus.Abstain(n.net, n.lastVoters)
 	}
 	control.Beat.Handle(n.net, n.answerBeat)
-	hello.Handle(n.net, func(context.Context, *control.None) (*greeting, error) {
-		return &greeting{Node: n.self, Cluster: n.cluster.Load()}, nil
-	})
+	hello.Handle(n.net, n.answerHello)
 	return nil
 }
 
@@ -156,8 +157,9 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 	n.dirMu.Lock()
 	defer n.dirMu.Unlock()
 	record := &n.dir.Record
+	n.mayBeOld.Store(record.Founders == nil && !n.dir.JustStamped(time.Now()))
 	service, err := sequencer.Open(sequencer.Config{
-		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join,
+		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, HoldInOutage: n.HoldInOutage, MirrorDirectory: n.MirrorDirectory,
 		RepairAfter: n.RepairAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,

@@ -83,9 +83,12 @@ func (n *Node) startRoles(front, intake, core *stage) {
 			return
 		}
 		core.start(service.Run)
+		core.start(n.stampFolder)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
 	core.start(n.watchPeers)
+	core.start(n.watchLog)
+	core.start(n.recordView)
 	core.start(n.awaitRemoval)
 	front.start(n.api.Run)
 	if n.store != nil {

@@ -105,10 +105,10 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(cluster.Nodes, func(a, b wire.Node) int { return cmp.Compare(a.Addr, b.Addr) })
-	heading := row("ID", "ADDRESS", "ROLES", "STATE", "VOTE", "HOSTS", "CONSUMERS", "EXTENTS", "STORED", "FREE")
+	heading := row("ID", "ADDRESS", "ROLES", "STATE", "VOTE", "HOSTS", "CONSUMERS", "EXTENTS", "STORED", "FREE", "VERSION")
 	nodes := table(cluster.Nodes, "", heading, func(n wire.Node) []string {
 		return row(n.ID, n.Addr, strings.Join(n.Roles, ","), cmp.Or(strings.Join(n.Conditions, ", "), "up"), vote(n, cluster.Leader),
-			count(n.Hosts), count(n.Consumers), count(n.Extents), size(n.Stored), size(n.DiskFree))
+			count(n.Hosts), count(n.Consumers), count(n.Extents), size(n.Stored), size(n.DiskFree), version(n))
 	})
 	return c.show(cluster, slices.Concat(summary(cluster), [][]string{nil}, nodes)...)
 }
@@ -123,6 +123,23 @@ func vote(n wire.Node, leader string) string {
 	return ""
 }
 
+func version(n wire.Node) string {
+	switch {
+	case n.Version == 0:
+		return ""
+	case n.Release == "":
+		return fmt.Sprint(n.Version)
+	}
+	return fmt.Sprintf("%d (%s)", n.Version, n.Release)
+}
+
+func clusterVersion(c wire.Cluster) string {
+	if slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Version > c.Version }) {
+		return fmt.Sprintf("%d, until every node is up and upgraded, or removed", c.Version)
+	}
+	return fmt.Sprint(c.Version)
+}
+
 func summary(c wire.Cluster) [][]string {
 	retention := fmt.Sprintf("%s kept of %s", span(c.KeptSeconds), span(c.RetentionSeconds))
 	if c.FitSeconds > 0 {
@@ -134,6 +151,7 @@ func summary(c wire.Cluster) [][]string {
 	}
 	return [][]string{
 		{"Leader", fmt.Sprintf("%s, term %d", c.Leader, c.Term)},
+		{"Version", clusterVersion(c)},
 		{"Log", fmt.Sprintf("newest seq %d, %s in %s extents", c.Head, size(c.Bytes), count(c.Extents))},
 		{"Retention", retention},
 		{"Copies", fmt.Sprintf("%d; %s extents have too few, and %s have none on a live store", c.Copies, count(c.UnderReplicated), count(c.Unavailable))},

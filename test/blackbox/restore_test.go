@@ -13,31 +13,6 @@ import (
 	"driftwood.example/driftwood/test/harness"
 )
 
-func TestRestoredBackupReusesNoSeq(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	n := w.startRelay(1)[0]
-	saved := w.flow(n)
-	n.Stop(t)
-	backup := filepath.Join(t.TempDir(), "backup")
-	require.NoError(t, os.CopyFS(backup, os.DirFS(n.Data)))
-	n.Start(t)
-	seen := w.flow(n).Last().Seq
-
-	destroy(t, n)
-	n.Data = backup
-	_, err := harness.Run(t, nil, "restore", "--data", n.Data)
-	require.NoError(t, err)
-	n.Start(t)
-	history := w.flow(n)
-	require.Equal(t, saved, history[:len(saved)])
-	require.Greater(t, history[len(saved)].Seq, seen)
-
-	// A consumer whose cursor is among the lost seqs goes on with the first new one.
-	resumed := harness.Subscribe(t, n.URL, seen).Await(t, "the new events", func(h harness.History) bool { return h.Last().Seq == history.Last().Seq })
-	require.Equal(t, history[len(saved):], resumed)
-}
-
 func TestRestoreRevivesTheLastVoter(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
 )
 
 func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
@@ -12,6 +14,7 @@ func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 	n := w.startRelay(1, "--first-seq", "5000000000")[0]
 	history := w.flow(n)
 	require.EqualValues(t, 5000000000, history[0].Seq)
+	harness.Subscribe(t, n.URL, 4999999000).AwaitRefusal(t, "OutdatedCursor")
 
 	for _, step := range []struct {
 		flag string

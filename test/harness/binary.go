@@ -4,6 +4,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,11 +59,11 @@ var build = sync.OnceValues(func() (string, error) {
 })
 
 // command prepares the program, with no settings from the caller's environment.
-func command(ctx context.Context, t *testing.T, env, args []string) *exec.Cmd {
+func command(ctx context.Context, t *testing.T, program string, env, args []string) *exec.Cmd {
 	t.Helper()
 	path, err := build()
 	require.NoError(t, err)
-	cmd := exec.CommandContext(ctx, path, args...)
+	cmd := exec.CommandContext(ctx, cmp.Or(program, path), args...)
 	cmd.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") }), env...)
 	return cmd
 }
@@ -70,9 +71,15 @@ func command(ctx context.Context, t *testing.T, env, args []string) *exec.Cmd {
 // Run runs the program to its end, and returns all that it printed. If it fails, the error holds that too.
 func Run(t *testing.T, env []string, args ...string) (string, error) {
 	t.Helper()
+	return RunProgram(t, "", env, args...)
+}
+
+// RunProgram is Run for the build at a path, or with "" for this one.
+func RunProgram(t *testing.T, program string, env []string, args ...string) (string, error) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
-	output, err := command(ctx, t, env, args).CombinedOutput()
+	output, err := command(ctx, t, program, env, args).CombinedOutput()
 	require.NoError(t, ctx.Err(), "driftwood %v did not end:\n%s", args, output)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		require.NotContains(t, string(output), "goroutine ", "driftwood %v crashed", args)

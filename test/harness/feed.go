@@ -93,6 +93,20 @@ func (f *Feed) Await(t *testing.T, what string, met func(History) bool) History 
 	}
 }
 
+// AwaitRefusal waits until the stream ends with a named error, before any event.
+func (f *Feed) AwaitRefusal(t *testing.T, name string) {
+	t.Helper()
+	Await(t, func() error {
+		history, _, ended := f.state()
+		require.Empty(t, history)
+		if ended == nil {
+			return errors.New("the stream is still open")
+		}
+		require.ErrorContains(t, ended, name)
+		return nil
+	})
+}
+
 // AwaitHead waits until a #commit or a #sync has brought an account to a commit.
 func (f *Feed) AwaitHead(t *testing.T, did, commit string) History {
 	t.Helper()

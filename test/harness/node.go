@@ -25,6 +25,8 @@ type Node struct {
 	Join []string
 	// Env is for the node and for commands aimed at it. A later entry overrides an earlier one.
 	Env []string
+	// Program, if set, is the path of another build, which the node and the commands run.
+	Program string
 }
 
 // NewNode prepares a lone node with an empty folder. It does not start it.
@@ -50,7 +52,7 @@ func (n *Node) ServeArgs(extra ...string) []string {
 // Start returns once the node listens, which may be before it can serve.
 func (n *Node) Start(t *testing.T, extra ...string) {
 	t.Helper()
-	n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Env, n.ServeArgs(extra...)))
+	n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, n.Env, n.ServeArgs(extra...)))
 	n.AwaitOutput(t, "listening")
 }
 
@@ -64,7 +66,7 @@ func (n *Node) Stop(t *testing.T) {
 // Try runs an operator's command against the node.
 func (n *Node) Try(t *testing.T, args ...string) (string, error) {
 	t.Helper()
-	return Run(t, n.Env, slices.Concat(args, []string{"--url", n.URL})...)
+	return RunProgram(t, n.Program, n.Env, slices.Concat(args, []string{"--url", n.URL})...)
 }
 
 // Do is Try for a command that must succeed.

@@ -29,7 +29,9 @@ func (a *API) cluster(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return describeCluster(status), nil
+	cluster := describeCluster(status)
+	cluster.Version = int(max(a.Control.View().ClusterVersion, model.Version1))
+	return cluster, nil
 }
 
 func (a *API) drain(r *http.Request) (any, error) {
@@ -126,6 +128,9 @@ func describeNode(n control.NodeStatus) wire.Node {
 		ID: n.ID.String(), Addr: n.Addr, Roles: strings.Split(n.Roles.String(), ","), Up: !n.Down, Voter: n.Voter,
 		Conditions: []string{}, Hosts: n.Hosts, Extents: n.Extents, Consumers: n.Vitals.Consumers,
 		Stored: n.Vitals.Stored, DiskFree: n.Vitals.DiskFree, DiskTotal: n.Vitals.DiskTotal,
+	}
+	if !n.Down {
+		node.Release, node.Version = n.Vitals.Release, int(max(n.Vitals.Version, model.Version1))
 	}
 	for _, condition := range []struct {
 		holds bool

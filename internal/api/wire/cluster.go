@@ -5,6 +5,7 @@ type Cluster struct {
 	Leader     string `json:"leader"` // a cluster address
 	Term       uint64 `json:"term"`
 	Nodes      []Node `json:"nodes"`
+	Version    int    `json:"version"` // the cluster's
 	SyncCopies int    `json:"syncCopies"`
 	Copies     int    `json:"copies"`
 
@@ -36,6 +37,10 @@ type Node struct {
 	Roles []string `json:"roles"`
 	Up    bool     `json:"up"`
 	Voter bool     `json:"voter"`
+	// Release names the node's program, and Version is the highest cluster version that it can apply.
+	// They are empty and 0 for a node that is down, and the first release has no name.
+	Release string `json:"release"`
+	Version int    `json:"version"`
 	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, stranded, lagging.
 	Conditions []string `json:"conditions"`
 	Hosts      int      `json:"hosts"`

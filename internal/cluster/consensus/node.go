@@ -43,9 +43,12 @@ type Config struct {
 	Machine Machine
 	Log     *slog.Logger
 	// Peers are addresses of other nodes, and may include this one. A node whose
-	// disk shows it as the only voter waits until most of those that do not Abstain
-	// have answered, itself included, as the disk may date from before the group grew.
+	// disk shows it as the only voter waits until all of them have answered, and all
+	// the voters that they name, as the disk may date from before the group grew.
 	Peers []string
+	// LastVoters, if set, names the voters as this node last heard of them, which
+	// the log of a spare does not. It must not block.
+	LastVoters func() []Member
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -88,7 +91,7 @@ func Open(config Config) (*Node, error) {
 	log := cmp.Or(config.Log, slog.Default())
 	replica, err := OpenReplica(ReplicaConfig{
 		Config: core.Config{
-			Self: config.Self, Seeds: config.Peers, Seed: rand.Uint64(), Log: log,
+			Self: config.Self, Seeds: config.Peers, LastVoters: config.LastVoters, Seed: rand.Uint64(), Log: log,
 			Retention: cmp.Or(config.Retention, core.DefaultRetention),
 		},
 		FS: cmp.Or(config.FS, vfs.Default), Dir: config.Dir, SegmentBytes: wal.DefaultSegmentBytes,

@@ -68,7 +68,7 @@ func TestOnlyVoterWaitsForPeersUntilTheyAbstain(t *testing.T) {
 	peer := listen(t)
 	g[0].start(consensus.Config{Peers: []string{peer.Addr()}})
 	require.Equal(t, "an answer from "+peer.Addr(), g[0].node.Status().Waiting)
-	consensus.Abstain(peer)
+	consensus.Abstain(peer, func() []consensus.Member { return nil })
 	g.commit("b")
 	g.hold("a", "b")
 }

@@ -77,7 +77,7 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 
 // Abstain has a node that is no sequencer say so, to sequencers that have it
 // among their Peers and would otherwise wait for it.
-func Abstain(net *rpc.Network) {
+func Abstain(net *rpc.Network, lastVoters func() []Member) {
 	messageStream(rpc.Control).Handle(net, func(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
 		back := link{route: route{lane: rpc.Control}, net: net}
 		for {
@@ -88,7 +88,7 @@ func Abstain(net *rpc.Network) {
 			for _, p := range *packets {
 				if p.Envelope.Probe != nil {
 					back.addr = p.Envelope.From.Addr
-					_ = back.deliver(ctx, []core.Envelope{core.Abstention(p.Envelope)}) // it will ask again
+					_ = back.deliver(ctx, []core.Envelope{core.Abstention(p.Envelope, lastVoters())}) // it will ask again
 				}
 			}
 		}

@@ -30,6 +30,8 @@ type Vitals struct {
 	// Release names the node's program, and Version is the highest that it can apply. The first release states neither.
 	Release string
 	Version model.ClusterVersion
+	// MayBeOld is set by a sequencer that cannot tell its folder from an older copy.
+	MayBeOld bool
 
 	DiskFree, DiskTotal, Stored int64
 	Audience

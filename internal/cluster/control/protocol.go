@@ -171,5 +171,8 @@ type OrderReply struct {
 type Bounds struct {
 	Trimmed model.Seq // the last seq that expired; 0 if none has
 	Head    model.Seq
-	Untimed model.Untimed `cbor:",omitzero"`
+	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1.
+	Jumps      []model.Jump  `cbor:",omitempty"`
+	Unrecorded model.Seq     `cbor:",omitempty"`
+	Untimed    model.Untimed `cbor:",omitzero"`
 }

@@ -16,12 +16,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
 const (
-	format     = 1
 	recordName = "node.json"
 	lockName   = "lock"
 	draftName  = recordName + ".new"
@@ -32,14 +32,17 @@ const SequencerFolder = "sequencer"
 
 // Record is what the folder says of its node.
 type Record struct {
-	Format int          `json:"format"`
-	Node   model.NodeID `json:"node,string"`
+	// Format is the highest version that the node has seen its cluster at.
+	Format model.ClusterVersion `json:"format"`
+	Node   model.NodeID         `json:"node,string"`
 	// Cluster is 0 until the node creates a cluster or joins one.
 	Cluster uint64 `json:"cluster,string"`
 	// Founders is set while this node is creating its cluster.
 	Founders []model.Node `json:"founders,omitempty"`
 	// Clustered is set once the node has run with a cluster port.
 	Clustered bool `json:"clustered"`
+	// Voters are those that the node last knew of.
+	Voters []consensus.Member `json:"voters,omitempty"`
 	// FirstSeq and ForceAlone are left by the restore command for the next start.
 	FirstSeq   model.Seq `json:"firstSeq,omitempty"`
 	ForceAlone bool      `json:"forceAlone,omitempty"`
@@ -95,15 +98,15 @@ func refuseForeign(path string) error {
 func (d *Dir) read() error {
 	text, err := os.ReadFile(d.Path(recordName))
 	if errors.Is(err, fs.ErrNotExist) {
-		d.Record = Record{Format: format, Node: model.NodeID(NewID())}
+		d.Record = Record{Format: model.Version1, Node: model.NodeID(NewID())}
 		return errors.Join(d.Save(), volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &d.Record)
 	}
 	switch {
-	case d.Format > format:
-		return fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", d.path, d.Format, format)
+	case d.Format > model.NewestVersion:
+		return fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", d.path, d.Format, model.NewestVersion)
 	case err != nil:
 		return fmt.Errorf("cannot read %s: %w", d.Path(recordName), err)
 	case d.Format < 1 || d.Node == 0:

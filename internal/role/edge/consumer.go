@@ -73,6 +73,9 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 
 // seek finds the position that the cursor names.
 func (c *consumer) seek(bounds control.Bounds) error {
+	if jump, stranded := bounds.Stranding(c.cursor); stranded {
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d", c.cursor, jump.After, jump.Next)}
+	}
 	switch {
 	case c.cursor == fromHead:
 		c.position.Store(bounds.Head)

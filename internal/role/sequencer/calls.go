@@ -31,7 +31,7 @@ func (s *Service) handleCalls() {
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
 	serve(s, control.PlanStore, (*office).planStore)
-	serve(s, control.ReadOrder, (*office).readOrder)
+	serve(s, control.ReadOrder, (*office).readCheckedOrder)
 	serve(s, control.ConfirmBounds, current((*office).confirmBounds))
 
 	serve(s, control.Admissible, (*office).admissible)

@@ -75,6 +75,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 
 // prepare records what must precede the first batch.
 func (o *office) prepare() error {
+	current := o.disksAreCurrent()
 	if err := o.upgrade(); err != nil {
 		return err
 	}
@@ -84,11 +85,7 @@ func (o *office) prepare() error {
 			return err
 		}
 	}
-	if o.FirstSeq > summary.Bounds.Head+1 {
-		_, err := o.commit(o.ctx, &state.Command{FirstSeq: o.FirstSeq})
-		return err
-	}
-	return nil
+	return o.resumeSeq(current)
 }
 
 // every repeats a duty until the term ends. A duty that fails is tried again the next time.

@@ -33,6 +33,8 @@ type Config struct {
 	Control   *control.Client
 	Directory *directory.Client
 	Peers     []string // addresses from --join
+	// LastVoters is as in consensus.Config.
+	LastVoters func() []consensus.Member
 
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
@@ -74,7 +76,7 @@ func Open(cfg Config) (*Service, error) {
 	}
 	raft, err := consensus.Open(consensus.Config{
 		Dir: logFolder(cfg.Dir), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
-		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, FS: cfg.FS,
+		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, LastVoters: cfg.LastVoters, FS: cfg.FS,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone,
 	})
 	if err != nil {

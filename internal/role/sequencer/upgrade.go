@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -10,21 +11,25 @@ import (
 func (o *office) upgrade() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
-	view := o.state.Summary().View
-	common := model.NewestVersion
-	for _, n := range view.Nodes {
-		switch {
-		case n.ID == o.Self.ID:
-		case n.Down:
-			return nil
-		default:
-			common = min(common, o.contacts.vitals(n.ID).Version)
-		}
-	}
-	if common <= view.ClusterVersion {
+	summary := o.state.Summary()
+	if summary.View.ClusterVersion == model.NewestVersion {
 		return nil
 	}
-	if _, err := o.commit(o.ctx, &state.Command{Upgrade: common}); err != nil {
+	common := model.NewestVersion
+	contacts, _ := o.contacts.all()
+	for _, n := range summary.View.Nodes {
+		if n.ID == o.Self.ID {
+			continue
+		}
+		if contacts[n.ID].Silence > plan.DownAfter {
+			return nil
+		}
+		common = min(common, o.contacts.vitals(n.ID).Version)
+	}
+	if common <= summary.View.ClusterVersion {
+		return nil
+	}
+	if _, err := o.commit(o.ctx, &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps}); err != nil {
 		return err
 	}
 	o.Log.Info("the cluster has moved to a new version", "version", common)

@@ -42,6 +42,8 @@ type Config struct {
 	Self Member
 	// Seeds are addresses at which other voters may be.
 	Seeds []string
+	// LastVoters, if set, names the voters as this node last heard of them, with or without its log.
+	LastVoters func() []Member
 	// Seed must differ from run to run.
 	Seed      uint64
 	Retention Retention

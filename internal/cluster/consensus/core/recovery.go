@@ -36,6 +36,8 @@ type Answer struct {
 	Memberships []Membership
 	// Addrs is where it last knew others to be, which may be newer than any log says.
 	Addrs map[model.NodeID]string
+	// Voters are those that it last heard of, also if it is a spare or no sequencer.
+	Voters []Member `cbor:",omitempty"`
 }
 
 // recovery makes up for what a node may have forgotten: it cannot tell an old
@@ -52,7 +54,7 @@ type recovery struct {
 	phase   phase
 	answers map[model.NodeID]Answer
 	group   uint64          // the first that has counted this node in, while its log is empty
-	seeds   map[string]bool // the seed addresses, and whether each has answered
+	seeds   map[string]bool // the seed addresses and the voters that answers name, and whether each has answered
 	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
 	enoughAt int
 	fence    uint64
@@ -133,7 +135,7 @@ func (c *Core) probe() {
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
 		ask(c.peers[id].addr)
 	}
-	for _, addr := range c.Seeds {
+	for _, addr := range slices.Concat(c.Seeds, c.silentSeeds()) {
 		ask(addr)
 	}
 }
@@ -150,6 +152,9 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	}
 	answer := c.ownAnswer()
 	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
+	if c.LastVoters != nil {
+		answer.Voters = c.LastVoters()
+	}
 	for _, m := range c.history.newest().all() {
 		answer.Addrs[m.ID] = c.locate(m.ID).Addr
 	}
@@ -157,8 +162,8 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 }
 
 // Abstention answers a probe for a node that can never be in the asker's group.
-func Abstention(probe Envelope) Envelope {
-	return Envelope{To: probe.From, Answer: &Answer{Probe: *probe.Probe}}
+func Abstention(probe Envelope, voters []Member) Envelope {
+	return Envelope{To: probe.From, Answer: &Answer{Probe: *probe.Probe, Voters: voters}}
 }
 
 // meetStranger deals with a message for another node, from another group, from a
@@ -166,9 +171,9 @@ func Abstention(probe Envelope) Envelope {
 func (c *Core) meetStranger(e Envelope) {
 	switch {
 	case e.Probe != nil:
-		c.post(Abstention(e))
+		c.post(Abstention(e, nil))
 	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
-		delete(c.recovery.seeds, e.Answer.Probe.Via)
+		c.noteSeed(*e.Answer)
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
 		c.Log.Error("another sequencer's log has no common history with this one; "+
@@ -181,9 +186,7 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 	if c.recovered() || answer.Probe.Run != c.Seed || len(answer.Memberships) == 0 {
 		return
 	}
-	if _, ok := c.recovery.seeds[answer.Probe.Via]; ok {
-		c.recovery.seeds[answer.Probe.Via] = true
-	}
+	c.noteSeed(answer)
 	if c.last.Index == 0 && c.recovery.group == 0 {
 		newest := history(answer.Memberships).newest()
 		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {
@@ -193,6 +196,17 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 	}
 	c.recovery.answers[from.ID] = answer
 	c.reviewRecovery()
+}
+
+// noteSeed records that an address has answered, and whom else it says to ask.
+func (c *Core) noteSeed(answer Answer) {
+	seeds := c.recovery.seeds
+	seeds[answer.Probe.Via] = true
+	for _, voter := range without(answer.Voters, c.Self.ID) {
+		if _, known := seeds[voter.Addr]; !known {
+			seeds[voter.Addr] = false
+		}
+	}
 }
 
 // bestAnswer is the one with the most current log, this node's included.
@@ -269,12 +283,11 @@ func (c *Core) heardEnough() bool {
 		others := without(m.Voters, c.Self.ID)
 		switch {
 		case m.soleVoter(c.Self.ID):
-			// The group may have grown since, and only the seeds and learners can tell.
-			silent := len(c.silentSeeds())
-			if 2*silent >= len(r.seeds) {
+			// The group may have grown since. No share of the seeds will do, as those
+			// that answer may all be spares, whose logs show nothing of it.
+			if len(c.silentSeeds()) > 0 || count(m.Learners, c.answered) < len(m.Learners) {
 				return false
 			}
-			needsGrace = needsGrace || silent > 0 || count(m.Learners, c.answered) < len(m.Learners)
 		case count(others, c.answered) == len(others):
 		case !isQuorum(m.Voters, fenced):
 			return false
@@ -300,6 +313,7 @@ func (c *Core) silentSeeds() (silent []string) {
 			silent = append(silent, addr)
 		}
 	}
+	slices.Sort(silent)
 	return silent
 }
 
@@ -321,12 +335,13 @@ func (c *Core) waitingFor() string {
 	}
 	var silent []string
 	for _, m := range best.Memberships {
+		needed := without(m.Voters, c.Self.ID)
 		if m.soleVoter(c.Self.ID) {
-			silent = append(silent, c.silentSeeds()...)
+			needed, silent = m.Learners, append(silent, c.silentSeeds()...)
 		}
-		for _, voter := range c.located(without(m.Voters, c.Self.ID)) {
-			if !c.answered(voter.ID) {
-				silent = append(silent, voter.String())
+		for _, member := range c.located(needed) {
+			if !c.answered(member.ID) {
+				silent = append(silent, member.String())
 			}
 		}
 	}

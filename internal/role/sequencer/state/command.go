@@ -32,6 +32,7 @@ type Command struct {
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
+	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
 
 	// Result is set when the command is applied.
 	Result Result `cbor:"-"`
@@ -135,14 +136,14 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.removeNode(c.RemoveNode)
 	case c.Tick != nil:
 		m.tick(c.Tick)
+		m.trimJumps()
+		m.dateHead()
 	case c.SealOrder != nil:
 		r.Err = m.sealOrder(c.SealOrder)
 	case c.FirstSeq != 0:
-		m.totals.Head = max(m.totals.Head, c.FirstSeq-1)
-		// Stores may have extents that a state from a backup has yet to issue.
-		m.totals.LastExtent = max(m.totals.LastExtent, model.ExtentID(c.FirstSeq))
+		m.jump(c.FirstSeq)
 	case c.Upgrade != 0:
-		m.upgrade(c.Upgrade)
+		m.upgrade(c.Upgrade, c.Jumps)
 	case c.Formed:
 		m.totals.Formed = true
 	case c.Crawl != nil:

@@ -16,6 +16,7 @@ type Summary struct {
 	Applied         uint64
 	Now             time.Duration // log time
 	Bounds          control.Bounds
+	HeadAt          int64 // about when Bounds.Head was current, in Unix microseconds; 0 if unknown
 	SealedThrough   model.Seq
 	Sealing         bool // extents are open for order records
 	View            *model.View
@@ -39,7 +40,7 @@ func (m *Machine) publish() {
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
 		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
-		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed,
+		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed, HeadAt: t.HeadAt,
 		Outdated: make(chan struct{}),
 	}
 	if old != nil && old.View.Version == t.ViewVersion {
@@ -66,7 +67,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) bounds() control.Bounds {
-	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Untimed: m.totals.Untimed}
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.unrecorded(), Untimed: m.totals.Untimed}
 }
 
 // Verdicts counts the claims that this process has applied.

@@ -1,0 +1,40 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Stranding returns the jump that a cursor lies in, if it does.
+func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
+	i := slices.IndexFunc(b.Jumps, func(j model.Jump) bool { return j.Strands(cursor) })
+	if i < 0 {
+		return model.Jump{}, false
+	}
+	return b.Jumps[i], true
+}
+
+// CheckNext fails if a reader would miss events by going from after to next.
+func (b *Bounds) CheckNext(after, next model.Seq) error {
+	covers := func(j model.Jump) bool { return j.After <= max(after, b.Unrecorded) && next <= j.Next }
+	if next <= max(after, b.Unrecorded)+1 || slices.ContainsFunc(b.Jumps, covers) {
+		return nil
+	}
+	return fmt.Errorf("the order of seqs %d to %d is missing, and the seq did not jump there", after+1, next-1)
+}
+
+// Check fails if the reply to a request for what follows after has a hole that is no jump.
+func (r *OrderReply) Check(after model.Seq) error {
+	if len(r.Records) == 0 && after >= r.Bounds.Trimmed {
+		return r.Bounds.CheckNext(after, r.Bounds.Head+1)
+	}
+	for i := range r.Records {
+		if err := r.Bounds.CheckNext(after, r.Records[i].First); err != nil {
+			return err
+		}
+		after = r.Records[i].Last()
+	}
+	return nil
+}

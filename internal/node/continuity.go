@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const stampInterval = time.Second
+
+// stampFolder vouches for the sequencer's folder, now and at a prompt restart. It begins
+// once a leader serves, for that has made the seq jump if the folder may have been an old copy.
+func (n *Node) stampFolder(ctx context.Context) error {
+	return n.onChange(ctx, stampInterval, func() error {
+		if _, led := n.control.Pulse(); led {
+			n.mayBeOld.Store(false)
+		}
+		if !n.mayBeOld.Load() {
+			_ = n.dir.Stamp(time.Now()) // without it the next start jumps
+		}
+		return nil
+	})
+}
+
+// watchLog stops a node that has outlived a part of the log, since its memory holds events and sessions from that part.
+func (n *Node) watchLog(ctx context.Context) error {
+	var seen model.Seq
+	return n.onChange(ctx, helloInterval, func() error {
+		pulse, _ := n.control.Pulse()
+		if jump, lost := pulse.Bounds.Stranding(seen); lost {
+			return fmt.Errorf("the sequencers have gone back to seq %d, and this node has seen seq %d: start it again", jump.After, seen)
+		}
+		seen = pulse.Bounds.Head
+		return nil
+	})
+}
+
+// onChange calls check at once, when the view or the leader changes, and at every interval.
+func (n *Node) onChange(ctx context.Context, interval time.Duration, check func() error) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		changed := n.control.Changed()
+		if err := check(); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

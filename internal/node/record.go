@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// recordView keeps in the folder what the next start must know before it hears from the cluster.
+func (n *Node) recordView(ctx context.Context) error {
+	return n.onChange(ctx, time.Second, func() error {
+		if err := n.saveView(n.control.View()); err != nil {
+			n.Log.Warn("cannot update the data folder's record", "problem", err)
+		}
+		return nil
+	})
+}
+
+func (n *Node) saveView(view *model.View) error {
+	var voters []consensus.Member
+	for _, member := range view.Nodes {
+		if member.Voter {
+			voters = append(voters, consensus.Member{ID: member.ID, Addr: member.Addr})
+		}
+	}
+	n.dirMu.Lock()
+	defer n.dirMu.Unlock()
+	old := n.dir.Record
+	if len(voters) > 0 {
+		n.dir.Voters = voters
+	}
+	n.dir.Format = max(old.Format, view.ClusterVersion)
+	if n.dir.Format == old.Format && slices.Equal(n.dir.Voters, old.Voters) {
+		return nil
+	}
+	if err := n.dir.Save(); err != nil {
+		n.dir.Record = old
+		return err
+	}
+	n.voters.Store(new(n.dir.Voters))
+	return nil
+}
+
+// lastVoters names the voters as the node last knew them. It never waits for the disk.
+func (n *Node) lastVoters() []consensus.Member { return *n.voters.Load() }
+
+// admit refuses a node whose program is too old for the cluster. The first release states no version.
+func (n *Node) admit(version model.ClusterVersion) error {
+	if needed := n.control.View().ClusterVersion; max(version, model.Version1) < needed {
+		return fmt.Errorf("the cluster is at version %d, which the calling node's program cannot apply: run a newer driftwood there", needed)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// rollCallTime is how long a new leader waits for the first heartbeats of voters that have just started.
+	rollCallTime = time.Second
+	rollCallPoll = 5 * time.Millisecond
+)
+
+// resumeSeq makes the seq jump where the operator asks, and past all that a lost
+// part of the log can have used unless most voters know their disks to be current.
+func (o *office) resumeSeq(current bool) error {
+	summary := o.state.Summary()
+	next := max(summary.Bounds.Head+1, o.FirstSeq)
+	if !current {
+		next = plan.SafeSeq(next-1, summary.HeadAt, time.Now())
+	}
+	if next == summary.Bounds.Head+1 {
+		return nil
+	}
+	if _, err := o.commit(o.ctx, &state.Command{FirstSeq: next}); err != nil {
+		return err
+	}
+	o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", next, "disks_may_be_old", !current)
+	return nil
+}
+
+// disksAreCurrent reports whether most voters vouch for their disks. One of them was then in every quorum.
+func (o *office) disksAreCurrent() bool {
+	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
+	defer cancel()
+	voters := o.raft.Status().Voters
+	for {
+		heard, sure := 0, 0
+		contacts, _ := o.contacts.all()
+		for _, voter := range voters {
+			if _, ok := contacts[voter.ID]; !ok {
+				continue
+			}
+			heard++
+			if !o.contacts.vitals(voter.ID).MayBeOld {
+				sure++
+			}
+		}
+		if sure > len(voters)/2 {
+			return true
+		}
+		if heard == len(voters) || !wait.Sleep(ctx, rollCallPoll) {
+			return false
+		}
+	}
+}
+
+// readCheckedOrder keeps a hole in the order from passing for a jump.
+func (o *office) readCheckedOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+	reply, err := o.readOrder(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return reply, reply.Check(r.After)
+}
