@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -28,9 +28,12 @@ func (n *Node) stampFolder(ctx context.Context) error {
 func (n *Node) watchLog(ctx context.Context) error {
 	var seen model.Seq
 	return n.onChange(ctx, helloInterval, func() error {
+		if n.edge != nil {
+			seen = max(seen, n.edge.Newest())
+		}
 		pulse, _ := n.control.Pulse()
-		if jump, lost := pulse.Bounds.Stranding(seen); lost {
-			return fmt.Errorf("the sequencers have gone back to seq %d, and this node has seen seq %d: start it again", jump.After, seen)
+		if n.control.Outlived(seen) {
+			return errors.New("the sequencers have gone back to older disks while this node ran: start it again")
 		}
 		seen = pulse.Bounds.Head
 		return nil

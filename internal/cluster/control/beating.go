@@ -75,6 +75,7 @@ func (c *Client) absorb(addr string, pulse Pulse) {
 	if pulse.View != nil && pulse.View.Version > c.view.Version {
 		c.view, changed = pulse.View, true
 	}
+	c.outlived = c.outlived || c.contradicts(&pulse)
 	if pulse.Leading && (c.leader == nil || pulse.Term >= c.leader.term) {
 		if c.leader == nil || pulse.Term > c.leader.term {
 			if c.leader != nil {

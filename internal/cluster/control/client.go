@@ -22,13 +22,14 @@ type Client struct {
 	heartbeat func() Heartbeat
 	seeds     []string
 
-	mu      sync.Mutex
-	view    *model.View
-	pulse   Pulse
-	heard   time.Time // from the leader
-	leader  *leader
-	removed bool
-	changed chan struct{}
+	mu       sync.Mutex
+	view     *model.View
+	pulse    Pulse
+	heard    time.Time // from the leader
+	leader   *leader
+	removed  bool
+	outlived bool
+	changed  chan struct{}
 }
 
 // leader is one node's time in office. Calls to it are cancelled when it ends,

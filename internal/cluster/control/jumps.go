@@ -38,3 +38,18 @@ func (r *OrderReply) Check(after model.Seq) error {
 	}
 	return nil
 }
+
+// contradicts reports whether a leader has made a jump that one of the same or a later term knew nothing of.
+func (c *Client) contradicts(pulse *Pulse) bool {
+	jumps := pulse.Bounds.Jumps
+	return c.leader != nil && pulse.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.pulse.Bounds.Head
+}
+
+// Outlived reports whether the sequencers have gone back to before a leader that this client
+// has followed, or before a seq that the caller has seen.
+func (c *Client) Outlived(seen model.Seq) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, lost := c.pulse.Bounds.Stranding(seen)
+	return lost || c.outlived
+}

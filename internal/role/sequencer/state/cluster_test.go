@@ -133,16 +133,6 @@ func TestSealedOrderRecordsAreFoundByTheirChunk(t *testing.T) {
 	require.NotContains(t, r.extentIDs(), chunk.Location.Extent)
 }
 
-func TestFirstSeqOnlyJumpsForward(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{FirstSeq: 1000})
-	r.must(Command{FirstSeq: 10})
-	r.submit(r.commit(alice, 0, 1))
-	_, records, _, err := r.Order(0, 10)
-	require.NoError(t, err)
-	require.EqualValues(t, 1000, records[0].First)
-}
-
 func TestOldCopyIsKeptWhileAnotherIsOutOfReach(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
@@ -158,14 +148,6 @@ func TestOldCopyIsKeptWhileAnotherIsOutOfReach(t *testing.T) {
 	r.must(Command{SetNodes: []model.Node{{ID: 8, Roles: model.Store}}})
 	r.must(Command{Tick: &Tick{}})
 	require.Equal(t, []model.NodeID{8}, r.StoresOf(1))
-}
-
-// Stores may hold extents that a state from a backup has not issued yet.
-func TestExtentIDsJumpWithTheSeq(t *testing.T) {
-	r := newRig(t)
-	r.must(Command{FirstSeq: 1000})
-	r.nextExtent()
-	require.GreaterOrEqual(t, r.extent, model.ExtentID(1000))
 }
 
 func TestHostRemembersItsFurthestClaim(t *testing.T) {

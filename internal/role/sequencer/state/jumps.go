@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -23,6 +24,12 @@ func (m *Machine) jump(next model.Seq) {
 	}
 	t.Head, t.Jumps = next-1, append(slices.Clip(earlier), jump)
 	m.dateHead()
+	if m.upgraded() {
+		// An open session may have gone on in a part of the log that is lost.
+		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+			m.endSession(m.nodes[id])
+		}
+	}
 }
 
 // dateHead notes that the head was no higher than this at the time of the command.

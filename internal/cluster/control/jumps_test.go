@@ -1,0 +1,52 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestOnlyAJumpExplainsAHole(t *testing.T) {
+	bounds := Bounds{Trimmed: 2, Unrecorded: 10, Head: 199, Jumps: []model.Jump{{After: 20, Next: 100}, {After: 101, Next: 200}}}
+	for _, c := range []struct {
+		name   string
+		after  model.Seq
+		firsts []model.Seq // of records with two events each
+		hole   bool
+	}{
+		{"none", 12, []model.Seq{12, 14}, false},
+		{"a jump", 18, []model.Seq{19, 100}, false},
+		{"from within a jump", 50, []model.Seq{100}, false},
+		{"a jump that no event follows", 101, nil, false},
+		{"a jump of version 1", 2, []model.Seq{3, 9, 11}, false},
+		{"expired", 1, nil, false},
+		{"at the start", 12, []model.Seq{14}, true},
+		{"between records", 12, []model.Seq{13, 16}, true},
+		{"before a jump", 17, []model.Seq{18, 100}, true},
+		{"after a jump", 20, []model.Seq{101}, true},
+		{"across the upgrade", 8, []model.Seq{12}, true},
+		{"up to the head", 100, nil, true},
+	} {
+		reply := OrderReply{Bounds: bounds}
+		for _, first := range c.firsts {
+			reply.Records = append(reply.Records, model.OrderRecord{First: first, Count: 2})
+		}
+		require.Equal(t, c.hole, reply.Check(c.after) != nil, c.name)
+	}
+}
+
+func TestAClientNoticesThatItHasOutlivedTheLog(t *testing.T) {
+	jumped := Bounds{Head: 999, Jumps: []model.Jump{{After: 5, Next: 1000}}}
+	for _, c := range []struct {
+		term     uint64
+		seen     model.Seq
+		outlived bool
+	}{{4, 5, false}, {4, 6, true}, {3, 5, true}, {2, 5, true}} {
+		client := NewClient(nil, nil, nil)
+		client.absorb("a", Pulse{Term: 3, Leading: true, Bounds: Bounds{Head: 5}})
+		client.absorb("a", Pulse{Term: c.term, Leading: true, Bounds: jumped})
+		require.Equal(t, c.outlived, client.Outlived(c.seen), "%+v", c)
+	}
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func (r *rig) jumpTo(next model.Seq) {
+	r.must(Command{FirstSeq: next})
+	r.session, r.batches = r.must(Command{BeginSession: new(node)}).Session, 0
+	r.nextExtent()
+}
+
+func TestJumpsOnlyGoForwardAndAreKeptUntilTheyExpire(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.jumpTo(500)
+	r.jumpTo(1000)
+	r.jumpTo(10)
+	require.GreaterOrEqual(t, r.extent, model.ExtentID(1000), "stores may hold extents that a state from a backup has not issued")
+	r.submit(r.commit(alice, 1, 2))
+	bounds, records, _, err := r.Order(1, 10)
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, records[0].First)
+	require.Equal(t, []model.Jump{{After: 1, Next: 1000}}, bounds.Jumps)
+
+	r.must(Command{Tick: &Tick{Trim: 1}})
+	require.Len(t, r.Summary().Bounds.Jumps, 1)
+	r.must(Command{Tick: &Tick{Trim: 1000}})
+	require.Empty(t, r.Summary().Bounds.Jumps)
+}
+
+func TestAJumpEndsSessionsOnlyAfterTheUpgrade(t *testing.T) {
+	for version, want := range map[model.ClusterVersion]error{model.Version1: nil, model.Version2: control.ErrSessionOver} {
+		r := newRigAt(t, version)
+		r.must(Command{FirstSeq: 1000})
+		require.Equal(t, want, r.do(Command{Batch: r.batch(r.commit(alice, 0, 1))}).Err)
+	}
+}
+
+func TestAnUpgradeGivesAllVotersTheLeadersJumps(t *testing.T) {
+	r := newRigAt(t, model.Version1)
+	r.jumpTo(1000)
+	known := []model.Jump{{After: 0, Next: 20}}
+	r.must(Command{Upgrade: model.Version2, Jumps: known})
+	bounds := r.Summary().Bounds
+	require.Equal(t, known, bounds.Jumps)
+	require.EqualValues(t, 999, bounds.Unrecorded)
+}
+
+func TestAnUnknownCommandOrFieldStopsTheVoter(t *testing.T) {
+	type object = map[string]any
+	for _, command := range []object{{"Rebalance": true}, {"Tick": object{"Elapsed": 1, "Drift": 2}}} {
+		r := newRig(t)
+		before := r.Applied()
+		err := r.Apply([]consensus.Entry{{Index: before + 1, Data: append([]byte{1}, codec.Marshal(command)...)}})
+		require.ErrorContains(t, err, "a command that this program cannot apply")
+		require.Equal(t, before, r.Applied())
+	}
+}
