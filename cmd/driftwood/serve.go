@@ -40,12 +40,13 @@ type serveCommand struct {
 	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: a share of --memory, which grows while consumers are behind."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
 
-	ClusterListen     string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
-	Advertise         string        `group:"Cluster" placeholder:"ADDR" help:"Where other nodes reach this one, if not at --cluster-listen."`
-	Join              []string      `group:"Cluster" placeholder:"ADDR" help:"Cluster addresses of the first sequencers. Give every node the same list."`
-	Roles             string        `group:"Cluster" default:"ingest,store,sequencer,edge" help:"What this node does."`
-	RepairAfter       time.Duration `group:"Cluster" default:"30s" help:"How long a node may be down before others take over its copies and its vote."`
-	ClusterSecretFile string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Read the cluster secret here, not from DRIFTWOOD_CLUSTER_SECRET."`
+	ClusterListen             string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
+	Advertise                 string        `group:"Cluster" placeholder:"ADDR" help:"Where other nodes reach this one, if not at --cluster-listen."`
+	Join                      []string      `group:"Cluster" placeholder:"ADDR" help:"Cluster addresses of the first sequencers. Give every node the same list."`
+	Roles                     string        `group:"Cluster" default:"ingest,store,sequencer,edge" help:"What this node does."`
+	RepairAfter               time.Duration `group:"Cluster" default:"30s" help:"How long a node may be down before others take over its copies and its vote."`
+	ClusterSecretFile         string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Read the cluster secret here, not from DRIFTWOOD_CLUSTER_SECRET."`
+	PreviousClusterSecretFile string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"While rotating the secret, read the old one here, not from DRIFTWOOD_PREVIOUS_CLUSTER_SECRET."`
 
 	LogLevel  slog.Level `group:"Logs" default:"info" help:"debug, info, warn or error."`
 	LogFormat string     `group:"Logs" enum:"text,json" default:"text" help:"text or json."`
@@ -133,6 +134,14 @@ func (c *serveCommand) addCluster(config *node.Config) (err error) {
 	}
 	if len(config.Join) == 0 {
 		return errors.New("--cluster-listen needs --join ADDR,ADDR,ADDR: the cluster addresses of the first sequencers")
+	}
+	previous, err := secret.Read("DRIFTWOOD_PREVIOUS_CLUSTER_SECRET", c.PreviousClusterSecretFile)
+	if err != nil {
+		return err
+	}
+	if previous != "" {
+		config.PreviousSecrets = []string{previous}
+		config.Log.Warn("the previous cluster secret is still accepted: drop it once every node has the new one")
 	}
 	config.ClusterSecret, err = secret.Read("DRIFTWOOD_CLUSTER_SECRET", c.ClusterSecretFile)
 	if err == nil && len(config.ClusterSecret) < rpc.MinSecretLength {

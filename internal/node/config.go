@@ -26,11 +26,12 @@ type Config struct {
 	MaxPerAddress  int
 
 	// ClusterListen is empty for a node that runs alone.
-	ClusterListen string
-	Advertise     string
-	Join          []string
-	ClusterSecret string
-	RepairAfter   time.Duration
+	ClusterListen   string
+	Advertise       string
+	Join            []string
+	ClusterSecret   string
+	PreviousSecrets []string // one, while the secret is being rotated
+	RepairAfter     time.Duration
 
 	DirectoryURL    string
 	DirectoryLag    time.Duration

@@ -100,7 +100,7 @@ func (n *Node) listen() (err error) {
 	if err != nil {
 		return fmt.Errorf("cannot open the cluster port: %w; choose another address with --cluster-listen", err)
 	}
-	if n.net, err = rpc.New(listener, cmp.Or(n.Advertise, listener.Addr().String()), n.ClusterSecret); err != nil {
+	if n.net, err = rpc.New(listener, cmp.Or(n.Advertise, listener.Addr().String()), n.ClusterSecret, n.PreviousSecrets...); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	return nil

@@ -4,49 +4,55 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/secret"
 )
 
 const (
-	maxImported  = 1_000_000
-	maxListBytes = 32_000_000
+	oldPasswordVariable = "DRIFTWOOD_OLD_ADMIN_PASSWORD"
 	// importAttempts outlasts an election, or a small node that is busy dialling the hosts so far.
 	importAttempts = 20
 	// maxComplaints is how many bad names are spelled out.
 	maxComplaints = 10
 )
 
-var (
-	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
-	headings = []string{"host", "hosts", "hostname"}
-)
-
 type hostsImport struct {
 	connection
-	Source string `arg:"" name:"file-or-url" help:"A file with one host a line, - for standard input, or a relay's URL."`
+	Source               string `arg:"" name:"file-or-url" help:"A list of hosts, - for standard input, or a relay's URL."`
+	OldAdminPasswordFile string `type:"existingfile" placeholder:"FILE" help:"Read that relay's admin password here, not from DRIFTWOOD_OLD_ADMIN_PASSWORD."`
+	DryRun               bool   `env:"-" help:"Print the summary, and change nothing."`
+	Yes                  bool   `env:"-" help:"Go on after the summary of a relay's settings."`
 }
 
 func (*hostsImport) Help() string {
-	return "In a file, blank lines and all after a # are ignored. A table works too, if its first column is headed hostname. From a relay, the hosts that it has banned are left out."
+	return "A file has one host a line, or is a table with a column headed hostname, host or url, or is JSON from listHosts. Hosts marked banned are banned here too. " +
+		"With the other relay's admin password, its takedowns, domain bans, limits and host cursors come as well."
 }
 
 func (c *hostsImport) Run(ctx context.Context) error {
-	names, err := c.read(ctx)
+	found, withSettings, err := c.read(ctx)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.Source, err)
 	}
-	total, err := c.add(ctx, names)
+	summary := summarize(found)
+	if c.DryRun || (withSettings && !c.Yes) {
+		err := c.show(summary, summary.rows(withSettings)...)
+		if err == nil && !c.DryRun {
+			err = errors.New("nothing was imported yet: to import all this, add --yes")
+		}
+		return err
+	}
+	if !c.JSON {
+		if err := c.show(nil, summary.rows(withSettings)...); err != nil {
+			return err
+		}
+	}
+	total, err := c.apply(ctx, found)
 	if err != nil {
 		return fmt.Errorf("stopped after adding %s hosts, and can safely be run again: %w", count(total.Added), err)
 	}
@@ -59,14 +65,63 @@ func (c *hostsImport) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *hostsImport) add(ctx context.Context, names []string) (wire.Imported, error) {
+type importSummary struct {
+	Hosts         int `json:"hosts"`
+	Cursors       int `json:"cursors"`
+	Limits        int `json:"limits"`
+	BannedHosts   int `json:"bannedHosts"`
+	BannedDomains int `json:"bannedDomains"`
+	Takedowns     int `json:"takedowns"`
+}
+
+func summarize(found wire.Import) importSummary {
+	s := importSummary{BannedDomains: len(found.BannedDomains), Takedowns: len(found.Takedowns)}
+	for _, host := range found.Hosts {
+		if host.Banned {
+			s.BannedHosts++
+			continue
+		}
+		s.Hosts++
+		if host.Cursor > 0 {
+			s.Cursors++
+		}
+		if host.AccountLimit > 0 || host.RateLimit > 0 {
+			s.Limits++
+		}
+	}
+	return s
+}
+
+func (s importSummary) rows(withSettings bool) [][]string {
+	rows := [][]string{row(fmt.Sprintf("%s hosts to read, and %s to ban", count(s.Hosts), count(s.BannedHosts)))}
+	if !withSettings {
+		return rows
+	}
+	return append(rows,
+		row(fmt.Sprintf("%s of them resume at the old relay's cursor, and the rest at their newest event", count(s.Cursors))),
+		row(fmt.Sprintf("%s have a limit of accounts or of events a second; limits by the hour and the day are not kept", count(s.Limits))),
+		row(fmt.Sprintf("%s domains to ban, and %s accounts to take down", count(s.BannedDomains), count(s.Takedowns))))
+}
+
+// apply puts the bans first, so that nothing that is banned is ever read.
+func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Imported, error) {
+	var requests []wire.Import
+	for chunk := range slices.Chunk(found.BannedDomains, wire.MaxImport) {
+		requests = append(requests, wire.Import{BannedDomains: chunk})
+	}
+	for chunk := range slices.Chunk(found.Takedowns, wire.MaxImport) {
+		requests = append(requests, wire.Import{Takedowns: chunk})
+	}
+	for chunk := range slices.Chunk(found.Hosts, wire.MaxImport) {
+		requests = append(requests, wire.Import{Hosts: chunk})
+	}
 	total, meter := wire.Imported{Invalid: []string{}}, c.meter()
 	defer meter.clear()
-	for chunk := range slices.Chunk(names, wire.MaxImport) {
+	for i, request := range requests {
 		var part wire.Imported
 		var err error
 		for range importAttempts {
-			if err = c.post(ctx, "/admin/hosts/import", wire.Import{Hostnames: chunk}, &part); !isNamed(err, wire.Unavailable) {
+			if err = c.post(ctx, "/admin/hosts/import", request, &part); !isNamed(err, wire.Unavailable) {
 				break
 			}
 			meter.update("waiting for the leader")
@@ -75,101 +130,38 @@ func (c *hostsImport) add(ctx context.Context, names []string) (wire.Imported, e
 			return total, err
 		}
 		total = wire.Imported{Added: total.Added + part.Added, Skipped: total.Skipped + part.Skipped, Invalid: append(total.Invalid, part.Invalid...)}
-		meter.update("imported %s of %s hosts", count(total.Added+total.Skipped), count(len(names)))
+		meter.update("imported %d%%", 100*(i+1)/len(requests))
 	}
 	return total, nil
 }
 
-func (c *hostsImport) read(ctx context.Context) ([]string, error) {
-	switch {
-	case strings.Contains(c.Source, "://"):
+func (c *hostsImport) read(ctx context.Context) (found wire.Import, withSettings bool, err error) {
+	if strings.Contains(c.Source, "://") {
 		return c.readRelay(ctx)
-	case c.Source == "-":
-		return readHostList(os.Stdin)
 	}
-	file, err := os.Open(c.Source)
-	if err != nil {
-		return nil, fmt.Errorf("%w; a relay's URL starts with https://", err)
+	file := os.Stdin
+	if c.Source != "-" {
+		if file, err = os.Open(c.Source); err != nil {
+			return found, false, fmt.Errorf("%w; a relay's URL starts with https://", err)
+		}
+		defer file.Close()
 	}
-	defer file.Close()
-	return readHostList(file)
+	found.Hosts, err = readHostList(file)
+	return found, false, err
 }
 
-// readRelay leaves the names as the relay spells them, so that one bad name does not stop the rest.
-func (c *hostsImport) readRelay(ctx context.Context) (names []string, err error) {
-	address, _, _ := strings.Cut(c.Source, "/xrpc/")
-	relay, err := hostname.Normalize(address, true)
-	if err != nil {
-		return nil, err
+func (c *hostsImport) readRelay(ctx context.Context) (found wire.Import, withSettings bool, err error) {
+	relay := oldRelay{meter: c.meter()}
+	defer relay.meter.clear()
+	if relay.url, err = relayURL(c.Source); err != nil {
+		return found, false, err
 	}
-	client, meter := outbound.New(outbound.Config{AllowPrivate: true, UserAgent: "driftwood"}), c.meter()
-	defer client.CloseIdle()
-	defer meter.clear()
-	for cursor, listed := "", 0; listed <= maxImported; {
-		var page []outbound.ListedHost
-		if page, cursor, err = client.ListHosts(ctx, relay, cursor); err != nil {
-			return nil, err
-		}
-		for _, host := range page {
-			if host.Status != string(control.HostBanned) {
-				names = append(names, host.Hostname)
-			}
-		}
-		if listed += len(page); cursor == "" {
-			return names, nil
-		}
-		meter.update("listed %s hosts", count(listed))
+	if relay.password, err = secret.Read(oldPasswordVariable, c.OldAdminPasswordFile); err != nil {
+		return found, false, err
 	}
-	return nil, fmt.Errorf("it lists over %s hosts", count(maxImported))
+	found, err = relay.read(ctx)
+	return found, relay.password != "", err
 }
-
-// readHostList returns the hosts in a file, each once, or an error that names the bad lines.
-func readHostList(file io.Reader) (names []string, err error) {
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxListBytes+1))
-	if err != nil {
-		return nil, err
-	} else if len(content) > maxListBytes {
-		return nil, fmt.Errorf("it is over %s: split it", size(maxListBytes))
-	}
-	var bad []string
-	seen, number, isTable := map[string]bool{}, 0, false
-	for line := range strings.Lines(lineEnds.Replace(string(content))) {
-		number++
-		line, _, _ = strings.Cut(line, "#")
-		// Without a heading, a second column might be a second host, so it is not dropped.
-		if len(names) == 0 && slices.Contains(headings, strings.ToLower(firstCell(line))) {
-			isTable = true
-			continue
-		} else if isTable {
-			line = firstCell(line)
-		}
-		if line = trimCell(line); line == "" {
-			continue
-		}
-		if name, err := hostname.Normalize(line, true); err != nil {
-			bad = append(bad, fmt.Sprintf("line %d: %s", number, err))
-		} else if !seen[name] {
-			names, seen[name] = append(names, name), true
-		}
-		if len(bad) == maxComplaints {
-			break
-		}
-	}
-	switch {
-	case len(bad) > 0:
-		return nil, fmt.Errorf("give one host a line, and start any other line with #:%w", complain(bad))
-	case len(names) == 0:
-		return nil, errors.New("it names no host")
-	}
-	return names, nil
-}
-
-func firstCell(line string) string {
-	return trimCell(line[:strings.IndexAny(line+",", ",;\t")])
-}
-
-// trimCell also drops the quotes and empty columns that a spreadsheet adds.
-func trimCell(text string) string { return strings.Trim(strings.TrimSpace(text), "\"',; \t") }
 
 func complain(problems []string) error {
 	var text string

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,32 +54,6 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 		host.Problem, host.NextDial = h.Report.Problem, h.Report.NextDial.UTC()
 	}
 	return host
-}
-
-func (a *API) importHosts(r *http.Request) (any, error) {
-	body, err := web.Body[wire.Import](r)
-	if err != nil {
-		return nil, err
-	}
-	if len(body.Hostnames) == 0 || len(body.Hostnames) > wire.MaxImport {
-		return nil, web.Invalid("hostnames must list 1 to %d hosts", wire.MaxImport)
-	}
-	crawl, outcome := control.Crawl{Cursor: model.Live, ByOperator: true}, wire.Imported{Invalid: []string{}}
-	for _, text := range body.Hostnames {
-		if name, err := hostname.Normalize(text, a.AllowPrivate); err == nil {
-			crawl.Names = append(crawl.Names, name)
-		} else {
-			outcome.Invalid = append(outcome.Invalid, err.Error())
-		}
-	}
-	crawled, err := web.Ask(r.Context(), a.Control, control.CrawlHosts, crawl)
-	if err == nil {
-		outcome.Added = crawled.Added
-	} else if !errors.Is(err, control.ErrHostBanned) {
-		return nil, err
-	}
-	outcome.Skipped = len(crawl.Names) - outcome.Added
-	return outcome, nil
 }
 
 // referenceHost is an entry of /admin/pds/list. A Max of -1 means no limit.

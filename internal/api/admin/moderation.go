@@ -46,10 +46,15 @@ func (a *API) readHostBan(r *http.Request) (control.Moderation, error) {
 
 func (a *API) readDomainBan(r *http.Request) (control.Moderation, error) {
 	body, err := web.Body[struct{ Domain string }](r)
-	if err == nil { // a ban covers subdomains, so *.example.com and .example.com mean example.com
-		body.Domain, err = web.Host(strings.TrimLeft(body.Domain, " *."), a.AllowPrivate)
+	if err == nil {
+		body.Domain, err = a.domain(body.Domain)
 	}
 	return control.Moderation{Action: control.BanDomain, Subject: body.Domain}, err
+}
+
+// domain reads *.example.com and .example.com as example.com, which covers its subdomains anyway.
+func (a *API) domain(text string) (string, error) {
+	return web.Host(strings.TrimLeft(text, " *."), a.AllowPrivate)
 }
 
 func (a *API) readLimits(r *http.Request) (control.Moderation, error) {

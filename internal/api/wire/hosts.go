@@ -35,12 +35,24 @@ type Hosts struct {
 	Cursor string `json:"cursor,omitempty"`
 }
 
-// MaxImport is the most hosts in one Import.
+// MaxImport is the most items in one Import.
 const MaxImport = 1000
 
-// Import names hosts to read from their newest event.
+// Import holds what another relay knew. Hostnames is short for Hosts with nothing but a name.
 type Import struct {
-	Hostnames []string `json:"hostnames"`
+	Hostnames     []string       `json:"hostnames,omitempty"`
+	Hosts         []ImportedHost `json:"hosts,omitempty"`
+	BannedDomains []string       `json:"bannedDomains,omitempty"`
+	Takedowns     []string       `json:"takedowns,omitempty"`
+}
+
+// ImportedHost is read from after Cursor or, without one, from its newest event.
+type ImportedHost struct {
+	Hostname     string  `json:"hostname"`
+	Banned       bool    `json:"banned,omitempty"`
+	Cursor       int64   `json:"cursor,omitempty"`
+	AccountLimit int64   `json:"accountLimit,omitempty"`
+	RateLimit    float64 `json:"rateLimit,omitempty"`
 }
 
 // Imported tells what became of an Import.

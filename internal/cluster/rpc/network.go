@@ -69,8 +69,9 @@ const LoneAddr = "local"
 func NewLone() *Network { return &Network{self: LoneAddr} }
 
 // New serves calls on listener, which others reach at self.
-func New(listener net.Listener, self, secret string) (*Network, error) {
-	config, err := tlsConfig(secret)
+// While the secret is being rotated, previous is the one before it.
+func New(listener net.Listener, self, secret string, previous ...string) (*Network, error) {
+	config, err := tlsConfig(append([]string{secret}, previous...)...)
 	if err != nil {
 		return nil, err
 	}

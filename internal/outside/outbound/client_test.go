@@ -128,7 +128,7 @@ func TestSilentServerEndsWithTheContext(t *testing.T) {
 
 func TestListings(t *testing.T) {
 	commit, rev := cid.Sum(nil), tid.TID(1<<40)
-	client, host := local(t, answering(200, fmt.Sprintf(`{"cursor":"c","hosts":[{"hostname":"a.example"}],
+	client, host := local(t, answering(200, fmt.Sprintf(`{"cursor":"c",
 		"repos":[{"did":"did:plc:a","head":%q,"rev":%q},{"did":"did:plc:b","head":"?","active":false,"status":"takendown"}]}`, commit, rev)))
 	repos, next, err := client.ListRepos(t.Context(), host, "")
 	require.NoError(t, err)
@@ -138,9 +138,8 @@ func TestListings(t *testing.T) {
 		{DID: "did:plc:b", Status: model.Status{Inactive: true, Reason: "takendown"}},
 	}, repos)
 
-	hosts, next, err := client.ListHosts(t.Context(), host, "c")
+	_, next, err = client.ListRepos(t.Context(), host, "c")
 	require.NoError(t, err)
-	require.Equal(t, []ListedHost{{Hostname: "a.example"}}, hosts)
 	require.Empty(t, next, "a cursor that stands still ends the listing")
 
 	_, err = client.RepoStatus(t.Context(), host, "did:plc:a")

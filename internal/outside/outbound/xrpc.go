@@ -28,12 +28,6 @@ type Repo struct {
 	Commit cid.CID
 }
 
-// ListedHost is an entry in a relay's list of hosts, as that relay spells it.
-type ListedHost struct {
-	Hostname string
-	Status   string
-}
-
 type repoJSON struct {
 	DID, Rev, Head, Status string
 	Active                 *bool
@@ -101,22 +95,6 @@ func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, st
 		repos[i] = listed.repo()
 	}
 	return repos, nextCursor(cursor, answer.Cursor, len(repos)), nil
-}
-
-// ListHosts returns a page of the hosts that a relay knows, and the next cursor or "".
-func (c *Client) ListHosts(ctx context.Context, relay, cursor string) ([]ListedHost, string, error) {
-	body, err := c.Get(ctx, c.xrpcURL(relay, "sync.listHosts", pageQuery(cursor)), maxPage)
-	var answer struct {
-		Cursor string
-		Hosts  []ListedHost
-	}
-	if err == nil {
-		err = decode(body, &answer)
-	}
-	if err != nil {
-		return nil, "", fmt.Errorf("listHosts: %w", err)
-	}
-	return answer.Hosts, nextCursor(cursor, answer.Cursor, len(answer.Hosts)), nil
 }
 
 // GetRepo starts the download of a repository or, if since is not 0, of its

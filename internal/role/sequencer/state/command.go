@@ -31,6 +31,7 @@ type Command struct {
 	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
+	Import       *control.Import      `cbor:",omitempty"`
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
 
@@ -148,6 +149,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.totals.Formed = true
 	case c.Crawl != nil:
 		r.Added, r.Err = m.crawl(c.Crawl)
+	case c.Import != nil:
+		r.Added = m.importSettings(c.Import)
 	case c.Moderate != nil:
 		r.Err = m.moderate(c.Moderate)
 	}

@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/outside/outbound"
+)
+
+// maxImported bounds each of another relay's lists.
+const maxImported = 1_000_000
+
+// oldRelay reads what an indigo or driftwood relay knows.
+type oldRelay struct {
+	url, password string
+	meter         *meter
+}
+
+// relayURL never sends a password in the clear to a public name.
+func relayURL(text string) (string, error) {
+	text, _, _ = strings.Cut(strings.TrimSpace(text), "/xrpc/")
+	name, err := hostname.Normalize(text, true)
+	scheme, _, _ := strings.Cut(strings.ToLower(text), ":")
+	return hostname.URL(name, scheme == "https" || scheme == "wss"), err
+}
+
+// listedHost is an entry of listHosts or of the reference relay's /admin/pds/list.
+type listedHost struct {
+	Hostname, Host, Status string
+	Blocked                bool
+	Seq, Cursor, RepoLimit int64
+	PerSecondEventRate     struct{ Max float64 }
+}
+
+func (h listedHost) name() string { return cmp.Or(h.Hostname, h.Host) }
+
+func (h listedHost) banned() bool { return h.Blocked || isBanned(h.Status) }
+
+// read leaves the names as the relay spells them, so that one bad name does not stop the rest.
+func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
+	listed, err := readPages[listedHost](ctx, r, "/xrpc/com.atproto.sync.listHosts", "hosts")
+	if err == nil && r.password != "" {
+		listed, err = r.readSettings(ctx, listed, &found)
+	}
+	var list hostList
+	for _, h := range listed {
+		host := list.entry(h.name())
+		host.Banned = host.Banned || h.banned()
+		if r.password != "" {
+			host.Cursor = max(host.Cursor, h.Seq, h.Cursor)
+			host.AccountLimit, host.RateLimit = max(host.AccountLimit, h.RepoLimit), max(host.RateLimit, h.PerSecondEventRate.Max)
+		}
+	}
+	found.Hosts = list.hosts
+	return found, err
+}
+
+// readSettings adds to the public list, since each leaves hosts out: indigo's public
+// one those that never sent an event, and its admin one all after the first 10,000.
+func (r oldRelay) readSettings(ctx context.Context, public []listedHost, found *wire.Import) (hosts []listedHost, err error) {
+	var bans wire.DomainBans
+	if err := r.get(ctx, "/admin/subs/listDomainBans", &bans); err != nil {
+		return nil, err
+	}
+	found.BannedDomains = bans.Domains
+	if found.Takedowns, err = readPages[string](ctx, r, "/admin/repo/takedowns", "accounts"); err != nil {
+		return nil, err
+	}
+	err = r.get(ctx, "/admin/pds/list", &hosts)
+	return append(hosts, public...), err
+}
+
+func readPages[T any](ctx context.Context, r oldRelay, path, noun string) (items []T, err error) {
+	for query := (url.Values{"limit": {"1000"}}); len(items) <= maxImported; {
+		var page struct {
+			Hosts, DIDs []T
+			Cursor      any // indigo has a number for takedowns
+		}
+		if err := r.get(ctx, path+"?"+query.Encode(), &page); err != nil {
+			return nil, err
+		}
+		listed, next := append(page.Hosts, page.DIDs...), fmt.Sprint(cmp.Or(page.Cursor, any("")))
+		items = append(items, listed...)
+		if len(listed) == 0 || next == "" || next == query.Get("cursor") {
+			return items, nil
+		}
+		query.Set("cursor", next)
+		r.meter.update("listed %s %s", count(len(items)), noun)
+	}
+	return nil, fmt.Errorf("it lists over %s %s", count(maxImported), noun)
+}
+
+func (r oldRelay) get(ctx context.Context, path string, answer any) error {
+	request, err := newRequest(ctx, http.MethodGet, r.url+path, nil)
+	if err != nil {
+		return err
+	}
+	isAdmin := strings.HasPrefix(path, "/admin/")
+	if isAdmin {
+		request.SetBasicAuth("admin", r.password)
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return errors.New(outbound.Printable(err.Error()))
+	}
+	defer response.Body.Close()
+	switch status := response.StatusCode; {
+	case isAdmin && (status == http.StatusUnauthorized || status == http.StatusForbidden):
+		return fmt.Errorf("it refused the password in %s, or a proxy hides /admin", oldPasswordVariable)
+	case status != http.StatusOK:
+		return fmt.Errorf("%s answered with status %d: is this a relay's URL?", request.URL.Path, status)
+	}
+	body := json.NewDecoder(io.LimitReader(response.Body, maxAnswer))
+	body.UseNumber()
+	if err := body.Decode(answer); err != nil {
+		return fmt.Errorf("%s did not answer as a relay does: %s", request.URL.Path, outbound.Printable(err.Error()))
+	}
+	return nil
+}

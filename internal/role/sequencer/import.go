@@ -1,0 +1,16 @@
+package sequencer
+
+import (
+	"context"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+func (o *office) importSettings(ctx context.Context, settings *control.Import) (*control.Crawled, error) {
+	result, err := o.commit(ctx, &state.Command{Import: settings})
+	if err != nil {
+		return nil, err
+	}
+	return &control.Crawled{Added: result.Added}, nil
+}
