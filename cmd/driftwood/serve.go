@@ -38,6 +38,7 @@ type serveCommand struct {
 	MaxConsumers      int      `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
 	MaxPerAddress     int      `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
 	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: a share of --memory, which grows while consumers are behind."`
+	ExpiredCursor     string   `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
 
 	ClusterListen             string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
@@ -73,7 +74,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 func (c *serveCommand) config() (config node.Config, err error) {
 	config = node.Config{
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
-		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, RepairAfter: c.RepairAfter,
+		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", RepairAfter: c.RepairAfter,
 		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
 		AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}

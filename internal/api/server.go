@@ -63,7 +63,8 @@ func New(config Config) *Server {
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
-	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.subscribe)
+	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
+	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
 	(&public.API{
 		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)
@@ -93,6 +94,7 @@ func (s *Server) welcome(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprint(w, `This is driftwood, a relay for the AT Protocol.
 
 The feed:   /xrpc/com.atproto.sync.subscribeRepos (WebSocket)
+As JSON:    /subscribe (WebSocket, for Jetstream's clients)
 Its hosts:  /xrpc/com.atproto.sync.listHosts
 Health:     /xrpc/_health
 Dashboard:  /admin/
@@ -109,10 +111,12 @@ func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	web.Send(w, status, answer)
 }
 
-func (s *Server) subscribe(w http.ResponseWriter, r *http.Request) {
-	if s.config.Edge == nil {
-		web.Fail(w, web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "this node does not serve the feed: use one with the edge role"))
-		return
+func (s *Server) feed(serve func(*edge.Edge, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.config.Edge == nil {
+			web.Fail(w, web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "this node does not serve the feed: use one with the edge role"))
+			return
+		}
+		serve(s.config.Edge, w, r)
 	}
-	s.config.Edge.ServeHTTP(w, r)
 }

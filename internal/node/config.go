@@ -18,12 +18,13 @@ type Config struct {
 	Roles   model.Roles
 	Log     *slog.Logger
 
-	Listen         string
-	TLS            *tls.Config // nil for plain HTTP
-	AdminPassword  string
-	TrustedProxies []netip.Prefix
-	MaxConsumers   int
-	MaxPerAddress  int
+	Listen          string
+	TLS             *tls.Config // nil for plain HTTP
+	AdminPassword   string
+	TrustedProxies  []netip.Prefix
+	MaxConsumers    int
+	MaxPerAddress   int
+	ContinueExpired bool
 
 	// ClusterListen is empty for a node that runs alone.
 	ClusterListen   string

@@ -125,7 +125,7 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
-			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, TrustedProxies: n.TrustedProxies,
+			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, TrustedProxies: n.TrustedProxies,
 			CacheBytes: memory.Shares().Edge, SpareBytes: memory.Shares().EdgeSpare,
 		})
 	}

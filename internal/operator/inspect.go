@@ -24,9 +24,9 @@ func showGathered[T any](ctx context.Context, c *connection, path, whenEmpty str
 type consumersCommand struct{ connection }
 
 func (c *consumersCommand) Run(ctx context.Context) error {
-	heading := row("ADDRESS", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "CLIENT")
+	heading := row("ADDRESS", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "FORM", "CLIENT", "PROBLEM")
 	return showGathered(ctx, &c.connection, "/admin/consumers", "no consumers", heading, func(r wire.Consumer) []string {
-		return row(r.Address, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.UserAgent)
+		return row(r.Address, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.Form, r.UserAgent, r.Problem)
 	})
 }
 

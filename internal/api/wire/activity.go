@@ -23,6 +23,13 @@ type Consumer struct {
 	Bytes      int64   `json:"bytes"`
 	LagEvents  int64   `json:"lag_events"`
 	LagSeconds float64 `json:"lag_seconds"`
+
+	// Form is "frames" or "records", and then any compression, as in "records+deflate".
+	Form              string `json:"form,omitempty"`
+	WantedDIDs        int    `json:"wanted_dids,omitempty"`
+	WantedCollections int    `json:"wanted_collections,omitempty"`
+	// Problem says why it is refused, or what holds it back.
+	Problem string `json:"problem,omitempty"`
 }
 
 // Repair is the check or resync of one account.

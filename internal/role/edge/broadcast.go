@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/socket"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // broadcast writes to the plain, whole-feed consumers that are at the head, in
@@ -20,88 +18,23 @@ import (
 // sockets in a row costs half of what a copy for each does. It never waits for
 // a socket: a consumer that does not take a round whole goes on by itself.
 type broadcast struct {
-	joined chan struct{} // holds one signal
-
-	mu    sync.Mutex
-	seats []*seat
+	pause func() time.Duration
+	batch block.Batch
 }
 
-// seat lends a consumer to the broadcast, which uses it only under mu, until it has left.
-type seat struct {
-	consumer *consumer
-	left     chan struct{}
-
-	mu sync.Mutex
-	// resume is what the consumer must do first when it is back. It is nil until then.
-	resume func(context.Context) error
-}
-
-func newBroadcast() *broadcast { return &broadcast{joined: make(chan struct{}, 1)} }
-
-// lend returns once the consumer has to act by itself again.
-func (b *broadcast) lend(ctx context.Context, c *consumer, pings <-chan time.Time) error {
-	s := &seat{consumer: c, left: make(chan struct{})}
-	c.socket.Widen(true)
-	b.mu.Lock()
-	b.seats = append(b.seats, s)
-	b.mu.Unlock()
-	wait.Signal(b.joined)
-	ping := false
-	select {
-	case <-s.left:
-	case <-ctx.Done():
-	case <-pings:
-		ping = true
+func (b *broadcast) round(seats []*seat, after model.Seq) (ended outcome) {
+	b.batch.Limit = socket.RoundBytes
+	b.batch.Reset(block.Position{Through: after})
+	defer b.batch.Reset(block.Position{})
+	anyReader := seats[0].consumer.reader
+	ended.later, ended.held = anyReader.Scan(after, func(next *block.Block) bool { return b.batch.Add(next, nil) })
+	if ended.held {
+		send(&b.batch, seats)
 	}
-	s.dismiss()
-	c.socket.Widen(false)
-	if err := s.resume(ctx); err != nil || !ping {
-		return err
+	if !b.batch.Full {
+		ended.pause = b.pause()
 	}
-	return c.ping()
-}
-
-// run makes rounds until ctx ends.
-func (b *broadcast) run(ctx context.Context, pause func() time.Duration) {
-	round := block.Batch{Limit: socket.RoundBytes}
-	for ctx.Err() == nil {
-		start := time.Now()
-		seats, after := b.present()
-		round.Reset(after)
-		var later <-chan struct{}
-		held := false
-		if len(seats) > 0 { // any seat's reader will do
-			later, held = seats[0].consumer.reader.Scan(after, round.Add)
-		}
-		switch {
-		case len(seats) == 0 || later != nil:
-			select {
-			case <-later:
-			case <-b.joined:
-			case <-ctx.Done():
-			}
-		case !held:
-			for _, s := range seats {
-				s.dismiss()
-			}
-		default:
-			if send(&round, seats); !round.Full {
-				time.Sleep(pause() - time.Since(start))
-			}
-		}
-	}
-}
-
-// present returns the seats that are taken, and the lowest of their positions.
-func (b *broadcast) present() ([]*seat, model.Seq) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.seats = slices.DeleteFunc(b.seats, (*seat).vacant)
-	lowest := model.Seq(math.MaxInt64)
-	for _, s := range b.seats {
-		lowest = min(lowest, s.consumer.position.Load())
-	}
-	return slices.Clone(b.seats), lowest
+	return ended
 }
 
 // send gives each writer pages of its own, since cores that share pages contend
@@ -148,28 +81,4 @@ func (s *seat) offer(round *block.Batch, pages *socket.Shared) {
 	} else if !round.Full {
 		c.timing.atHead()
 	}
-}
-
-func (s *seat) vacant() bool {
-	select {
-	case <-s.left:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *seat) dismiss() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.vacant() {
-		s.leave(nil)
-	}
-}
-
-func (s *seat) leave(resume func(context.Context) error) {
-	if s.resume = resume; resume == nil {
-		s.resume = context.Context.Err
-	}
-	close(s.left)
 }

@@ -10,17 +10,22 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
-// pingInterval keeps proxies from closing a quiet stream.
-const pingInterval = 25 * time.Second
+const (
+	// pingInterval keeps proxies from closing a quiet stream.
+	pingInterval = 25 * time.Second
+	// One write looks at no more blocks than these allow, and rendering runs no further ahead.
+	maxScanBytes, maxScanBlocks = 6 << 20, 128
+)
 
 // consumer is a connection and a position. It holds blocks only while it offers
 // them to the kernel, and never while it waits.
@@ -31,14 +36,26 @@ type consumer struct {
 	address   netip.Addr
 	userAgent string
 	since     time.Time
+	socket    *socket.Socket
 	// end stops the stream. It is set before started.
 	end context.CancelCauseFunc
 
-	// Only the consumer's own goroutine uses these, or the broadcast while that sleeps.
-	socket   *socket.Socket
+	// options is the newest filter, and updated holds a signal while the stream has yet to take it.
+	options atomic.Pointer[filter.Filter]
+	updated chan struct{}
+
+	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
 	reader   *feed.Reader
+	messages render.Stream
+	blocks   []*block.Block
 	batch    block.Batch
-	informed bool // that its start is not the log's first event
+	pings    <-chan time.Time
+	part     int   // with position, a block.Position
+	micros   int64 // of the last message sent or passed over
+	told     int64 // the mark that the consumer knows of
+	toldAt   time.Time
+	prepared model.Seq // the end of the block beyond which rendering was last started
+	informed bool      // that its start is not the log's first event
 
 	started       atomic.Bool
 	position      atomic.Int64 // the last seq sent or passed over
@@ -49,18 +66,24 @@ type consumer struct {
 
 // stream sends events until it has a reason to stop.
 func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
-	if err := c.seek(bounds); err != nil {
+	c.messages = render.Stream{Cache: c.edge.renderings, Form: c.form, Shard: c.shard, Filter: new(filter.Filter), Untimed: bounds.Untimed}
+	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
+	pings := time.NewTicker(c.pingInterval())
+	defer pings.Stop()
+	c.pings, c.batch.Limit = pings.C, c.socket.Appetite()
+	if err := c.start(ctx, bounds); err != nil {
 		return err
 	}
-	c.reader = c.edge.feed.Join(bounds.Head, model.CoverOf(c.shard))
+	c.told, c.toldAt = max(c.told, c.mark()), time.Now()
+	if err := c.awaitHello(ctx); err != nil {
+		return err
+	}
+	c.reader = c.edge.feed.Join(bounds.Head, c.selection().Cover)
 	defer c.reader.Close()
-	c.batch = block.Batch{Shard: c.shard, Limit: c.socket.Appetite()}
 	c.started.Store(true)
 	defer c.started.Store(false)
-	pings := time.NewTicker(pingInterval)
-	defer pings.Stop()
 	for ctx.Err() == nil {
-		err := c.step(ctx, pings.C)
+		err := c.step(ctx)
 		if errors.Is(err, assemble.ErrTrimmed) {
 			err = c.overtaken(ctx)
 		}
@@ -71,84 +94,101 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	return ctx.Err()
 }
 
-// seek finds the position that the cursor names.
-func (c *consumer) seek(bounds control.Bounds) error {
-	if jump, stranded := bounds.Stranding(c.cursor); stranded {
-		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d", c.cursor, jump.After, jump.Next)}
+// pingInterval also sets how often a sleeping consumer wakes to report its progress.
+func (c *consumer) pingInterval() time.Duration {
+	if c.reportsProgress() {
+		return c.edge.tuning.quiet
 	}
-	switch {
-	case c.cursor == fromHead:
-		c.position.Store(bounds.Head)
-	case c.cursor == fromOldest:
-		c.position.Store(bounds.Trimmed)
-		if bounds.Trimmed > 0 && !c.informed {
-			c.informed = true
-			return c.socket.Send(ws.NewBinaryFrame(event.InfoFrame("OutdatedCursor", "earlier events have expired; starting at the oldest one kept")))
-		}
-	case c.cursor > bounds.Head:
-		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor, bounds.Head)}
-	case c.cursor < bounds.Trimmed:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.cursor, bounds.Trimmed)}
-	default:
-		c.position.Store(c.cursor)
-	}
-	return nil
-}
-
-// overtaken deals with trimming that has reached the consumer. If it has had
-// no event yet, it is treated as if it had connected a moment later.
-func (c *consumer) overtaken(ctx context.Context) error {
-	if c.events.Load() > 0 || c.cursor == fromHead {
-		return tooSlow("the events after seq %d expired before they were read", c.position.Load())
-	}
-	bounds, err := control.Call(ctx, c.edge.config.Control, control.ConfirmBounds, &control.None{})
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	return c.seek(*bounds)
+	return pingInterval
 }
 
 // step makes one write, or waits for something to write.
-func (c *consumer) step(ctx context.Context, pings <-chan time.Time) error {
+func (c *consumer) step(ctx context.Context) error {
+	if err := errors.Join(c.adopt(c.options.Load()), c.reportProgress()); err != nil {
+		return err
+	}
 	after := c.position.Load()
 	if after < c.edge.trimmed.Load() {
 		return assemble.ErrTrimmed
 	}
-	c.batch.Reset(after)
-	found, err := c.read(ctx, after, c.batch.Add)
+	found, err := c.fill(ctx, block.Position{Through: after, Part: c.part})
 	if err != nil {
 		return err
 	}
 	if found.Later != nil {
-		c.timing.atHead()
-		if c.broadcastable() {
-			return c.edge.broadcast.lend(ctx, c, pings)
-		}
-		return c.await(ctx, found.Later, pings)
+		return c.rest(ctx, found.Later)
 	}
-	start, full := time.Now(), c.batch.Full
+	start := time.Now()
 	sent, err := c.write(ctx)
 	switch {
 	case err != nil:
 		return err
 	case found.InHistory:
-		return c.edge.payForHistory(ctx, sent.Scanned)
-	case sent.whole && !full:
+		return c.edge.payForHistory(ctx, found.costPerSeq*int(sent.Through-after))
+	case !sent.whole || found.more:
+	case c.sharedRounds() != nil:
+		return c.rest(ctx, nil)
+	default:
 		c.timing.atHead()
-		if c.broadcastable() {
-			return c.edge.broadcast.lend(ctx, c, pings)
-		}
 		time.Sleep(c.edge.pause() - time.Since(start))
 	}
 	return nil
 }
 
-// broadcastable reports whether the consumer gains by being written to with others.
-func (c *consumer) broadcastable() bool {
-	return c.socket.Direct() && c.shard.Of <= 1 && c.edge.pause() > 0
+// filling is what fill found.
+type filling struct {
+	feed.Found
+	more       bool // the batch may not reach the head
+	costPerSeq int
 }
 
-func (c *consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }
+// fill makes the next batch, and has the blocks after it rendered meanwhile.
+func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, err error) {
+	defer func() {
+		clear(c.blocks)
+		c.blocks = c.blocks[:0]
+	}()
+	size := 0
+	collect := func(b *block.Block) bool { // it runs under the ring's lock, so it must not render
+		c.blocks, size = append(c.blocks, b), size+len(b.Data)
+		found.more = size >= maxScanBytes || len(c.blocks) >= maxScanBlocks
+		return !found.more
+	}
+	c.batch.Reset(at)
+	found.Found, err = c.read(ctx, at.Through, collect)
+	if err != nil || len(c.blocks) == 0 {
+		return found, err
+	}
+	first, usable := c.blocks[0], len(c.blocks)
+	if first.Last != c.prepared {
+		c.prepared = first.Last
+		c.prepare(c.blocks[1:])
+	}
+	if err := c.messages.Fill(&c.batch, c.blocks[:usable]); err != nil {
+		return found, fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	found.more, found.costPerSeq = found.more || c.batch.Full, costPerSeq(first)
+	return found, nil
+}
+
+// prepare has other cores render the blocks that are large enough to be worth it.
+func (c *consumer) prepare(blocks []*block.Block) {
+	const worthwhile = 64 << 10
+	for _, b := range blocks {
+		if len(b.Data) >= worthwhile && !c.messages.Prepare(b) {
+			return
+		}
+	}
+}
+
+// costPerSeq is what passing a seq of the block takes from the budget for history.
+func costPerSeq(b *block.Block) int {
+	cost := len(b.Data) / int(max(1, b.Last-b.After))
+	if b.Detail == model.WithoutProofs { // rendering makes up for most of the bytes that are saved
+		cost *= 3
+	}
+	return cost
+}
 
 func (c *consumer) read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (feed.Found, error) {
 	found, err := c.reader.Read(ctx, after, visit)
@@ -158,32 +198,44 @@ func (c *consumer) read(ctx context.Context, after model.Seq, visit func(*block.
 	return found, err
 }
 
-func (c *consumer) await(ctx context.Context, more <-chan struct{}, pings <-chan time.Time) error {
-	select {
-	case <-more:
-	case <-ctx.Done():
-	case <-pings:
-		return c.ping()
-	}
-	return ctx.Err()
-}
-
-// advance records a write, and judges the consumer's speed.
-func (c *consumer) advance(progress block.Progress, waits socket.Waits) error {
-	c.position.Store(progress.Through)
-	c.events.Add(int64(progress.Events))
-	c.bytes.Add(int64(progress.Bytes))
-	c.edge.metrics.events.Add(float64(progress.Events))
-	c.edge.metrics.bytes.Add(float64(progress.Bytes))
-	var slip time.Duration
-	if progress.Time > 0 {
-		slip = c.timing.slipped(waits.Total, progress.Time-time.Duration(c.logTime.Swap(int64(progress.Time))))
-	}
-	switch patience := c.edge.tuning.patience; {
-	case waits.Longest > patience.Stall:
-		return tooSlow("nothing was read for %s", waits.Longest.Round(time.Second))
-	case slip > patience.Slip:
-		return tooSlow("the connection has fallen a further %s behind; read faster, or split the feed with ?shard=i/n", patience.Slip)
+// sharedRounds returns the rounds that the consumer gains by joining at the head, if any.
+func (c *consumer) sharedRounds() *rounds {
+	switch {
+	case c.shard.Of > 1 || c.part > 0:
+	case c.messages.Filter.DIDs() > 0:
+		return c.edge.wakeups
+	case c.form == render.Form{} && c.socket.Direct() && c.edge.pause() > 0:
+		return c.edge.broadcast
 	}
 	return nil
 }
+
+// rest waits at the head. Later is closed when there is more to read; nil if that is unknown.
+func (c *consumer) rest(ctx context.Context, later <-chan struct{}) error {
+	c.timing.atHead()
+	switch shared := c.sharedRounds(); {
+	case shared == c.edge.broadcast:
+		c.socket.Widen(true)
+		defer c.socket.Widen(false)
+		return shared.lend(ctx, c)
+	case shared != nil:
+		return shared.lend(ctx, c)
+	case later != nil && c.sleep(ctx, later):
+		return c.ping()
+	}
+	return nil
+}
+
+// sleep waits for a channel, or anything else that needs the consumer. It reports whether a ping is due.
+func (c *consumer) sleep(ctx context.Context, until <-chan struct{}) (ping bool) {
+	select {
+	case <-until:
+	case <-ctx.Done():
+	case <-c.updated:
+	case <-c.pings:
+		return true
+	}
+	return false
+}
+
+func (c *consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }

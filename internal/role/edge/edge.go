@@ -1,8 +1,9 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
 // Events flow one way: assemble builds blocks, feed keeps the newest in a ring
-// and history caches older ones, and each consumer copies from either to its
-// socket, or has the broadcast do so. The decisions are in pace and tree.
+// and history caches older ones, render puts them in the forms that consumers
+// take, and each consumer copies its messages to its socket, or has the broadcast
+// do so. The decisions are in pace, filter and tree.
 package edge
 
 import (
@@ -25,8 +26,11 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/history"
 	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
 const defaultCacheBytes = 384 << 20
@@ -44,10 +48,12 @@ type Config struct {
 	// MaxPerAddress is by default 64 for a public address, with no limit for a private one.
 	MaxPerAddress  int
 	TrustedProxies []netip.Prefix
-	// CacheBytes, 384 MiB by default, is a third for the newest events and the rest for history.
+	// CacheBytes, 384 MiB by default, is a third for the newest events, half for history, and the rest for renderings.
 	CacheBytes int64
 	// SpareBytes more hold the newest events for as long as a consumer has yet to read them.
 	SpareBytes int64
+	// ContinueExpired gives an expired cursor a notice and the oldest event, in place of an error.
+	ContinueExpired bool
 }
 
 // tuning holds the values that tests cannot wait for or fill.
@@ -57,26 +63,36 @@ type tuning struct {
 	// maxStuck is how long the feed may not move towards the head. It outlasts an
 	// election, or a change of parent.
 	maxStuck    time.Duration
-	pinnedBytes int64 // of blocks kept by consumers that wait within a large message
+	pinnedBytes int64 // of blocks kept by consumers that wait within a large message; 0 for a share of the cache
+	// quiet is how long a filtered consumer gets nothing before it is told how far it has come.
+	quiet time.Duration
+	// repeatDelay is how much longer each repeat of a refused cursor waits for its error.
+	repeatDelay time.Duration
 }
 
 var defaultTuning = tuning{
 	patience:    pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
 	linger:      5 * time.Second,
 	maxStuck:    1200 * time.Millisecond,
-	pinnedBytes: 128 << 20,
+	quiet:       10 * time.Second,
+	repeatDelay: time.Second,
 }
 
 // Edge is safe for concurrent use.
 type Edge struct {
-	config    Config
-	tuning    tuning
-	metrics   *metrics
-	feed      *feed.Feed
-	history   *history.Cache
-	broadcast *broadcast
-	roster    roster
-	confirmer confirmer
+	config     Config
+	tuning     tuning
+	metrics    *metrics
+	feed       *feed.Feed
+	history    *history.Cache
+	renderings *render.Cache
+	wanted     *filter.Index
+	broadcast  *rounds
+	wakeups    *rounds
+	rejections *rejections
+	inbox      *socket.Inbox
+	roster     roster
+	confirmer  confirmer
 
 	pinned      *semaphore.Weighted
 	historyRate *rate.Limiter
@@ -105,16 +121,21 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 	assembler := &assemble.Assembler{Control: config.Control, Payloads: payloads}
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
-		history:     history.New(assembler, cacheBytes-cacheBytes/3),
-		broadcast:   newBroadcast(),
+		history:     history.New(assembler, cacheBytes/2),
+		wanted:      filter.NewIndex(cacheBytes/3 + config.SpareBytes/4),
+		broadcast:   newRounds(),
+		wakeups:     newRounds(),
+		rejections:  newRejections(),
+		inbox:       socket.NewInbox(cacheBytes / 12),
 		confirmer:   confirmer{control: config.Control},
-		pinned:      semaphore.NewWeighted(tuning.pinnedBytes),
+		pinned:      semaphore.NewWeighted(cmp.Or(tuning.pinnedBytes, cacheBytes/3)),
 		historyRate: rate.NewLimiter(rate.Inf, historyBurst),
 		roster: roster{
 			maxConsumers: cmp.Or(config.MaxConsumers, defaultMaxConsumers), maxPerAddress: config.MaxPerAddress,
 			consumers: map[uint64]*consumer{}, byAddress: map[netip.Prefix]int{},
 		},
 	}
+	e.renderings = render.NewCache(cacheBytes/6+config.SpareBytes/4, e.metrics.rendered)
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
@@ -131,9 +152,10 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 func (e *Edge) Run(ctx context.Context) error {
 	ticker := time.NewTicker(healthInterval)
 	defer ticker.Stop()
-	var rounds sync.WaitGroup
-	defer rounds.Wait()
-	rounds.Go(func() { e.broadcast.run(ctx, e.pause) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { e.broadcast.run(ctx, (&broadcast{pause: e.pause}).round) })
+	tasks.Go(func() { e.wakeups.run(ctx, (&waker{index: e.wanted}).round) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	for {
 		w.check(time.Now())
@@ -151,7 +173,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 // pause is the least time between writes to a consumer at the head.
 func (e *Edge) pause() time.Duration {
-	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load()))
+	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load() - e.wakeups.seated.Load()))
 }
 
 // Health returns nil if the edge can serve, and otherwise why not.

@@ -175,7 +175,7 @@ func TestConsumersAreDescribed(t *testing.T) {
 	got := e.Consumers()[0]
 	require.Equal(t, Consumer{
 		ID: 1, Address: netip.MustParseAddr("127.0.0.1"), UserAgent: "checker/1", Since: got.Since, Shard: "0/1",
-		Cursor: got.Events, LagEvents: 4000 - got.Events, Events: got.Events, Bytes: got.Bytes,
+		Cursor: got.Events, LagEvents: 4000 - got.Events, Events: got.Events, Bytes: got.Bytes, Form: "frames",
 		LagTime: time.Duration(40-(got.Events+99)/100) * time.Millisecond,
 	}, got)
 

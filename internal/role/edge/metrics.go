@@ -7,14 +7,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
 type metrics struct {
-	events, bytes, historyBytes, hedges         prometheus.Counter
-	refusals, disconnects                       *prometheus.CounterVec
-	consumers, source                           *prometheus.GaugeVec
-	children, behind, delay, ring, cached, rate prometheus.Gauge
+	events, bytes, historyBytes, hedges                     prometheus.Counter
+	refusals, disconnects, renders                          *prometheus.CounterVec
+	consumers, source                                       *prometheus.GaugeVec
+	children, behind, delay, ring, cached, renderings, rate prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -38,8 +39,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		delay:        with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
 		ring:         with.NewGauge(gauge("ring_bytes", "Size of the newest events in memory. It grows while consumers are behind.")),
 		cached:       with.NewGauge(gauge("history_cache_bytes", "Size of the history cache.")),
+		renderings:   with.NewGauge(gauge("renderings_bytes", "Size of the events that are kept as JSON or compressed.")),
+		renders:      with.NewCounterVec(counter("rendered_events_total", "Events turned into JSON or compressed. Consumers share the work."), []string{"form"}),
 		rate:         with.NewGauge(gauge("history_budget_bytes_per_second", "How fast history may be read.")),
 	}
+}
+
+func (m *metrics) rendered(form render.Form, events int) {
+	m.renders.WithLabelValues(form.String()).Add(float64(events))
 }
 
 func (m *metrics) observe(all census, children int, status feed.Status, cached int64, allowed float64) {

@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
 // Consumer describes a connected consumer.
@@ -23,28 +24,50 @@ type Consumer struct {
 	LagTime   time.Duration // in log time; 0 until the consumer has had an event
 	Events    int64         // sent
 	Bytes     int64         // sent
+
+	Form                          string // such as "records+deflate"
+	WantedDIDs, WantedCollections int
+	// Problem says why the consumer is refused, or what holds it back if it is behind.
+	Problem string
 }
 
-// Consumers lists the connected consumers, oldest first.
+// Consumers lists the connected consumers, and those that keep coming back with
+// a cursor that is refused, oldest first.
 func (e *Edge) Consumers() []Consumer {
-	consumers := e.roster.streaming()
-	if len(consumers) == 0 {
+	consumers, list := e.roster.streaming(), e.rejections.list(time.Now())
+	if len(consumers)+len(list) == 0 {
 		return nil
 	}
 	head, headTime := e.newest()
-	list := make([]Consumer, len(consumers))
-	for i, c := range consumers {
-		cursor := c.position.Load()
-		list[i] = Consumer{
-			ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.shard.String(),
-			Cursor: cursor, LagEvents: max(0, head-cursor), Events: c.events.Load(), Bytes: c.bytes.Load(),
+	for _, c := range consumers {
+		entry := c.describe()
+		entry.LagEvents = max(0, head-entry.Cursor)
+		if at := time.Duration(c.logTime.Load()); at > 0 && entry.Cursor < head {
+			entry.LagTime = max(0, headTime-at)
 		}
-		if at := time.Duration(c.logTime.Load()); at > 0 && cursor < head {
-			list[i].LagTime = max(0, headTime-at)
+		if limit := c.socket.Bottleneck(time.Now()); entry.LagTime > lateAfter {
+			entry.Problem = bottlenecks[limit]
 		}
+		list = append(list, entry)
 	}
 	slices.SortFunc(list, func(a, b Consumer) int { return cmp.Compare(a.ID, b.ID) })
 	return list
+}
+
+var bottlenecks = map[socket.Bottleneck]string{
+	socket.SendBuffer:    "limited by this node's send buffer: raise net.ipv4.tcp_wmem",
+	socket.ReceiveBuffer: "limited by its receive buffer: it must raise net.ipv4.tcp_rmem, or read faster",
+	socket.Reader:        "limited by how fast it reads",
+}
+
+// describe gives all but the lag.
+func (c *consumer) describe() Consumer {
+	options := c.options.Load()
+	return Consumer{
+		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.shard.String(),
+		Cursor: c.position.Load(), Events: c.events.Load(), Bytes: c.bytes.Load(),
+		Form: c.form.For(c.shard, options).String(), WantedDIDs: options.DIDs(), WantedCollections: options.Collections(),
+	}
 }
 
 // newest returns the head, and the log time of the newest event that it can find.

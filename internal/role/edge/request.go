@@ -1,26 +1,47 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
-// The cursors that name no event.
-const (
-	fromHead   model.Seq = -1
-	fromOldest model.Seq = 0
-)
+// leastTimeCursor divides the records feed's cursors into seqs and times.
+const leastTimeCursor = 1e15
 
-// subscription is what a consumer asked for.
+// subscription is what a consumer asked for, but for its filter, which can change.
 type subscription struct {
-	cursor model.Seq
-	shard  model.Shard
+	cursor       cursor
+	shard        model.Shard
+	form         render.Form
+	requireHello bool
+}
+
+// selection is the part of the log that the consumer needs.
+func (s *subscription) selection() model.Selection {
+	selection := model.Selection{Cover: model.CoverOf(s.shard)}
+	if s.form.Records {
+		selection.Detail = model.WithoutProofs
+	}
+	return selection
+}
+
+// request is a parsed HTTP request.
+type request struct {
+	subscription
+	filter *filter.Filter
+	// deflate is set if an offer of permessage-deflate is to be accepted.
+	deflate bool
 }
 
 // refusal is an answer in place of the upgrade.
@@ -51,37 +72,98 @@ func (r *refusal) write(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(map[string]string{"error": r.name, "message": r.message}) // the client may have gone
 }
 
-func parseRequest(r *http.Request) (subscription, *refusal) {
+func parseRequest(r *http.Request, records bool) (request, *refusal) {
 	if r.Method != http.MethodGet {
-		return subscription{}, &refusal{http.StatusMethodNotAllowed, "InvalidRequest", "subscribeRepos takes only GET"}
+		return request{}, &refusal{http.StatusMethodNotAllowed, "InvalidRequest", "the feed takes only GET"}
 	}
-	sub, refused := parseQuery(r.URL.RawQuery)
-	if refused == nil && !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
-		refused = &refusal{http.StatusUpgradeRequired, "InvalidRequest", "subscribeRepos is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
+	parsed := request{subscription: subscription{form: render.Form{Records: records}}}
+	query, err := parseQuery(r.URL.RawQuery)
+	if err == nil {
+		err = cmp.Or(parsed.readCursor(query), parsed.readShard(query), parsed.readFilter(query), parsed.readCompression(query, r.Header))
 	}
-	return sub, refused
+	switch {
+	case err != nil:
+		return parsed, invalid("%v", err)
+	case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		return parsed, &refusal{http.StatusUpgradeRequired, "InvalidRequest", "the feed is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
+	}
+	return parsed, nil
 }
 
-func parseQuery(raw string) (subscription, *refusal) {
-	sub := subscription{cursor: fromHead}
-	query, err := url.ParseQuery(raw)
-	if err != nil {
-		return sub, invalid("the query is malformed: %v", err)
-	}
-	if len(query["cursor"]) > 1 || len(query["shard"]) > 1 {
-		return sub, invalid("cursor and shard may each be given once")
-	}
-	if query.Has("cursor") {
-		cursor, err := strconv.ParseUint(query.Get("cursor"), 10, 63)
+// parseQuery goes a parameter at a time, since url.ParseQuery takes fewer than a full filter has.
+func parseQuery(raw string) (url.Values, error) {
+	query := url.Values{}
+	for parameter := range strings.SplitSeq(raw, "&") {
+		one, err := url.ParseQuery(parameter)
 		if err != nil {
-			return sub, invalid("cursor must be a seq, or 0 for the oldest event, but is %.40q", query.Get("cursor"))
+			return nil, fmt.Errorf("the query is malformed: %w", err)
 		}
-		sub.cursor = model.Seq(cursor)
+		for name, values := range one {
+			query[name] = append(query[name], values...)
+		}
 	}
+	for _, name := range []string{"cursor", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
+		if len(query[name]) > 1 {
+			return nil, fmt.Errorf("%s may be given once", name)
+		}
+	}
+	return query, nil
+}
+
+func (r *request) readCursor(query url.Values) error {
+	text := query.Get("cursor")
+	if !query.Has("cursor") || (r.form.Records && text == "") {
+		return nil
+	}
+	value, err := strconv.ParseUint(text, 10, 63)
+	r.cursor.value = int64(value)
+	switch {
+	case err != nil && r.form.Records:
+		return fmt.Errorf("cursor must be a time in microseconds, a seq, or 0 for the oldest event, but is %.40q", text)
+	case err != nil:
+		return fmt.Errorf("cursor must be a seq, or 0 for the oldest event, but is %.40q", text)
+	case value == 0:
+		r.cursor.kind = fromOldest
+	case !r.form.Records:
+		r.cursor.kind = afterSeq
+	case value < leastTimeCursor:
+		r.cursor.kind = fromSeq
+	default:
+		r.cursor.kind = fromTime
+	}
+	return nil
+}
+
+func (r *request) readShard(query url.Values) (err error) {
 	if query.Has("shard") {
-		if sub.shard, err = model.ParseShard(query.Get("shard")); err != nil {
-			return sub, invalid("%v", err)
-		}
+		r.shard, err = model.ParseShard(query.Get("shard"))
 	}
-	return sub, nil
+	return err
+}
+
+func (r *request) readFilter(query url.Values) (err error) {
+	options := jetstream.Options{WantedDIDs: query["wantedDids"]}
+	if r.form.Records {
+		options.WantedCollections = query["wantedCollections"]
+		options.MaxMessageSizeBytes, _ = strconv.Atoi(query.Get("maxMessageSizeBytes")) // as in Jetstream, a bad value means no limit
+		r.requireHello = query.Get("requireHello") == "true"
+	} else if query.Has("wantedCollections") {
+		return errors.New("wantedCollections would break the chains of subscribeRepos: use /subscribe")
+	}
+	r.filter, err = filter.New(options)
+	return err
+}
+
+func (r *request) readCompression(query url.Values, header http.Header) error {
+	switch asked := query.Get("compress"); {
+	case r.form.Records && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
+		r.form.Compression = render.Zstd
+	case asked == "deflate":
+		r.deflate = true
+	case asked == "":
+		r.deflate = r.form.Records
+	case asked != "false":
+		return fmt.Errorf("compress must be deflate, false or, on /subscribe, true for zstd, but is %.40q", asked)
+	}
+	return nil
 }

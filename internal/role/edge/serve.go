@@ -29,6 +29,19 @@ type streamError struct{ name, message string }
 
 func (e *streamError) Error() string { return e.name + ": " + e.message }
 
+// These errors have close codes of their own.
+const invalidMessage, messageTooLarge = "InvalidMessage", "MessageTooLarge"
+
+func (e *streamError) closeCode() ws.StatusCode {
+	switch e.name {
+	case invalidMessage:
+		return ws.StatusInvalidFramePayloadData
+	case messageTooLarge:
+		return ws.StatusMessageTooBig
+	}
+	return ws.StatusPolicyViolation
+}
+
 func tooSlow(format string, args ...any) error {
 	return &streamError{"ConsumerTooSlow", fmt.Sprintf(format, args...)}
 }
@@ -36,49 +49,76 @@ func tooSlow(format string, args ...any) error {
 // errUnreadable wraps a failure to read the log, which another node may not have.
 var errUnreadable = errors.New("this node cannot read the log")
 
-// ServeHTTP serves com.atproto.sync.subscribeRepos, and returns when the stream ends.
-func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if refused := e.serve(w, r); refused != nil {
+var errNotUpgraded = errors.New("the records feed opens once every node of the cluster has been upgraded")
+
+// ServeHTTP serves com.atproto.sync.subscribeRepos. The stream goes on after it has returned.
+func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) { e.serve(w, r, false) }
+
+// ServeRecords is ServeHTTP for the records feed.
+func (e *Edge) ServeRecords(w http.ResponseWriter, r *http.Request) { e.serve(w, r, true) }
+
+func (e *Edge) serve(w http.ResponseWriter, r *http.Request, records bool) {
+	asked, refused := parseRequest(r, records)
+	if refused == nil {
+		refused = e.open(w, r, asked)
+	}
+	if refused != nil {
 		e.metrics.refusals.WithLabelValues(refused.name).Inc()
 		refused.write(w)
 	}
 }
 
-func (e *Edge) serve(w http.ResponseWriter, r *http.Request) *refusal {
-	sub, refused := parseRequest(r)
-	if refused != nil {
-		return refused
-	}
+// open admits a consumer and starts its stream. That runs by itself, so that the
+// request, whose URL may list 10,000 DIDs, is not kept for as long.
+func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refusal {
 	shift, err := e.enter()
 	if err != nil {
 		return unavailable(err)
 	}
 	defer e.serving.Done()
+	if asked.form.Records && !e.config.Control.View().Upgraded() {
+		return unavailable(errNotUpgraded)
+	}
 	agent := r.UserAgent()
 	c := &consumer{
-		edge: e, subscription: sub, since: time.Now(), address: ClientAddress(r, e.config.TrustedProxies),
-		userAgent: strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], ""),
+		edge: e, subscription: asked.subscription, since: time.Now(), address: ClientAddress(r, e.config.TrustedProxies),
+		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
 	}
+	c.options.Store(asked.filter)
 	if refused := e.roster.admit(c); refused != nil {
 		return refused
 	}
-	defer e.roster.remove(c)
 	// This comes before the upgrade, so that a consumer with no cursor gets every
 	// event that is sequenced after it has connected.
 	bounds, err := e.confirmer.confirm(shift)
 	if err != nil {
+		e.roster.remove(c)
 		e.config.Log.Debug("the log's bounds were not confirmed", "error", err)
 		return unavailable(errNoLeader)
 	}
-	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header()}.Upgrade(r, w)
-	if conn != nil {
-		defer conn.Close()
+	if !c.upgrade(w, r, asked.deflate) {
+		e.roster.remove(c)
+		return nil
 	}
-	if err == nil { // otherwise the upgrader has answered
-		c.socket = socket.New(conn, buffered.Reader)
+	e.serving.Go(func() {
+		defer e.roster.remove(c)
 		c.attend(shift, *bounds)
-	}
+	})
 	return nil
+}
+
+// upgrade reports whether the consumer has a socket. If not, the request has been answered.
+func (c *consumer) upgrade(w http.ResponseWriter, r *http.Request, deflate bool) bool {
+	if deflate {
+		c.form.Compression = negotiateDeflate(r.Header, w.Header())
+	}
+	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header()}.Upgrade(r, w)
+	if err == nil {
+		c.socket = socket.New(conn, buffered.Reader)
+	} else if conn != nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // attend runs the connection from the upgrade to its end.
@@ -91,7 +131,7 @@ func (c *consumer) attend(shift context.Context, bounds control.Bounds) {
 	peerGone := make(chan struct{})
 	go func() {
 		defer close(peerGone)
-		_ = c.socket.Listen(listening) // whatever the cause, the peer has gone
+		_ = c.socket.Listen(listening, c.input()) // whatever the cause, the peer has gone
 		end(nil)
 		c.socket.Abort()
 	}()
@@ -114,9 +154,9 @@ func (c *consumer) attend(shift context.Context, bounds control.Bounds) {
 func (c *consumer) dismiss(stream, shift context.Context, cause error) (reason string) {
 	var named *streamError
 	switch {
-	case errors.As(cause, &named):
-		_ = c.socket.Send(ws.NewBinaryFrame(event.ErrorFrame(named.name, named.message)))
-		_ = c.socket.SendClose(ws.StatusPolicyViolation, named.name)
+	case errors.As(cause, &named) || errors.As(context.Cause(stream), &named):
+		_ = c.notify(event.Error, named.name, named.message)
+		_ = c.socket.SendClose(named.closeCode(), named.name)
 		return named.name
 	case shift.Err() != nil:
 		_ = c.socket.SendClose(ws.StatusGoingAway, context.Cause(shift).Error())

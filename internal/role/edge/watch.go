@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -88,7 +89,8 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 		}
 	}
 	// A consumer that left the ring would have to be fed by the stores, just when it is short of time.
-	w.feed.Keep(needed, w.config.SpareBytes)
+	w.feed.Keep(needed, w.config.SpareBytes/4*3)
+	w.metrics.renderings.Set(float64(w.renderings.Sweep(now, cmp.Or(needed, math.MaxInt64))))
 	reading := len(consumers) - all.stalled
 	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, pulse.EdgeShare))
 	shedding := w.shedder.Shedding(now)

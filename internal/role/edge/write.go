@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
-	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
 // write sends the batch, or as many whole messages of it as the socket has room for.
@@ -33,25 +32,58 @@ func (c *consumer) complete(ctx context.Context, n int, failure error) (sent, er
 	}
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
-	whole := len(tail.Data) == 0
-	c.batch.Reset(progress.Through)
-	err := c.finish(ctx, progress.Through, tail)
+	whole, seq := len(tail.Data) == 0, tail.Start.Through+1
+	c.batch.Reset(progress.Position)
+	err := c.finish(ctx, tail)
 	if err != nil {
 		c.socket.Abort() // nothing can follow half a message
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()
 	if err != nil {
-		return sent{}, fmt.Errorf("within the message of seq %d: %s", progress.Through, err.Error())
+		return sent{}, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
 	}
 	c.timing.wrote(time.Now(), seen, c.edge.pause())
 	return sent{progress, whole}, c.advance(progress, waits)
 }
 
+// advance records a write, and judges the consumer's speed.
+func (c *consumer) advance(progress block.Progress, waits socket.Waits) error {
+	passed := c.moveTo(progress)
+	if progress.Events > 0 {
+		c.told, c.toldAt = c.mark(), time.Now()
+		c.events.Add(int64(progress.Events))
+		c.bytes.Add(int64(progress.Bytes))
+		c.edge.metrics.events.Add(float64(progress.Events))
+		c.edge.metrics.bytes.Add(float64(progress.Bytes))
+	}
+	var slip time.Duration
+	if progress.Time > 0 {
+		slip = c.timing.slipped(waits.Total, passed)
+	}
+	switch patience := c.edge.tuning.patience; {
+	case waits.Longest > patience.Stall:
+		return tooSlow("nothing was read for %s", waits.Longest.Round(time.Second))
+	case slip > patience.Slip:
+		return tooSlow("the connection has fallen a further %s behind; read faster, or split the feed with ?shard=i/n", patience.Slip)
+	}
+	return nil
+}
+
+// moveTo returns how much log time the consumer has passed.
+func (c *consumer) moveTo(progress block.Progress) time.Duration {
+	c.position.Store(progress.Through)
+	c.part, c.micros = progress.Part, max(c.micros, progress.Micros)
+	if progress.Time == 0 {
+		return 0
+	}
+	return progress.Time - time.Duration(c.logTime.Swap(int64(progress.Time)))
+}
+
 // finish waits for the socket to take the rest of a message. A small tail is
 // copied. A large one keeps its block while few do; otherwise it is read again,
 // a part at a time.
-func (c *consumer) finish(ctx context.Context, seq model.Seq, tail block.Tail) error {
+func (c *consumer) finish(ctx context.Context, tail block.Tail) error {
 	for {
 		rest := tail.Data[c.socket.Stage(tail.Data):]
 		left, pins := len(rest), tail.Pins
@@ -59,28 +91,35 @@ func (c *consumer) finish(ctx context.Context, seq model.Seq, tail block.Tail) e
 			defer c.edge.pinned.Release(pins)
 			return errors.Join(c.socket.Flush(), c.socket.Write(rest))
 		}
+		tail.Data = nil
 		if err := c.socket.Flush(); err != nil || left == 0 {
 			return err
 		}
 		var err error
-		if tail, err = c.reread(ctx, seq, left); err != nil {
+		if tail, err = c.reread(ctx, tail, left); err != nil {
 			return err
 		}
 	}
 }
 
 // reread returns the last bytes of a message.
-func (c *consumer) reread(ctx context.Context, seq model.Seq, size int) (tail block.Tail, err error) {
-	for tail.Data == nil && err == nil {
-		var found feed.Found
-		found, err = c.read(ctx, seq-1, func(b *block.Block) bool {
-			message := b.Message(seq)
-			tail = block.Tail{Data: message[len(message)-size:], Pins: b.Size()}
+func (c *consumer) reread(ctx context.Context, lost block.Tail, size int) (block.Tail, error) {
+	for {
+		var source *block.Block
+		found, err := c.read(ctx, lost.Start.Through, func(b *block.Block) bool {
+			source = b
 			return false
 		})
-		if found.Later != nil { // it came from history, which can be ahead of the ring
-			err = c.await(ctx, found.Later, nil)
+		switch {
+		case err != nil:
+			return block.Tail{}, err
+		case found.Later == nil:
+			return c.messages.Reread(source, lost, size)
+		}
+		select { // it came from history, which can be ahead of the ring
+		case <-found.Later:
+		case <-ctx.Done():
+			return block.Tail{}, ctx.Err()
 		}
 	}
-	return tail, err
 }

@@ -71,7 +71,7 @@ export function consumers(gathered) {
   note('consumers-note', gathered, 'furthest behind first');
   table('consumers', gathered.items, 'Nobody is reading the feed.', [
     ['Address', (c) => c.remote_addr],
-    ['Client', (c) => c.user_agent + (c.shard ? ` (shard ${c.shard})` : '')],
+    ['Client', (c) => c.user_agent + (c.shard ? ` (shard ${c.shard})` : '') + (c.problem ? `: ${c.problem}` : '')],
     ['Node', (c) => c.node],
     ['Sent', (c) => bytes(c.bytes), 'number'],
     ['Behind', (c) => count(c.lag_events), 'number'],

@@ -1,26 +1,22 @@
 package block
 
 import (
+	"errors"
 	"sort"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const (
-	// maxRuns is the most buffers that one writev takes.
-	maxRuns = 1024
-	// maxScan ends a batch for a shard that has few events.
-	maxScan = 4 << 20
-)
+// maxRuns is the most buffers that one writev takes.
+const maxRuns = 1024
 
 // Batch is the messages of one write to one consumer. It refers to blocks and
 // copies nothing. It is reused, and is not safe for concurrent use.
 type Batch struct {
-	Shard model.Shard
 	Limit int // in bytes; a first message may exceed it
 
-	// Seen is that of the first block, and Full is set if an event did not fit.
+	// Seen is that of the first block, and Full is set if a message did not fit.
 	Seen time.Time
 	Full bool
 
@@ -29,47 +25,88 @@ type Batch struct {
 	buffers [][]byte
 }
 
-// run is the events of a block from one index up to, but without, another.
+// run is the messages of a block from one index up to, but without, another.
 type run struct {
 	block    *Block
 	from, to int
 }
 
+// Position lies between two messages.
+type Position struct {
+	Through model.Seq
+	Part    int // the messages of the next seq that lie before it, where a seq has several
+}
+
 // Progress is how far a write takes a consumer.
 type Progress struct {
-	Through       model.Seq
-	Time          time.Duration // log time of the last event passed; 0 if none was
+	Position
+	// These are of the last message sent or passed over; 0 if none was.
+	Time   time.Duration
+	Micros int64
+
 	Events, Bytes int
-	Scanned       int // Bytes, and those of other shards that were passed over
 }
 
-// Reset lets go of every block, and begins a batch of the events above after.
-func (b *Batch) Reset(after model.Seq) {
+func (p *Progress) pass(block *Block, i int) {
+	ev := &block.Events[i]
+	p.Position, p.Time, p.Micros = Position{Through: ev.Seq}, ev.Time, ev.Micros
+	if i+1 < len(block.Events) && block.Events[i+1].Seq == ev.Seq {
+		p.Position = block.positionOf(i + 1)
+	}
+}
+
+// Reset lets go of every block, and begins a batch at a position.
+func (b *Batch) Reset(at Position) {
 	clear(b.runs)
 	clear(b.buffers)
-	*b = Batch{Shard: b.Shard, Limit: b.Limit, whole: Progress{Through: after}, runs: b.runs[:0], buffers: b.buffers[:0]}
+	*b = Batch{Limit: b.Limit, whole: Progress{Position: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
 }
 
-// Add takes events from the next block, and reports whether there is room for more.
-func (b *Batch) Add(block *Block) bool {
+// Position is where the batch ends.
+func (b *Batch) Position() Position { return b.whole.Position }
+
+// Add takes messages from the next block, and reports whether there is room for
+// more. Wanted takes an index into its events. Nil wants all.
+func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
+	b.see(block)
+	p := &b.whole
+	first := block.indexOf(p.Position)
+	for i := first; i < len(block.Events); i++ {
+		if wanted != nil && !wanted(i) {
+			continue
+		}
+		size := block.offset(i+1) - block.offset(i)
+		if len(b.runs) == maxRuns || (p.Bytes > 0 && p.Bytes+size > b.Limit) {
+			if i > first {
+				p.pass(block, i-1)
+			}
+			b.Full = true
+			return false
+		}
+		b.take(block, i)
+		p.Events++
+		p.Bytes += size
+	}
+	b.Pass(block)
+	return true
+}
+
+// Pass moves on to the end of the next block, and takes nothing more from it.
+func (b *Batch) Pass(block *Block) {
+	b.see(block)
+	p := &b.whole
+	if last := len(block.Events) - 1; last >= 0 && block.Events[last].Seq > p.Through {
+		p.pass(block, last)
+	}
+	if block.Last > p.Through {
+		p.Position = Position{Through: block.Last}
+	}
+}
+
+func (b *Batch) see(block *Block) {
 	if b.Seen.IsZero() {
 		b.Seen = block.Seen
 	}
-	p := &b.whole
-	for i := block.firstAbove(p.Through); i < len(block.Events); i++ {
-		ev, size := &block.Events[i], block.offset(i+1)-block.offset(i)
-		if b.Full = p.Scanned >= maxScan || len(b.runs) == maxRuns || (p.Bytes > 0 && p.Bytes+size > b.Limit); b.Full {
-			return false
-		}
-		if b.Shard.Has(ev.ShardKey) {
-			b.take(block, i)
-			p.Events++
-			p.Bytes += size
-		}
-		p.Through, p.Time, p.Scanned = ev.Seq, ev.Time, p.Scanned+size
-	}
-	p.Through = max(p.Through, block.Last)
-	return true
 }
 
 func (b *Batch) take(block *Block, i int) {
@@ -82,19 +119,17 @@ func (b *Batch) take(block *Block, i int) {
 
 // TakeRest makes the batch those events of another, of the whole feed, that are above after.
 func (b *Batch) TakeRest(other *Batch, after model.Seq) {
-	b.Reset(after)
+	b.Reset(Position{Through: after})
 	p := &b.whole
 	for _, r := range other.runs {
-		if r.from = max(r.from, r.block.firstAbove(after)); r.from >= r.to {
+		if r.from = max(r.from, r.block.FirstAbove(after)); r.from >= r.to {
 			continue
 		}
-		if len(b.runs) == 0 {
-			b.Seen = r.block.Seen
-		}
+		b.see(r.block)
 		b.runs = append(b.runs, r)
 		p.Time, p.Events, p.Bytes = other.whole.Time, p.Events+r.to-r.from, p.Bytes+r.block.offset(r.to)-r.block.offset(r.from)
 	}
-	p.Through, p.Scanned = max(after, other.whole.Through), p.Bytes
+	p.Through = max(after, other.whole.Through)
 }
 
 // Len is the batch's size in bytes.
@@ -109,12 +144,6 @@ func (b *Batch) Buffers() [][]byte {
 	return b.buffers
 }
 
-// Tail is the part of a message that a write did not take.
-type Tail struct {
-	Data []byte
-	Pins int64 // how much memory a reference to Data keeps alive
-}
-
 // Cut ends the batch with the message in which a write of n bytes stopped. The
 // progress holds once the tail has been written too.
 func (b *Batch) Cut(n int) (Progress, Tail) {
@@ -127,10 +156,49 @@ func (b *Batch) Cut(n int) (Progress, Tail) {
 		}
 		stop := start + n - p.Bytes
 		i := sort.Search(r.to, func(i int) bool { return r.block.offset(i+1) > stop })
-		ev := r.block.Events[i]
-		p.Through, p.Time, p.Events, p.Bytes = ev.Seq, ev.Time, p.Events+i+1-r.from, p.Bytes+int(ev.End)-start
-		p.Scanned = b.whole.Scanned * p.Bytes / b.whole.Bytes
-		return p, Tail{Data: r.block.Data[stop:ev.End], Pins: r.block.Size()}
+		end := r.block.offset(i + 1)
+		p.pass(r.block, i)
+		p.Events, p.Bytes = p.Events+i+1-r.from, p.Bytes+end-start
+		return p, r.block.tail(i, end-stop)
 	}
 	return b.whole, Tail{}
 }
+
+// Tail is the part of a message that a write did not take.
+type Tail struct {
+	Data []byte
+	Pins int64 // how much memory a reference to Data keeps alive
+
+	// These find the message again, once Data has been let go of.
+	Start    Position
+	Length   int // of the whole message
+	Deflated bool
+}
+
+func (b *Block) tail(i, size int) Tail {
+	const deflatedBit = 0x40
+	message := b.Data[b.offset(i):b.offset(i+1)]
+	return Tail{
+		Data: message[len(message)-size:], Pins: b.Size(),
+		Start: b.positionOf(i), Length: len(message), Deflated: message[0]&deflatedBit != 0,
+	}
+}
+
+var errChanged = errors.New("the message has changed since it was begun")
+
+// Tail returns the last bytes of a message of which another block gave a tail.
+func (b *Block) Tail(lost Tail, size int) (Tail, error) {
+	i := b.indexOf(lost.Start)
+	if i >= len(b.Events) || b.offset(i+1)-b.offset(i) != lost.Length {
+		return Tail{}, errChanged
+	}
+	return b.tail(i, size), nil
+}
+
+// positionOf is the position just before message i.
+func (b *Block) positionOf(i int) Position {
+	through := b.Events[i].Seq - 1
+	return Position{Through: through, Part: i - b.FirstAbove(through)}
+}
+
+func (b *Block) indexOf(at Position) int { return b.FirstAbove(at.Through) + at.Part }

@@ -55,14 +55,8 @@ func (b *Block) Size() int64 {
 	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events))
 }
 
-// Message returns the message of the first event at or above seq, which must
-// not be above the block's last event.
-func (b *Block) Message(seq model.Seq) []byte {
-	i := b.firstAbove(seq - 1)
-	return b.Data[b.offset(i):b.offset(i+1)]
-}
-
-func (b *Block) firstAbove(seq model.Seq) int {
+// FirstAbove returns the index of the first event above a seq.
+func (b *Block) FirstAbove(seq model.Seq) int {
 	return sort.Search(len(b.Events), func(i int) bool { return b.Events[i].Seq > seq })
 }
 

@@ -38,18 +38,21 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ring, all := drawLog(t)
 		of := rapid.Uint32Range(1, 3).Draw(t, "of")
-		batch := Batch{Shard: model.Shard{Index: rapid.Uint32Range(0, of-1).Draw(t, "index"), Of: of}, Limit: rapid.IntRange(1, 200).Draw(t, "limit")}
+		index := rapid.Uint32Range(0, of-1).Draw(t, "index")
+		batch := Batch{Limit: rapid.IntRange(1, 200).Draw(t, "limit")}
 		position := rapid.Int64Range(0, ring.Span().Last).Draw(t, "cursor")
 		var want, got []byte
 		events := 0
 		for _, m := range all {
-			if m.Seq > position && m.ShardKey%of == batch.Shard.Index {
+			if m.Seq > position && m.ShardKey%of == index {
 				want, events = append(want, m.data...), events+1
 			}
 		}
 		for position < ring.Span().Last {
-			batch.Reset(position)
-			ring.Scan(position, batch.Add)
+			batch.Reset(Position{Through: position})
+			ring.Scan(position, func(b *Block) bool {
+				return batch.Add(b, func(i int) bool { return b.Events[i].ShardKey%of == index })
+			})
 			offered := slices.Concat(batch.Buffers()...)
 			n := rapid.IntRange(0, len(offered)).Draw(t, "taken")
 			progress, tail := batch.Cut(n)

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,4 +14,17 @@ func memoryFile() (*os.File, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// usageOf is zero for a socket that is not TCP.
+func usageOf(fd uintptr) usage {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return usage{}
+	}
+	const micros = time.Microsecond
+	return usage{
+		busy: time.Duration(info.Busy_time) * micros, sendLimited: time.Duration(info.Sndbuf_limited) * micros,
+		windowLimited: time.Duration(info.Rwnd_limited) * micros, roundTrip: time.Duration(info.Min_rtt) * micros, window: int(info.Snd_wnd),
+	}
 }

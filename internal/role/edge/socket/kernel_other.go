@@ -8,3 +8,5 @@ import (
 )
 
 func memoryFile() (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func usageOf(uintptr) usage { return usage{} }

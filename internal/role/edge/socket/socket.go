@@ -33,12 +33,14 @@ type Socket struct {
 	sync.Mutex
 	conn      net.Conn
 	transport net.Conn        // conn, without TLS
+	kernel    syscall.RawConn // nil for a connection that has no socket
 	direct    syscall.RawConn // nil if bytes cannot go straight to the kernel
 	input     *bufio.Reader
 	stage     *[stageBytes]byte
 	staged    int
 	waits     Waits
 	closing   bool // a close frame has been sent
+	meter     meter
 }
 
 // Waits is the time spent waiting for the peer.
@@ -55,6 +57,7 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	}
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
+			s.kernel = raw
 			_ = raw.Control(func(fd uintptr) { limitUnsent(fd, unsentBytes) })
 			if s.transport == conn {
 				s.direct = raw

@@ -1,0 +1,147 @@
+// Package jetstream writes the messages of the records feed, and reads those that
+// its clients send. The format is that of Jetstream, version 1, with more kinds.
+package jetstream
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
+// maxRepeatedBytes bounds the copies of records that one commit writes to several
+// paths. A frame holds each record once, so 1 MB could otherwise become 200.
+const maxRepeatedBytes = 128 << 10
+
+var (
+	errAbsent   = errors.New("the commit does not carry the record")
+	errRepeated = errors.New("the record is that of an earlier operation of this commit, with the same CID")
+)
+
+// Event writes the messages of one frame. It can be loaded again to reuse its memory.
+type Event struct {
+	view        event.View
+	seq, micros int64
+	blocks      []car.Section
+	repeated    int
+}
+
+// Load takes a canonical frame, with or without proofs, and returns how many
+// messages it has. Micros is the time of the first.
+func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) {
+	e.seq, e.micros, e.repeated = seq, micros, 0
+	if err := e.view.Load(frame); err != nil {
+		return 0, err
+	}
+	switch e.view.Kind {
+	case event.Commit:
+		_, e.blocks, _ = car.Sections(e.blocks[:0], e.view.Blocks) // a record that is not found gets a note
+		return len(e.view.Ops), nil
+	case event.Sync, event.Identity, event.Account:
+		return 1, nil
+	}
+	return 0, nil
+}
+
+// DID names the event's account.
+func (e *Event) DID() []byte { return e.view.DID }
+
+// Collection is that of message i, or empty if the event is no commit.
+func (e *Event) Collection(i int) []byte {
+	if e.view.Kind != event.Commit {
+		return nil
+	}
+	collection, _, _ := bytes.Cut(e.view.Ops[i].Path, []byte("/"))
+	return collection
+}
+
+// Append appends message i. Call it for each message once, in order.
+func (e *Event) Append(dst []byte, i int) []byte {
+	v := &e.view
+	dst = appendName(dst, `{"did":"`, v.DID)
+	dst = strconv.AppendInt(append(dst, `,"time_us":`...), e.micros+int64(i), 10)
+	dst = strconv.AppendInt(append(dst, `,"cursor":`...), e.seq, 10)
+	switch v.Kind {
+	case event.Commit:
+		return append(e.appendCommit(dst, i), "}}"...)
+	case event.Sync:
+		dst = appendName(appendName(dst, `,"kind":"sync","sync":{"did":"`, v.DID), `,"rev":"`, v.Rev)
+	case event.Identity:
+		dst = appendText(appendName(dst, `,"kind":"identity","identity":{"did":"`, v.DID), `,"handle":`, v.Handle)
+	default:
+		dst = strconv.AppendBool(append(dst, `,"kind":"account","account":{"active":`...), v.Active)
+		dst = appendName(dst, `,"did":"`, v.DID)
+	}
+	dst = strconv.AppendInt(append(dst, `,"seq":`...), e.seq, 10)
+	return append(appendName(appendText(dst, `,"status":`, v.Status), `,"time":"`, v.Time), "}}"...)
+}
+
+func (e *Event) appendCommit(dst []byte, i int) []byte {
+	op := &e.view.Ops[i]
+	collection, key, _ := bytes.Cut(op.Path, []byte("/"))
+	dst = appendName(dst, `,"kind":"commit","commit":{"rev":"`, e.view.Rev)
+	dst = appendName(dst, `,"operation":"`, op.Action.String())
+	dst = appendName(appendName(dst, `,"collection":"`, collection), `,"rkey":"`, key)
+	if op.CID == nil {
+		return dst
+	}
+	dst, err := e.appendRecord(append(dst, `,"record":`...), i)
+	if err != nil { // the record must stay an object: common clients drop a message without one
+		dst = appendText(append(dst, "{}"...), `,"note":`, err.Error())
+	}
+	return append(op.CID.AppendText(append(dst, `,"cid":"`...)), '"')
+}
+
+func (e *Event) appendRecord(dst []byte, i int) ([]byte, error) {
+	link := e.view.Ops[i].CID
+	at := slices.IndexFunc(e.blocks, func(b car.Section) bool {
+		return b.Link[len(b.Link)-1] == link[len(link)-1] && bytes.Equal(b.Link, link)
+	})
+	if at < 0 {
+		return dst, errAbsent
+	}
+	record := e.blocks[at].Data
+	if slices.ContainsFunc(e.view.Ops[:i], func(earlier event.Op) bool { return bytes.Equal(earlier.CID, link) }) {
+		e.repeated += len(record)
+		if e.repeated > maxRepeatedBytes {
+			return dst, errRepeated
+		}
+	}
+	return cbor.AppendJSON(dst, record)
+}
+
+// appendName is for values whose syntax was checked, and has nothing to escape.
+func appendName[S string | []byte](dst []byte, opening string, name S) []byte {
+	return append(append(append(dst, opening...), name...), '"')
+}
+
+// appendText leaves out an empty text.
+func appendText[S string | []byte](dst []byte, key string, text S) []byte {
+	if len(text) > 0 {
+		dst, _ = jsontext.AppendQuote(append(dst, key...), text) // it replaces what is not UTF-8
+	}
+	return dst
+}
+
+// Progress says that a stream has sent or passed over everything up to a seq and a time.
+func Progress(seq, micros int64) []byte {
+	dst := strconv.AppendInt([]byte(`{"did":"","time_us":`), micros, 10)
+	return append(strconv.AppendInt(append(dst, `,"cursor":`...), seq, 10), `,"kind":"progress"}`...)
+}
+
+// Notice is a message of kind event.Info or event.Error. It repeats the stream's
+// time, unless that is 0, for clients that save the time of every message.
+func Notice(kind event.Kind, name, message string, micros int64) []byte {
+	dst := []byte(`{"did":""`)
+	if micros > 0 {
+		dst = strconv.AppendInt(append(dst, `,"time_us":`...), micros, 10)
+	}
+	dst = appendName(appendName(dst, `,"kind":"`, kind.String()), `,"`, kind.String())
+	return append(appendText(appendText(dst, `:{"name":`, name), `,"message":`, message), "}}"...)
+}

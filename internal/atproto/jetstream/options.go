@@ -1,0 +1,36 @@
+package jetstream
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// ErrNotJSON means that a client's message is not a JSON object with a type.
+var ErrNotJSON = errors.New("the message is not a JSON object")
+
+// Options is what a client wants. An empty list means all, and a size of 0 any.
+type Options struct {
+	WantedCollections   []string `json:"wantedCollections"`
+	WantedDIDs          []string `json:"wantedDids"`
+	MaxMessageSizeBytes int      `json:"maxMessageSizeBytes"`
+}
+
+// ParseUpdate reads a client's message. It returns nil for any type but options_update.
+func ParseUpdate(message []byte) (*Options, error) {
+	var envelope struct {
+		Type    string          `json:"type"`
+		Payload json.RawMessage `json:"payload"`
+	}
+	if err := json.Unmarshal(message, &envelope); err != nil {
+		return nil, fmt.Errorf("%w: %.200s", ErrNotJSON, err.Error())
+	}
+	if envelope.Type != "options_update" {
+		return nil, nil
+	}
+	options := new(Options)
+	if err := json.Unmarshal(envelope.Payload, options); err != nil && envelope.Payload != nil {
+		return nil, fmt.Errorf("the payload of options_update is malformed: %.200s", err.Error())
+	}
+	return options, nil
+}

@@ -1,0 +1,106 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+// cursor is where a consumer asked to start.
+type cursor struct {
+	kind  cursorKind
+	value int64 // as the consumer gave it
+}
+
+type cursorKind uint8
+
+const (
+	fromHead cursorKind = iota
+	fromOldest
+	afterSeq // as subscribeRepos means a seq
+	fromSeq  // as the records feed means one
+	fromTime
+)
+
+// start finds the consumer's position. A client that keeps coming back with a
+// cursor that is refused is made to wait, since stock clients retry at once.
+func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
+	err := c.seek(ctx, bounds)
+	if refused, ok := errors.AsType[*streamError](err); ok {
+		repeats := c.edge.rejections.record(c.describe(), c.cursor, refused.name, time.Now())
+		if repeats == 1 {
+			c.edge.rejections.warnings.Do(func() {
+				c.edge.config.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.address, "client", c.userAgent, "error", err)
+			})
+		}
+		select {
+		case <-time.After(time.Duration(min(repeats, maxRepeatDelays)) * c.edge.tuning.repeatDelay):
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
+// seek moves the consumer to the position that its cursor names.
+func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
+	after, expired, err := c.locate(ctx, bounds)
+	jump, stranded := bounds.Stranding(after)
+	switch {
+	case err != nil:
+		return err
+	case stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq):
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d", c.cursor.value, jump.After, jump.Next)}
+	case after > bounds.Head:
+		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor.value, bounds.Head)}
+	case !expired:
+		c.position.Store(after)
+		return nil
+	case c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired:
+		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.cursor.value, bounds.Trimmed)}
+	}
+	c.position.Store(bounds.Trimmed)
+	if c.informed {
+		return nil
+	}
+	c.informed = true
+	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
+}
+
+// locate returns the seq after which the cursor starts, and whether any event since has expired.
+func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
+	switch c.cursor.kind {
+	case fromHead:
+		after = bounds.Head
+	case fromOldest:
+	case afterSeq:
+		after = c.cursor.value
+	case fromSeq:
+		after = c.cursor.value - 1
+	case fromTime:
+		after, expired, err = c.edge.history.Seek(ctx, bounds, c.cursor.value)
+		if err != nil {
+			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		c.messages.Start, c.told = render.Start{Micros: c.cursor.value, Head: bounds.Head}, c.cursor.value
+	}
+	return after, expired || after < bounds.Trimmed, nil
+}
+
+// overtaken deals with trimming that has reached the consumer. If it has not
+// moved yet, it is treated as if it had connected a moment later.
+func (c *consumer) overtaken(ctx context.Context) error {
+	if c.logTime.Load() > 0 || c.events.Load() > 0 || c.cursor.kind == fromHead {
+		return tooSlow("the events after seq %d expired before they were read", c.position.Load())
+	}
+	bounds, err := control.Call(ctx, c.edge.config.Control, control.ConfirmBounds, &control.None{})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return c.seek(ctx, *bounds)
+}

@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"context"
+	"errors"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// input says how the consumer's own messages are read.
+func (c *consumer) input() socket.Input {
+	input := socket.Input{Deflate: c.form.Compression == render.Deflate || c.form.Compression == render.DeflateEach}
+	if c.form.Records {
+		input.Text, input.Inbox = c.receive, c.edge.inbox
+	}
+	return input
+}
+
+// receive takes a message from a consumer of records. It runs beside the stream.
+func (c *consumer) receive(message []byte, failure error) {
+	var options *jetstream.Options
+	if failure == nil {
+		options, failure = jetstream.ParseUpdate(message)
+	}
+	var next *filter.Filter
+	if options != nil {
+		next, failure = filter.New(*options)
+	}
+	switch {
+	case errors.Is(failure, jetstream.ErrNotJSON):
+		c.end(&streamError{invalidMessage, failure.Error()})
+	case errors.Is(failure, socket.ErrTooLarge):
+		c.end(&streamError{messageTooLarge, failure.Error()})
+	case failure != nil:
+		c.end(&streamError{"InvalidOptions", failure.Error()})
+	case next != nil:
+		c.options.Store(next)
+		wait.Signal(c.updated)
+	}
+}
+
+func (c *consumer) awaitHello(ctx context.Context) error {
+	for c.requireHello && c.sleep(ctx, nil) {
+		if err := c.ping(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// adopt makes a filter the stream's.
+func (c *consumer) adopt(next *filter.Filter) error {
+	if next == c.messages.Filter {
+		return nil
+	}
+	if err := c.edge.wanted.Replace(c.owner(), c.messages.Filter, next); err != nil {
+		return &streamError{"TooManyDids", err.Error()}
+	}
+	c.messages.Filter = next
+	return nil
+}
+
+// owner is the consumer's name in the index of wanted accounts.
+func (c *consumer) owner() uint32 { return uint32(c.id) }

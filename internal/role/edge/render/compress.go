@@ -1,0 +1,102 @@
+package render
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/gobwas/ws"
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/zstd"
+
+	"driftwood.example/driftwood/internal/role/edge/block"
+)
+
+// Compression is how messages are compressed.
+type Compression uint8
+
+const (
+	// Uncompressed messages are valid under permessage-deflate too.
+	Uncompressed Compression = iota
+	// Deflate is permessage-deflate in which a message refers to earlier ones of its
+	// block, and to no others. It suits a consumer that takes the whole block.
+	Deflate
+	// DeflateEach is permessage-deflate in which each message stands alone.
+	DeflateEach
+	// Zstd makes each message a binary one that holds one zstd frame.
+	Zstd
+)
+
+const (
+	deflateLevel = 4
+	// A message above aloneAbove refers to no other, so it is the same in any block. A
+	// consumer that waits within one can then let go of it, and read it again.
+	aloneAbove = 32 << 10
+	// flushMark ends each flush. The protocol leaves it out.
+	flushMark = "\x00\x00\xff\xff"
+	// zstdWindow is the most that Jetstream's clients allow.
+	zstdWindow = 128 << 10
+)
+
+type deflater struct {
+	*flate.Writer
+	out bytes.Buffer
+}
+
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, deflateLevel) // the level is valid
+	return &deflater{Writer: w}
+}}
+
+// compress returns bytes that are valid until the next call.
+func (d *deflater) compress(payload []byte, afresh bool) []byte {
+	d.out.Reset()
+	if afresh {
+		d.Reset(&d.out)
+	}
+	_, _ = d.Write(payload) // a buffer takes everything
+	_ = d.Flush()
+	return bytes.TrimSuffix(d.out.Bytes(), []byte(flushMark))
+}
+
+// Its frames use no dictionary, and a decoder that holds Jetstream's reads them all the same.
+var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindow), // the options are valid
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false), zstd.WithAllLitEntropyCompression(true))
+	return encoder
+})
+
+// compress returns the same messages, compressed.
+func compress(plain *block.Block, form Form) *rendering {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	if form.Compression == Zstd {
+		for i, ev := range plain.Events {
+			w.message = zstdEncoder().EncodeAll(plain.Frame(i), w.message[:0])
+			w.add(ev, ws.Header{OpCode: ws.OpBinary}, w.message)
+		}
+		return w.finish(plain)
+	}
+	d := deflaters.Get().(*deflater)
+	defer deflaters.Put(d)
+	for i, ev := range plain.Events {
+		payload := plain.Frame(i)
+		afresh := i == 0 || form.Compression == DeflateEach || len(payload) > aloneAbove
+		w.add(ev, ws.Header{OpCode: form.opCode(), Rsv: ws.Rsv(true, false, false)}, d.compress(payload, afresh))
+	}
+	return w.finish(plain)
+}
+
+func (f Form) opCode() ws.OpCode {
+	if f.Records {
+		return ws.OpText
+	}
+	return ws.OpBinary
+}
+
+// Frame returns a message that belongs to no block, such as an error. It leaves a deflate context as it is.
+func (f Form) Frame(payload []byte) ws.Frame {
+	if f.Compression == Zstd {
+		return ws.NewBinaryFrame(zstdEncoder().EncodeAll(payload, nil))
+	}
+	return ws.NewFrame(f.opCode(), true, payload)
+}

@@ -1,0 +1,70 @@
+package socket
+
+import (
+	"sync"
+	"time"
+)
+
+// Bottleneck is what has kept the kernel from sending faster.
+type Bottleneck uint8
+
+const (
+	// NoBuffer means that it was the network, or a lack of things to send.
+	NoBuffer Bottleneck = iota
+	// SendBuffer is this machine's, which must hold a round trip's worth of bytes.
+	SendBuffer
+	// ReceiveBuffer is the peer's, where its window is open but all of it is in flight.
+	ReceiveBuffer
+	// Reader means that the peer leaves its buffer full.
+	Reader
+)
+
+const (
+	// meterPeriod is the least time that a verdict covers, after the first.
+	meterPeriod = 2 * time.Second
+	// A window of openWindow, which takes farAway to come round, is no sign of a full buffer.
+	openWindow = 64 << 10
+	farAway    = 5 * time.Millisecond
+)
+
+// usage is the kernel's account of a connection.
+type usage struct {
+	busy, sendLimited, windowLimited time.Duration // ever
+	roundTrip                        time.Duration
+	window                           int
+}
+
+// meter remembers the usage at the start of the last two periods.
+type meter struct {
+	mu            sync.Mutex
+	before, after usage
+	turned        time.Time
+}
+
+// Bottleneck judges the time since an earlier call, or else the whole connection. It needs no lock.
+func (s *Socket) Bottleneck(now time.Time) Bottleneck {
+	var present usage
+	if s.kernel == nil || s.kernel.Control(func(fd uintptr) { present = usageOf(fd) }) != nil {
+		return NoBuffer
+	}
+	m := &s.meter
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now.Sub(m.turned) >= meterPeriod {
+		m.before, m.after, m.turned = m.after, present, now
+	}
+	return judge(m.before, present)
+}
+
+func judge(from, to usage) Bottleneck {
+	busy, send, window := to.busy-from.busy, to.sendLimited-from.sendLimited, to.windowLimited-from.windowLimited
+	switch {
+	case 4*max(send, window) <= busy:
+		return NoBuffer
+	case send > window:
+		return SendBuffer
+	case to.window >= openWindow && to.roundTrip >= farAway:
+		return ReceiveBuffer
+	}
+	return Reader
+}

@@ -1,0 +1,162 @@
+package socket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/klauspost/compress/flate"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// MaxMessage bounds what a peer sends, before and after inflating it.
+	MaxMessage = 1 << 20
+	// A larger frame is not even skipped by a listener that takes messages.
+	maxSkipped = 16 << 20
+	inputRate  = 256 << 10
+	frameCost  = 1 << 10
+	// A message above smallMessage needs room in the inbox, and must then arrive within largeTimeout.
+	smallMessage = 16 << 10
+	largeTimeout = 15 * time.Second
+	// inflateEnd is the flush mark that the protocol leaves out, and a final empty block.
+	inflateEnd = "\x00\x00\xff\xff\x01\x00\x00\xff\xff"
+)
+
+// ErrTooLarge means that a peer's message is over MaxMessage.
+var ErrTooLarge = errors.New("the message is over the limit of 1 MiB")
+
+// Inbox bounds the memory of the large messages that all peers together are sending.
+type Inbox struct{ room *semaphore.Weighted }
+
+// NewInbox returns an inbox of about so many bytes.
+func NewInbox(bytes int64) *Inbox { return &Inbox{semaphore.NewWeighted(max(1, bytes/MaxMessage))} }
+
+// Input says what to do with a peer's messages.
+type Input struct {
+	Deflate bool // permessage-deflate was agreed, without context from the peer
+	// Text takes each text message, or why it could not be read. If nil, they are discarded.
+	Text  func([]byte, error)
+	Inbox *Inbox
+}
+
+// listener is the state of Listen.
+type listener struct {
+	*Socket
+	Input
+	limiter *rate.Limiter
+
+	// These describe the message that is under way.
+	fragmented, wanted, deflated, large bool
+	message                             []byte
+}
+
+// Listen answers pings and reads messages, until the peer closes, breaks the protocol or is cut off.
+func (s *Socket) Listen(ctx context.Context, input Input) error {
+	l := &listener{Socket: s, Input: input, limiter: rate.NewLimiter(inputRate, 2*MaxMessage)}
+	defer l.forget()
+	for {
+		header, err := l.nextHeader()
+		if err == nil {
+			err = l.limiter.WaitN(ctx, frameCost+int(min(header.Length, MaxMessage)))
+		}
+		switch {
+		case err != nil:
+		case header.OpCode.IsControl():
+			err = s.answer(header)
+		default:
+			err = l.readData(ctx, header)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *listener) nextHeader() (ws.Header, error) {
+	header, err := ws.ReadHeader(l.input)
+	if err != nil {
+		return header, err
+	}
+	state := ws.StateServerSide
+	if l.fragmented {
+		state = state.Set(ws.StateFragmented)
+	}
+	if l.Deflate && header.Rsv == ws.Rsv(true, false, false) && header.OpCode.IsData() && header.OpCode != ws.OpContinuation {
+		state = state.Set(ws.StateExtended)
+	}
+	if err := ws.CheckHeader(header, state); err != nil {
+		return header, errors.Join(err, l.SendClose(ws.StatusProtocolError, err.Error()))
+	}
+	if header.Length > maxSkipped || (header.Length > MaxMessage && l.Text == nil) {
+		return header, errors.Join(ErrTooLarge, l.SendClose(ws.StatusMessageTooBig, ErrTooLarge.Error()))
+	}
+	return header, nil
+}
+
+func (l *listener) readData(ctx context.Context, header ws.Header) error {
+	if header.OpCode != ws.OpContinuation {
+		l.wanted, l.deflated = header.OpCode == ws.OpText && l.Text != nil, header.Rsv1()
+	}
+	l.fragmented = !header.Fin
+	start, end := len(l.message), len(l.message)+int(header.Length)
+	if l.wanted && end > MaxMessage {
+		l.forget()
+		l.Text(nil, ErrTooLarge)
+	}
+	if !l.wanted {
+		_, err := l.input.Discard(int(header.Length))
+		return err
+	}
+	if end > smallMessage && !l.large {
+		if err := l.Inbox.room.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		l.large = true
+		_ = l.conn.SetReadDeadline(time.Now().Add(largeTimeout)) // fails only once closed, and then so does the read
+	}
+	l.message = append(l.message, make([]byte, header.Length)...)
+	if _, err := io.ReadFull(l.input, l.message[start:]); err != nil {
+		return err
+	}
+	ws.Cipher(l.message[start:], header.Mask, 0)
+	if !header.Fin {
+		return nil
+	}
+	return l.limiter.WaitN(ctx, l.deliver())
+}
+
+// deliver returns how many bytes it inflated, which count against the peer's rate too.
+func (l *listener) deliver() int {
+	defer l.forget()
+	if !l.deflated {
+		l.Text(l.message, nil)
+		return 0
+	}
+	inflater := flate.NewReader(io.MultiReader(bytes.NewReader(l.message), strings.NewReader(inflateEnd)))
+	message, err := io.ReadAll(io.LimitReader(inflater, MaxMessage+1))
+	switch {
+	case len(message) > MaxMessage:
+		l.Text(nil, ErrTooLarge)
+	case err != nil:
+		l.Text(nil, fmt.Errorf("the message cannot be inflated: %w", err))
+	default:
+		l.Text(message, nil)
+	}
+	return len(message)
+}
+
+// forget drops the message that is under way, and skips whatever is left of it.
+func (l *listener) forget() {
+	if l.large {
+		l.Inbox.room.Release(1)
+		_ = l.conn.SetReadDeadline(time.Time{}) // fails only once closed
+	}
+	l.wanted, l.large, l.message = false, false, nil
+}
