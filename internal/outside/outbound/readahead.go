@@ -15,9 +15,9 @@ import (
 
 const (
 	readAheadSize = 32 << 10
-	// maxReadAheads bounds what paused streams can hold, to 64 MiB in all.
+	// maxReadAheads bounds what paused streams can hold, to 32 MiB in all.
 	// Beyond it, streams read no more than they are asked for.
-	maxReadAheads = 2048
+	maxReadAheads = 1024
 )
 
 var (

@@ -23,7 +23,21 @@ import (
 // MaxMessage is the protocol's limit on a frame, in bytes.
 const MaxMessage = event.MaxFrameSize
 
-const writeTimeout = 10 * time.Second
+const (
+	writeTimeout = 10 * time.Second
+	// FirstPiece is the most memory that a message gets before any of it has arrived. Most fit.
+	FirstPiece = 8 << 10
+	// growth is how many times larger its memory gets whenever a message has filled it.
+	growth = 4
+)
+
+// Grow returns memory of a larger capacity, size or more, that begins with the message so far.
+// For a new message that is nil.
+type Grow func(message []byte, size int) ([]byte, error)
+
+func growWith(alloc func(n int) []byte) Grow {
+	return func(message []byte, size int) ([]byte, error) { return append(alloc(size)[:0], message...), nil }
+}
 
 // Socket is the client's end of a WebSocket. One goroutine may call Read, and
 // any may call the other methods.
@@ -32,9 +46,9 @@ type Socket struct {
 	conn   net.Conn // wire, or TLS over it
 	reader io.Reader
 	header [ws.MaxHeaderSize]byte
-	// kind and pieces hold a message that has arrived only in part.
-	kind   ws.OpCode
-	pieces bytes.Buffer
+	// kind and message describe a message that has arrived only in part.
+	kind    ws.OpCode
+	message []byte
 	// skipping is set until a refused message ends; skip is what is left of its current frame.
 	skipping bool
 	skip     int64
@@ -125,12 +139,16 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 	return nil
 }
 
-// Read returns the next text message, binary message or pong, and answers
-// pings. It calls alloc once for a message, when that begins to arrive, and
-// returns what alloc gave cut to length. An error may follow the call to alloc.
+// Read is Receive with memory from alloc, which is called again as a message grows.
+func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
+	return s.Receive(growWith(alloc))
+}
+
+// Receive returns the next text message, binary message or pong, and answers pings.
+// It asks for memory as bytes arrive, whatever length the other side announces.
 // The other side's close is a *CloseError. After ErrUnreadable the next call goes
 // on with the next message; after any other error, close the socket.
-func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
+func (s *Socket) Receive(grow Grow) (ws.OpCode, []byte, error) {
 	for {
 		header, err := s.readHeader()
 		if err != nil {
@@ -142,35 +160,48 @@ func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
 			if err != nil || header.OpCode == ws.OpPong {
 				return header.OpCode, payload, err
 			}
-		case s.skipping || header.Length > int64(MaxMessage-s.pieces.Len()):
+		case s.skipping || header.Length > int64(MaxMessage-len(s.message)):
 			if s.discard(header) {
 				return 0, nil, fmt.Errorf("%w: %w: over %d bytes", ErrUnreadable, ErrTooLarge, MaxMessage)
 			}
-		case header.Fin && s.kind == ws.OpContinuation:
-			message := alloc(int(header.Length))[:header.Length]
-			if _, err := io.ReadFull(s.reader, message); err != nil {
-				return 0, nil, lost(err)
-			}
-			return header.OpCode, message, nil
 		default:
-			s.kind = cmp.Or(s.kind, header.OpCode)
-			if _, err := io.CopyN(&s.pieces, s.reader, header.Length); err != nil {
-				return 0, nil, lost(err)
+			if err := s.fill(header, grow); err != nil {
+				return 0, nil, err
 			}
-			if header.Fin {
-				kind, message := s.kind, append(alloc(s.pieces.Len())[:0], s.pieces.Bytes()...)
-				s.kind, s.pieces = ws.OpContinuation, bytes.Buffer{}
+			if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
+				kind, message := s.kind, s.message
+				s.kind, s.message = ws.OpContinuation, nil
 				return kind, message, nil
 			}
 		}
 	}
 }
 
+// fill adds a frame's payload to the message.
+func (s *Socket) fill(header ws.Header, grow Grow) (err error) {
+	end, most := len(s.message)+int(header.Length), MaxMessage
+	if header.Fin {
+		most = end
+	}
+	for have := len(s.message); have < end; have = len(s.message) {
+		if have == cap(s.message) {
+			if s.message, err = grow(s.message, min(most, max(FirstPiece, growth*have))); err != nil {
+				return err
+			}
+		}
+		s.message = s.message[:min(end, cap(s.message))]
+		if _, err := io.ReadFull(s.reader, s.message[have:]); err != nil {
+			return lost(err)
+		}
+	}
+	return nil
+}
+
 // discard makes the next read pass over a frame, and reports whether that frame
 // is the first of its message to be passed over.
 func (s *Socket) discard(header ws.Header) bool {
 	first := !s.skipping
-	s.skipping, s.skip, s.pieces = !header.Fin, header.Length, bytes.Buffer{}
+	s.skipping, s.skip, s.message = !header.Fin, header.Length, nil
 	if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
 		s.kind = ws.OpContinuation
 	}

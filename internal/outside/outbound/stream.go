@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -14,7 +15,10 @@ import (
 
 // Stream is a host's events. One goroutine may call Next, and any may call the
 // other methods.
-type Stream struct{ socket *Socket }
+type Stream struct {
+	socket *Socket
+	ponged atomic.Bool
+}
 
 // Subscribe opens a host's stream at a cursor, or at its newest event if that is
 // model.Live. Ctx bounds only the opening.
@@ -27,13 +31,16 @@ func (c *Client) Subscribe(ctx context.Context, host string, cursor int64) (*Str
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{socket}, nil
+	return &Stream{socket: socket}, nil
 }
 
-// Next returns the next frame, in memory from one call to alloc, as Socket.Read does.
-func (s *Stream) Next(alloc func(n int) []byte) ([]byte, error) {
+// Next is Receive with memory from alloc, as Socket.Read is.
+func (s *Stream) Next(alloc func(n int) []byte) ([]byte, error) { return s.Receive(growWith(alloc)) }
+
+// Receive returns the next frame, as Socket.Receive does.
+func (s *Stream) Receive(grow Grow) ([]byte, error) {
 	for {
-		kind, message, err := s.socket.Read(alloc)
+		kind, message, err := s.socket.Receive(grow)
 		switch {
 		case err != nil:
 			return nil, err
@@ -41,12 +48,17 @@ func (s *Stream) Next(alloc func(n int) []byte) ([]byte, error) {
 			return message, nil
 		case kind == ws.OpText:
 			return nil, fmt.Errorf("%w: it is text, but events are binary", ErrUnreadable)
+		case kind == ws.OpPong:
+			s.ponged.Store(true)
 		}
 	}
 }
 
 // Ping asks the host for a sign of life, which moves LastHeard once Next reads it.
 func (s *Stream) Ping() error { return s.socket.Ping(nil) }
+
+// Ponged reports whether a pong has been read.
+func (s *Stream) Ponged() bool { return s.ponged.Load() }
 
 // LastHeard is when any byte was last read. It stands still while nobody calls Next.
 func (s *Stream) LastHeard() time.Time { return s.socket.LastHeard() }

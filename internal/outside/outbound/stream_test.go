@@ -46,11 +46,9 @@ func send(conn net.Conn, frames ...ws.Frame) {
 
 func requireNext(t *testing.T, stream *Stream, want []byte) {
 	t.Helper()
-	calls := 0
-	got, err := stream.Next(func(n int) []byte { calls++; return allocate(n) })
+	got, err := stream.Next(allocate)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(want, got), "got %d bytes: %.20q", len(got), got)
-	require.Equal(t, 1, calls)
 }
 
 func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
@@ -68,6 +66,19 @@ func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 	}
 	_, err := stream.Next(allocate)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestMemoryIsAskedForAsBytesArrive(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		stream := subscribe(t, func(conn net.Conn) {
+			_ = ws.WriteHeader(conn, ws.Header{OpCode: ws.OpBinary, Fin: whole, Length: MaxMessage - 1})
+			_, _ = conn.Write(make([]byte, 40_000))
+		})
+		var sizes []int
+		_, err := stream.Next(func(n int) []byte { sizes = append(sizes, n); return make([]byte, n) })
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		require.Equal(t, []int{8 << 10, 32 << 10, 128 << 10}, sizes)
+	}
 }
 
 func TestFragmentsAreJoinedAroundPings(t *testing.T) {

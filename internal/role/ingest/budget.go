@@ -10,26 +10,33 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/ingest/holding"
 )
 
-// Bounds on bytes between socket and receipt. Each covers 100 ms at full speed.
-const (
-	liveBudget = 48 << 20
-	lateBudget = 48 << 20
-	hostWindow = 32 << 20
+// smallFrame is the largest whose memory is used again.
+const smallFrame = 64 << 10
 
-	// A frame up to smallFrame is read before it is paid for, so a host that
-	// trickles one holds up nobody. Larger ones share largeBudget while they arrive.
-	smallFrame  = 64 << 10
-	largeBudget = 128 << 20
-)
+// budget divides the memory for hosts' events.
+type budget struct {
+	// A whole event is paid for out of live or late until its receipt, first come, first
+	// served. Each reader asks for one at a time, so they take turns, and a backlog
+	// never crowds out live events.
+	live, late *semaphore.Weighted
+	hostWindow int64 // one host's part of those
+	// held has the bytes that do not move on by themselves.
+	held *holding.Pool
+	// waiting is how many of those may wait for the directory before their hosts are paused.
+	waiting int
+}
 
-// budget serves readers first come, first served. Each asks for one event at a
-// time, so they take turns. Backlogs have their own, and never crowd out live events.
-type budget struct{ live, late, large *semaphore.Weighted }
-
-func newBudget() *budget {
-	return &budget{semaphore.NewWeighted(liveBudget), semaphore.NewWeighted(lateBudget), semaphore.NewWeighted(largeBudget)}
+func newBudget(size int64) *budget {
+	// More on the way to the stores would only be a longer queue.
+	moving := min(size/5, 48<<20)
+	held := size - 2*moving
+	return &budget{
+		live: semaphore.NewWeighted(moving), late: semaphore.NewWeighted(moving), hostWindow: moving / 3 * 2,
+		held: holding.NewPool(held), waiting: int(held / 2),
+	}
 }
 
 func (b *budget) of(late bool) *semaphore.Weighted {

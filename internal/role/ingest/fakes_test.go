@@ -25,6 +25,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -52,7 +54,9 @@ type cluster struct {
 	cut         bool // from the directory and the peers
 }
 
-func newCluster(t testing.TB) *cluster {
+func newCluster(t testing.TB) *cluster { return newClusterWith(t, 10_000) }
+
+func newClusterWith(t testing.TB, slots int) *cluster {
 	c := &cluster{
 		t: t, version: 1, directory: map[string]model.Identity{}, payloads: map[model.Location]model.Payload{},
 		reports: map[model.HostID]model.HostReport{}, watched: map[model.HostID]bool{},
@@ -61,7 +65,9 @@ func newCluster(t testing.TB) *cluster {
 	network := rpc.NewLone()
 	c.serve(network)
 	client := control.NewClient(network, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
+	sockets, _ := files.Budget{Streams: slots, Hosts: slots}.NewSlots()
 	c.ingest = New(Config{
+		Memory: memory.Divide(memory.Least).Intake, Sockets: sockets,
 		Self: 1, Net: network, Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}), Verifier: verify.New(),
 		DialDirectory: c.probe, Greet: func(ctx context.Context, _ string) error { return c.probe(ctx) },
 		ExtentAge: time.Minute, Watcher: c, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),

@@ -8,23 +8,30 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/holding"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // host is what a reader shares with the rest of the session. It is a triage.Reader.
 type host struct {
-	session *session
-	name    string
-	added   time.Time
-	source  *triage.Source
-	stop    context.CancelFunc
-	status  status
+	session    *session
+	id         model.HostID
+	assignment uint32
+	name       string
+	added      time.Time
+	stop       context.CancelFunc
+	status     status
 
 	limiter  atomic.Pointer[rate.Limiter] // nil if there is no limit
 	inFlight atomic.Int64                 // bytes
+	stored   atomic.Int64                 // bytes that it has on the stores, roughly
 	paused   atomic.Bool
 	room     chan struct{} // signalled when inFlight or paused may let the reader on
+
+	holder *holding.Holder
+	// evict ends the present reading, which gives back all that the host holds.
+	evict atomic.Pointer[context.CancelFunc]
 
 	crawls  uint32 // owned by followAssignments
 	crawled chan struct{}
@@ -34,10 +41,11 @@ type host struct {
 
 func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 	h := &host{
-		session: s, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
+		session: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
 		room: make(chan struct{}, 1), crawled: make(chan struct{}, 1),
 	}
-	h.source = s.loop.core.NewSource(assigned, h)
+	h.holder = s.budget.held.NewHolder(func() { (*h.evict.Load())() })
+	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Since: time.Now()}
 	h.update(assigned)
@@ -65,7 +73,7 @@ func (h *host) awaitRoom(ctx context.Context) error {
 			return err
 		}
 	}
-	for h.paused.Load() || h.inFlight.Load() >= hostWindow {
+	for h.paused.Load() || h.inFlight.Load() >= h.session.budget.hostWindow {
 		h.status.holdBack()
 		select {
 		case <-h.room:
@@ -73,7 +81,11 @@ func (h *host) awaitRoom(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	return nil
+	if h.holder.TryTake(0) {
+		return nil
+	}
+	h.status.holdBack()
+	return h.holder.Take(ctx, 0)
 }
 
 // pay takes an item's cost from the budgets. Release gives it back.
@@ -87,10 +99,14 @@ func (h *host) pay(ctx context.Context, it *triage.Item) error {
 
 func (h *host) Release(cost int, late bool) {
 	h.session.budget.of(late).Release(int64(cost))
-	if left := h.inFlight.Add(-int64(cost)); left < hostWindow && left+int64(cost) >= hostWindow {
+	if left, window := h.inFlight.Add(-int64(cost)), h.session.budget.hostWindow; left < window && left+int64(cost) >= window {
 		wait.Signal(h.room)
 	}
 }
+
+func (h *host) Hold(bytes int) { h.holder.Add(int64(bytes)) }
+
+func (h *host) Stored(bytes int) { h.stored.Add(int64(bytes)) }
 
 func (h *host) Recycle(frame *[]byte) { recycle(frame) }
 

@@ -11,6 +11,7 @@
 // Each host has one reader goroutine. The loop owns a triage.Core, which makes
 // the decisions. A reader pays for each event out of bounded budgets and is paid
 // back with its receipt, so any stall downstream ends in sockets that are not read.
+// A host that keeps memory from the others is disconnected, and read again from its cursor.
 package ingest
 
 import (
@@ -27,6 +28,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -45,9 +47,12 @@ type Config struct {
 	// DialDirectory and Greet probe the links to the outside and to another node.
 	DialDirectory func(context.Context) error
 	Greet         func(ctx context.Context, addr string) error
-	Watcher       Watcher
-	Log           *slog.Logger
-	Metrics       prometheus.Registerer
+	// Memory bounds the bytes of hosts' events, and Sockets their connections.
+	Memory  int64
+	Sockets *files.Slots
+	Watcher Watcher
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Watcher hears of each assigned host whenever it changes. It must not block.

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -241,17 +243,23 @@ func TestWhatAnEarlierReaderClaimedNeedsNoCredit(t *testing.T) {
 func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	p := c.newPDS() // it never answers a ping
+	p := c.newPDS()
 	p.assign()
 	c.await("the reader is on the socket", func() bool {
 		progress, _ := c.ingest.Progress(p.id)
 		return !progress.IdleSince.IsZero()
 	})
 	status, now := &c.ingest.current.Load().hosts.get(p.id).status, time.Now()
+	p.write(ws.CompiledPong) // its last
+	c.await("the pong is read", func() bool {
+		status.mu.Lock()
+		defer status.mu.Unlock()
+		return status.conn.Ponged()
+	})
 	require.Nil(t, status.probe(now))
 	require.NotNil(t, status.probe(now.Add(time.Minute)), "silence calls for a ping")
-	require.Nil(t, status.probe(now.Add(time.Minute+2*pongTimeout)))
+	require.Nil(t, status.probe(now.Add(time.Minute+10*time.Second)))
 	c.await("the host is dialled again", func() bool {
-		return len(p.dials()) == 2 && c.reports[p.id].Problem == errSilent.Error()
+		return len(p.dials()) == 2 && c.reports[p.id].Problem == stream.ErrNoPong.Error()
 	})
 }

@@ -48,9 +48,9 @@ type loop struct {
 	helpers                  sync.WaitGroup
 }
 
-func newLoop(in *Ingest, verifiers int) *loop {
+func newLoop(in *Ingest, verifiers, buffered int) *loop {
 	return &loop{
-		Ingest: in, core: triage.NewCore(time.Now()), verifiers: verifiers, rest: time.NewTimer(0),
+		Ingest: in, core: triage.NewCore(time.Now(), buffered), verifiers: verifiers, rest: time.NewTimer(0),
 		arrivals: make(chan *triage.Item, arrivalsBuffer),
 		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
@@ -248,6 +248,13 @@ func (l *loop) startBatches(now time.Time) time.Duration {
 	return 0
 }
 
-func (l *loop) drop(ctx context.Context, source *triage.Source) {
-	wait.Send(ctx, l.news, func(time.Time) { l.core.Drop(source) })
+// drop returns what triage.Core.Drop does, unless ctx ends first.
+func (l *loop) drop(ctx context.Context, source *triage.Source) (finished, read model.StreamPosition, err error) {
+	answer := make(chan [2]model.StreamPosition, 1)
+	wait.Send(ctx, l.news, func(time.Time) {
+		finished, read := l.core.Drop(source)
+		answer <- [2]model.StreamPosition{finished, read}
+	})
+	positions, err := wait.Receive(ctx, answer)
+	return positions[0], positions[1], err
 }

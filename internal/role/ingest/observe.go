@@ -15,6 +15,7 @@ type metrics struct {
 	events                [event.Error + 1]prometheus.Counter
 	refusals, lookups     *prometheus.CounterVec
 	bytes, dials, batches prometheus.Counter
+	evictions             prometheus.Counter
 	connected, waiting    prometheus.Gauge
 	latency               prometheus.Histogram
 }
@@ -34,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		bytes:     counters("bytes_total", "Bytes of frames read from hosts.").WithLabelValues(),
 		dials:     counters("dials_total", "Attempts to connect to a host.").WithLabelValues(),
 		batches:   counters("batches_total", "Batches that the sequencer has confirmed.").WithLabelValues(),
+		evictions: counters("evictions_total", "Times that a host was disconnected for holding the most memory.").WithLabelValues(),
 		connected: gauge("hosts_connected", "Hosts with an open stream."),
 		waiting:   gauge("waiting_bytes", "Bytes of events that wait for the directory."),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{

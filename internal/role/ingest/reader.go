@@ -18,7 +18,10 @@ import (
 // reader is the one goroutine that a host costs.
 type reader struct {
 	*host
+	source  *triage.Source
 	tracker *stream.Tracker
+	penalty stream.Penalty
+	hasSlot bool // for a socket
 	backoff stream.Backoff
 	pace    stream.Pace
 	passed  model.StreamPosition // the last position that the loop was told
@@ -26,17 +29,55 @@ type reader struct {
 
 	// The frame being read.
 	frame   *[]byte
-	large   int64 // what it holds of the budget for large frames
+	charged int64 // to the holder, for it
 	arrived time.Time
 }
 
 func newReader(h *host, assigned model.Host) *reader {
-	from, now := assigned.Position, time.Now()
-	return &reader{host: h, tracker: stream.NewTracker(from, now), passed: from, claimed: assigned.Claimed, backoff: stream.NewBackoff(assigned, now)}
+	r := &reader{host: h, backoff: stream.NewBackoff(assigned, time.Now())}
+	r.startAt(assigned.Position, assigned.Claimed)
+	return r
 }
 
-// run reads the host until ctx ends, dialling again whenever that fails.
-func (r *reader) run(ctx context.Context) {
+func (r *reader) startAt(from, claimed model.StreamPosition) {
+	r.tracker, r.passed = stream.NewTracker(from, time.Now()), from
+	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
+		r.claimed = claimed
+	}
+	r.source = r.session.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
+}
+
+const evicted = "it was disconnected for holding the most memory while that was short: its frames come slowly, or its events wait for the directory"
+
+// run reads the host for as long as it is assigned. After an eviction it begins again at the first event that was dropped.
+func (r *reader) run(session, assigned context.Context) {
+	for assigned.Err() == nil {
+		reading, evict := context.WithCancel(assigned)
+		r.evict.Store(&evict)
+		r.read(reading)
+		evict()
+		r.releaseSlot()
+		finished, read, err := r.session.loop.drop(session, r.source)
+		if err != nil || assigned.Err() != nil {
+			return
+		}
+		r.startAt(finished, read)
+		r.status.frame(finished, false, false, time.Now())
+		r.session.metrics.evictions.Inc()
+		pause := r.penalty.Next(time.Now(), rand.Float64())
+		r.fail(evicted, pause)
+		wait.Sleep(assigned, pause)
+	}
+}
+
+func (r *reader) fail(problem string, pause time.Duration) {
+	if r.status.fail(problem, time.Now().Add(pause)) {
+		r.session.hostLog.problem(r.name, problem)
+	}
+}
+
+// read goes on until ctx ends, dialling again whenever a connection fails.
+func (r *reader) read(ctx context.Context) {
 	for {
 		attempt, err := r.connect(ctx)
 		if ctx.Err() != nil {
@@ -44,8 +85,10 @@ func (r *reader) run(ctx context.Context) {
 		}
 		attempt.RetryAfter = outbound.RetryAfter(err)
 		wait := r.backoff.Next(attempt, rand.Float64())
-		if problem := triage.Describe(err); r.status.fail(problem, time.Now().Add(wait)) {
-			r.session.hostLog.problem(r.name, problem)
+		r.fail(triage.Describe(err), wait)
+		// A host that has only just failed keeps its place ahead of those that wait for one.
+		if r.backoff.Standing() > stream.Failing || errors.Is(err, errTurnOver) {
+			r.releaseSlot()
 		}
 		if r.sleep(ctx, wait) {
 			r.awaitPace(ctx)
@@ -88,10 +131,10 @@ func (r *reader) connect(ctx context.Context) (stream.Attempt, error) {
 	opened, from := time.Now(), r.passed.Cursor
 	r.status.connect(conn, opened)
 	r.pace = stream.Pace{}
-	alloc := func(size int) []byte { return r.alloc(ctx, size) }
+	grow := func(begun []byte, size int) ([]byte, error) { return r.grow(ctx, begun, size) }
 	err = r.open(ctx, opened)
 	for err == nil {
-		err = r.next(ctx, conn, alloc)
+		err = r.next(ctx, conn, grow)
 	}
 	return stream.Attempt{Lasted: time.Since(opened), Advanced: r.passed.Cursor > from}, r.status.disconnect(err)
 }
@@ -108,6 +151,9 @@ func (r *reader) open(ctx context.Context, now time.Time) error {
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
+	if err := r.takeSlot(ctx); err != nil {
+		return nil, err
+	}
 	done, err := r.lane().turn(ctx)
 	if err != nil {
 		return nil, err
@@ -118,38 +164,61 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 	return conn, err
 }
 
-// alloc is called when a frame begins to arrive.
-func (r *reader) alloc(ctx context.Context, size int) []byte {
-	r.arrived = time.Now()
-	if size <= smallFrame {
+// grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.
+func (r *reader) grow(ctx context.Context, begun []byte, size int) ([]byte, error) {
+	if begun == nil {
+		r.arrived = time.Now()
 		r.status.begin(receiving, r.arrived)
-	} else {
-		r.status.begin(working, r.arrived)
-		if r.session.budget.large.Acquire(ctx, int64(size)) == nil {
-			r.large = int64(size)
+	} else if err := r.charge(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	smaller := r.frame
+	r.frame = newFrame(size)
+	frame := append((*r.frame)[:0:size], begun...)
+	recycle(smaller)
+	return frame, nil
+}
+
+func (r *reader) charge(ctx context.Context, size int64) error {
+	if !r.holder.TryTake(size - r.charged) {
+		r.status.holdBack()
+		if err := r.holder.Take(ctx, size-r.charged); err != nil {
+			return err
 		}
 		r.status.begin(receiving, time.Now())
 	}
-	r.frame = newFrame(size)
+	r.charged = size
+	return nil
+}
+
+// trim gives a whole frame its true length. One that came in fragments may have far more memory than it needs.
+func (r *reader) trim(frame []byte) []byte {
+	if len(frame) == cap(frame) {
+		return frame
+	}
+	larger := r.frame
+	r.frame = newFrame(len(frame))
+	copy(*r.frame, frame)
+	recycle(larger)
 	return *r.frame
 }
 
 func (r *reader) endFrame() {
-	if r.large > 0 {
-		r.session.budget.large.Release(r.large)
+	if r.charged > 0 {
+		r.holder.Add(-r.charged)
 	}
-	r.frame, r.large = nil, 0
+	r.frame, r.charged = nil, 0
 }
 
 // next deals with one message. An error ends the connection.
-func (r *reader) next(ctx context.Context, conn *outbound.Stream, alloc func(int) []byte) error {
+func (r *reader) next(ctx context.Context, conn *outbound.Stream, grow outbound.Grow) error {
 	if err := r.awaitRoom(ctx); err != nil {
 		return err
 	}
 	defer r.endFrame()
 	began := time.Now()
 	r.status.begin(listening, began)
-	frame, err := conn.Next(alloc)
+	frame, err := conn.Receive(grow)
 	if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 		return err
 	}
@@ -157,7 +226,7 @@ func (r *reader) next(ctx context.Context, conn *outbound.Stream, alloc func(int
 	var ev *event.Event
 	if err == nil {
 		r.session.metrics.bytes.Add(float64(len(frame)))
-		ev, err = event.Parse(frame)
+		ev, err = event.Parse(r.trim(frame))
 	}
 	if ev == nil {
 		err = r.unreadable(err)

@@ -19,6 +19,7 @@ const (
 func (s *session) watchConnections(ctx context.Context) error {
 	for wait.Sleep(ctx, probeInterval) {
 		now := time.Now()
+		s.endTurns(now)
 		for _, h := range s.hosts.all() {
 			if conn := h.status.probe(now); conn != nil {
 				// The write may block. If it fails, no pong comes, and a later probe sees that.

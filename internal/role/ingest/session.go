@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/holding"
 	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -30,9 +31,10 @@ type session struct {
 }
 
 func newSession(in *Ingest, id model.Session) *session {
+	budget := newBudget(in.config.Memory)
 	return &session{
 		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0)), budget: newBudget(), backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
+		loop: newLoop(in, runtime.GOMAXPROCS(0), budget.waiting), budget: budget, backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
 	}
 }
 
@@ -43,16 +45,25 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		writer.Run, s.loop.run, submitter.pack, submitter.run,
-		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run,
+		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
 	err := group.Wait()
 	s.readers.Wait()
 	for _, h := range s.hosts.all() {
-		s.config.Watcher.Forget(h.source.ID)
+		s.config.Watcher.Forget(h.id)
 	}
 	return err
+}
+
+func (s *session) evictHolders(ctx context.Context) error {
+	return s.budget.held.Run(ctx, func() (holders []*holding.Holder) {
+		for _, h := range s.hosts.all() {
+			holders = append(holders, h.holder)
+		}
+		return holders
+	})
 }
 
 func (s *session) issueExtent(ctx context.Context, avoid []model.NodeID) (model.Extent, error) {
@@ -74,7 +85,7 @@ func (s *session) followAssignments(ctx context.Context) error {
 			continue
 		}
 		for _, id := range reply.Gone {
-			s.dismiss(ctx, id)
+			s.dismiss(id)
 		}
 		for _, assigned := range reply.Hosts {
 			s.assign(ctx, assigned)
@@ -86,8 +97,8 @@ func (s *session) followAssignments(ctx context.Context) error {
 
 func (s *session) assign(ctx context.Context, assigned model.Host) {
 	h := s.hosts.get(assigned.ID)
-	if h != nil && h.source.Assignment != assigned.Assignment || assigned.Banned {
-		s.dismiss(ctx, assigned.ID)
+	if h != nil && h.assignment != assigned.Assignment || assigned.Banned {
+		s.dismiss(assigned.ID)
 		h = nil
 	}
 	switch {
@@ -98,17 +109,16 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 		h = newHost(s, assigned, stop)
 		s.hosts.put(h)
 		r := newReader(h, assigned)
-		s.readers.Go(func() { r.run(reading) })
+		s.readers.Go(func() { r.run(ctx, reading) })
 	default:
 		h.update(assigned)
 	}
 	s.config.Watcher.Watch(assigned)
 }
 
-func (s *session) dismiss(ctx context.Context, id model.HostID) {
+func (s *session) dismiss(id model.HostID) {
 	if h := s.hosts.take(id); h != nil {
 		h.stop()
-		s.loop.drop(ctx, h.source)
 		s.config.Watcher.Forget(id)
 	}
 }
@@ -128,7 +138,7 @@ func (s *hostSet) get(id model.HostID) *host {
 func (s *hostSet) put(h *host) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.byID[h.source.ID] = h
+	s.byID[h.id] = h
 }
 
 func (s *hostSet) take(id model.HostID) *host {

@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
 )
 
 // status is what others may know of a reader. It is safe for concurrent use.
@@ -18,7 +19,7 @@ type status struct {
 	conn     *outbound.Stream
 	activity activity
 	since    time.Time // when the activity began
-	pinged   time.Time
+	liveness stream.Liveness
 	cut      error // why the watchdog closed conn
 	heldBack bool  // at some moment since the last report
 }
@@ -35,7 +36,8 @@ const (
 func (s *status) connect(conn *outbound.Stream, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.cut, s.pinged = conn, nil, time.Time{}
+	s.conn, s.cut = conn, nil
+	s.liveness.Opened()
 	s.report.Connected, s.report.Since, s.report.NextDial = true, now, time.Time{}
 }
 
@@ -124,18 +126,9 @@ func (s *status) nextReport(now time.Time) model.HostReport {
 	return s.report
 }
 
-const (
-	// A host that was sending is pinged sooner than a quiet one, of which there are many.
-	activeSilence = 3 * time.Second
-	quietSilence  = 15 * time.Second
-	pongTimeout   = 8 * time.Second
-	frameTimeout  = 2 * time.Minute
-)
+const frameTimeout = 2 * time.Minute
 
-var (
-	errSilent   = errors.New("the host did not answer a ping")
-	errTrickled = errors.New("the host took over two minutes to send one frame")
-)
+var errTrickled = errors.New("the host took over two minutes to send one frame")
 
 // probe closes a connection that is dead, and returns one that needs a ping.
 // Silence counts only while the reader is on the socket.
@@ -149,21 +142,23 @@ func (s *status) probe(now time.Time) *outbound.Stream {
 	if s.since.After(heard) {
 		heard = s.since
 	}
-	allowed := activeSilence
-	if s.pinged.After(s.report.LastEvent) || s.report.LastEvent.IsZero() {
-		allowed = quietSilence + time.Duration(s.report.Host%5)*time.Second // spread out the hosts dialled together
-	}
-	switch unanswered := s.pinged.After(heard); {
+	ping, dead := s.liveness.Check(stream.Signs{Heard: heard, LastEvent: s.report.LastEvent, Ponged: s.conn.Ponged()}, now)
+	switch {
 	case s.activity == receiving && now.Sub(s.since) > frameTimeout:
 		s.cut = errTrickled
-	case unanswered && now.Sub(s.pinged) > pongTimeout:
-		s.cut = errSilent
-	case !unanswered && now.Sub(heard) > allowed:
-		s.pinged = now
+	case dead != nil:
+		s.cut = dead
+	case ping:
 		return s.conn
 	}
 	if s.cut != nil {
 		s.conn.Close()
 	}
 	return nil
+}
+
+func (s *status) current() model.HostReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.report
 }

@@ -110,6 +110,9 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 		}
 	}
 	for _, it := range batch.Items {
+		if it.Err == nil {
+			it.Source.reader.Stored(it.Cost - ItemOverhead)
+		}
 		c.release(it)
 	}
 	for i, s := range batch.sources {

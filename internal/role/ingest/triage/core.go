@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"hash/maphash"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -18,6 +19,7 @@ type Core struct {
 
 	stalled map[*Source]struct{}
 	buffer  buffer
+	claimed claimed
 	batcher batcher
 }
 
@@ -26,9 +28,12 @@ type lineKey struct {
 	did    string
 }
 
-// NewCore returns a core that knows no host and no identity.
-func NewCore(now time.Time) *Core {
-	return &Core{cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*Source]struct{}{}}
+// NewCore returns a core that knows no host and no identity. Hosts are paused so that about buffered bytes wait for the directory.
+func NewCore(now time.Time, buffered int) *Core {
+	return &Core{
+		cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*Source]struct{}{},
+		buffer: buffer{size: buffered}, claimed: claimed{seed: maphash.MakeSeed()},
+	}
 }
 
 // NewSource introduces a host. Unlike the other methods it is safe to call from any goroutine.
@@ -52,13 +57,16 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 		return
 	}
 	s.clock = it.Event.Time
+	it.repeated = c.claimed.covers(it)
 	c.serial++
 	it.serial, it.line = c.serial, c.line(s, it.Event.DID)
 	c.join(it, now)
 }
 
-// Drop forgets a host's unfinished items, and any that it sends later.
-func (c *Core) Drop(s *Source) {
+// Drop forgets a host's unfinished items, and any that it sends later. It returns
+// the position from which the host must be read again, and how far it had come.
+func (c *Core) Drop(s *Source) (finished, read model.StreamPosition) {
+	finished, read = s.ledger.finished(), s.ledger.read
 	s.dropped = true
 	for it := s.ledger.first; it != nil; it = it.next {
 		delete(c.lines, lineKey{s, it.line.did})
@@ -66,6 +74,7 @@ func (c *Core) Drop(s *Source) {
 		c.release(it)
 	}
 	s.ledger = ledger{}
+	return finished, read
 }
 
 // discard finishes an item that needs no claim of its own.
@@ -88,7 +97,7 @@ func (c *Core) finish(it *Item) {
 // release ends an item's claim on memory.
 func (c *Core) release(it *Item) {
 	if it.held {
-		c.buffer.leaving -= it.Cost
+		it.Source.reader.Hold(-it.Cost)
 	} else {
 		it.Source.reader.Release(it.Cost, it.Late)
 	}

@@ -162,9 +162,10 @@ func (h *history) checkEnd() {
 	}
 	for _, host := range h.hosts {
 		require.Zero(h.t, host.owed)
+		require.Zero(h.t, host.held)
 		require.False(h.t, host.paused)
 	}
-	require.Zero(h.t, h.core.buffer)
+	require.Equal(h.t, buffer{size: buffered}, h.core.buffer)
 	require.Empty(h.t, h.core.lines)
 	require.Empty(h.t, h.core.stalled)
 }

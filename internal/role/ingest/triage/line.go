@@ -179,6 +179,7 @@ func (c *Core) emit(it *Item, now time.Time) {
 	case it.Event.Kind == event.Identity:
 		c.owe(it.line, it.Read, now)
 	}
+	c.claimed.add(it)
 	c.finish(it)
 	c.batcher.add(it, now)
 }

@@ -185,7 +185,7 @@ func TestAccountOverItsShareIsMarkedOnce(t *testing.T) {
 	for !h.paused {
 		h.commit("did:plc:new", key1)
 		w.settle()
-		require.LessOrEqual(t, w.core.Waiting(), hostShare+h.cost)
+		require.LessOrEqual(t, w.core.Waiting(), w.core.buffer.hostShare()+h.cost)
 		h.cost = 1 << 20
 	}
 	w.pass(patience - time.Second)
@@ -263,16 +263,17 @@ func TestOnlyFailedLookupsAreSlowed(t *testing.T) {
 	require.Len(t, w.lookups, 6000, "a near directory is asked faster")
 }
 
-func TestWaitingIsBoundedAcrossHosts(t *testing.T) {
+func TestCrowdedBufferPausesEachHostAtAnEqualShare(t *testing.T) {
 	w, healthy := twoAccounts()
 	w.down = true
 	for i := range 100 {
 		h := w.host(fmt.Sprint("host", i))
-		for h.cost = 500_000; !h.paused && h.owed == 0; w.settle() {
+		for h.cost = 500_000; !h.paused; w.settle() {
 			h.commit(fmt.Sprint("did:plc:", i, "-", h.seq), key1)
 		}
+		require.Zero(t, h.owed, "it takes nothing from the budget for live events")
+		require.LessOrEqual(t, h.held, buffered/(i+1)+h.cost+stallCost)
 	}
-	require.Less(t, w.core.Waiting(), wholeBuffer+1<<20)
 	healthy.commit(alice, key1)
 	w.settle()
 	require.Equal(t, []string{"1"}, w.take())

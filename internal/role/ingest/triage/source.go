@@ -10,6 +10,10 @@ import (
 type Reader interface {
 	// Release gives back the cost of an item.
 	Release(cost int, late bool)
+	// Hold reports a change in the bytes that are kept, outside the window, for the directory's sake.
+	Hold(bytes int)
+	// Stored reports bytes that have gone to the stores.
+	Stored(bytes int)
 	// Recycle gives back the frame of an item that no batch will carry.
 	Recycle(frame *[]byte)
 	// Pause asks for no more events until it is called with false.

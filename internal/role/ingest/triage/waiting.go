@@ -11,31 +11,26 @@ const TickInterval = 100 * time.Millisecond
 // visitsPerTick keeps a host with very many waiting accounts from making Tick slow for all.
 const visitsPerTick = 512
 
-// Bounds on what waits for the directory, in bytes.
-const (
-	accountShare = 8 << 20
-	hostShare    = 32 << 20
-	// Beyond sharedBuffer, each host with waiting events gets an equal part of it.
-	sharedBuffer = 128 << 20
-	// Beyond wholeBuffer, events wait at their readers' cost, which stops them all.
-	wholeBuffer = 2 * sharedBuffer
-	stallCost   = 512
-)
+const stallCost = 512
 
 // grace is how long events are spared while the buffer is merely crowded. An
 // ordinary lookup, or an ordinary lag of the directory, is over by then.
 const grace = 2 * time.Second
 
-// buffer accounts for the events that wait for the directory. They give their
-// cost back to their reader, so that the host's other accounts flow on.
+// buffer accounts for the events that wait for the directory. They leave their
+// reader's window, so that the host's other accounts flow on.
 type buffer struct {
+	// Beyond size, each host with waiting events gets an equal part of it.
+	size    int
 	waiting int // the sum of every source's held
-	leaving int // held items that are in batches without a receipt
 	hosts   int // sources that hold anything
 }
 
+func (b *buffer) hostShare() int    { return min(b.size/4, 32<<20) }
+func (b *buffer) accountShare() int { return b.hostShare() / 4 }
+
 func (b *buffer) hold(it *Item) {
-	if !it.held && b.waiting+b.leaving < wholeBuffer {
+	if !it.held {
 		it.held = true
 		b.charge(it.line, it.Cost)
 		it.Source.reader.Release(it.Cost, it.Late)
@@ -44,8 +39,8 @@ func (b *buffer) hold(it *Item) {
 
 func (b *buffer) unhold(it *Item) {
 	if it.held {
+		it.Source.reader.Hold(it.Cost) // until its receipt
 		b.charge(it.line, -it.Cost)
-		b.leaving += it.Cost
 	}
 }
 
@@ -57,6 +52,7 @@ func (b *buffer) charge(l *line, bytes int) {
 	l.held += bytes
 	s.held += bytes
 	b.waiting += bytes
+	s.reader.Hold(bytes)
 	if s.held == 0 {
 		b.hosts--
 	}
@@ -64,10 +60,10 @@ func (b *buffer) charge(l *line, bytes int) {
 }
 
 func (b *buffer) share() int {
-	if b.waiting > sharedBuffer {
-		return min(hostShare, sharedBuffer/b.hosts)
+	if b.waiting > b.size {
+		return min(b.hostShare(), b.size/b.hosts)
 	}
-	return hostShare
+	return b.hostShare()
 }
 
 func (b *buffer) regulate(s *Source) {
@@ -154,7 +150,7 @@ func (c *Core) visit(l *line, now time.Time) {
 // else, as at a cold start, is no reason to refuse.
 func (c *Core) shed(l *line, now time.Time) {
 	s, st := l.source, l.stall
-	if l.doubted == 0 || s.doubted <= hostShare/2 {
+	if l.doubted == 0 || s.doubted <= c.buffer.hostShare()/2 {
 		return
 	}
 	for _, it := range l.items {
@@ -178,12 +174,12 @@ func (c *Core) shed(l *line, now time.Time) {
 // the account's host is known, and then marks the account.
 func (c *Core) trim(l *line, now time.Time) {
 	outage := !l.stall.unanswered.IsZero() && now.Sub(l.stall.unanswered) >= patience
-	if !outage || !l.source.paused || l.held <= accountShare {
+	if !outage || !l.source.paused || l.held <= c.buffer.accountShare() {
 		return
 	}
 	kept, cut := 0, false
 	l.items = slices.DeleteFunc(l.items, func(it *Item) bool {
-		if kept += it.Cost; kept <= accountShare/2 || it.stage != unchecked {
+		if kept += it.Cost; kept <= c.buffer.accountShare()/2 || it.stage != unchecked {
 			return false
 		}
 		if !cut {

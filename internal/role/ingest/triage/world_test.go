@@ -14,6 +14,8 @@ import (
 
 var key1, key2, forged = sig.Key{1, 1}, sig.Key{1, 2}, sig.Key{1, 9}
 
+const buffered = 128 << 20
+
 // world plays everything around a core: hosts, verifiers, sequencer, directory and clock.
 type world struct {
 	core *Core
@@ -41,12 +43,15 @@ type testHost struct {
 	cost    int
 	late    bool
 	owed    int
+	held    int
 	paused  bool
 	settled model.StreamPosition
 	refused map[string]int
 }
 
 func (h *testHost) Release(cost int, _ bool)       { h.owed -= cost }
+func (h *testHost) Hold(bytes int)                 { h.held += bytes }
+func (h *testHost) Stored(int)                     {}
 func (h *testHost) Recycle(*[]byte)                {}
 func (h *testHost) Pause(paused bool)              { h.paused = paused }
 func (h *testHost) Settled(p model.StreamPosition) { h.settled = p }
@@ -55,7 +60,7 @@ func (h *testHost) Refused(_, label, _ string)     { h.refused[label]++ }
 func newWorld() *world {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	return &world{
-		core: NewCore(now), now: now, directory: map[string]model.Identity{}, stored: map[string]control.StoredIdentity{},
+		core: NewCore(now, buffered), now: now, directory: map[string]model.Identity{}, stored: map[string]control.StoredIdentity{},
 		lookups: map[string]int{}, hosts: map[model.HostID]*testHost{}, onBatch: func(*Batch) {},
 	}
 }

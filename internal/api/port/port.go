@@ -1,0 +1,175 @@
+// Package port bounds what clients of the public port can hold: connections, memory and time.
+//
+// A connection is a request until it is upgraded. Requests share a few places, and
+// when those are short the oldest gives way, since an honest one is over in a moment.
+// A consumer needs a slot of its own, and keeps it.
+package port
+
+import (
+	"container/list"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/system/files"
+)
+
+const (
+	// grace is how long a request is safe from newer connections, which wait in the kernel meanwhile.
+	grace = 250 * time.Millisecond
+	// maxHeaderBytes has room for a URL with 10,000 DIDs.
+	maxHeaderBytes = 640 << 10
+	// A byte of a request is copied while it is parsed.
+	memoryPerByte = 3
+)
+
+// Config describes a port.
+type Config struct {
+	Handler   http.Handler
+	TLS       *tls.Config // nil for plain HTTP
+	Requests  int
+	Consumers *files.Slots
+	Log       *slog.Logger
+}
+
+// New returns a server and the listener to serve it on. Inner must accept TCP connections.
+func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
+	l := &listener{Listener: inner, places: config.Requests, bytes: max(config.Requests*files.SocketBytes, 4*memoryPerByte*maxHeaderBytes)}
+	server := &http.Server{
+		Handler:           admit(config.Consumers, config.Handler),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         l.changed,
+		// Strangers can cause these errors at will.
+		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
+	}
+	if config.TLS != nil {
+		return server, tls.NewListener(l, config.TLS)
+	}
+	return server, l
+}
+
+func admit(consumers *files.Slots, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") != "" {
+			if !consumers.TryTake() {
+				web.Fail(w, web.Errorf(http.StatusServiceUnavailable, "TooManyConsumers", "this node has no socket to spare for another consumer"))
+				return
+			}
+			defer consumers.Release()
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+type listener struct {
+	net.Listener
+	places, bytes int
+
+	mu       sync.Mutex
+	requests list.List // of *conn, oldest first
+	received int
+}
+
+// conn keeps the methods of a TCP connection, which the edge writes through.
+type conn struct {
+	*net.TCPConn
+	listener *listener
+	left     atomic.Bool // it is no longer a request
+
+	// The listener's lock guards these.
+	place    *list.Element
+	since    time.Time
+	received int
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{TCPConn: accepted.(*net.TCPConn), listener: l}
+	for !l.enter(c) {
+		time.Sleep(time.Millisecond)
+	}
+	return c, nil
+}
+
+func (l *listener) enter(c *conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.requests.Len() >= l.places {
+		oldest := l.requests.Front().Value.(*conn)
+		if time.Since(oldest.since) < grace {
+			return false
+		}
+		l.evict(oldest)
+	}
+	c.place, c.since = l.requests.PushBack(c), time.Now()
+	return true
+}
+
+func (l *listener) evict(c *conn) {
+	l.leave(c)
+	c.TCPConn.Close()
+}
+
+func (l *listener) leave(c *conn) {
+	if !c.left.Swap(true) {
+		l.requests.Remove(c.place)
+		l.received -= c.received
+	}
+}
+
+func (l *listener) changed(served net.Conn, state http.ConnState) {
+	if secure, ok := served.(*tls.Conn); ok {
+		served = secure.NetConn()
+	}
+	c := served.(*conn)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case c.left.Load():
+	case state == http.StateHijacked || state == http.StateClosed:
+		l.leave(c)
+	case state == http.StateIdle: // its next request is a new one
+		l.received -= c.received
+		c.received, c.since = 0, time.Now()
+		l.requests.MoveToBack(c.place)
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	if n > 0 && !c.left.Load() {
+		c.listener.charge(c, n*memoryPerByte)
+	}
+	return n, err
+}
+
+// charge closes the largest requests while all have sent too much.
+func (l *listener) charge(c *conn, bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.left.Load() {
+		return
+	}
+	c.received += bytes
+	for l.received += bytes; l.received > l.bytes; {
+		largest := l.requests.Front().Value.(*conn)
+		for e := l.requests.Front(); e != nil; e = e.Next() {
+			if other := e.Value.(*conn); other.received > largest.received {
+				largest = other
+			}
+		}
+		l.evict(largest)
+	}
+}

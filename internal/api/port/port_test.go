@@ -1,0 +1,87 @@
+package port
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/files"
+)
+
+// serve answers 200, and echoes on a connection that asks for an upgrade.
+func serve(t *testing.T, requests int) string {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	_, consumers := files.Budget{Streams: 1, Consumers: 1}.NewSlots()
+	server, listener := New(inner, Config{
+		Requests: requests, Consumers: consumers, Log: slog.New(slog.DiscardHandler),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Upgrade") != "" {
+				conn, _, _ := http.NewResponseController(w).Hijack()
+				_, _ = io.Copy(conn, io.MultiReader(strings.NewReader("HTTP/1.1 101 \r\n"), conn))
+			}
+		}),
+	})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+	return inner.Addr().String()
+}
+
+func send(t *testing.T, addr, headers string) net.Conn {
+	conn, err := net.Dial("tcp", addr)
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(8*time.Second))) // before any of the server's
+	fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: relay\r\n%s", headers)
+	return conn
+}
+
+func requireLine(t *testing.T, conn net.Conn, want string) {
+	t.Helper()
+	line, err := bufio.NewReader(conn).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, line, want)
+}
+
+func requireClosed(t *testing.T, conn net.Conn) {
+	t.Helper()
+	_, err := io.ReadAll(conn)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestUnfinishedRequestsGiveWayAndConsumersDoNot(t *testing.T) {
+	addr := serve(t, 4)
+	consumer := send(t, addr, "Upgrade: echo\r\n\r\n")
+	requireLine(t, consumer, "101")
+	var unfinished []net.Conn
+	for range 8 {
+		unfinished = append(unfinished, send(t, addr, "Content-Length: 1\r\n\r\n"))
+	}
+	requireLine(t, send(t, addr, "\r\n"), "200")
+	for _, conn := range unfinished[:5] {
+		requireClosed(t, conn)
+	}
+	requireLine(t, send(t, addr, "Upgrade: echo\r\n\r\n"), "503")
+	fmt.Fprintln(consumer, "still here")
+	requireLine(t, consumer, "still here")
+}
+
+func TestTheLargestRequestsGiveWay(t *testing.T) {
+	addr := serve(t, 100)
+	small, largest := send(t, addr, ""), send(t, addr, "X: "+strings.Repeat("x", maxHeaderBytes-100))
+	for range 16 {
+		send(t, addr, "X: "+strings.Repeat("x", maxHeaderBytes/4))
+	}
+	requireClosed(t, largest)
+	fmt.Fprint(small, "\r\n")
+	requireLine(t, small, "200")
+}

@@ -1,0 +1,60 @@
+package stream
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// A host that was sending is pinged sooner than a quiet one, of which there are many.
+	activeSilence = 3 * time.Second
+	quietSilence  = 15 * time.Second
+	pongTimeout   = 8 * time.Second
+	// deafSilence ends a connection to a host that answers no pings, since a proxy may keep a dead one open.
+	deafSilence = 10 * time.Minute
+)
+
+// Why a connection is taken for dead.
+var (
+	ErrNoPong = errors.New("the host did not answer a ping")
+	ErrSilent = errors.New("the host answers no pings, and has sent nothing for ten minutes")
+)
+
+// Signs are what a connection shows while its reader is on the socket.
+type Signs struct {
+	Heard     time.Time // the last byte, or when the reader came back to the socket
+	LastEvent time.Time
+	Ponged    bool
+}
+
+// Liveness tells a quiet connection from a dead one. A missing pong counts only
+// against a host that has given one: some never read their socket.
+type Liveness struct {
+	// Spread is added to the silence of a quiet host, so that those dialled together are pinged apart.
+	Spread  time.Duration
+	pinged  time.Time
+	answers bool
+}
+
+// Opened begins a connection.
+func (l *Liveness) Opened() { l.pinged = time.Time{} }
+
+// Check says whether to send a ping now, or why to close the connection.
+func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
+	l.answers = l.answers || signs.Ponged
+	allowed, silence := activeSilence, now.Sub(signs.Heard)
+	if l.pinged.After(signs.LastEvent) || signs.LastEvent.IsZero() {
+		allowed = quietSilence + l.Spread
+	}
+	switch unanswered := l.pinged.After(signs.Heard); {
+	case unanswered && l.answers && now.Sub(l.pinged) > pongTimeout:
+		l.answers = false // its software may have changed
+		return false, ErrNoPong
+	case unanswered && silence > deafSilence:
+		return false, ErrSilent
+	case !unanswered && silence > allowed, l.pinged.IsZero() && !l.answers:
+		l.pinged = now
+		return true, nil
+	}
+	return false, nil
+}

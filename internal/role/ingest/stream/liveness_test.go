@@ -1,0 +1,58 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// watch checks a connection each second, and returns how long it lasted and why it was closed.
+func watch(l *Liveness, answersFor, eventEvery time.Duration) (time.Duration, error) {
+	began := time.Now()
+	signs := Signs{Heard: began}
+	l.Opened()
+	for age := time.Second; age < time.Hour; age += time.Second {
+		now := began.Add(age)
+		if age%eventEvery == 0 {
+			signs.Heard, signs.LastEvent = now, now
+		}
+		ping, dead := l.Check(signs, now)
+		if dead != nil {
+			return age, dead
+		}
+		if ping && age < answersFor {
+			signs.Heard, signs.Ponged = now.Add(time.Millisecond), true
+		}
+	}
+	return time.Hour, nil
+}
+
+func TestAHostThatAnswersNoPingsIsKept(t *testing.T) {
+	_, dead := watch(new(Liveness), 0, 9*time.Minute)
+	require.NoError(t, dead)
+	lasted, dead := watch(new(Liveness), 0, time.Hour)
+	require.Equal(t, ErrSilent, dead)
+	require.Equal(t, deafSilence+time.Second, lasted)
+}
+
+func TestAHostThatStopsAnsweringIsCutOnce(t *testing.T) {
+	var l Liveness
+	_, dead := watch(&l, time.Hour, time.Hour)
+	require.NoError(t, dead)
+	lasted, dead := watch(&l, 2*time.Second, time.Hour)
+	require.Equal(t, ErrNoPong, dead)
+	require.Less(t, lasted, 30*time.Second)
+	_, dead = watch(&l, 0, time.Minute)
+	require.NoError(t, dead)
+}
+
+func TestEvictionsInARowCostMore(t *testing.T) {
+	var p Penalty
+	now := time.Now()
+	for _, want := range []time.Duration{1, 2, 4, 8, 16, 32, 64, 128, 128} {
+		require.Equal(t, want*time.Second, p.Next(now, 0.5))
+		now = now.Add(want * time.Second)
+	}
+	require.Equal(t, time.Second, p.Next(now.Add(time.Hour), 0.5))
+}

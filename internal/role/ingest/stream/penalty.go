@@ -1,0 +1,25 @@
+package stream
+
+import "time"
+
+const (
+	firstPenalty   = time.Second
+	longestPenalty = 128 * time.Second
+	forgivenAfter  = 5 * time.Minute
+)
+
+// Penalty spaces the returns of a host that is disconnected for holding too much.
+// It doubles, so that such hosts thin out until those that are connected fit.
+type Penalty struct {
+	wait time.Duration
+	last time.Time
+}
+
+// Next returns the wait after a disconnection. Jitter is a random number in [0, 1).
+func (p *Penalty) Next(now time.Time, jitter float64) time.Duration {
+	if now.Sub(p.last) > forgivenAfter {
+		p.wait = 0
+	}
+	p.wait, p.last = min(max(2*p.wait, firstPenalty), longestPenalty), now
+	return time.Duration(float64(p.wait) * (0.5 + jitter))
+}

@@ -1,0 +1,73 @@
+package triage
+
+import (
+	"hash/maphash"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+var errOldRev = refusal{"old_rev", "the host sent a rev that is not above the last one"}
+
+// claimed remembers the newest commit that was claimed for each busy account. It
+// only raises a suspicion: what the sequencer has relayed decides.
+type claimed struct {
+	seed  maphash.Seed
+	slots [1 << 16]claimedCommit
+}
+
+type claimedCommit struct {
+	account, commit uint64
+	rev             tid.TID
+}
+
+func (c *claimed) find(it *Item) (slot *claimedCommit, account uint64) {
+	account = maphash.String(c.seed, it.Event.DID)
+	return &c.slots[account%uint64(len(c.slots))], account
+}
+
+func (c *claimed) fingerprint(it *Item) uint64 { return maphash.Bytes(c.seed, it.Event.Commit[:]) }
+
+func (c *claimed) add(it *Item) {
+	if it.Err != nil || !it.signed() {
+		return
+	}
+	if slot, account := c.find(it); slot.account != account || slot.rev < it.Event.Rev {
+		*slot = claimedCommit{account, c.fingerprint(it), it.Event.Rev}
+	}
+}
+
+// covers reports a commit whose rev is no higher than one that was claimed.
+func (c *claimed) covers(it *Item) bool {
+	if it.Err != nil || !it.signed() {
+		return false
+	}
+	slot, account := c.find(it)
+	return slot.account == account && it.Event.Rev <= slot.rev
+}
+
+// fate is what the sequencer would make of a commit that may be a replay.
+type fate uint8
+
+const (
+	judged  fate = iota // it may be news
+	ignored             // it would change nothing
+	marked              // it would only have its account checked
+)
+
+// foresee follows the sequencer's rule for a rev that is not above the head, which never goes back.
+func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
+	ev := it.Event
+	switch {
+	case relayed.Includes(it.Source.ID, it.Position.Epoch, ev.Seq, ev.Rev):
+		return ignored
+	case !it.repeated || relayed.Rev == 0 || ev.Rev > relayed.Rev:
+		return judged
+	case relayed.Host != it.Source.ID || relayed.Epoch != it.Position.Epoch:
+		return ignored
+	}
+	if slot, account := c.find(it); *slot == (claimedCommit{account, c.fingerprint(it), relayed.Rev}) {
+		return ignored
+	}
+	return marked
+}

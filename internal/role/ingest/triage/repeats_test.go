@@ -1,0 +1,56 @@
+package triage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestACommitSentAgainUnderNewSeqsIsNotStored(t *testing.T) {
+	w, h := twoAccounts()
+	h.commitAt(alice, 20)
+	w.settle()
+	h.commitAt(alice, 20)
+	w.settle()
+	require.Equal(t, []string{"1", "2"}, w.take(), "until it is relayed, it may yet be needed")
+
+	w.relayed(alice, model.Relayed{Host: h.source.ID, Seq: 1, Rev: 20})
+	for range 100 {
+		h.commitAt(alice, 20)
+	}
+	h.commitAt(alice, 30)
+	w.settle()
+	require.Equal(t, []string{"103"}, w.take())
+	require.EqualValues(t, 103, h.settled.Cursor)
+	require.Zero(t, h.owed)
+}
+
+func TestAnOldRevInANewEventStillMarksItsAccount(t *testing.T) {
+	w, h := twoAccounts()
+	h.commitAt(alice, 20)
+	w.settle()
+	w.relayed(alice, model.Relayed{Host: h.source.ID, Seq: 1, Rev: 20})
+	h.commitAt(alice, 10)
+	fork := &event.Event{Kind: event.Commit, DID: alice, Rev: 20}
+	fork.Commit[5] = 1
+	h.send(fork, nil)
+	w.settle()
+	require.Equal(t, []string{"1", "!2", "!3"}, w.take())
+}
+
+func TestRewindGivesBackEverythingAndNamesWhereToReadAgain(t *testing.T) {
+	w, h := twoAccounts()
+	w.down = true
+	h.commitAt(alice, 10)
+	h.commitAt("did:plc:new", 10)
+	h.commitAt(alice, 20)
+	w.settle()
+	require.Positive(t, h.held)
+	finished, read := w.core.Drop(h.source)
+	w.pass(TickInterval)
+	require.EqualValues(t, []int64{1, 3}, []int64{finished.Cursor, read.Cursor})
+	require.Zero(t, h.held)
+}
