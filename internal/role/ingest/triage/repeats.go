@@ -39,7 +39,7 @@ func (c *claimed) add(it *Item) {
 
 // covers reports a commit whose rev is no higher than one that was claimed.
 func (c *claimed) covers(it *Item) bool {
-	if it.Err != nil || !it.signed() {
+	if it.Err != nil || !it.signed() || it.Event.Rev == 0 {
 		return false
 	}
 	slot, account := c.find(it)
