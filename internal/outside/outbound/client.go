@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/system/files"
 )
 
 const (
@@ -62,15 +63,17 @@ func New(config Config) *Client {
 		dial:       guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
 		tls:        cmp.Or(config.TLS, &tls.Config{}),
 	}
+	calls := files.Shares().Calls
 	c.http = &http.Client{
 		CheckRedirect: checkRedirect,
 		Transport: &http.Transport{
-			DialContext:            c.dial,
+			DialContext:            limited(c.dial, calls),
+			MaxConnsPerHost:        calls,
 			TLSClientConfig:        c.tls.Clone(),
 			TLSHandshakeTimeout:    dialTimeout,
 			ResponseHeaderTimeout:  callTimeout,
 			MaxResponseHeaderBytes: maxHeaderBytes,
-			MaxIdleConns:           maxIdleConns,
+			MaxIdleConns:           min(maxIdleConns, calls/2),
 			MaxIdleConnsPerHost:    cmp.Or(config.IdlePerHost, 16),
 			IdleConnTimeout:        30 * time.Second,
 		},

@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
+	"driftwood.example/driftwood/internal/system/files"
 )
 
 // refusals runs readers, on one core's budget, against a network that refuses every dial.
@@ -37,7 +38,8 @@ func newRefusals() *refusals {
 		}
 		return nil, errors.New("refused")
 	}})
-	r.session = newSession(New(Config{Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
+	sockets, _ := files.Budget{Streams: 1 << 20, Hosts: 1 << 20}.NewSlots()
+	r.session = newSession(New(Config{Sockets: sockets, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
 	r.session.dialers = newDialers(1)
 	return r
 }

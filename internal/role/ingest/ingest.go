@@ -15,6 +15,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -29,6 +30,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -47,7 +49,7 @@ type Config struct {
 	// DialDirectory and Greet probe the links to the outside and to another node.
 	DialDirectory func(context.Context) error
 	Greet         func(ctx context.Context, addr string) error
-	// Memory bounds the bytes of hosts' events, and Sockets their connections.
+	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
 	Watcher Watcher
@@ -80,6 +82,8 @@ func New(config Config) *Ingest {
 	if config.Watcher == nil {
 		config.Watcher = nobody{}
 	}
+	hosts, _ := files.Sockets()
+	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
 	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log)}
 }
 

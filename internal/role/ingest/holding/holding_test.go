@@ -57,7 +57,7 @@ func TestBytesThatPassThroughAreNoReasonToEvict(t *testing.T) {
 		time.Sleep(sweepInterval / 2)
 		r.holders[2].Add(-350)
 		r.holders[2].Add(350)
-		time.Sleep(time.Minute)
+		time.Sleep(sweepInterval)
 		require.Equal(t, []int{1}, r.evicted)
 	})
 }

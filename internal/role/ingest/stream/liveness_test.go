@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// watch checks a connection each second, and returns how long it lasted and why it was closed.
-func watch(l *Liveness, answersFor, eventEvery time.Duration) (time.Duration, error) {
+// keepAlive checks a connection each second, and returns how long it lasted and why it was closed.
+func keepAlive(l *Liveness, answersFor, eventEvery time.Duration) (time.Duration, error) {
 	began := time.Now()
 	signs := Signs{Heard: began}
 	l.Opened()
@@ -29,21 +29,21 @@ func watch(l *Liveness, answersFor, eventEvery time.Duration) (time.Duration, er
 }
 
 func TestAHostThatAnswersNoPingsIsKept(t *testing.T) {
-	_, dead := watch(new(Liveness), 0, 9*time.Minute)
+	_, dead := keepAlive(new(Liveness), 0, 9*time.Minute)
 	require.NoError(t, dead)
-	lasted, dead := watch(new(Liveness), 0, time.Hour)
+	lasted, dead := keepAlive(new(Liveness), 0, time.Hour)
 	require.Equal(t, ErrSilent, dead)
 	require.Equal(t, deafSilence+time.Second, lasted)
 }
 
 func TestAHostThatStopsAnsweringIsCutOnce(t *testing.T) {
 	var l Liveness
-	_, dead := watch(&l, time.Hour, time.Hour)
+	_, dead := keepAlive(&l, time.Hour, time.Hour)
 	require.NoError(t, dead)
-	lasted, dead := watch(&l, 2*time.Second, time.Hour)
+	lasted, dead := keepAlive(&l, 2*time.Second, time.Hour)
 	require.Equal(t, ErrNoPong, dead)
 	require.Less(t, lasted, 30*time.Second)
-	_, dead = watch(&l, 0, time.Minute)
+	_, dead = keepAlive(&l, 0, time.Minute)
 	require.NoError(t, dead)
 }
 

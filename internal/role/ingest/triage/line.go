@@ -46,7 +46,7 @@ func (c *Core) join(it *Item, now time.Time) {
 	l.items = append(l.items, it)
 	l.unchecked++
 	switch id, ok := c.cache.get(l.did, now); {
-	case !ok || it.reread():
+	case !ok || it.reread() || l.querying && l.unchecked > 1: // the answer decides for those ahead of it
 		c.query(l)
 	case id == l.identity:
 		c.judge(it, now)

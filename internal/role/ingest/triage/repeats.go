@@ -66,7 +66,7 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 	case relayed.Host != it.Source.ID || relayed.Epoch != it.Position.Epoch:
 		return ignored
 	}
-	if slot, account := c.find(it); *slot == (claimedCommit{account, c.fingerprint(it), relayed.Rev}) {
+	if slot, account := c.find(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{account, c.fingerprint(it), ev.Rev}) {
 		return ignored
 	}
 	return marked

@@ -39,7 +39,7 @@ func TestANewReaderClaimsOnlyWhatWasNotRelayed(t *testing.T) {
 	w.settle()
 	h.commitAt(alice, 80)
 	w.settle()
-	require.ElementsMatch(t, []string{"2", "5", "6", "8"}, w.take())
+	require.ElementsMatch(t, []string{"2", "5", "!6", "8"}, w.take())
 	require.EqualValues(t, 8, h.settled.Cursor)
 	require.Zero(t, h.owed)
 	require.Empty(t, w.core.lines)

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -39,12 +40,13 @@ const ifDamaged = "If the state is damaged and other sequencers are running, emp
 
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
-	files := &patientFS{FS: fs}
+	disk := &patientFS{FS: fs}
 	options := &pebble.Options{
-		FS:                          files,
+		FS:                          disk,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   memory.Shares().Database,
+		MaxOpenFiles:                files.Shares().Database,
 		MemTableSize:                uint64(memory.Shares().Database / memtables),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,
@@ -70,8 +72,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		}
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	files.patient.Store(true)
-	return &DB{Reader: Reader{db}, db: db, files: files, dir: dir, options: options}, nil
+	disk.patient.Store(true)
+	return &DB{Reader: Reader{db}, db: db, files: disk, dir: dir, options: options}, nil
 }
 
 // Sync makes every committed write durable. On a full disk it gives ENOSPC, and may be called again.
