@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench faults interop lint release dist
+.PHONY: build shifted demo test bench faults strangers interop lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -26,6 +26,13 @@ faults: build shifted
 	@failed=; for scenario in $(FAULT_SCENARIOS); do \
 		relay=bin/driftwood; grep -q 'kind: clock_jump' $$scenario && relay=bin/driftwood-shifted; \
 		echo "== $$scenario"; bin/driftsim run --relay-bin $$relay $$scenario || failed="$$failed $$scenario"; \
+	done; \
+	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
+
+# Greedy, slow and broken hosts and clients against a node with 1 GiB. Every scenario runs, even after one has failed.
+strangers: build
+	@failed=; for scenario in scenarios/strangers/*.yaml; do \
+		echo "== $$scenario"; $(SIMULATE) $$scenario || failed="$$failed $$scenario"; \
 	done; \
 	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
 

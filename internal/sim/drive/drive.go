@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/check"
@@ -53,6 +54,7 @@ type run struct {
 	nodes     []launch.Member
 	meter     *meter
 
+	delivered      atomic.Int64 // frames
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census

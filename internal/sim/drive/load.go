@@ -157,6 +157,7 @@ func (r *run) load(ctx context.Context) error {
 		return err
 	}
 	go r.passOnCrawls(ctx)
+	defer r.startStrangers(ctx)()
 	striking, stopStriking := context.WithCancel(ctx)
 	defer stopStriking()
 	var faults errgroup.Group
@@ -222,6 +223,7 @@ func (r *run) watch(ctx context.Context) error {
 			float64(now.sent.Commits-before.sent.Commits)/seconds, float64(now.commits-before.commits)/seconds,
 			now.latency(50), now.latency(99), now.sent.Connected)
 		before = now
+		r.delivered.Store(now.frames)
 		r.askHostStatus(ctx)
 	}
 	return nil

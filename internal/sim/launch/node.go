@@ -33,6 +33,9 @@ type node struct {
 
 func (n *node) start(extraFlags ...string) error {
 	command := slices.Concat(n.command, extraFlags)
+	if n.group.OpenFiles > 0 {
+		command = append([]string{"prlimit", fmt.Sprint("--nofile=", n.group.OpenFiles)}, command...)
+	}
 	if n.cpus != "" {
 		command = append([]string{"taskset", "-c", n.cpus}, command...)
 	}

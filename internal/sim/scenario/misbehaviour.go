@@ -27,7 +27,7 @@ type Misbehaviour struct {
 	Delay time.Duration `yaml:"delay"`
 	// Records is the number of records in an import or a huge repository.
 	Records int `yaml:"records"`
-	// Size is the size of a huge repository.
+	// Size is the size of a huge repository, or of a greedy host's records.
 	Size Bytes `yaml:"size"`
 }
 
@@ -40,9 +40,10 @@ var Variants = map[string][]string{
 	"status":    {"deactivate", "lost_activation", "write_while_inactive"},
 	"export":    {"missing_blocks", "trickle", "break_off", "rate_limit"},
 	"host":      {"join_late", "vanish", "flap", "half_open", "html", "restart_seq", "backup", "replay", "resend_cursor", "huge_seq", "relay", "aliases"},
-	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "clock_jump", "counter_rev"},
+	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "clock_jump", "counter_rev", "no_pongs"},
 	"forgery":   {"wrong_key", "high_s", "wrong_host", "altered_record", "hidden_op"},
 	"flood":     {"forgeries", "unknown_dids", "crawl_requests"},
+	"greed":     {"repeats", "large_records", "invented_host"},
 	"import":    {"records", "batches"},
 	"huge_repo": {"gap"},
 }

@@ -39,6 +39,8 @@ type NodeGroup struct {
 	// Cores gives each node that many cores of its own, if the machine has them. CPUs names them instead, as taskset does.
 	Cores int    `yaml:"cores"`
 	CPUs  string `yaml:"cpus"`
+	// OpenFiles lowers each node's limit on open files.
+	OpenFiles int `yaml:"open_files"`
 }
 
 // Has reports whether the group's nodes play a role.

@@ -19,6 +19,7 @@ type Scenario struct {
 	Network      Network        `yaml:"network"`
 	Load         Load           `yaml:"load"`
 	Misbehaviour []Misbehaviour `yaml:"misbehaviour"`
+	Strangers    []Stranger     `yaml:"strangers"`
 	Run          `yaml:",inline"`
 }
 
@@ -60,6 +61,11 @@ func (s *Scenario) Validate() error {
 	for i, m := range s.Misbehaviour {
 		if err := m.validate(s); err != nil {
 			errs = append(errs, fmt.Errorf("misbehaviour %d (%s): %w", i+1, m.Kind, err))
+		}
+	}
+	for i, group := range s.Strangers {
+		if err := group.validate(s); err != nil {
+			errs = append(errs, fmt.Errorf("strangers %d: %w", i+1, err))
 		}
 	}
 	return errors.Join(errs...)

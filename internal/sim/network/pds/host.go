@@ -66,6 +66,7 @@ type Host struct {
 	index  uint32
 	name   string
 	shared *Shared
+	deaf   atomic.Bool
 
 	mu   sync.Mutex
 	mode Mode
@@ -103,6 +104,9 @@ func (h *Host) SetMode(mode Mode) {
 		h.interrupt(socket.End)
 	}
 }
+
+// IgnorePings makes the host one that answers none.
+func (h *Host) IgnorePings() { h.deaf.Store(true) }
 
 func (h *Host) interrupt(fate socket.Step) {
 	*h.fate, h.fate = fate, new(socket.Step)

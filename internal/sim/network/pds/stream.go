@@ -95,7 +95,7 @@ func (h *Host) subscribeRepos(w http.ResponseWriter, r *http.Request) {
 	h.mu.Unlock()
 	h.shared.Connections.Add(1)
 
-	socket.Stream{Fill: s.fill, Wake: wake}.Serve(w, r)
+	socket.Stream{Fill: s.fill, Wake: wake, Deaf: h.deaf.Load()}.Serve(w, r)
 
 	h.mu.Lock()
 	defer h.mu.Unlock()

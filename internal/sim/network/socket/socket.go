@@ -55,6 +55,8 @@ type Stream struct {
 	Wake <-chan struct{}
 	// Fenced holds each pong back until everything that Fill had when the ping arrived is written.
 	Fenced bool
+	// Deaf sends no pongs.
+	Deaf bool
 	// BeforePong, if set, runs after a ping arrives.
 	BeforePong func(context.Context)
 }
@@ -78,6 +80,9 @@ func (s Stream) Serve(w http.ResponseWriter, r *http.Request) {
 	pings := make(chan []byte, 64)
 	go func() {
 		defer cancel()
+		if s.Deaf {
+			_, _ = io.Copy(io.Discard, buffered)
+		}
 		readPings(ctx, buffered.Reader, pings)
 	}()
 	if s.write(ctx, conn, pings) == Hang {

@@ -31,7 +31,7 @@ type script struct {
 
 var scripts = func() map[string]script {
 	all := map[string]script{}
-	for _, group := range []map[string]script{identityScripts, directoryScripts, chainScripts, habitScripts, hostScripts, volumeScripts} {
+	for _, group := range []map[string]script{identityScripts, directoryScripts, chainScripts, habitScripts, hostScripts, volumeScripts, greedScripts} {
 		maps.Copy(all, group)
 	}
 	return all
