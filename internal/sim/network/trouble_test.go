@@ -42,10 +42,11 @@ type sentCommit struct {
 }
 
 // playEverything runs each variant once, in two parts. The directory's troubles have their own test, since they soften verdicts.
+// Greed is only an amount, and a deaf host would never give the pong that ends its replay.
 func playEverything(t *testing.T) *aftermath {
 	yaml := "network: {hosts: 40, accounts: 400, repo_records: 100}\nload: {rate: 100, duration: 1s}\nmisbehaviour:\n"
 	for _, kind := range slices.Sorted(maps.Keys(scenario.Variants)) {
-		if kind != "directory" {
+		if kind != "directory" && kind != "greed" && kind != "deaf" {
 			yaml += fmt.Sprintf("- {kind: %s, count: %d, for: 200ms, records: 250, size: 2MB}\n", kind, len(scenario.Variants[kind]))
 		}
 	}

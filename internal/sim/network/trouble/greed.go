@@ -17,7 +17,7 @@ var greedScripts = map[string]script{
 	"greed/repeats":       {target: layout.WholeHost, play: struck(repeatOneCommit)},
 	"greed/large_records": {target: layout.WholeHost, resync: true, play: writeLargeRecords},
 	"greed/invented_host": {target: layout.Account, play: moveToNowhere},
-	"habit/no_pongs":      {target: layout.Host, prepare: func(a *actor) { a.host().IgnorePings() }, play: struck(func(a *actor) { a.sleep(a.For) })},
+	"deaf/no_pongs":       {target: layout.Host, prepare: func(a *actor) { a.host().IgnorePings() }, play: struck(func(a *actor) { a.sleep(a.For) })},
 }
 
 func (a *actor) largeWrite(verdict record.Verdict) accounts.Write {
