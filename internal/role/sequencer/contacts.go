@@ -48,7 +48,7 @@ func (c *contacts) all() (all map[model.NodeID]plan.Contact, unheard time.Durati
 	all = make(map[model.NodeID]plan.Contact, len(c.last))
 	for id, last := range c.last {
 		// Round drops the monotonic reading, which a heartbeat from this process still has.
-		all[id] = plan.Contact{Node: last.beat.Node, Silence: now.Sub(last.at), Skew: last.beat.Clock.Sub(last.at.Round(0))}
+		all[id] = plan.Contact{Node: last.beat.Node, Silence: now.Sub(last.at), Skew: last.beat.Clock.Sub(last.at.Round(0)), Vitals: last.beat.Vitals}
 	}
 	return all, now.Sub(c.started) - startGrace
 }

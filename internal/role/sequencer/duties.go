@@ -18,46 +18,8 @@ const (
 	repairInterval    = time.Second
 	tickInterval      = time.Second
 	rebalanceInterval = 5 * time.Second
-	// A node that returns from a partition answers heartbeats some seconds before
-	// its other connections recover, so it is not handed hosts at once.
-	probation     = 5 * time.Second
 	maxPlacements = 1000 // in one entry
 )
-
-// watchNodes keeps the view in step with the heartbeats.
-func (o *office) watchNodes() func() error {
-	var trustFrom time.Time
-	looked := time.Now()
-	return func() error {
-		defer func() { looked = time.Now() }()
-		// If this process has stalled, the others' heartbeats are still in its sockets.
-		if time.Since(looked) > plan.DownAfter/2 {
-			trustFrom = time.Now().Add(plan.DownAfter / 2)
-		}
-		if time.Now().Before(trustFrom) {
-			return nil
-		}
-		o.membership.Lock()
-		defer o.membership.Unlock()
-		var voters []model.NodeID
-		for _, v := range o.raft.Status().Voters {
-			voters = append(voters, v.ID)
-		}
-		view := o.state.Summary().View
-		contacts, unheard := o.contacts.all()
-		changed := plan.Nodes(view, contacts, unheard, voters)
-		if len(changed) == 0 {
-			return nil
-		}
-		for _, n := range changed {
-			if old, known := view.Node(n.ID); !known || old.Down != n.Down || old.BadClock != n.BadClock {
-				o.Log.Info("node", "addr", n.Addr, "id", n.ID, "up", !n.Down, "wrong_clock", n.BadClock)
-			}
-		}
-		_, err := o.commit(o.ctx, &state.Command{SetNodes: changed})
-		return err
-	}
-}
 
 // lost names the nodes that are not expected back soon.
 func (o *office) lost(view *model.View) map[model.NodeID]bool {
@@ -86,19 +48,21 @@ func (o *office) stores() plan.Stores {
 
 func (o *office) placeHosts() func() error {
 	planned := new(state.Summary)
-	var rebalanceAt time.Time
+	rebalanceAt := time.Now().Add(rebalanceInterval)
+	var capacities plan.Capacities
 	var hosts []plan.HostLoad
 	return func() error {
 		summary := o.state.Summary()
-		if summary.View != planned.View {
-			rebalanceAt = time.Now().Add(probation)
-		}
 		rebalance := time.Now().After(rebalanceAt)
 		if !rebalance && summary.View == planned.View && summary.Unassigned == planned.Unassigned {
 			return nil
 		}
-		if planned = summary; rebalance {
+		planned = summary
+		trust := o.judge.trust(summary.View)
+		if rebalance {
 			rebalanceAt = time.Now().Add(rebalanceInterval)
+			contacts, _ := o.contacts.all()
+			capacities = capacities.Next(plan.SettledReaders(summary.View, trust), contacts)
 		}
 		hosts = hosts[:0]
 		o.state.EachHost(0, func(h model.Host) bool {
@@ -107,7 +71,7 @@ func (o *office) placeHosts() func() error {
 			}
 			return true
 		})
-		moves := plan.Hosts(summary.View, hosts, rebalance)
+		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] * capacities.Of(id) }, rebalance)
 		if len(moves) == 0 {
 			return nil
 		}

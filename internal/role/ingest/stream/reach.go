@@ -1,101 +1,59 @@
 package stream
 
-import (
-	"time"
-
-	"driftwood.example/driftwood/internal/cluster/model"
-)
+import "time"
 
 const (
-	// LookInterval is how often a Reach is to be shown a Look.
-	LookInterval = 125 * time.Millisecond
-	// ProbeTimeout is how long a link has to show that it works.
-	ProbeTimeout = 600 * time.Millisecond
+	// LookInterval is how often a Reach is to be told of the frames that came.
+	LookInterval = 100 * time.Millisecond
+	// ProbeTimeout is how long a dial has to show that the outside can be reached.
+	ProbeTimeout = 2 * time.Second
 
-	// These count looks.
-	suspectLooks   = 2
-	probeLooks     = 40 // between probes
-	busyProbeLooks = 8  // the same, if the link was busy in between
-	usualLooks     = 16
-	unstoredLooks  = 12
-
+	// Probes go to other people's servers, so they are rare.
+	probeEvery, busyProbeEvery = 5 * time.Second, time.Second
+	usualLooks                 = 16
 	// A link that has lost one direction still brings a trickle, until each socket's window is full.
 	trickle    = 1.0 / 4
 	busyFrames = 16 // in a look
 )
 
-// Look is what a node has seen since the last one.
-type Look struct {
-	Frames   int64
-	HasHosts bool
-	Storing  uint64    // the batch that waits for the stores, or 0
-	Head     model.Seq // the cluster's
-}
-
-// Reach decides whether a node is cut off from all its hosts, or from the stores. Heartbeats show neither.
+// Reach times how long a node has been cut off from its hosts. A probe tells that from hosts that are quiet.
 type Reach struct {
-	Outside, Stores Link
-
-	last     Look
-	usual    float64 // frames in a look
-	unstored int
+	usual     float64   // frames in a look
+	quiet     time.Time // since when there have been far fewer
+	unreached time.Time // since when a probe is owed an answer
+	probed    time.Time
+	gap       time.Duration
 }
 
-// Link is broken from a failed probe until it carries traffic again, or a probe succeeds.
-// The probe tells a broken link from quiet hosts or slow disks.
-type Link struct {
-	suspected, sinceProbe, gap int
-	broken                     bool
-}
-
-func (l *Link) observe(suspect, busy bool) {
-	l.suspected, l.sinceProbe = l.suspected+1, l.sinceProbe+1
-	if !suspect {
-		l.suspected, l.broken = 0, false
-	}
-	if !suspect && busy {
-		l.gap = min(l.gap, busyProbeLooks)
-	}
-}
-
-// BeginProbe reports whether to probe the link now. The result goes to Probed, and looks go on meanwhile.
-func (l *Link) BeginProbe() bool {
-	if l.suspected < suspectLooks || l.sinceProbe < l.gap {
-		return false
-	}
-	l.sinceProbe, l.gap = 0, probeLooks
-	return true
-}
-
-// Probed takes the result of a probe. Any traffic since it began overrules a failure.
-func (l *Link) Probed(reached bool) { l.broken = !reached && l.suspected > l.sinceProbe }
-
-// Observe takes the next look.
-func (r *Reach) Observe(look Look) {
-	frames := float64(look.Frames)
-	r.Outside.observe(frames <= r.usual*trickle && (look.HasHosts || r.Outside.broken), look.Frames >= busyFrames)
-	r.usual += (frames - r.usual) / usualLooks
-
-	waiting := look.Storing != 0 && look.Storing == r.last.Storing
-	r.Stores.observe(waiting, true)
+// Look takes the number of frames since the last look, and reports whether to probe now.
+func (r *Reach) Look(now time.Time, frames int64) (probe bool) {
+	flowing := float64(frames) > r.usual*trickle
+	r.usual += (float64(frames) - r.usual) / usualLooks
 	switch {
-	case !waiting:
-		r.unstored = 0
-	case look.Head > r.last.Head: // other nodes can store, so the fault is this one's
-		r.unstored++
+	case flowing && frames >= busyFrames:
+		r.gap = min(r.gap, busyProbeEvery)
+		fallthrough
+	case flowing:
+		r.quiet, r.unreached = time.Time{}, time.Time{}
+	case r.quiet.IsZero():
+		r.quiet = now
+	case now.Sub(r.probed) >= r.gap:
+		r.probed, r.gap = now, probeEvery
+		if r.unreached.IsZero() {
+			r.unreached = now
+		}
+		return true
 	}
-	r.last = look
+	return false
 }
 
-// Problem says why the node should read no hosts, or is empty.
-func (r *Reach) Problem() string {
-	switch {
-	case r.Outside.broken:
-		return "the hosts have fallen silent, and neither the last one heard nor the directory can be dialled"
-	case r.Stores.broken:
-		return "too few of the stores that are up answer this node"
-	case r.unstored >= unstoredLooks:
-		return "the stores take other nodes' batches, and not this one's"
+// Reached reports that a probe has succeeded.
+func (r *Reach) Reached() { r.unreached = time.Time{} }
+
+// Wait is how long neither frames nor a probe have come through. It is never 0, which would mean unmeasured.
+func (r *Reach) Wait(now time.Time) time.Duration {
+	if r.unreached.IsZero() {
+		return time.Microsecond
 	}
-	return ""
+	return now.Sub(r.unreached) + time.Microsecond
 }

@@ -26,25 +26,34 @@ type HostLoad struct {
 
 func (h HostLoad) weight() int64 { return int64(h.Load) + idleWeight }
 
+// minShare lets a node that has earned nothing yet take hosts that no other can.
+const minShare = 0.001
+
 type reader struct {
 	id     model.NodeID
+	share  float64
 	weight int64
 	hosts  []HostLoad
 }
 
-func byWeight(a, b *reader) int { return cmp.Compare(a.weight, b.weight) }
+// burden is the reader's weight for its share, with some more added.
+func (r *reader) burden(more int64) float64 { return float64(r.weight+more) / r.share }
+
+// lightest is the reader that would have the least burden with a host added.
+func lightest(readers []*reader, more int64) *reader {
+	return slices.MinFunc(readers, func(a, b *reader) int { return cmp.Compare(a.burden(more), b.burden(more)) })
+}
 
 func heaviestFirst(a, b HostLoad) int { return cmp.Compare(b.Load, a.Load) }
 
-// Hosts gives each host that has no working reader to the least loaded one.
+// Hosts gives each host that has no working reader to the one with the least load for its share.
 // With rebalance it also evens out readers whose loads are far apart.
-func Hosts(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.Assignment) {
+func Hosts(view *model.View, hosts []HostLoad, share func(model.NodeID) float64, rebalance bool) (moves []state.Assignment) {
 	var readers []*reader
 	byID := map[model.NodeID]*reader{}
-	anyAble := slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Takes(model.Ingest) && !n.Stranded })
 	for _, n := range view.Nodes {
-		if n.Takes(model.Ingest) && (!n.Stranded || !anyAble) {
-			byID[n.ID] = &reader{id: n.ID}
+		if n.Takes(model.Ingest) {
+			byID[n.ID] = &reader{id: n.ID, share: max(share(n.ID), minShare)}
 			readers = append(readers, byID[n.ID])
 		}
 	}
@@ -61,7 +70,7 @@ func Hosts(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.As
 	}
 	slices.SortStableFunc(orphans, heaviestFirst)
 	for _, h := range orphans {
-		r := slices.MinFunc(readers, byWeight)
+		r := lightest(readers, h.weight())
 		r.weight += h.weight()
 		moves = append(moves, state.Assignment{Host: h.ID, Node: r.id})
 	}
@@ -72,27 +81,27 @@ func Hosts(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.As
 }
 
 // farApart is more patient with light loads, which are noisy and hurt nobody.
-func farApart(heavy, light int64) bool {
-	return heavy > 2*light || (heavy*5 > light*6 && heavy-light > smallLoad)
+func farApart(heavy, light float64) bool {
+	return heavy > 2*light || (heavy > 1.2*light && heavy-light > smallLoad)
 }
 
 // even moves hosts off the readers that carry much more than the lightest.
 func even(readers []*reader) (moves []state.Assignment) {
-	for _, from := range slices.SortedFunc(slices.Values(readers), func(a, b *reader) int { return byWeight(b, a) }) {
-		to := slices.MinFunc(readers, byWeight)
-		if !farApart(from.weight, to.weight) {
+	for _, from := range slices.SortedFunc(slices.Values(readers), func(a, b *reader) int { return cmp.Compare(b.burden(0), a.burden(0)) }) {
+		to := lightest(readers, idleWeight)
+		if !farApart(from.burden(0), to.burden(0)) {
 			break
 		}
 		slices.SortStableFunc(from.hosts, heaviestFirst)
 		for _, h := range from.hosts {
-			if len(moves) == maxMoves || from.weight*20 <= to.weight*21 {
+			if len(moves) == maxMoves || from.burden(0) <= 1.05*to.burden(0) {
 				break
 			}
 			// A move that would swap the two readers' ranks could be undone by the next.
-			if 2*h.weight() <= from.weight-to.weight {
+			if to.burden(h.weight()) <= from.burden(-h.weight()) {
 				from.weight, to.weight = from.weight-h.weight(), to.weight+h.weight()
 				moves = append(moves, state.Assignment{Host: h.ID, Node: to.id})
-				to = slices.MinFunc(readers, byWeight)
+				to = lightest(readers, idleWeight)
 			}
 		}
 	}

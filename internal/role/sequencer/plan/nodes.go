@@ -1,5 +1,5 @@
 // Package plan holds the leader's decisions as pure functions: who is up, who
-// votes, who reads each host, where copies belong, and how fast backlog may drain.
+// lags, who votes, who reads each host, where copies belong, and how fast backlog may drain.
 package plan
 
 import (
@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -22,15 +23,17 @@ type Contact struct {
 	Node    model.Node // as it describes itself
 	Silence time.Duration
 	Skew    time.Duration // its clock less the leader's
+	Vitals  control.Vitals
 }
 
 // Nodes returns the nodes whose entry in the view is missing or wrong. A member
 // with no contact has been silent for unheard.
-func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Duration, voters []model.NodeID) (changed []model.Node) {
+func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Duration, voters []model.NodeID, judge *Judge) (changed []model.Node) {
 	if !anyHeard(contacts) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
 	usual := usualSkew(contacts)
+	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.Silence <= DownAfter {
@@ -39,9 +42,8 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
 			n.Down = true
 		}
-		if n.Voter = slices.Contains(voters, n.ID); n != old {
-			changed = append(changed, n)
-		}
+		n.Voter = slices.Contains(voters, n.ID)
+		nodes = append(nodes, n)
 	}
 	members := make(map[model.NodeID]bool, len(view.Nodes))
 	for _, n := range view.Nodes {
@@ -51,6 +53,11 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	for id, c := range contacts {
 		if !members[id] && c.Silence <= DownAfter {
 			consider(model.Node{ID: id})
+		}
+	}
+	for i, n := range judge.Apply(nodes, view.SyncCopies) {
+		if i >= len(view.Nodes) || n != view.Nodes[i] {
+			changed = append(changed, n)
 		}
 	}
 	return changed

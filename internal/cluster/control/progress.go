@@ -1,0 +1,28 @@
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Progress is how promptly a node gets its work done, and how much it has. The
+// leader compares it with its peers'. A wait of 0 means that there was nothing to time.
+type Progress struct {
+	Uptime time.Duration
+	CPU    float64 // the share of its cores that is busy
+	Intake float64 // bytes a second from hosts
+
+	Disk    time.Duration // for a sync
+	Batches time.Duration // for the receipt of a batch
+	Feed    time.Duration // for an event that the leader has announced
+	Outside time.Duration // for a frame or a connection from beyond the cluster
+	Links   []LinkDelay
+}
+
+// LinkDelay is how much longer than at its best a round trip to a peer takes.
+type LinkDelay struct {
+	_     struct{} `cbor:",toarray"`
+	Peer  model.NodeID
+	Delay time.Duration
+}

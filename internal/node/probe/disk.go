@@ -1,0 +1,52 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// The probe appends, as the log and the extents do: a sync in place costs a disk far less.
+	minAppend   = 512
+	maxFileSize = 8 << 20
+)
+
+func (p *Probes) probeDisk(ctx context.Context) {
+	defer os.Remove(p.config.File)
+	for ctx.Err() == nil {
+		if err := p.fill(ctx); err != nil {
+			p.disk.Reset() // a disk that is full or refuses writes is reported as that
+			wait.Sleep(ctx, recent)
+		}
+	}
+}
+
+// fill times appends to a new file until it has reached its size.
+func (p *Probes) fill(ctx context.Context) (err error) {
+	for view := p.config.Control.View(); len(view.Nodes) < 2 || !view.Upgraded(); view = p.config.Control.View() {
+		if !wait.Sleep(ctx, diskInterval) {
+			return nil
+		}
+	}
+	file, err := vfs.Default.Create(p.config.File, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for size := 0; size < maxFileSize && ctx.Err() == nil; {
+		pause, bytes := p.next(diskInterval, 1)
+		p.disk.Start()
+		written, err := file.Write(make([]byte, max(bytes, minAppend)))
+		if err := errors.Join(err, file.SyncData()); err != nil {
+			return err
+		}
+		size += written
+		wait.Sleep(ctx, pause-p.disk.Stop())
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package probe
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// echo shares its connection with the events, and so waits wherever they do.
+var echo = rpc.Method[padding, padding]{Name: "node.Echo", Lane: rpc.Live}
+
+type padding struct {
+	Bytes []byte `cbor:"-"`
+}
+
+// Attachments implements rpc.Attached.
+func (p *padding) Attachments() []*[]byte { return []*[]byte{&p.Bytes} }
+
+const (
+	// reach is how many neighbours a node probes on each side, so that five nodes probe every link.
+	reach = 2
+	// A round trip is measured against the best of the last one to two periods. So a distant
+	// node is not a slow one, and a route that has grown longer for good is accepted in the end.
+	bestPeriod  = 30 * time.Minute
+	echoTimeout = 2 * time.Second
+)
+
+// neighbours returns the nodes on either side of self, in the ring of all members.
+func neighbours(self model.NodeID, view *model.View) (peers []model.Node) {
+	at := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.ID == self })
+	if at < 0 || !view.Upgraded() {
+		return nil
+	}
+	ring := slices.Concat(view.Nodes[at+1:], view.Nodes[:at])
+	if len(ring) <= 2*reach {
+		return ring
+	}
+	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
+}
+
+type link struct {
+	addr string
+	stop context.CancelFunc
+	trip wait.Stopwatch
+	best atomic.Int64 // a time.Duration; 0 until there has been a round trip
+}
+
+func (l *link) delay() time.Duration {
+	return max(0, l.trip.Read(recent)-time.Duration(l.best.Load()))
+}
+
+func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
+	peers := neighbours(p.config.Self.ID, p.config.Control.View())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, l := range p.links {
+		if !slices.ContainsFunc(peers, func(n model.Node) bool { return n.ID == id && n.Addr == l.addr }) {
+			l.stop()
+			delete(p.links, id)
+		}
+	}
+	for _, peer := range peers {
+		if p.links[peer.ID] == nil {
+			probing, stop := context.WithCancel(ctx)
+			l := &link{addr: peer.Addr, stop: stop}
+			p.links[peer.ID] = l
+			tasks.Go(func() { p.probeLink(probing, l) })
+		}
+	}
+}
+
+func (p *Probes) probeLink(ctx context.Context, l *link) {
+	const unknown = time.Hour
+	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
+	for ctx.Err() == nil {
+		pause, bytes := p.next(linkInterval, min(max(len(p.config.Control.View().Nodes)-1, 1), 2*reach))
+		l.trip.Start()
+		took, retried := p.roundTrip(ctx, l, &padding{make([]byte, bytes)})
+		if time.Since(since) > bestPeriod {
+			bests, since = [2]time.Duration{bests[1], unknown}, time.Now()
+		}
+		bests[1] = min(bests[1], took)
+		l.best.Store(int64(min(bests[0], bests[1])))
+		if l.trip.Stop(); retried {
+			l.trip.Reset() // the outage is over, and was reported while it lasted
+		}
+		wait.Sleep(ctx, pause-took)
+	}
+}
+
+// roundTrip tries until it succeeds, so that a broken link is one whose delay grows.
+func (p *Probes) roundTrip(ctx context.Context, l *link, request *padding) (took time.Duration, retried bool) {
+	for ; ; retried = true {
+		began := time.Now()
+		call, cancel := context.WithTimeout(ctx, echoTimeout)
+		_, err := echo.Call(call, p.config.Net, l.addr, request)
+		cancel()
+		if err == nil || !wait.Sleep(ctx, linkInterval) {
+			return time.Since(began), retried
+		}
+		request = &padding{}
+	}
+}

@@ -1,0 +1,31 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestTheOutsideIsLateOnlyIfNeitherDirectoryNorHostCanBeDialled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	measure := func() (progress control.Progress) {
+		c.ingest.Measure(&progress)
+		return progress
+	}
+	p := c.newPDS()
+	p.post(p.account("alice"), 1)
+	p.assign()
+	p.awaitCursor(0, 1)
+	c.await("the bytes are counted", func() bool { return measure().Intake > 0 })
+
+	c.locked(func() { c.cut, c.peers = true, []model.Node{{ID: 2, Addr: "peer", Roles: model.Ingest}} })
+	require.NoError(t, p.server.Listener.Close())
+	c.await("the wait grows", func() bool { return measure().Outside > 300*time.Millisecond })
+	p.post(p.account("bob"), 1)
+	c.await("traffic ends it", func() bool { return measure().Outside < time.Millisecond })
+}

@@ -1,0 +1,122 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// verdictTime is how long a leader that has demoted itself lets the verdict travel before it hands over.
+// Its own disk or link may take far longer to commit it, and its successor will.
+const verdictTime = 20 * time.Millisecond
+
+// judge is a plan.Judge that is safe for concurrent use.
+type judge struct {
+	mu        sync.Mutex
+	plan      plan.Judge
+	testRates atomic.Pointer[map[model.NodeID]float64]
+}
+
+func (j *judge) trust(view *model.View) map[model.NodeID]float64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	trust := make(map[model.NodeID]float64, len(view.Nodes))
+	for _, n := range view.Nodes {
+		trust[n.ID] = j.plan.Trust(n.ID)
+	}
+	return trust
+}
+
+func (j *judge) testRate(id model.NodeID) float64 {
+	if rates := j.testRates.Load(); rates != nil {
+		return (*rates)[id]
+	}
+	return 0
+}
+
+// judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
+func (o *office) judgeNodes() error {
+	view := o.state.Summary().View
+	if !view.Upgraded() {
+		return nil
+	}
+	contacts, _ := o.contacts.all()
+	o.judge.mu.Lock()
+	defer o.judge.mu.Unlock()
+	o.judge.plan.Observe(time.Now(), view, contacts, o.Self.ID)
+	o.judge.testRates.Store(new(o.judge.plan.TestRates(view, contacts)))
+	return nil
+}
+
+// watchNodes keeps the view in step with the heartbeats and the judge.
+func (o *office) watchNodes() func() error {
+	var trustFrom time.Time
+	looked := time.Now()
+	_ = o.judgeNodes() // it never fails, and must first learn the last leader's verdicts
+	return func() error {
+		defer func() { looked = time.Now() }()
+		// If this process has stalled, the others' heartbeats are still in its sockets.
+		if time.Since(looked) > plan.DownAfter/2 {
+			trustFrom = time.Now().Add(plan.DownAfter / 2)
+		}
+		if time.Now().Before(trustFrom) {
+			return nil
+		}
+		o.membership.Lock()
+		defer o.membership.Unlock()
+		view := o.state.Summary().View
+		changed := o.changedNodes(view)
+		if len(changed) == 0 {
+			if self, _ := view.Node(o.Self.ID); self.Relieved.Has(model.Sequencer) {
+				o.stepDown(0)
+			}
+			return nil
+		}
+		proposal := o.propose(&state.Command{SetNodes: changed})
+		for _, n := range changed {
+			o.logChange(view, n)
+			if n.ID == o.Self.ID && n.Relieved.Has(model.Sequencer) {
+				o.stepDown(verdictTime)
+			}
+		}
+		_, err := proposal.wait(o.ctx)
+		return err
+	}
+}
+
+func (o *office) changedNodes(view *model.View) []model.Node {
+	var voters []model.NodeID
+	for _, v := range o.raft.Status().Voters {
+		voters = append(voters, v.ID)
+	}
+	contacts, unheard := o.contacts.all()
+	o.judge.mu.Lock()
+	defer o.judge.mu.Unlock()
+	return plan.Nodes(view, contacts, unheard, voters, &o.judge.plan)
+}
+
+func (o *office) stepDown(after time.Duration) {
+	time.Sleep(after)
+	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
+	defer cancel()
+	_ = o.term.HandOver(ctx) // the next look tries again
+}
+
+func (o *office) logChange(view *model.View, n model.Node) {
+	old, known := view.Node(n.ID)
+	if !known || old.Down != n.Down || old.BadClock != n.BadClock {
+		o.Log.Info("node", "addr", n.Addr, "id", n.ID, "up", !n.Down, "wrong_clock", n.BadClock)
+	}
+	switch {
+	case n.Degraded == old.Degraded || n.Down:
+	case n.Degraded != "":
+		o.Log.Warn("a node lags behind its peers, and is demoted", "addr", n.Addr, "cause", n.Degraded, "progress", o.contacts.vitals(n.ID).Progress)
+	default:
+		o.Log.Info("a demoted node keeps up again", "addr", n.Addr)
+	}
+}

@@ -1,0 +1,203 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// debtLimit is how long a node may be severely late. One that is less late has longer in
+	// proportion, and the debt is paid off at a part of that speed, so that fits of lateness add up.
+	debtLimit = 700 * time.Millisecond
+	payBack   = 4
+	// startUp is how long a new process is not judged.
+	startUp = 2 * time.Second
+
+	// A demoted node must be on time for a rest, which doubles with each setback, and then under a test load.
+	firstRest, maxRest = 2 * time.Second, 5 * time.Minute
+	testLength         = 3 * time.Second
+	// slipLimit is the debt that ends a rest or a test.
+	slipLimit = debtLimit / 4
+	// forgiveAfter is how long it takes for one setback to be forgotten.
+	forgiveAfter = 5 * time.Minute
+	// A node that is back gets its full share of hosts over so many rests.
+	rampRests = 4
+	// maxTestRate spares the peers, who carry the test beside their work.
+	maxTestRate = 64 << 20
+)
+
+// Judge demotes the nodes that lag behind their peers, and decides when they have earned their work back.
+// It lives as long as one leader's term. The view holds its verdicts. The zero value is ready for use.
+type Judge struct {
+	records map[model.NodeID]*record
+	at      time.Time
+}
+
+type record struct {
+	cause    string // why the node is demoted, if it is
+	debt     time.Duration
+	setbacks int
+	// since is when the rest began or, if the node is not demoted, when it was last away from its work.
+	since time.Time
+}
+
+func (r *record) rest() time.Duration { return min(firstRest<<min(max(r.setbacks-1, 0), 10), maxRest) }
+
+func (r *record) inTest(now time.Time) bool { return r.cause != "" && now.Sub(r.since) >= r.rest() }
+
+// Observe takes the newest heartbeats. Call it many times a second.
+func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact, leader model.NodeID) {
+	elapsed := min(now.Sub(j.at), debtLimit/4) // a leader that stalled saw nothing meanwhile
+	known := j.records
+	j.at, j.records = now, make(map[model.NodeID]*record, len(view.Nodes))
+	for _, n := range view.Nodes {
+		if j.records[n.ID] = known[n.ID]; known[n.ID] == nil {
+			j.records[n.ID] = inherit(n, now)
+		}
+	}
+	late := findLate(view, contacts, func(a, b model.NodeID) int {
+		return cmp.Or(cmp.Compare(j.suspicion(a), j.suspicion(b)), compareBool(a != leader, b != leader))
+	})
+	for _, n := range view.Nodes {
+		r := j.records[n.ID]
+		c, heard := contacts[n.ID]
+		switch {
+		case heard && c.Silence <= DownAfter && c.Vitals.Progress.Uptime <= startUp:
+			r.cause, r.debt, r.setbacks = "", 0, 0 // an operator who mends a machine restarts it
+		case r.cause != "":
+			r.recover(now, elapsed, late[n.ID], n.Down)
+		default:
+			r.work(now, elapsed, late[n.ID], j.mayDemote(view))
+		}
+		if n.Down {
+			r.since = now
+		}
+	}
+}
+
+func inherit(n model.Node, now time.Time) *record {
+	if n.Degraded == "" {
+		return &record{}
+	}
+	return &record{cause: n.Degraded, setbacks: 1, since: now}
+}
+
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+func (j *Judge) suspicion(id model.NodeID) time.Duration {
+	if r := j.records[id]; r.cause == "" {
+		return r.debt
+	}
+	return 2 * debtLimit
+}
+
+// mayDemote keeps the demoted a minority: if most nodes lag, there are no peers to lag behind.
+func (j *Judge) mayDemote(view *model.View) bool {
+	demoted := count(view.Nodes, func(n model.Node) bool { return !n.Down && j.records[n.ID].cause != "" })
+	return 2*(demoted+1) <= len(view.Nodes)
+}
+
+func (r *record) charge(elapsed time.Duration, late lateness) {
+	if late.wait == 0 {
+		r.debt = max(0, r.debt-elapsed/payBack)
+	} else {
+		r.debt = min(debtLimit, r.debt+time.Duration(float64(elapsed)*min(1, float64(late.wait)/float64(severe))))
+	}
+}
+
+func (r *record) work(now time.Time, elapsed time.Duration, late lateness, mayDemote bool) {
+	r.charge(elapsed, late)
+	if r.debt < debtLimit || !mayDemote {
+		return
+	}
+	forgiven := int(min(now.Sub(r.since)/forgiveAfter, 100))
+	r.cause, r.debt, r.setbacks, r.since = late.cause, 0, max(0, r.setbacks-forgiven)+1, now
+}
+
+func (r *record) recover(now time.Time, elapsed time.Duration, late lateness, down bool) {
+	r.charge(elapsed, late)
+	switch {
+	case down || r.debt >= slipLimit:
+		if r.inTest(now) {
+			r.setbacks++
+		}
+		r.debt, r.since = 0, now
+	case late.wait == 0 && r.debt == 0 && now.Sub(r.since) >= r.rest()+testLength:
+		r.cause, r.since = "", now
+	}
+}
+
+// Apply returns the nodes with the verdicts written in. A demoted node keeps each role that the cluster cannot do without.
+func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].Degraded, nodes[i].Relieved = "", 0
+		if r := j.records[nodes[i].ID]; r != nil {
+			nodes[i].Degraded = r.cause
+		}
+	}
+	for role := model.Ingest; role <= model.Edge; role <<= 1 {
+		able := count(nodes, func(n model.Node) bool {
+			return n.Degraded == "" && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter)
+		})
+		if able == 0 || role == model.Store && able < syncCopies {
+			continue
+		}
+		for i, n := range nodes {
+			if n.Degraded != "" {
+				nodes[i].Relieved |= n.Roles & role
+			}
+		}
+	}
+	return nodes
+}
+
+// Trust is the part of its share of hosts that a node has earned since it was last down or demoted.
+func (j *Judge) Trust(id model.NodeID) float64 {
+	r := j.records[id]
+	if r == nil {
+		return 1
+	}
+	return min(1, float64(j.at.Sub(r.since))/float64(rampRests*r.rest()))
+}
+
+// TestRates says how many bytes a second each node under test is to send, receive and sync: about what
+// it would in its roles. Idle, a machine with a narrow link or a weak disk looks as good as any.
+func (j *Judge) TestRates(view *model.View, contacts map[model.NodeID]Contact) map[model.NodeID]float64 {
+	feed := 0.0
+	for _, c := range contacts {
+		if c.Silence <= DownAfter {
+			feed += c.Vitals.Progress.Intake
+		}
+	}
+	rates := map[model.NodeID]float64{}
+	for _, n := range view.Nodes {
+		if r := j.records[n.ID]; r == nil || !r.inTest(j.at) {
+			continue
+		}
+		for _, role := range []model.Roles{model.Ingest, model.Store} {
+			if n.Roles.Has(role) {
+				rates[n.ID] = max(rates[n.ID], feed*model.Copies/float64(view.Taking(role)+1))
+			}
+		}
+		if n.Roles.Has(model.Edge) {
+			rates[n.ID] = feed
+		}
+		rates[n.ID] = min(max(rates[n.ID], feed*claimShare), feed, maxTestRate)
+	}
+	return rates
+}
+
+// claimShare is about what the sequencers' traffic is of the feed.
+const claimShare = 0.1
