@@ -75,11 +75,6 @@ func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, 
 	return &greeting{Node: n.self, Cluster: n.cluster.Load(), Version: model.NewestVersion}, n.admit(caller.Version)
 }
 
-func (n *Node) greet(ctx context.Context, addr string) error {
-	_, err := hello.Call(ctx, n.net, addr, &introduction{model.NewestVersion})
-	return err
-}
-
 // greetPeers says hello to every --join address.
 func (n *Node) greetPeers(ctx context.Context) []greeting {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
@@ -209,16 +204,20 @@ func (n *Node) SkipRecovery() error {
 func (n *Node) heartbeat() control.Heartbeat {
 	beat := control.Heartbeat{Cluster: n.cluster.Load(), Node: n.self}
 	beat.Node.Resting = n.resting.Load()
-	beat.Node.Stranded = n.ingest != nil && n.ingest.Stranded()
 	if n.store != nil {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
 	}
 	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, n.mayBeOld.Load()
-	beat.Vitals.CreditUsed = n.ingest != nil && n.ingest.CreditUsed()
+	beat.Vitals.Progress = n.probes.Progress()
+	if n.ingest != nil {
+		beat.Vitals.CreditUsed = n.ingest.CreditUsed()
+		n.ingest.Measure(&beat.Vitals.Progress)
+	}
 	if n.edge != nil {
 		beat.Vitals.Audience = n.edge.Audience()
+		n.edge.Measure(&beat.Vitals.Progress)
 	}
 	return beat
 }

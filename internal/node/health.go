@@ -31,12 +31,14 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the disk fails or hangs: repair it, or replace the node")
 	case self.Full:
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
+	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
+		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
 	case pulse.Held:
 		return "", fmt.Errorf("the feed waits for the directory: %s", pulse.DirectoryProblem)
 	case pulse.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
-	case self.Stranded:
-		warning = "this node cannot reach the outside or the stores, so others read its hosts"
+	case self.Degraded != "":
+		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	}

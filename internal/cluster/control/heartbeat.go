@@ -17,7 +17,7 @@ var Beat = rpc.Method[Heartbeat, Pulse]{Name: "sequencer.Beat"}
 // Heartbeat is a node's account of itself.
 type Heartbeat struct {
 	Cluster uint64
-	// Node's ID, Addr, Roles, Retention, Resting, Stranded, Full and Failing
+	// Node's ID, Addr, Roles, Retention, Resting, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
 	Clock       time.Time
@@ -35,6 +35,7 @@ type Vitals struct {
 
 	DiskFree, DiskTotal, Stored int64
 	Audience
+	Progress Progress
 	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.
 	CreditUsed bool `cbor:"Draining"`
 }
@@ -68,6 +69,8 @@ type Pulse struct {
 	EdgeShare int
 	// Shedding is set while any edge says so.
 	Shedding bool
+	// TestRate is how many bytes a second a demoted node is to probe its links and disk with.
+	TestRate float64 `cbor:",omitempty"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -63,7 +63,7 @@ func (r *ranking) class(node model.Node) int {
 	switch {
 	case node.Down:
 		return 3
-	case shunned:
+	case shunned || node.Degraded != "":
 		return 2
 	case node.Addr != r.self:
 		return 1

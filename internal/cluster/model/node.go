@@ -63,16 +63,19 @@ type Node struct {
 	Down      bool          // not heard from lately
 	Resting   bool          // it is handing its work over before it stops
 	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
-	Stranded  bool          // it cannot reach the outside or the stores, so it reads hosts only if no other node can
+	Stranded  bool          // unused, but the logs of the first release hold it
 	Full      bool          // its store takes no more data
 	Failing   bool          // its store's disk has not completed a write for long
 	Draining  bool          // an operator is emptying it
 	Voter     bool
+	// Degraded says how the node lags behind its peers, if it does. Relieved are the roles that others then do for it.
+	Degraded string `cbor:",omitempty"`
+	Relieved Roles  `cbor:",omitempty"`
 }
 
 // Takes reports whether the node should be given new work of a role.
 func (n Node) Takes(role Roles) bool {
-	return n.Roles.Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock) && (role != Store || !n.Failing)
+	return (n.Roles &^ n.Relieved).Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock) && (role != Store || !n.Failing)
 }
 
 // Serves reports whether the copies on the node can be counted on.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 )
@@ -35,6 +36,7 @@ var (
 	errStopping = errors.New("the node is stopping")
 	errNoLeader = errors.New("the node is cut off from the cluster's leader")
 	errCutOff   = errors.New("the node cannot keep up with the head of the feed")
+	errDemoted  = errors.New("the node lags behind its peers; other nodes serve the feed")
 	errCrowded  = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
 )
 
@@ -53,8 +55,11 @@ func (w *watcher) check(now time.Time) {
 	status := w.feed.Check(now)
 	pulse, recent := w.config.Control.Pulse()
 	w.trimmed.Store(max(w.trimmed.Load(), pulse.Bounds.Trimmed))
+	self, _ := w.config.Control.View().Node(w.config.Self)
 	var problem error
 	switch {
+	case self.Relieved.Has(model.Edge):
+		problem = errDemoted
 	case !recent:
 		problem = errNoLeader
 	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
@@ -70,6 +75,13 @@ func (w *watcher) check(now time.Time) {
 	w.setHealth(problem, w.failures >= limit)
 	if now.Sub(w.balanced) >= balanceInterval {
 		w.balance(now, status, pulse)
+	}
+}
+
+// Measure fills in the figure of the edge role.
+func (e *Edge) Measure(progress *control.Progress) {
+	if status := e.feed.Check(time.Now()); status.Running {
+		progress.Feed = status.Behind + time.Microsecond
 	}
 }
 

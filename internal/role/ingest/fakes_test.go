@@ -69,7 +69,7 @@ func newClusterWith(t testing.TB, slots int) *cluster {
 	c.ingest = New(Config{
 		Memory: memory.Divide(memory.Least).Intake, Sockets: sockets,
 		Self: 1, Net: network, Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}), Verifier: verify.New(),
-		DialDirectory: c.probe, Greet: func(ctx context.Context, _ string) error { return c.probe(ctx) },
+		DialDirectory: c.probe,
 		ExtentAge: time.Minute, Watcher: c, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	var running sync.WaitGroup

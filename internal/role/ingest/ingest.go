@@ -46,9 +46,8 @@ type Config struct {
 	Verifier *verify.Verifier
 	// ExtentAge is the longest that one extent is written to.
 	ExtentAge time.Duration
-	// DialDirectory and Greet probe the links to the outside and to another node.
+	// DialDirectory probes the link to the outside.
 	DialDirectory func(context.Context) error
-	Greet         func(ctx context.Context, addr string) error
 	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
@@ -74,7 +73,7 @@ type Ingest struct {
 	metrics  *metrics
 	hostLog  *hostLog
 	current  atomic.Pointer[session]
-	lifeline lifeline
+	gauges gauges
 }
 
 // New returns the role, not yet running.
@@ -91,7 +90,7 @@ func New(config Config) *Ingest {
 func (in *Ingest) Run(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { in.watchLifeline(ctx) })
+	watching.Go(func() { in.watchOutside(ctx) })
 	for {
 		id, err := control.Call(ctx, in.config.Control, control.BeginSession, &in.config.Self)
 		if err == nil {
@@ -99,7 +98,7 @@ func (in *Ingest) Run(ctx context.Context) error {
 			in.current.Store(s)
 			err = s.run(ctx)
 			in.current.Store(nil)
-			in.lifeline.storing.Store(0)
+			in.gauges.batches.Reset()
 			if ctx.Err() == nil {
 				in.config.Log.Warn("ingest is starting again", "cause", err)
 			}

@@ -149,12 +149,6 @@ func (s *hostSet) take(id model.HostID) *host {
 	return h
 }
 
-func (s *hostSet) any() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.byID) > 0
-}
-
 func (s *hostSet) all() []*host {
 	s.mu.Lock()
 	defer s.mu.Unlock()

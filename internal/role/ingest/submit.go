@@ -51,6 +51,7 @@ func (s *submitter) pack(ctx context.Context) error {
 			if s.config.Control.View().Upgraded() {
 				ops = countOps(batch.Items)
 			}
+			s.gauges.batches.Start()
 			claims, payload := packItems(batch.Items)
 			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
@@ -138,12 +139,10 @@ func (s *submitter) nextDurable(ctx context.Context) *submission {
 		}
 	}
 	sub := s.storing
-	s.lifeline.storing.Store(sub.batch.Number)
 	location, err := sub.pending.Wait(ctx)
 	if err != nil {
 		return nil
 	}
-	s.lifeline.storing.Store(0)
 	s.storing, sub.pending, sub.message.Location = nil, nil, location
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -167,6 +166,7 @@ func (s *submitter) receive(ctx context.Context, pipe *rpc.Pipe[model.Batch, mod
 				s.metrics.latency.Observe(now.Sub(it.Read).Seconds())
 			}
 		}
+		s.gauges.batches.Stop()
 		s.metrics.batches.Inc()
 		wait.Send(ctx, s.loop.news, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
 	}

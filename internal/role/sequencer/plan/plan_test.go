@@ -80,11 +80,11 @@ func TestHostsEvenOutAndThenStay(t *testing.T) {
 	view.Nodes[3].Roles = model.Edge
 	settle := func() {
 		for range 10 {
-			for _, move := range Hosts(view, hosts, true) {
+			for _, move := range Hosts(view, hosts, Capacities{}.Of, true) {
 				hosts[move.Host-1].Node = move.Node
 			}
 		}
-		require.Empty(t, Hosts(view, hosts, true))
+		require.Empty(t, Hosts(view, hosts, Capacities{}.Of, true))
 	}
 	loads := func() map[model.NodeID]int64 {
 		loads := map[model.NodeID]int64{}
@@ -98,7 +98,7 @@ func TestHostsEvenOutAndThenStay(t *testing.T) {
 	require.InEpsilon(t, loads()[2], loads()[3], 0.2)
 
 	view.Nodes[0].Down = false
-	require.Empty(t, Hosts(view, hosts, false))
+	require.Empty(t, Hosts(view, hosts, Capacities{}.Of, false))
 	settle()
 	require.InEpsilon(t, loads()[2], loads()[1], 0.2)
 }
@@ -249,14 +249,4 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 	old, successor := view.Nodes[0], view.Nodes[0]
 	old.Down, successor.ID = true, 2
 	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil))
-}
-
-func TestHostsLeaveAStrandedNodeIfAnotherCanReadThem(t *testing.T) {
-	view, hosts := cluster(2, 0), []HostLoad{{ID: 1, Node: 1}, {ID: 2, Node: 2}}
-	view.Nodes[0].Stranded = true
-	require.Equal(t, []state.Assignment{{Host: 1, Node: 2}}, Hosts(view, hosts, false))
-	view.Nodes[1].Stranded = true
-	require.Empty(t, Hosts(view, hosts, true))
-	view.Nodes[1].Down = true
-	require.Equal(t, []state.Assignment{{Host: 2, Node: 1}}, Hosts(view, hosts, false))
 }
