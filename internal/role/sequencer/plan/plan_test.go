@@ -38,13 +38,13 @@ func TestNodesFollowTheirHeartbeats(t *testing.T) {
 		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2], Skew: time.Hour}, 5: {Node: plain[4]},
 	}
 	plain[1].Down, plain[2].BadClock, plain[3].Down = true, true, true
-	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil))
-	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil), "node 4 has had its time to call")
+	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil, new(Judge)))
+	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil, new(Judge)), "node 4 has had its time to call")
 }
 
 func TestALoneNodeIsNeverDown(t *testing.T) {
 	view := cluster(1, 1)
-	require.Empty(t, Nodes(view, map[model.NodeID]Contact{1: {Node: view.Nodes[0], Silence: time.Minute}}, time.Hour, ids{1}))
+	require.Empty(t, Nodes(view, map[model.NodeID]Contact{1: {Node: view.Nodes[0], Silence: time.Minute}}, time.Hour, ids{1}, new(Judge)))
 }
 
 func TestVoters(t *testing.T) {
@@ -248,5 +248,5 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 	view := cluster(1, 0)
 	old, successor := view.Nodes[0], view.Nodes[0]
 	old.Down, successor.ID = true, 2
-	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil))
+	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil, new(Judge)))
 }

@@ -1,0 +1,268 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const ms = time.Millisecond
+
+// court plays a cluster to a judge, ten reports a second. Node 1 leads. Healthy waits are noisy, and now and then stall.
+type court struct {
+	view   *model.View
+	judge  Judge
+	now    time.Time
+	random *rand.Rand
+	// link and report add a fault.
+	link   func(from, to model.NodeID) time.Duration
+	report func(id model.NodeID, c *Contact)
+
+	contacts  map[model.NodeID]Contact
+	demotions int
+}
+
+func newCourt(nodes int, seed uint64) *court {
+	c := &court{view: cluster(nodes, min(nodes, 5)), now: time.Unix(1e6, 0), random: rand.New(rand.NewPCG(seed, 0))}
+	c.heal()
+	return c
+}
+
+func (c *court) heal() {
+	c.link, c.report = func(_, _ model.NodeID) time.Duration { return 0 }, func(model.NodeID, *Contact) {}
+}
+
+func (c *court) noise() time.Duration {
+	if c.random.IntN(100) == 0 {
+		return time.Duration(c.random.IntN(400)) * ms
+	}
+	return time.Duration(1+c.random.ExpFloat64()*5) * ms
+}
+
+func (c *court) step() {
+	c.now, c.contacts = c.now.Add(100*ms), map[model.NodeID]Contact{}
+	var voters ids
+	for _, n := range c.view.Nodes {
+		progress := control.Progress{Uptime: time.Hour, CPU: 0.5, Intake: 10 << 20, Disk: c.noise(), Batches: 3 * c.noise(), Feed: c.noise(), Outside: 1}
+		for _, peer := range c.view.Nodes {
+			if peer.ID != n.ID {
+				progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)})
+			}
+		}
+		contact := Contact{Node: model.Node{ID: n.ID, Addr: n.Addr, Roles: n.Roles}, Vitals: control.Vitals{Progress: progress}}
+		c.report(n.ID, &contact)
+		if c.contacts[n.ID] = contact; n.Voter {
+			voters = append(voters, n.ID)
+		}
+	}
+	c.judge.Observe(c.now, c.view, c.contacts, 1)
+	for _, n := range Nodes(c.view, c.contacts, 0, voters, &c.judge) {
+		if n.Degraded != "" && c.view.Nodes[n.ID-1].Degraded == "" {
+			c.demotions++
+		}
+		c.view.Nodes[n.ID-1] = n
+	}
+}
+
+func (c *court) run(d time.Duration) {
+	for end := c.now.Add(d); c.now.Before(end); {
+		c.step()
+	}
+}
+
+// until returns how long it took for exactly these nodes to be demoted.
+func (c *court) until(t *testing.T, limit time.Duration, want ...model.NodeID) time.Duration {
+	t.Helper()
+	start := c.now
+	for len(c.demoted()) != len(want) && c.now.Sub(start) < limit {
+		c.step()
+	}
+	require.Equal(t, want, c.demoted())
+	return c.now.Sub(start)
+}
+
+func (c *court) demoted() (demoted ids) {
+	for _, n := range c.view.Nodes {
+		if n.Degraded != "" {
+			demoted = append(demoted, n.ID)
+		}
+	}
+	return demoted
+}
+
+func (c *court) slowLinks(victim model.NodeID, delay time.Duration) {
+	c.link = func(from, _ model.NodeID) time.Duration {
+		if from == victim {
+			return delay
+		}
+		return 0
+	}
+}
+
+func (c *court) afflict(victim model.NodeID, change func(*control.Progress)) {
+	c.report = func(id model.NodeID, contact *Contact) {
+		if id == victim {
+			change(&contact.Vitals.Progress)
+		}
+	}
+}
+
+func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
+	faults := map[string]func(*court, model.NodeID){
+		"links":   func(c *court, id model.NodeID) { c.slowLinks(id, 400*ms) },
+		"disk":    func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Disk = 400 * ms }) },
+		"outside": func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Outside = time.Second }) },
+		"batches": func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Batches = time.Second }) },
+		"feed":    func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Feed = time.Second }) },
+	}
+	for name, inflict := range faults {
+		for seed := range uint64(6) {
+			c := newCourt(3+int(seed%3), seed)
+			victim := model.NodeID(1 + c.random.IntN(len(c.view.Nodes)))
+			c.run(5 * time.Second)
+			inflict(c, victim)
+			c.until(t, 1100*ms, victim)
+			require.Equal(t, model.AllRoles, c.view.Nodes[victim-1].Relieved, name)
+			c.run(time.Minute)
+			require.Equal(t, ids{victim}, c.demoted(), name)
+
+			c.heal()
+			require.Greater(t, c.until(t, time.Minute), testLength, name)
+			require.Less(t, c.judge.Trust(victim), 0.1, "its hosts come back slowly")
+			c.run(2 * time.Minute)
+			require.Equal(t, 1.0, c.judge.Trust(victim))
+			require.Equal(t, 1, c.demotions, name)
+		}
+	}
+}
+
+func TestAMildDelayTakesLonger(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(1, 65*ms)
+	require.Greater(t, c.until(t, 8*time.Second, 1), 2*time.Second)
+}
+
+func TestNoHealthyNodeIsDemoted(t *testing.T) {
+	for name, condition := range map[string]func(*court){
+		"noise":     func(*court) {},
+		"one link":  func(c *court) { c.link = func(from, to model.NodeID) time.Duration { return time.Second * time.Duration(from*to/6) } },
+		"all links": func(c *court) { c.link = func(from, to model.NodeID) time.Duration { return 150 * ms * time.Duration(from*to) } },
+		"all disks": func(c *court) {
+			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Progress.Disk = 150 * ms * time.Duration(id*id) }
+		},
+		"busy": func(c *court) {
+			c.slowLinks(2, 100*ms)
+			c.afflict(2, func(p *control.Progress) { p.CPU, p.Batches, p.Feed = 0.95, time.Second, time.Second })
+		},
+		"reading a backlog": func(c *court) { c.afflict(2, func(p *control.Progress) { p.Intake, p.Batches = 100<<20, time.Second }) },
+	} {
+		c := newCourt(3, 7)
+		condition(c)
+		c.run(10 * time.Minute)
+		require.Zero(t, c.demotions, name)
+	}
+}
+
+func TestANodeThatFailsOnlyUnderLoadIsTestedEverMoreSeldom(t *testing.T) {
+	c := newCourt(3, 1)
+	tests, tested := 0, false
+	c.link = func(from, _ model.NodeID) time.Duration {
+		if from == 3 && (tested || c.view.Nodes[2].Degraded == "") {
+			return 300 * ms
+		}
+		return 0
+	}
+	for range 3000 {
+		c.step()
+		rate := c.judge.TestRates(c.view, c.contacts)[3]
+		if rate > 0 && !tested {
+			tests++
+			require.EqualValues(t, 30<<20, rate, "an edge takes the whole feed")
+		}
+		tested = rate > 0
+	}
+	require.Equal(t, 1, c.demotions)
+	require.InDelta(t, 6, tests, 2)
+}
+
+func TestOneSideOfAPartialPartitionIsDemoted(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCourt(5, seed)
+		side := map[model.NodeID]int{2: 1, 3: 1, 4: -1, 5: -1}
+		c.link = func(from, to model.NodeID) time.Duration {
+			if side[from]*side[to] < 0 {
+				return time.Second
+			}
+			return 0
+		}
+		c.run(1500 * ms)
+		require.Contains(t, []ids{{2, 3}, {4, 5}}, c.demoted())
+		c.run(time.Minute)
+		require.Equal(t, 2, c.demotions)
+	}
+}
+
+func TestADemotedNodeKeepsTheRolesThatNobodyElseCanDo(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(3, time.Second)
+	c.until(t, time.Second, 3)
+	c.report = func(id model.NodeID, contact *Contact) {
+		if id == 2 {
+			contact.Silence = time.Second
+		}
+	}
+	c.step()
+	require.Equal(t, model.AllRoles&^model.Store, c.view.Nodes[2].Relieved, "two stores must sync")
+}
+
+func TestAVerdictOutlastsTheLeaderButNotARestart(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(3, time.Second)
+	c.until(t, time.Second, 3)
+	c.judge = Judge{}
+	c.step()
+	require.Equal(t, ids{3}, c.demoted())
+	c.afflict(3, func(p *control.Progress) { p.Uptime = time.Second })
+	c.until(t, 100*ms)
+}
+
+func TestHostsFollowTheLoadThatMachinesHave(t *testing.T) {
+	view, hosts := cluster(3, 0), make([]HostLoad, 600)
+	for i := range hosts {
+		hosts[i] = HostLoad{ID: model.HostID(i + 1), Load: uint64(200_000 / (i + 20))}
+	}
+	// Node 1 also serves consumers, and node 2 has a processor of half the speed.
+	other, cost := []float64{0.45, 0.05, 0.05}, []float64{1, 2, 1}
+	var capacities Capacities
+	var cpu []float64
+	lateMoves := 0
+	for round := range 30 {
+		moves := Hosts(view, hosts, capacities.Of, true)
+		for _, move := range moves {
+			hosts[move.Host-1].Node = move.Node
+		}
+		if round >= 15 {
+			lateMoves += len(moves)
+		}
+		cpu = append([]float64(nil), other...)
+		for _, h := range hosts {
+			cpu[h.Node-1] += cost[h.Node-1] * float64(h.Load) / 600_000
+		}
+		contacts := map[model.NodeID]Contact{}
+		for i, busy := range cpu {
+			contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{CPU: busy}}}
+		}
+		if round == 0 {
+			require.Greater(t, cpu[0]-cpu[2], 0.3, "events alone leave the loads far apart")
+		}
+		capacities = capacities.Next(ids{1, 2, 3}, contacts)
+	}
+	require.InDelta(t, cpu[0], cpu[2], 0.12)
+	require.InDelta(t, cpu[1], cpu[2], 0.12)
+	require.Zero(t, lateMoves)
+}
