@@ -70,7 +70,7 @@ func newClusterWith(t testing.TB, slots int) *cluster {
 		Memory: memory.Divide(memory.Least).Intake, Sockets: sockets,
 		Self: 1, Net: network, Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}), Verifier: verify.New(),
 		DialDirectory: c.probe,
-		ExtentAge: time.Minute, Watcher: c, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		ExtentAge:     time.Minute, Watcher: c, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	var running sync.WaitGroup
 	running.Go(func() { client.Run(t.Context()) })

@@ -69,11 +69,11 @@ func (nobody) Forget(model.HostID) {}
 
 // Ingest is the role. It is safe for concurrent use.
 type Ingest struct {
-	config   Config
-	metrics  *metrics
-	hostLog  *hostLog
-	current  atomic.Pointer[session]
-	gauges gauges
+	config  Config
+	metrics *metrics
+	hostLog *hostLog
+	current atomic.Pointer[session]
+	gauges  gauges
 }
 
 // New returns the role, not yet running.

@@ -18,7 +18,7 @@ const (
 	repairInterval    = time.Second
 	tickInterval      = time.Second
 	rebalanceInterval = 5 * time.Second
-	maxPlacements = 1000 // in one entry
+	maxPlacements     = 1000 // in one entry
 )
 
 // lost names the nodes that are not expected back soon.

@@ -114,6 +114,9 @@ func (c *Cluster) layOut(opts Options) error {
 			listen: cluster, advertise: cluster, cpus: group.CPUs, died: opts.Died,
 			data: filepath.Join(opts.Data, name), log: filepath.Join(opts.Logs, name+".log"),
 		}
+		if slices.Contains(opts.Scenario.PossibleFaults(), scenario.SlowDisk) {
+			n.disk = new(disk)
+		}
 		c.nodes = append(c.nodes, n)
 		if proxied {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")

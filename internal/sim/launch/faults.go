@@ -23,6 +23,9 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 	if fault.Kind == scenario.RollingRestart {
 		return s.roll(ctx, victims, fault.For)
 	}
+	if fault.Kind.Degrades() {
+		return s.degrade(ctx, fault, victims)
+	}
 	return eachNode(victims, func(n *node) error {
 		kill := func() error { n.kill(); return nil }
 		start := func() error { return n.start() }
@@ -59,7 +62,7 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 			}
 			return inTurn(shift(fault.By), waitNoticed(n.showsBadClock), shift(0))
 		default:
-			defer s.links.isolate(n, fault.Kind != scenario.PartitionOut, fault.Kind != scenario.PartitionIn)()
+			defer s.links.add(&cut{node: n, in: fault.Kind != scenario.PartitionOut, out: fault.Kind != scenario.PartitionIn})()
 			return wait()
 		}
 	})

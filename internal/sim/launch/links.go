@@ -1,18 +1,24 @@
 package launch
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// cut holds back the bytes that go into a node, out of it, or both.
+// cut holds back the bytes that go into a node, out of it, or both, until it is healed.
 type cut struct {
 	node    *node
 	in, out bool
+	// peers, if there are any, are the only nodes whose links it touches. It then leaves alone those that they opened.
+	peers []*node
+	// arrival, if it is set, delays bytes instead: it says when those that are sent now arrive.
+	arrival func(now time.Time, size int, inwards bool) time.Time
 	healed  chan struct{}
 	// dialled says, by a connection's ports, whether the node opened it.
 	dialled sync.Map
@@ -21,16 +27,16 @@ type cut struct {
 // ports tell one loopback connection from another.
 type ports struct{ caller, callee int }
 
-// links proxies the traffic between nodes, so that it can be cut without privileges.
+// links proxies the traffic between nodes, so that it can be cut or slowed without privileges.
 // Bytes are held and not dropped: a connection that outlives a cut goes on where it stopped, as TCP would.
 type links struct {
 	mu   sync.Mutex
 	cuts []*cut
 }
 
-// isolate cuts a node off until heal is called.
-func (l *links) isolate(n *node, in, out bool) (heal func()) {
-	c := &cut{node: n, in: in, out: out, healed: make(chan struct{})}
+// add makes a cut, until heal is called.
+func (l *links) add(c *cut) (heal func()) {
+	c.healed = make(chan struct{})
 	c.learnSockets()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -61,34 +67,51 @@ func (l *links) join(caller net.Conn, to *node) {
 		return
 	}
 	id := ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port}
-	// holds reports whether a cut stops the bytes towards the callee, or those back to the caller.
-	holds := func(c *cut, towardsCallee bool) bool {
+	// touches reports whether a cut acts on the bytes towards the callee, or on those back to the caller.
+	touches := func(c *cut, towardsCallee bool) (touched, inwards bool) {
 		callerIsCut, calleeIsCut := c.opened(id), c.node == to
-		if callerIsCut == calleeIsCut {
-			return false
+		if callerIsCut == calleeIsCut || c.peers != nil && !slices.Contains(c.peers, to) {
+			return false, false
 		}
-		if calleeIsCut == towardsCallee {
-			return c.in
-		}
-		return c.out
+		inwards = calleeIsCut == towardsCallee
+		return inwards && c.in || !inwards && c.out, inwards
 	}
-	go l.carry(callee, caller, func(c *cut) bool { return holds(c, true) })
-	l.carry(caller, callee, func(c *cut) bool { return holds(c, false) })
+	go l.carry(callee, caller, func(c *cut) (bool, bool) { return touches(c, true) })
+	l.carry(caller, callee, func(c *cut) (bool, bool) { return touches(c, false) })
 }
 
-func (l *links) carry(to, from net.Conn, holds func(*cut) bool) {
-	defer to.Close()
-	for buffer := make([]byte, 256<<10); ; {
+type packet struct {
+	data    []byte
+	arrival time.Time
+}
+
+func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bool)) {
+	packets := make(chan packet, inFlight-1)
+	defer close(packets)
+	go func() {
+		defer to.Close()
+		for p := range packets {
+			time.Sleep(time.Until(p.arrival))
+			if _, err := to.Write(p.data); err != nil {
+				to.Close() // which ends the other direction, and so this one
+			}
+		}
+	}()
+	for buffer := make([]byte, segment); ; {
 		n, err := from.Read(buffer)
 		l.mu.Lock()
 		cuts := l.cuts
 		l.mu.Unlock()
+		p := packet{bytes.Clone(buffer[:n]), time.Now()}
 		for _, c := range cuts {
-			if holds(c) {
+			switch touched, inwards := touches(c); {
+			case touched && c.arrival != nil:
+				p.arrival = c.arrival(p.arrival, n, inwards)
+			case touched:
 				<-c.healed
 			}
 		}
-		if _, writeErr := to.Write(buffer[:n]); err != nil || writeErr != nil {
+		if packets <- p; err != nil {
 			return
 		}
 	}

@@ -25,6 +25,7 @@ type node struct {
 	data, log, cpus   string
 	command, env      []string
 	died              func(error)
+	disk              *disk // nil unless the scenario may slow it
 
 	// busy is held by the fault that is working on the node.
 	busy  sync.Mutex
@@ -41,7 +42,12 @@ func (n *node) start(extraFlags ...string) error {
 	}
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env = append(slices.Clip(n.env), clockVariable+"="+n.clockFile())
-	child, err := StartChild(n.name, cmd, n.log, n.died)
+	start := func() (*Child, error) { return StartChild(n.name, cmd, n.log, n.died) }
+	if n.disk != nil {
+		plain := start
+		start = func() (*Child, error) { return n.disk.watch(plain) }
+	}
+	child, err := start()
 	n.child.Store(child)
 	return err
 }

@@ -20,6 +20,8 @@ const (
 	recoveryLimit = 2 * time.Minute
 	leaderLimit   = 10 * time.Second
 	noticeLimit   = 30 * time.Second
+	// lasting is how many times as long as other faults a drawn degradation lasts.
+	lasting = 5
 )
 
 // ErrNoRecovery is wrapped by the error of a run in which the relay did not get well after a fault.
@@ -123,6 +125,9 @@ func (s striker) draw(plan scenario.RandomFaults) []scenario.Fault {
 		first.Kind, first.Target = scenario.Kill, scenario.AllNodes
 	} else if !needsStore(first.Kind) && s.random.IntN(3) == 0 {
 		first.Target = scenario.Leader
+	}
+	if first.Kind.Degrades() {
+		first.For *= lasting
 	}
 	if s.random.Float64() >= plan.Second {
 		return []scenario.Fault{first}

@@ -25,16 +25,28 @@ const (
 	FlipByte       FaultKind = "flip_byte"
 	FullDisk       FaultKind = "full_disk"
 	ClockJump      FaultKind = "clock_jump"
+
+	LossyLink        FaultKind = "lossy_link"
+	NarrowLink       FaultKind = "narrow_link"
+	SlowDisk         FaultKind = "slow_disk"
+	PartialPartition FaultKind = "partial_partition"
 )
 
 // MinJump is the smallest jump of a clock that a relay must notice.
 const MinJump = 2 * time.Minute
 
 // FaultKinds lists the kinds of fault that can be drawn: all but ClockJump, which needs a special build of the relay.
-var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk}
+var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk, LossyLink, NarrowLink, SlowDisk, PartialPartition}
 
-// Cuts reports whether the fault cuts links between nodes.
-func (k FaultKind) Cuts() bool { return k == Partition || k == PartitionIn || k == PartitionOut }
+// Cuts reports whether the fault cuts or slows links between nodes.
+func (k FaultKind) Cuts() bool {
+	return slices.Contains([]FaultKind{Partition, PartitionIn, PartitionOut, LossyLink, NarrowLink, PartialPartition}, k)
+}
+
+// Degrades reports whether the fault leaves its nodes running and in touch, but working badly.
+func (k FaultKind) Degrades() bool {
+	return k == LossyLink || k == NarrowLink || k == SlowDisk || k == PartialPartition
+}
 
 // Destroys reports whether the fault takes away one copy of some data.
 func (k FaultKind) Destroys() bool { return k == OldDisk || k == EmptyDisk || k == FlipByte }
@@ -56,6 +68,10 @@ type Fault struct {
 	For    time.Duration `yaml:"for"`
 	// By is how far a clock jumps. It may be negative.
 	By time.Duration `yaml:"by"`
+	// Rate is the bytes a second that a narrow link carries each way. Zero means 100 Mbit/s.
+	Rate Bytes `yaml:"rate"`
+	// Named demands that the relay's health names a degraded node.
+	Named bool `yaml:"named"`
 }
 
 // RandomFaults draws faults from the scenario's seed, one after another, until the load ends.
@@ -116,6 +132,9 @@ func (s *Scenario) validateFaults() error {
 
 func (f Fault) validate(name string, nodes int, length time.Duration) error {
 	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	if f.Named && (!f.Kind.Degrades() || f.Target == AllNodes) {
+		errs = append(errs, fmt.Errorf("%snamed needs a fault that degrades some of the nodes", name))
+	}
 	if f.Kind == ClockJump {
 		errs = append(errs, within(name+"by, without its sign,", f.By.Abs(), MinJump, maxDuration))
 	}

@@ -149,11 +149,17 @@ func TestAMildDelayTakesLonger(t *testing.T) {
 
 func TestNoHealthyNodeIsDemoted(t *testing.T) {
 	for name, condition := range map[string]func(*court){
-		"noise":     func(*court) {},
-		"one link":  func(c *court) { c.link = func(from, to model.NodeID) time.Duration { return time.Second * time.Duration(from*to/6) } },
-		"all links": func(c *court) { c.link = func(from, to model.NodeID) time.Duration { return 150 * ms * time.Duration(from*to) } },
+		"noise": func(*court) {},
+		"one link": func(c *court) {
+			c.link = func(from, to model.NodeID) time.Duration { return time.Second * time.Duration(from*to/6) }
+		},
+		"all links": func(c *court) {
+			c.link = func(from, to model.NodeID) time.Duration { return 150 * ms * time.Duration(from*to) }
+		},
 		"all disks": func(c *court) {
-			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Progress.Disk = 150 * ms * time.Duration(id*id) }
+			c.report = func(id model.NodeID, contact *Contact) {
+				contact.Vitals.Progress.Disk = 150 * ms * time.Duration(id*id)
+			}
 		},
 		"busy": func(c *court) {
 			c.slowLinks(2, 100*ms)
