@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/node/probe"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/edge"
@@ -41,6 +42,7 @@ type Node struct {
 	directory *directory.Client
 	metrics   *prometheus.Registry
 	api       *api.Server
+	probes    *probe.Probes
 
 	// Each role is nil unless the node has it. The sequencer opens once the node is in a cluster.
 	store     *store.Store
@@ -110,6 +112,7 @@ func (n *Node) openRoles() (err error) {
 	agent := "driftwood/" + n.Version + " (atproto-relay)"
 	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
+	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe")})
 	n.directory, err = directory.New(directory.Config{URL: n.DirectoryURL, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log})
 	if err != nil {
 		return fmt.Errorf("--plc-url: %w", err)
@@ -137,7 +140,7 @@ func (n *Node) openRoles() (err error) {
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,
-			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Greet: n.greet, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{

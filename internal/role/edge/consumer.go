@@ -78,7 +78,7 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	if err := c.awaitHello(ctx); err != nil {
 		return err
 	}
-	c.reader = c.edge.feed.Join(bounds.Head, c.selection().Cover)
+	c.reader = c.edge.feed.Join(bounds.Head, c.selection())
 	defer c.reader.Close()
 	c.started.Store(true)
 	defer c.started.Store(false)

@@ -31,6 +31,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
 const defaultCacheBytes = 384 << 20
@@ -58,8 +59,9 @@ type Config struct {
 
 // tuning holds the values that tests cannot wait for or fill.
 type tuning struct {
-	patience pace.Patience
-	linger   time.Duration
+	patience       pace.Patience
+	linger         time.Duration
+	sourcePatience time.Duration
 	// maxStuck is how long the feed may not move towards the head. It outlasts an
 	// election, or a change of parent.
 	maxStuck    time.Duration
@@ -71,11 +73,12 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	patience:    pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
-	linger:      5 * time.Second,
-	maxStuck:    1200 * time.Millisecond,
-	quiet:       10 * time.Second,
-	repeatDelay: time.Second,
+	patience:       pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
+	sourcePatience: tree.Patience,
+	linger:         5 * time.Second,
+	maxStuck:       1200 * time.Millisecond,
+	quiet:          10 * time.Second,
+	repeatDelay:    time.Second,
 }
 
 // Edge is safe for concurrent use.
@@ -139,11 +142,11 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
-		Hedges: e.metrics.hedges, RingBytes: cacheBytes / 3, Linger: tuning.linger,
+		Races: e.metrics.races, Patience: tuning.sourcePatience, RingBytes: cacheBytes / 3, Linger: tuning.linger,
 	})
 	e.shift, e.endShift = context.WithCancelCause(context.Background())
-	feed.Relay.Handle(config.Net, e.serveChild)
-	feed.Head.Handle(config.Net, e.feed.ServeHead)
+	serveChildren(e, feed.Relay, e.feed.Serve)
+	serveChildren(e, feed.PackedRelay, e.feed.ServePacked)
 	return e
 }
 
@@ -209,9 +212,15 @@ func (e *Edge) enter() (context.Context, error) {
 	return e.shift, nil
 }
 
+func serveChildren[U any](e *Edge, relay rpc.Stream[feed.Request, U], serve func(context.Context, *rpc.Pipe[U, feed.Request]) error) {
+	relay.Handle(e.config.Net, func(ctx context.Context, child *rpc.Pipe[U, feed.Request]) error {
+		return e.serveChild(func() error { return serve(ctx, child) })
+	})
+}
+
 // serveChild returns when the shift ends, even while a child that hangs blocks
 // a send: only returning ends the stream, and with it the send.
-func (e *Edge) serveChild(ctx context.Context, child *rpc.Pipe[assemble.Update, feed.Request]) error {
+func (e *Edge) serveChild(serve func() error) error {
 	shift, err := e.enter()
 	if err != nil {
 		return err
@@ -221,7 +230,7 @@ func (e *Edge) serveChild(ctx context.Context, child *rpc.Pipe[assemble.Update, 
 		defer e.serving.Done()
 		e.children.Add(1)
 		defer e.children.Add(-1)
-		ended <- e.feed.Serve(ctx, child)
+		ended <- serve()
 	}()
 	select {
 	case err := <-ended:

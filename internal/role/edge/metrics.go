@@ -12,7 +12,7 @@ import (
 )
 
 type metrics struct {
-	events, bytes, historyBytes, hedges                     prometheus.Counter
+	events, bytes, historyBytes, races                      prometheus.Counter
 	refusals, disconnects, renders                          *prometheus.CounterVec
 	consumers, source                                       *prometheus.GaugeVec
 	children, behind, delay, ring, cached, renderings, rate prometheus.Gauge
@@ -29,7 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		events:       with.NewCounter(counter("sent_events_total", "Events sent to consumers.")),
 		bytes:        with.NewCounter(counter("sent_bytes_total", "Bytes sent to consumers.")),
 		historyBytes: with.NewCounter(counter("history_bytes_total", "Bytes that consumers read from history rather than the ring.")),
-		hedges:       with.NewCounter(counter("hedges_total", "Times that the live feed was taken from a second edge too, because its source was late.")),
+		races:        with.NewCounter(counter("hedges_total", "Times that the live feed was taken from a second edge too, because its source was late.")),
 		refusals:     with.NewCounterVec(counter("refusals_total", "Requests refused before the upgrade."), []string{"error"}),
 		disconnects:  with.NewCounterVec(counter("disconnects_total", "Streams that ended."), []string{"reason"}),
 		consumers:    with.NewGaugeVec(gauge("consumers", "Consumers by state. A late one is also live, and may be replaying."), []string{"state"}),

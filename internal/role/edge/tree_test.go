@@ -11,7 +11,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/tree"
@@ -27,14 +26,14 @@ func loopback(tb testing.TB) *rpc.Network {
 }
 
 // startTree starts edges, in the order of their places, that all know each other.
-func startTree(tb testing.TB, count int) []*testEdge {
+func startTree(tb testing.TB, count int, patience time.Duration) []*testEdge {
 	leader := loopback(tb)
 	log := newFakeLog(leader)
 	var edges []*testEdge
 	for id := range model.NodeID(count) {
 		network := loopback(tb)
 		log.join(model.Node{ID: id + 1, Addr: network.Addr(), Roles: model.Edge})
-		edges = append(edges, startEdge(tb, log, id+1, network, leader.Addr(), func(s *setup) { s.maxStuck = deadline }))
+		edges = append(edges, startEdge(tb, log, id+1, network, leader.Addr(), func(s *setup) { s.maxStuck, s.sourcePatience = deadline, patience }))
 	}
 	for _, e := range edges {
 		require.Eventually(tb, func() bool { return len(e.config.Control.View().Nodes) == count }, deadline, poll)
@@ -47,7 +46,7 @@ func (e *testEdge) follows(parent *testEdge) bool {
 }
 
 func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
-	edges := startTree(t, 13)
+	edges := startTree(t, 13, deadline)
 	root, middle, leaf := edges[0], edges[3], edges[12]
 	c := leaf.connect(t, "", 0)
 	require.Eventually(t, func() bool { return root.children.Load() == 1 }, deadline, poll)
@@ -59,7 +58,7 @@ func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
 
 func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	t.Parallel()
-	edges := startTree(t, 4)
+	edges := startTree(t, 4, deadline)
 	child := edges[3]
 	quarter, third := child.connect(t, "shard=1/4", 0), child.connect(t, "shard=1/3", 0)
 	quarter.shard, third.shard = model.Shard{Index: 1, Of: 4}, model.Shard{Index: 1, Of: 3}
@@ -67,7 +66,7 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	child.log.add(20, 20, 1000)
 	quarter.expectAll()
 
-	received, reader := 0, child.feed.Join(0, model.Cover{quarter.shard})
+	received, reader := 0, child.feed.Join(0, model.Selection{Cover: model.Cover{quarter.shard}})
 	defer reader.Close()
 	_, err := reader.Read(t.Context(), 0, func(b *block.Block) bool { received += len(b.Events); return true })
 	require.NoError(t, err)
@@ -93,7 +92,7 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 func TestEdgesThatServeOneShardEachReadTheFeedOnceBetweenThem(t *testing.T) {
 	t.Parallel()
 	const shards = 8
-	edges := startTree(t, 16)
+	edges := startTree(t, 16, deadline)
 	log := edges[0].log
 	log.addUneven(100) // for history
 	var clients []*client
@@ -124,7 +123,7 @@ var parentFaults = map[string]func(parent *testEdge){
 	"stops":                   func(parent *testEdge) { parent.stop() },
 	"answers but never moves": func(parent *testEdge) { parent.stores.broken.Store(true) },
 	"hangs": func(parent *testEdge) {
-		feed.Relay.Handle(parent.config.Net, func(ctx context.Context, _ *rpc.Pipe[assemble.Update, feed.Request]) error {
+		feed.PackedRelay.Handle(parent.config.Net, func(ctx context.Context, _ *rpc.Pipe[feed.PackedUpdate, feed.Request]) error {
 			<-ctx.Done()
 			return ctx.Err()
 		})
@@ -136,7 +135,7 @@ func TestTheTreeMendsWhenAParent(t *testing.T) {
 	for name, fault := range parentFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			edges := startTree(t, 4)
+			edges := startTree(t, 4, tree.Patience)
 			parent, child := edges[0], edges[3]
 			if name == "hangs" { // a handler cannot be replaced under a stream
 				fault(parent)
@@ -147,29 +146,28 @@ func TestTheTreeMendsWhenAParent(t *testing.T) {
 			fault(parent)
 			child.log.add(3, 5, 100)
 			c.expectAll()
-			require.False(t, child.follows(parent))
+			require.Eventually(t, func() bool { return !child.follows(parent) }, deadline, poll)
 		})
 	}
 }
 
-func TestALateSourceIsHedgedWithAnEdgeThatHasTheEvents(t *testing.T) {
+func TestARootThatCannotReadTheStoresFollowsAnother(t *testing.T) {
 	t.Parallel()
-	edges := startTree(t, 4)
+	edges := startTree(t, 4, tree.Patience)
 	root, peer := edges[0], edges[1]
 	clients := []*client{root.connect(t, "", 0), peer.connect(t, "", 0)}
-	root.stores.broken.Store(true) // a root has no other source to turn to
+	root.stores.broken.Store(true)
 	for range 3 {
 		root.log.addUneven(30)
 		for _, c := range clients {
 			c.expectAll()
 		}
 	}
-	require.False(t, edges[2].feed.Check(time.Now()).Running, "being a standby starts no feed")
 
 	root.stores.broken.Store(false)
 	require.Eventually(t, func() bool {
 		root.log.add(1, 5, 100)
 		clients[0].expectAll()
 		return peer.children.Load() == 0
-	}, deadline, 50*time.Millisecond, "the hedge ends once the source keeps up")
+	}, deadline, 50*time.Millisecond, "it returns to the stores once they keep up")
 }

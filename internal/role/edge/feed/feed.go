@@ -27,7 +27,9 @@ type Config struct {
 	Assembler *assemble.Assembler
 	History   *history.Cache
 	Log       *slog.Logger
-	Hedges    prometheus.Counter
+	Races     prometheus.Counter
+	// Patience is tree.Patience, except in tests.
+	Patience  time.Duration
 	RingBytes int64
 	// Linger is how long the feed goes on without readers, in case they return.
 	Linger time.Duration
@@ -37,11 +39,13 @@ type Config struct {
 type Feed struct {
 	config Config
 	runs   sync.WaitGroup
+	packed packCache
 
-	mu        sync.Mutex
-	run       *run // nil while idle
-	readers   map[model.Shard]int
-	idleSince time.Time
+	mu         sync.Mutex
+	run        *run // nil while idle
+	readers    map[model.Shard]int
+	needProofs int // of the readers
+	idleSince  time.Time
 }
 
 // Status describes the feed. All of it is zero while the feed is idle.
@@ -54,31 +58,36 @@ type Status struct {
 }
 
 // New returns an idle feed.
-func New(config Config) *Feed { return &Feed{config: config, readers: map[model.Shard]int{}} }
+func New(config Config) *Feed {
+	return &Feed{config: config, packed: packCache{byBlock: map[*block.Block]packer{}}, readers: map[model.Shard]int{}}
+}
 
-// Join returns a reader of a cover, which must be closed. An idle feed starts above head.
-func (f *Feed) Join(head model.Seq, cover model.Cover) *Reader {
+// Join returns a reader of a selection, which must be closed. An idle feed starts above head.
+func (f *Feed) Join(head model.Seq, selection model.Selection) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, sent: head, demand: f.demand}
+		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, packed: &f.packed, demand: f.demand}
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
-		f.runs.Go(func() { r.watchStandby(ctx) })
 	}
-	f.count(cover, 1)
-	return &Reader{feed: f, run: f.run, cover: cover}
+	f.count(selection, 1)
+	return &Reader{feed: f, run: f.run, selection: selection}
 }
 
-func (f *Feed) leave(cover model.Cover) {
+func (f *Feed) leave(selection model.Selection) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.count(cover, -1)
+	f.count(selection, -1)
 	f.idleSince = time.Now()
 }
 
-func (f *Feed) count(cover model.Cover, change int) {
+func (f *Feed) count(selection model.Selection, change int) {
+	if selection.Detail == model.WithProofs {
+		f.needProofs += change
+	}
+	cover := selection.Cover
 	if len(cover) == 0 {
 		cover = model.Cover{{}}
 	}
@@ -90,10 +99,14 @@ func (f *Feed) count(cover model.Cover, change int) {
 }
 
 // demand returns what the readers need between them, if there are any.
-func (f *Feed) demand() (model.Cover, bool) {
+func (f *Feed) demand() (model.Selection, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return model.CoverOf(slices.Collect(maps.Keys(f.readers))...), len(f.readers) > 0
+	demand := model.Selection{Cover: model.CoverOf(slices.Collect(maps.Keys(f.readers))...)}
+	if f.needProofs == 0 {
+		demand.Detail = model.WithoutProofs
+	}
+	return demand, len(f.readers) > 0
 }
 
 // Check stops a feed that has long had no readers, and returns its status.
@@ -134,13 +147,13 @@ func (f *Feed) Close() {
 // Reader is the one way to read the log, at the head or behind it. It holds no
 // position and no block.
 type Reader struct {
-	feed  *Feed
-	run   *run
-	cover model.Cover
+	feed      *Feed
+	run       *run
+	selection model.Selection
 }
 
 // Close lets the feed go idle.
-func (r *Reader) Close() { r.feed.leave(r.cover) }
+func (r *Reader) Close() { r.feed.leave(r.selection) }
 
 // Found tells where a read found its blocks.
 type Found struct {
@@ -156,7 +169,7 @@ func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Bl
 		return Found{Later: later}, nil
 	}
 	demand, _ := r.feed.demand() // and not this reader's alone, so that readers share blocks
-	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, demand)
+	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, demand.Cover)
 	if err == nil {
 		visit(b)
 	}
@@ -167,7 +180,7 @@ func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Bl
 // held the next block, or else when it may; neither, if that block is history.
 func (r *Reader) Scan(after model.Seq, visit func(*block.Block) bool) (later <-chan struct{}, held bool) {
 	_, later = r.run.ring.Scan(after, func(b *block.Block) bool {
-		if !b.Cover.Includes(r.cover) { // it was fetched before this reader came
+		if !b.Selection().Includes(r.selection) { // it was fetched before this reader came
 			return false
 		}
 		held = true

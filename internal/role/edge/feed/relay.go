@@ -11,32 +11,50 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
-// Relay carries the feed from a parent edge to a child, which sends one request.
-var Relay = rpc.Stream[Request, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
+// These carry the feed from a parent edge to a child, which sends one request.
+// Relay sends whole, plain blocks, until the cluster is at version 2.
+var (
+	Relay       = rpc.Stream[Request, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
+	PackedRelay = rpc.Stream[Request, PackedUpdate]{Name: "edge.PackedRelay", Lane: rpc.Live}
+)
 
-// Request asks for the events above After. A child whose readers all use shards
-// asks for those alone.
+// Request asks for the events above After. A child asks only for the shards, and the proofs, that its readers need.
 type Request struct {
-	After model.Seq
-	Cover model.Cover
+	After  model.Seq
+	Cover  model.Cover
+	Detail model.Detail `cbor:",omitempty"`
 }
 
 const (
 	updateBytes = 512 << 10
-	signOfLife  = tree.Silence / 4
+	signOfLife  = tree.Patience / 3
 )
 
 // Serve sends the feed to a child until the stream fails or ctx ends.
 func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, Request]) error {
+	return serve(ctx, f, child, func(update *assemble.Update, request *Request) (*assemble.Update, error) {
+		for i, b := range update.Blocks {
+			update.Blocks[i] = b.Narrow(request.Cover)
+		}
+		return update, nil
+	})
+}
+
+// ServePacked is Serve for PackedRelay.
+func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Request]) error {
+	return serve(ctx, f, child, f.packed.pack)
+}
+
+func serve[U any](ctx context.Context, f *Feed, child *rpc.Pipe[U, Request], encode func(*assemble.Update, *Request) (*U, error)) error {
 	request, err := child.Recv()
 	if err != nil {
 		return err
 	}
 	after := request.After
-	reader := f.Join(after, request.Cover)
+	reader := f.Join(after, model.Selection{Cover: request.Cover, Detail: request.Detail})
 	defer reader.Close()
-	ticker := time.NewTicker(signOfLife)
-	defer ticker.Stop()
+	quiet := time.NewTimer(signOfLife)
+	defer quiet.Stop()
 	for {
 		update, size := &assemble.Update{}, 0
 		reached := reader.run.reachedHead() // before the read, so that no block below it is still to come
@@ -51,34 +69,42 @@ func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, Reque
 			select {
 			case <-found.Later:
 				continue
-			case <-ticker.C:
+			case <-quiet.C:
 				update.Reached = reached
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
-		for i, b := range update.Blocks {
-			update.Blocks[i] = b.Narrow(request.Cover)
-		}
-		if err := child.Send(update); err != nil {
+		message, err := encode(update, request)
+		if err != nil {
 			return err
 		}
+		if err := child.Send(message); err != nil {
+			return err
+		}
+		quiet.Reset(signOfLife)
 	}
 }
 
-func followParent(ctx context.Context, net *rpc.Network, addr string, request Request, deliver func(*assemble.Update) error) error {
-	parent, err := Relay.Open(ctx, net, addr)
+func followParent[U any](ctx context.Context, net *rpc.Network, relay rpc.Stream[Request, U], addr tree.Source, request Request,
+	decode func(*U) (*assemble.Update, error), deliver func(*assemble.Update) error) error {
+	parent, err := relay.Open(ctx, net, string(addr))
 	if err != nil {
 		return err
 	}
 	_ = parent.Send(&request) // Recv tells why it failed
 	for {
-		update, err := parent.Recv()
+		message, err := parent.Recv()
+		if err != nil {
+			return err
+		}
+		seen := time.Now()
+		update, err := decode(message)
 		if err != nil {
 			return err
 		}
 		for _, b := range update.Blocks {
-			b.Seen = time.Now()
+			b.Seen = seen
 		}
 		if err := deliver(update); err != nil {
 			return err

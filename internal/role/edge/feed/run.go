@@ -2,10 +2,9 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,36 +14,41 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/tree"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// watchInterval is also the pause after a source has failed.
-const watchInterval = 25 * time.Millisecond
-
-var errRerouted = errors.New("another source was chosen")
+// watchInterval is also the least pause after a source has failed.
+const watchInterval = 15 * time.Millisecond
 
 // run is the feed from one start to the next stop.
 type run struct {
 	Config
 	ring   *block.Ring
+	packed *packCache
 	stop   context.CancelFunc
-	demand func() (model.Cover, bool)
+	demand func() (model.Selection, bool)
 
 	// Only follow's goroutine uses these.
-	route tree.Route
-	view  *model.View
-	// lag is the ring's. The source is judged by its own, which a hedge does not hide.
+	route   tree.Route
+	view    *model.View
+	streams map[tree.Source]*stream
+	running sync.WaitGroup
+	// lag is the ring's. The source is judged by its own, which a rival does not hide.
 	lag, sourceLag pace.Lag
-	cover          model.Cover // what is asked of the source
-	needed         time.Time   // when the readers last needed all of cover
-
-	outrun atomic.Bool // the source is late, and no hedge is left
+	selection      model.Selection // what is asked of the sources
+	needed         time.Time       // when the readers last needed all of it
+	warnings       rate.Sometimes
 
 	mu      sync.Mutex
 	state   Status
-	heard   time.Time
 	reached model.Seq
-	sent    model.Seq // how far the source has come
-	standby standby
+}
+
+// stream is an open source. The run's mutex guards it.
+type stream struct {
+	tree.Stream
+	close context.CancelFunc
+	err   error // why it ended
 }
 
 func (r *run) status() Status {
@@ -55,112 +59,119 @@ func (r *run) status() Status {
 	return status
 }
 
-// follow fills the ring from one source after another, until ctx ends.
+// follow fills the ring from the sources that the route names, until ctx ends.
 func (r *run) follow(ctx context.Context) {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	warnings := rate.Sometimes{Interval: 5 * time.Second}
-	for ctx.Err() == nil {
-		r.watch()
-		source := r.route.Source()
-		err := r.followOne(ctx, source, ticker.C)
-		if errors.Is(err, errRerouted) || ctx.Err() != nil {
-			r.Log.Debug("the live feed left its source", "parent", source, "next", r.route.Source())
-			continue
-		}
-		warnings.Do(func() { r.Log.Warn("the live feed was interrupted", "parent", source, "error", err) })
-		r.route.Fail(time.Now())
-		<-ticker.C
+	defer r.running.Wait()
+	r.route.Patience, r.streams, r.warnings.Interval = r.Patience, map[tree.Source]*stream{}, 5*time.Second
+	for r.watch(ctx); wait.Sleep(ctx, watchInterval); {
+		r.watch(ctx)
 	}
 }
 
-// followOne returns once the source has failed or been replaced, and has
-// stopped writing to the ring.
-func (r *run) followOne(ctx context.Context, source tree.Source, ticks <-chan time.Time) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ended := make(chan error, 1)
-	request := Request{After: r.ring.Span().Last, Cover: r.cover}
-	r.mu.Lock()
-	r.sent = request.After
-	r.mu.Unlock()
-	go func() {
-		if source == tree.Stores {
-			ended <- r.Assembler.Follow(ctx, request.After, request.Cover, r.apply)
-		} else {
-			ended <- followParent(ctx, r.Net, string(source), request, r.apply)
-		}
-	}()
-	for {
-		select {
-		case err := <-ended:
-			return err
-		case <-ticks:
-			if r.watch() {
-				cancel()
-				return errors.Join(errRerouted, <-ended)
-			}
-		}
-	}
-}
-
-// watch measures the lag, and reports whether the source should change.
-func (r *run) watch() (rerouted bool) {
+// watch measures the lag, and opens and closes streams.
+func (r *run) watch(ctx context.Context) {
 	now := time.Now()
-	refitted := r.refit(now)
-	if view := r.Assembler.Control.View(); refitted || view != r.view {
-		r.view, rerouted = view, r.route.Move(tree.PlaceOf(r.Self, view, r.cover.Share()), now) || refitted
-	}
+	refitted, view := r.refit(now), r.Assembler.Control.View()
 	pulse, _ := r.Assembler.Control.Pulse()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if refitted || r.view != nil && view.Upgraded() != r.view.Upgraded() {
+		r.closeAllBut()
+	}
+	if refitted || view != r.view {
+		r.view = view
+		r.route.Move(tree.PlaceOf(r.Self, view, r.selection.Cover.Share()), now)
+	}
+	r.dropFailed(now)
+	r.open(ctx, now)
 	r.state.Behind, r.state.Stuck = r.lag.Observe(now, pulse.Bounds.Head, max(r.reached, r.ring.Span().Last))
-	behind, _ := r.sourceLag.Observe(now, pulse.Bounds.Head, max(r.reached, r.sent))
-	rerouted = r.route.Observe(now, r.heard, behind) || rerouted
-	rerouted = r.outrun.Swap(false) && r.route.Promote(now) || rerouted
-	r.state.Source, r.standby = r.route.Source(), standby{r.route.Standby(), r.cover}
-	return rerouted
+	behind, _ := r.sourceLag.Observe(now, pulse.Bounds.Head, r.streams[r.route.Source()].Sent)
+	r.route.Observe(now, behind, func(source tree.Source) tree.Stream { return r.streams[source].Stream })
+	r.open(ctx, now)
+	r.state.Source = r.route.Source()
 }
 
-// refit widens the cover at once and narrows it after a while, and reports
+func (r *run) dropFailed(now time.Time) {
+	for _, source := range r.route.Open() {
+		if s := r.streams[source]; s != nil && s.err != nil {
+			r.warnings.Do(func() { r.Log.Warn("the live feed was interrupted", "parent", source, "error", s.err) })
+			r.route.Fail(source, now)
+			delete(r.streams, source)
+		}
+	}
+}
+
+func (r *run) closeAllBut(keep ...tree.Source) {
+	for source, s := range r.streams {
+		if !slices.Contains(keep, source) {
+			s.close()
+			delete(r.streams, source)
+		}
+	}
+}
+
+// open makes the streams those that the route names.
+func (r *run) open(ctx context.Context, now time.Time) {
+	wanted := r.route.Open()
+	r.closeAllBut(wanted...)
+	for i, source := range wanted {
+		if r.streams[source] != nil {
+			continue
+		}
+		if i > 0 {
+			r.Races.Inc()
+		}
+		request, packed := Request{After: r.ring.Span().Last, Cover: r.selection.Cover, Detail: r.selection.Detail}, r.view.Upgraded()
+		reading, stop := context.WithCancel(ctx)
+		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
+		r.streams[source] = s
+		r.running.Go(func() {
+			defer stop()
+			err := r.read(reading, source, request, packed, func(update *assemble.Update) error { return r.apply(s, update) })
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			s.err = err
+		})
+	}
+}
+
+// read returns only with an error.
+func (r *run) read(ctx context.Context, source tree.Source, request Request, packed bool, deliver func(*assemble.Update) error) error {
+	switch {
+	case source == tree.Stores:
+		return r.Assembler.Follow(ctx, request.After, request.Cover, deliver)
+	case packed:
+		return followParent(ctx, r.Net, PackedRelay, source, request, r.packed.unpack, deliver)
+	}
+	return followParent(ctx, r.Net, Relay, source, request, func(update *assemble.Update) (*assemble.Update, error) { return update, nil }, deliver)
+}
+
+// refit widens the selection at once and narrows it after a while, and reports
 // whether it changed.
 func (r *run) refit(now time.Time) bool {
 	demand, read := r.demand()
-	enough, spare := r.cover.Includes(demand), !demand.Includes(r.cover)
+	enough, spare := r.selection.Includes(demand), !demand.Includes(r.selection)
 	if !read || (enough && spare && now.Sub(r.needed) < r.Linger) {
 		return false
 	}
-	r.cover, r.needed = demand, now
+	r.selection, r.needed = demand, now
 	return !enough || spare
 }
 
-// apply takes an update from the source.
-func (r *run) apply(update *assemble.Update) error {
-	if err := r.append(update.Blocks); err != nil {
-		return err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.heard, r.reached = time.Now(), max(r.reached, update.Reached)
-	if n := len(update.Blocks); n > 0 {
-		r.sent = update.Blocks[n-1].Last
-	}
-	return nil
-}
-
-func (r *run) append(blocks []*block.Block) error {
-	for _, b := range blocks {
+// apply takes an update from a stream. The ring ignores what another has brought first.
+func (r *run) apply(s *stream, update *assemble.Update) error {
+	sent := update.Reached
+	for _, b := range update.Blocks {
 		if !r.ring.Append(b) {
 			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, r.ring.Span().Last)
 		}
+		sent = max(sent, b.Last)
 	}
-	return nil
-}
-
-func (r *run) progress() (_ standby, sent model.Seq) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.standby, r.sent
+	r.reached = max(r.reached, update.Reached)
+	s.Stream = tree.Stream{Heard: time.Now(), Sent: max(s.Sent, sent), Alive: true}
+	return nil
 }
 
 func (r *run) reachedHead() model.Seq {

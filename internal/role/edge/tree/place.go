@@ -29,13 +29,11 @@ const Stores Source = ""
 type Place struct {
 	Depth   int      // 0 for an edge that assembles
 	Sources []Source // best first; never empty
-	// Peer is, for a root, the next root. It is no source, so it makes no cycle.
-	Peer Source
 }
 
 // PlaceOf lays the edges out level by level, in the order of their ids. Every
-// source has a lower id than its follower, so edges whose views differ still
-// form no cycle.
+// first choice has a lower id than its follower, so edges whose views differ still
+// form no cycle. Two roots may turn to each other, but then both lag and move on.
 //
 // Share is the part of the feed that the edge's readers need. An edge near the
 // top that needs little assembles it itself, or the roots' links would have to
@@ -55,11 +53,11 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
-		place := Place{Sources: []Source{Stores}}
-		if peers := append(after, before...); depth == 0 && len(peers) > 0 {
-			place.Peer = peers[0]
+		if depth > 0 {
+			return Place{Sources: []Source{Stores}}
 		}
-		return place
+		roots := slices.Concat(after, before)
+		return Place{Sources: append([]Source{Stores}, roots[:min(len(roots), Roots-1)]...)}
 	}
 	// Neighbours in a level descend from different roots, so a root's trouble
 	// never reaches all three choices. Siblings scatter when their parent fails.

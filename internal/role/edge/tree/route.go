@@ -3,111 +3,130 @@ package tree
 import (
 	"slices"
 	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 const (
-	// Silence is how long a parent may send nothing, not even a sign of life.
-	Silence = 400 * time.Millisecond
-	// The lag that makes a parent slow grows with depth, so that the edge next
-	// to the trouble moves first and those below it need not.
-	slowLag, slowLagPerLevel = 300 * time.Millisecond, 100 * time.Millisecond
-	// returnAfter is how long an edge stays away from its first choice.
-	returnAfter  = 30 * time.Second
-	maxTrial     = 8 * time.Second
-	promoteAfter = 5 * time.Second
+	// Patience is how long a parent may send nothing, not even a sign of life.
+	Patience = 50 * time.Millisecond
+	// A race doubles what an edge takes in, and its own link may be the cause. So the pause after
+	// one that ran its length doubles, until there has been none for calmAfter.
+	maxPause  = 4 * time.Second
+	calmAfter = 10 * time.Second
+	// The first choice is raced again after an absence, which doubles until it has held for maxAbsence.
+	minAbsence, maxAbsence = time.Second, 30 * time.Second
 )
 
-// Route chooses among the sources of a place. Call Move before anything else.
+// Stream is what has come from an open source.
+type Stream struct {
+	Heard time.Time // its last message; at first, its opening
+	Sent  model.Seq // how far it has come
+	Alive bool      // it has sent something
+}
+
+// Route has one rule: when the source lags, open the next beside it, and then drop the slower.
+// Set Patience, and call Move before anything else.
 type Route struct {
-	place  Place
-	choice int
-	since  time.Time // when the source was chosen
-	// A source that lags is on trial, and is left unless the lag has shrunk by
-	// the end. Trials lengthen while no source helps: our own link may be the cause.
-	trial     time.Duration
-	trialEnds time.Time
-	trialLag  time.Duration
+	Patience time.Duration
+
+	place         Place
+	source, rival int // indexes of place.Sources; rival stays once the race is over
+	since         time.Time
+
+	racing    bool
+	returning bool      // the rival is the first choice, and the source does not lag
+	mark      model.Seq // how far the source had come shortly before the end of the race
+	raced     time.Time // when the last race began or ended
+
+	pause, absence time.Duration
 }
 
 // Source is the present choice.
-func (r *Route) Source() Source { return r.place.Sources[r.choice] }
+func (r *Route) Source() Source { return r.place.Sources[r.source] }
 
-// Standby is the edge to hedge with, or Stores if there is none.
-func (r *Route) Standby() Source {
-	for _, source := range slices.Concat(r.place.Sources[r.choice+1:], r.place.Sources[:r.choice]) {
-		if source != Stores {
-			return source
-		}
+// Open lists the sources to read from now.
+func (r *Route) Open() []Source {
+	if r.racing {
+		return []Source{r.Source(), r.place.Sources[r.rival]}
 	}
-	return r.place.Peer
+	return []Source{r.Source()}
 }
 
-// Move takes a new place, and reports whether the source changed.
-func (r *Route) Move(place Place, now time.Time) bool {
-	if slices.Equal(place.Sources, r.place.Sources) {
-		r.place = place
-		return false
+// Move takes a new place.
+func (r *Route) Move(place Place, now time.Time) {
+	if !slices.Equal(place.Sources, r.place.Sources) {
+		*r = Route{Patience: r.Patience, since: now}
 	}
-	changed := r.place.Sources == nil || r.Source() != place.Sources[0]
-	*r = Route{place: place, since: now}
-	return changed
+	r.place = place
 }
 
 // Fail moves on from a source whose stream has ended.
-func (r *Route) Fail(now time.Time) { r.choose((r.choice+1)%len(r.place.Sources), now) }
-
-// Promote makes the standby the source, for an edge that has used up its hedges. It does so
-// seldom, since the edge's own link may be the cause, and reports whether it did.
-func (r *Route) Promote(now time.Time) bool {
-	standby := slices.Index(r.place.Sources, r.Standby())
-	if standby < 0 || standby == r.choice || now.Sub(r.since) < promoteAfter {
-		return false
-	}
-	r.choose(standby, now)
-	return true
-}
-
-// Observe takes the time of the source's last message and how far the edge is
-// behind the leader. It reports whether the source changed.
-func (r *Route) Observe(now, heard time.Time, lag time.Duration) bool {
+func (r *Route) Fail(failed Source, now time.Time) {
 	switch {
-	case len(r.place.Sources) == 1:
-		return false
-	case r.Source() != Stores && now.Sub(heard) > Silence && now.Sub(r.since) > Silence:
-		r.Fail(now)
-	case r.failsTrial(now, lag):
-		r.trial = min(max(2*r.trial, slowLag), maxTrial)
-		r.Fail(now)
-	case r.choice != 0 && now.Sub(r.since) > returnAfter:
-		r.choose(0, now)
+	case failed != r.Source():
+		r.endRace(false, now)
+	case r.racing:
+		r.endRace(true, now)
 	default:
-		return false
+		r.choose((r.source+1)%len(r.place.Sources), now)
 	}
-	return true
 }
 
-func (r *Route) failsTrial(now time.Time, lag time.Duration) bool {
-	if lag < slowLag+time.Duration(r.place.Depth)*slowLagPerLevel {
-		r.trialEnds = time.Time{}
-		if now.Sub(r.since) > maxTrial {
-			r.trial = 0
+// Observe takes how far the source is behind the leader, and the state of each open stream.
+func (r *Route) Observe(now time.Time, behind time.Duration, stream func(Source) Stream) {
+	source := stream(r.Source())
+	silent := r.silent(r.Source(), source, now)
+	// The lag that counts grows with depth, so that the edge next to the trouble moves first and those below need not.
+	lags := silent || behind > 2*r.Patience+time.Duration(r.place.Depth)*r.Patience/2
+	length, elapsed := 6*r.Patience, now.Sub(r.raced)
+	switch {
+	case !r.racing:
+		r.considerRace(lags, now)
+	case !lags && !r.returning:
+		r.racing, r.rival, r.raced = false, r.source, now
+	case elapsed < length-r.Patience:
+		r.mark = source.Sent
+	case elapsed >= length:
+		rival := stream(r.place.Sources[r.rival])
+		ahead := rival.Sent > source.Sent || silent || r.returning && !lags && rival.Sent >= r.mark
+		r.endRace(ahead && rival.Alive && !r.silent(r.place.Sources[r.rival], rival, now), now)
+	}
+}
+
+func (r *Route) silent(source Source, stream Stream, now time.Time) bool {
+	return source != Stores && now.Sub(stream.Heard) > r.Patience
+}
+
+func (r *Route) considerRace(lags bool, now time.Time) {
+	count, sinceRace := len(r.place.Sources), now.Sub(r.raced)
+	if sinceRace > calmAfter {
+		r.pause = 0
+	}
+	if r.source == 0 && now.Sub(r.since) > maxAbsence {
+		r.absence = 0
+	}
+	switch {
+	case count > 1 && lags && sinceRace >= r.pause:
+		if r.rival = (r.rival + 1) % count; r.rival == r.source {
+			r.rival = (r.rival + 1) % count
 		}
-		return false
+	case r.source != 0 && !lags && min(sinceRace, now.Sub(r.since)) >= max(r.absence, minAbsence):
+		r.rival, r.absence = 0, min(2*max(r.absence, minAbsence), maxAbsence)
+	default:
+		return
 	}
-	if now.Before(r.trialEnds) {
-		return false
-	}
-	if !r.trialEnds.IsZero() && lag >= r.trialLag {
-		return true
-	}
-	length := max(r.trial, slowLagPerLevel)
-	if now.Sub(r.since) < Silence {
-		length = max(length, Silence) // the lag is inherited, and the stream is still starting
-	}
-	r.trialEnds, r.trialLag = now.Add(length), lag
-	return false
+	r.racing, r.returning, r.raced = true, !lags, now
 }
 
-func (r *Route) choose(choice int, now time.Time) {
-	r.choice, r.since, r.trialEnds = choice, now, time.Time{}
+func (r *Route) endRace(rivalWon bool, now time.Time) {
+	if !r.returning {
+		r.pause = min(max(2*r.pause, r.Patience/2), maxPause)
+	}
+	r.racing, r.raced = false, now
+	if rivalWon {
+		r.choose(r.rival, now)
+	}
 }
+
+func (r *Route) choose(source int, now time.Time) { r.source, r.rival, r.since = source, source, now }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,7 +29,7 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(place.Sources))), len(place.Sources))
 			for _, source := range place.Sources {
 				id, _ := strconv.Atoi(string(source))
-				require.Less(t, model.NodeID(id), n.ID)
+				require.True(t, model.NodeID(id) < n.ID || place.Depth == 0 && model.NodeID(id) != n.ID && id <= Roots)
 			}
 		}
 		require.Equal(t, depth, deepest)
@@ -44,48 +43,8 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 func TestOnlyWorkingEdgesAreParents(t *testing.T) {
 	view := edges(7)
 	view.Nodes[0].Down, view.Nodes[1].Resting, view.Nodes[2].Roles = true, true, model.Store
-	require.Equal(t, []Source{Stores}, PlaceOf(6, view, 1).Sources)
+	require.Equal(t, []Source{Stores, "4", "5"}, PlaceOf(6, view, 1).Sources)
 	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view, 1).Sources)
-}
-
-// switches runs a route that has had a calm minute, and returns when it changed source.
-func switches(length time.Duration, observe func(at time.Duration, source Source) (silence, lag time.Duration)) (times []time.Duration) {
-	var route Route
-	start := time.Unix(1000, 0)
-	route.Move(Place{Depth: 1, Sources: []Source{"a", "b", "c"}}, start.Add(-time.Minute))
-	for at := time.Duration(0); at < length; at += 25 * time.Millisecond {
-		silence, lag := observe(at, route.Source())
-		if route.Observe(start.Add(at), start.Add(at-silence), lag) {
-			times = append(times, at)
-		}
-	}
-	return times
-}
-
-func TestASilentParentIsLeftAndLaterTriedAgain(t *testing.T) {
-	times := switches(time.Minute, func(at time.Duration, source Source) (silence, lag time.Duration) {
-		if source == "a" && at < time.Second {
-			return at, 0
-		}
-		return 0, 0
-	})
-	require.Equal(t, []time.Duration{425 * time.Millisecond, 30450 * time.Millisecond}, times)
-}
-
-func TestASlowParentIsLeftButNotOneThatIsCatchingUp(t *testing.T) {
-	times := switches(20*time.Second, func(at time.Duration, source Source) (silence, lag time.Duration) {
-		if source == "a" {
-			return 0, at
-		}
-		return 0, max(0, time.Second-at/10)
-	})
-	require.Equal(t, []time.Duration{500 * time.Millisecond}, times)
-}
-
-func TestAnEdgeWhoseOwnLinkIsSlowSwitchesEverLessOften(t *testing.T) {
-	times := switches(30*time.Second, func(at time.Duration, _ Source) (silence, lag time.Duration) { return 0, at })
-	require.Less(t, len(times), 10)
-	require.Greater(t, times[len(times)-1]-times[len(times)-2], 4*time.Second)
 }
 
 func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
@@ -99,57 +58,4 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 		}
 		require.Equal(t, want, assembling, "with a share of %v", share)
 	}
-}
-
-func TestEveryEdgeOfTwoOrMoreHasAStandbyOtherThanItsSource(t *testing.T) {
-	for _, count := range []int{1, 2, 3, 4, 50} {
-		view, asked := edges(count), map[Source]int{}
-		for _, n := range view.Nodes {
-			var route Route
-			route.Move(PlaceOf(n.ID, view, 1), time.Time{})
-			asked[route.Standby()]++
-			for range route.place.Sources {
-				require.Equal(t, count == 1, route.Standby() == route.Source())
-				require.NotEqual(t, Source(n.Addr), route.Standby())
-				route.Fail(time.Time{})
-			}
-		}
-		for _, n := range asked {
-			require.LessOrEqual(t, n, 2*FanOut)
-		}
-	}
-}
-
-func TestHedgesTakeABoundedShareOfTheTime(t *testing.T) {
-	var hedge Hedge
-	now := time.Unix(0, 0)
-	hedged := func(length time.Duration, late bool) (total time.Duration) {
-		for range length / HedgeAfter {
-			if now = now.Add(HedgeAfter); hedge.Observe(now, late) {
-				total += HedgeAfter
-			}
-		}
-		return total
-	}
-	require.Zero(t, hedged(time.Minute, false))
-	require.Equal(t, 2*time.Second, hedged(2*time.Second, true))
-	require.InDelta(t, 20, hedged(100*time.Second, true).Seconds(), 1)
-	require.Zero(t, hedged(10*time.Second, false))
-	require.Equal(t, 2*time.Second, hedged(2*time.Second, true))
-}
-
-func TestTheStandbyIsSeldomPromotedAndNeverAtARoot(t *testing.T) {
-	start := time.Unix(0, 0)
-	var root, child Route
-	root.Move(PlaceOf(1, edges(4), 1), start)
-	require.False(t, root.Promote(start.Add(time.Hour)))
-
-	child.Move(PlaceOf(4, edges(4), 1), start)
-	var sources []Source
-	for second := range 16 {
-		if child.Promote(start.Add(time.Duration(second) * time.Second)) {
-			sources = append(sources, child.Source())
-		}
-	}
-	require.Equal(t, []Source{"2", "3", "1"}, sources)
 }
