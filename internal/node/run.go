@@ -86,6 +86,7 @@ func (n *Node) startRoles(front, intake, core *stage) {
 		core.start(n.stampFolder)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
+	core.start(n.probes.Run)
 	core.start(n.watchPeers)
 	core.start(n.watchLog)
 	core.start(n.recordView)

@@ -138,7 +138,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 	}{
 		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
 		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"},
-		{n.Stranded, "stranded"}, {n.Vitals.Lagging, "lagging"},
+		{n.Degraded != "", "degraded: " + n.Degraded}, {n.Vitals.Lagging, "lagging"},
 	} {
 		if condition.holds {
 			node.Conditions = append(node.Conditions, condition.name)

@@ -41,7 +41,7 @@ type Node struct {
 	// They are empty and 0 for a node that is down, and the first release has no name.
 	Release string `json:"release"`
 	Version int    `json:"version"`
-	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, stranded, lagging.
+	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, lagging, and "degraded: " with a cause.
 	Conditions []string `json:"conditions"`
 	Hosts      int      `json:"hosts"`
 	Extents    int      `json:"extents"`

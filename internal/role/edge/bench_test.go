@@ -39,7 +39,7 @@ func BenchmarkReplay(b *testing.B) {
 
 // BenchmarkTree sends 50 events at a time to a consumer on each of 200 edges.
 func BenchmarkTree(b *testing.B) {
-	edges := startTree(b, 200)
+	edges := startTree(b, 200, deadline)
 	log := edges[0].log
 	var consumers []*client
 	for _, e := range edges {
@@ -63,7 +63,7 @@ func BenchmarkMend(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				edges := startTree(b, 4)
+				edges := startTree(b, 4, deadline)
 				parent, child := edges[0], edges[3]
 				c := child.connect(b, "", 0)
 				child.log.add(1, 5, 100)

@@ -27,6 +27,7 @@ type office struct {
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
 	membership   sync.Mutex
+	judge        judge
 	reports      hostReports
 	recentStatus recentStatus
 	storePlans   storePlans
@@ -55,6 +56,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		do       func() error
 	}{
 		{watchInterval, o.watchNodes()},
+		{watchInterval, o.judgeNodes},
 		{watchInterval, o.placeHosts()},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},

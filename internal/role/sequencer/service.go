@@ -137,6 +137,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
 		grant := o.grant.Load()
 		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
+		pulse.TestRate = o.judge.testRate(beat.Node.ID)
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
 	}
 	return pulse
