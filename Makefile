@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench faults strangers interop lint release dist
+.PHONY: build shifted demo test bench faults strangers interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -41,11 +41,15 @@ interop:
 	@test/interop/install.sh
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 
+# From the first release, which it builds from git history, to this tree.
+upgrade:
+	go test -tags upgrade -count=1 ./test/upgrade
+
 # Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
 lint:
-	golangci-lint run --build-tags interop ./...
+	golangci-lint run --build-tags interop,upgrade ./...
 	golangci-lint run --build-tags libsecp256k1 ./internal/atproto/...
-	go vet -tags interop ./...
+	go vet -tags interop,upgrade ./...
 
 # Static programs in bin/ that check signatures with libsecp256k1.
 release:

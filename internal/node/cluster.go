@@ -39,7 +39,7 @@ func (g greeting) failed() bool { return g.err != nil }
 func (n *Node) settleMode() error {
 	n.self = model.Node{ID: n.dir.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
 	n.cluster.Store(n.dir.Cluster)
-	n.voters.Store(new(n.dir.Voters))
+	n.saved.Store(new(n.dir.Record))
 	switch clustered := n.ClusterListen != ""; {
 	case clustered && !n.dir.Clustered:
 		n.dir.Clustered = true

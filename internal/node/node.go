@@ -53,8 +53,8 @@ type Node struct {
 
 	dirMu   sync.Mutex
 	dir     *datadir.Dir
-	cluster atomic.Uint64                      // dir.Cluster, for heartbeats
-	voters  atomic.Pointer[[]consensus.Member] // dir.Voters, for the sequencer
+	cluster atomic.Uint64                  // dir.Cluster, for heartbeats
+	saved   atomic.Pointer[datadir.Record] // for those that cannot wait for a save
 	resting atomic.Bool
 	// mayBeOld is set while the sequencer's folder may be a copy that the cluster has since moved on from.
 	mayBeOld atomic.Bool

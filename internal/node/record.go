@@ -41,16 +41,17 @@ func (n *Node) saveView(view *model.View) error {
 		n.dir.Record = old
 		return err
 	}
-	n.voters.Store(new(n.dir.Voters))
+	n.saved.Store(new(n.dir.Record))
 	return nil
 }
 
 // lastVoters names the voters as the node last knew them. It never waits for the disk.
-func (n *Node) lastVoters() []consensus.Member { return *n.voters.Load() }
+func (n *Node) lastVoters() []consensus.Member { return n.saved.Load().Voters }
 
 // admit refuses a node whose program is too old for the cluster. The first release states no version.
 func (n *Node) admit(version model.ClusterVersion) error {
-	if needed := n.control.View().ClusterVersion; max(version, model.Version1) < needed {
+	needed := max(n.control.View().ClusterVersion, n.saved.Load().Format)
+	if max(version, model.Version1) < needed {
 		return fmt.Errorf("the cluster is at version %d, which the calling node's program cannot apply: run a newer driftwood there", needed)
 	}
 	return nil

@@ -1,0 +1,123 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+const (
+	firstRelease = "33520e3"
+	// The first release seals order records once it has 32 for each second of retention.
+	oldRetention = "--retention=2m"
+	sealingAfter = 32 * 120
+)
+
+// oldProgram is the path of the first release.
+var oldProgram string
+
+func TestMain(m *testing.M) {
+	folder, err := os.MkdirTemp("", "driftwood-release-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(folder)
+	oldProgram = filepath.Join(folder, "driftwood")
+	const script = `git archive "$1" | tar -x -C "$2" && cd "$2" && go build -trimpath -o driftwood ./cmd/driftwood`
+	build := exec.Command("sh", "-c", script, "sh", firstRelease, folder)
+	build.Dir = testkit.Root()
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("cannot build %s, which must be in the git history: %v\n%s", firstRelease, err, output))
+	}
+	harness.Main(m)
+}
+
+// startOld runs a lone node or a new cluster of the first release.
+func (w *world) startOld(count int) (nodes []*harness.Node) {
+	for range count {
+		n := harness.NewNode(w.t, w.directory.URL)
+		n.Program, nodes = oldProgram, append(nodes, n)
+	}
+	if count > 1 {
+		harness.Link(nodes...)
+	}
+	for _, n := range nodes {
+		n.Start(w.t, oldRetention)
+	}
+	if count > 1 {
+		nodes[0].Do(w.t, "cluster", "init")
+	}
+	harness.AwaitHealth(w.t, nodes...)
+	return nodes
+}
+
+// stopFilled stops a voter of the first release, once its folder holds all that fill is to leave.
+func (w *world) stopFilled(n *harness.Node) {
+	harness.Await(w.t, func() error {
+		n.Stop(w.t)
+		err := w.checkFilled(n)
+		if err != nil {
+			n.Start(w.t, oldRetention)
+			harness.AwaitHealth(w.t, n)
+		}
+		return err
+	})
+}
+
+func (w *world) checkFilled(n *harness.Node) error {
+	folder := filepath.Join(w.t.TempDir(), "state")
+	require.NoError(w.t, os.CopyFS(folder, os.DirFS(filepath.Join(n.Data, "sequencer", "state"))))
+	machine, err := state.Open(vfs.Default, folder, slog.New(slog.DiscardHandler))
+	require.NoError(w.t, err)
+	defer machine.Close()
+	accounts, err := machine.Accounts([]string{w.stuck.DID, w.banned.DID})
+	require.NoError(w.t, err)
+	if machine.Summary().SealedThrough == 0 {
+		return errors.New("no order records are sealed")
+	}
+	if accounts[0].Mark == 0 || accounts[0].Parked != 2 || !accounts[1].TakenDown {
+		return fmt.Errorf("a mark, parked commits or a takedown is missing: %+v", accounts)
+	}
+	return nil
+}
+
+func status(t *testing.T, n *harness.Node) (cluster wire.Cluster) {
+	harness.Await(t, func() error {
+		output, err := n.Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal([]byte(output), &cluster)
+	})
+	return cluster
+}
+
+// requireUpgraded waits for version 2, and checks that the first release then refuses the node's folder.
+func requireUpgraded(t *testing.T, n *harness.Node) {
+	harness.Await(t, func() error {
+		if version := status(t, n).Version; version != 2 {
+			return fmt.Errorf("the cluster is at version %d", version)
+		}
+		return nil
+	})
+	n.Stop(t)
+	_, err := harness.RunProgram(t, oldProgram, n.Env, n.ServeArgs()...)
+	require.ErrorContains(t, err, "has format 2")
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+}

@@ -1,0 +1,196 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+const loadInterval = 10 * time.Millisecond
+
+// world is a directory and hosts, with an account in each state that the relay stores.
+type world struct {
+	t         *testing.T
+	directory *harness.Directory
+	hosts     []string
+
+	mu      sync.Mutex // for all that the accounts send
+	steady  []*author  // each of their events must be relayed once
+	banned  *author    // taken down
+	stuck   *author    // marked, with parked commits, on a host that answers no question
+	missing *atptest.Commit
+	mute    atomic.Bool
+	seen    harness.History // the longest feed so far
+}
+
+type author struct {
+	*atptest.Account
+	host *harness.Host
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{t: t, directory: harness.NewDirectory(t)}
+	for i := range 4 {
+		host := harness.NewHost(t)
+		w.steady = append(w.steady, w.newAuthor(fmt.Sprint("steady", i), host, host.URL))
+	}
+	w.banned = w.newAuthor("banned", w.steady[0].host, w.steady[0].host.URL)
+	host := harness.NewHost(t)
+	w.stuck = w.newAuthor("stuck", host, w.mutable(host))
+	return w
+}
+
+func (w *world) newAuthor(name string, host *harness.Host, url string) *author {
+	a := &author{atptest.NewAccount(name), host}
+	w.directory.Publish(a.DID, a.Document(url))
+	w.hosts = append(w.hosts, strings.TrimPrefix(url, "http://"))
+	return a
+}
+
+// mutable returns an address for a host at which only its stream works while w.mute is set.
+func (w *world) mutable(host *harness.Host) string {
+	target, err := url.Parse(host.URL)
+	require.NoError(w.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		if w.mute.Load() && !strings.HasSuffix(r.URL.Path, "subscribeRepos") {
+			reply.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(reply, r)
+	}))
+	w.t.Cleanup(server.Close)
+	return strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
+}
+
+func (a *author) nextSeq() int64 { return a.host.Sent().Last().Seq + 1 }
+
+func (w *world) post(authors ...*author) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, a := range authors {
+		a.host.Send(w.t, a.Post().Frame(a.nextSeq()), nil)
+	}
+}
+
+// fill leaves takedowns, marks, parked commits and at least so many order records.
+func (w *world) fill(n *harness.Node, records int) {
+	w.post(w.steady...)
+	w.post(w.banned, w.stuck)
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(w.hosts))) {
+		require.NoError(w.t, n.RequestCrawl(w.t.Context(), host))
+	}
+	w.flow(n)
+	harness.Subscribe(w.t, n.URL, 0).AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
+	n.Do(w.t, "accounts", "takedown", w.banned.DID)
+
+	w.mute.Store(true)
+	w.missing = w.stuck.Post()
+	w.post(w.stuck, w.stuck)
+	// Each refused commit ends a record.
+	for range records {
+		w.post(w.steady[0], w.banned)
+	}
+	w.flow(n)
+}
+
+// load has the steady accounts write until the function that it returns is called.
+func (w *world) load() (stop func()) {
+	stopped := make(chan struct{})
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for round := 0; ; round++ {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(loadInterval):
+				w.post(w.steady[round%len(w.steady)])
+			}
+		}
+	})
+	stop = sync.OnceFunc(func() { close(stopped); writing.Wait() })
+	w.t.Cleanup(stop)
+	return stop
+}
+
+// flow has each steady account send each kind of event. Every node must then replay
+// all that any has served before, and just what the hosts have sent.
+func (w *world) flow(nodes ...*harness.Node) {
+	w.t.Helper()
+	w.mu.Lock()
+	sent := map[string]harness.History{}
+	for _, a := range w.steady {
+		a.host.Send(w.t, a.IdentityFrame(a.nextSeq(), fmt.Sprint("name", a.nextSeq(), ".test")), nil)
+		a.host.Send(w.t, a.Commit(a.NewPosts(3)...).Frame(a.nextSeq()), nil)
+		sent[a.DID] = a.host.Sent().Of(a.DID)
+	}
+	w.mu.Unlock()
+
+	harness.AwaitHealth(w.t, nodes...)
+	feed := harness.Subscribe(w.t, nodes[0].URL, 0)
+	for did, events := range sent {
+		history := feed.Await(w.t, "the events of "+did, func(h harness.History) bool {
+			return len(h) >= len(w.seen) && len(h.Of(did)) >= len(events)
+		})
+		for i, e := range history.Of(did)[:len(events)] {
+			require.Equal(w.t, events[i].Content, e.Content, "seq %d", e.Seq)
+		}
+	}
+	history := feed.History()
+	require.NoError(w.t, history.Check())
+	for i, e := range w.seen {
+		require.Equal(w.t, e.Frame, history[i].Frame, "%v is now %v", e, history[i])
+	}
+	w.seen = history
+	harness.RequireReplay(w.t, history, nodes[1:]...)
+}
+
+// moderate takes a new account down and restores it. It misses a commit meanwhile, and so is resynced.
+func (w *world) moderate(n *harness.Node, name string) {
+	w.t.Helper()
+	host := w.steady[1].host
+	a := w.newAuthor(name, host, host.URL)
+	post := func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		host.Send(w.t, a.Post().Frame(a.nextSeq()), a.Export(0))
+	}
+	feed := harness.Subscribe(w.t, n.URL, w.seen.Last().Seq)
+	post()
+	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
+	n.Do(w.t, "accounts", "takedown", a.DID)
+	feed.AwaitStatus(w.t, a.DID, "takendown")
+	post()
+	n.AwaitCursor(w.t, host.URL, host.Sent().Last().Seq)
+	n.Do(w.t, "accounts", "restore", a.DID)
+	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
+}
+
+// requireStateLives checks that what fill left still has its effect.
+func (w *world) requireStateLives(nodes ...*harness.Node) {
+	n := nodes[0]
+	require.Contains(w.t, n.Do(w.t, "accounts", "takedowns"), w.banned.DID)
+	require.Positive(w.t, status(w.t, n).Marked)
+	w.post(w.banned)
+	feed := harness.Subscribe(w.t, n.URL, w.seen.Last().Seq)
+	w.stuck.host.Send(w.t, w.missing.Frame(w.stuck.nextSeq()), nil)
+	feed.AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
+	w.flow(nodes...)
+	require.Len(w.t, w.seen.Of(w.stuck.DID, harness.Commit), 4, "the parked commits follow the missing one")
+	require.Len(w.t, w.seen.Of(w.banned.DID, harness.Commit), 1, "no commit follows the takedown")
+}
