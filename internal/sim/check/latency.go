@@ -107,13 +107,17 @@ type Latencies struct {
 	WorstP99 Latency `json:"worst_10s_p99_ms"`
 	// WorstAt is the second at which the worst window begins.
 	WorstAt int `json:"worst_10s_at"`
+	// Sliding holds the p99 of the window that begins at each second.
+	Sliding []Latency `json:"sliding_10s_p99_ms"`
 }
 
 func (s series) summary() Latencies {
 	all := s.merged()
 	sum := Latencies{Receipts: all.TotalCount(), P50: percentile(all, 50), P99: percentile(all, 99)}
 	for from := range max(1, len(s)-worstWindow+1) {
-		if p99 := percentile(s[from:min(from+worstWindow, len(s))].merged(), 99); p99 > sum.WorstP99 {
+		p99 := percentile(s[from:min(from+worstWindow, len(s))].merged(), 99)
+		sum.Sliding = append(sum.Sliding, p99)
+		if p99 > sum.WorstP99 {
 			sum.WorstP99, sum.WorstAt = p99, from
 		}
 	}
