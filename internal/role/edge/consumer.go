@@ -40,9 +40,9 @@ type consumer struct {
 	// end stops the stream. It is set before started.
 	end context.CancelCauseFunc
 
-	// options is the newest filter, and updated holds a signal while the stream has yet to take it.
-	options atomic.Pointer[filter.Filter]
-	updated chan struct{}
+	// options is the newest filter, and adopted the stream's. Updated signals a new one.
+	options, adopted atomic.Pointer[filter.Filter]
+	updated          chan struct{}
 
 	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
 	reader   *feed.Reader

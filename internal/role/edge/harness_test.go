@@ -63,7 +63,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
 	listener, err := congestion.Listen("127.0.0.1:0")
 	require.NoError(tb, err)
-	e.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: e.Edge, ReadHeaderTimeout: deadline}}
+	e.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: bothFeeds(e.Edge), ReadHeaderTimeout: deadline}}
 	if s.secure {
 		e.server.StartTLS()
 	} else {

@@ -62,7 +62,7 @@ var bottlenecks = map[socket.Bottleneck]string{
 
 // describe gives all but the lag.
 func (c *consumer) describe() Consumer {
-	options := c.options.Load()
+	options := c.adopted.Load()
 	return Consumer{
 		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.shard.String(),
 		Cursor: c.position.Load(), Events: c.events.Load(), Bytes: c.bytes.Load(),

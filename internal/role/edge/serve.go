@@ -85,6 +85,7 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
 	}
 	c.options.Store(asked.filter)
+	c.adopted.Store(asked.filter)
 	if refused := e.roster.admit(c); refused != nil {
 		return refused
 	}

@@ -1,0 +1,119 @@
+package jetstream
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/test/atptest"
+)
+
+// canonical returns a frame as the relay stores it, with its proof and without.
+func canonical(tb testing.TB, frame []byte) (whole, stripped []byte) {
+	ev, err := event.Parse(frame)
+	require.NoError(tb, err)
+	stored, slot := ev.AppendCanonical(nil, time.Unix(0, 0))
+	start := event.AppendSeq(stored[:slot:slot], 7)
+	return append(start[:len(start):len(start)], stored[slot:]...), new(event.Parts).AppendWithoutProof(start, stored[:slot], stored[slot:])
+}
+
+// messages also checks that the proof makes no difference.
+func messages(t *testing.T, frame []byte) (texts []string) {
+	whole, stripped := canonical(t, frame)
+	var with, without Event
+	count, err := with.Load(whole, 7, 1000)
+	require.NoError(t, err)
+	_, err = without.Load(stripped, 7, 1000)
+	require.NoError(t, err)
+	for i := range count {
+		texts = append(texts, string(with.Append(nil, i)))
+		require.Equal(t, texts[i], string(without.Append(nil, i)))
+	}
+	return texts
+}
+
+func TestTheSampleGivesWhatJetstreamGave(t *testing.T) {
+	var got []string
+	for _, frame := range atptest.SampleFrames(t) {
+		got = append(got, messages(t, frame)...)
+	}
+	atptest.RequireSampleRecords(t, got)
+}
+
+func TestEachKindOfEvent(t *testing.T) {
+	a := atptest.NewAccount("alice")
+	a.Now = func() time.Time { return time.Unix(1_800_000_000, 0) }
+	commit := a.Commit(atptest.Write{Path: "a.b.c/one", Record: []byte("\xa1\x61a\x01")}, atptest.Write{Path: "a.b.d/two", Record: []byte("\xa1\x61a\xf9\x3c\x00")})
+	ops, rev := commit.Message.Ops, commit.Message.Rev
+	got := messages(t, commit.Frame(1))
+	removal := a.Commit(atptest.Write{Path: "a.b.c/one"})
+	for _, frame := range [][]byte{removal.Frame(2), a.SyncFrame(3), a.IdentityFrame(4, "alice.test"), a.AccountFrame(5, false, `"odd"`), a.Commit().Frame(6)} {
+		got = append(got, messages(t, frame)...)
+	}
+	const head, tail = `{"did":"DID","time_us":1000,"cursor":7,`, `"time":"2027-01-15T08:00:00.000Z"}}`
+	require.Equal(t, strings.ReplaceAll(strings.Join([]string{
+		head + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"create","collection":"a.b.c","rkey":"one","record":{"a":1},"cid":"%s"}}`, rev, ops[0].Cid),
+		strings.Replace(head, "1000", "1001", 1) + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"create","collection":"a.b.d","rkey":"two",`+
+			`"record":{},"note":"the record has a float, or another value that the data model lacks","cid":"%s"}}`, rev, ops[1].Cid),
+		head + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"delete","collection":"a.b.c","rkey":"one"}}`, removal.Message.Rev),
+		head + fmt.Sprintf(`"kind":"sync","sync":{"did":"DID","rev":"%s","seq":7,`, removal.Message.Rev) + tail,
+		head + `"kind":"identity","identity":{"did":"DID","handle":"alice.test","seq":7,` + tail,
+		head + `"kind":"account","account":{"active":false,"did":"DID","seq":7,"status":"\"odd\"",` + tail,
+	}, "\n"), "DID", a.DID), strings.Join(got, "\n"))
+}
+
+func TestOneRecordAtManyPathsIsNotMultiplied(t *testing.T) {
+	for size, wantNotes := range map[int]int{100: 0, 140_000: 199} {
+		var writes []atptest.Write
+		for i := range 200 {
+			writes = append(writes, atptest.Write{Path: fmt.Sprint("a.b.c/", i), Record: atptest.Record(strings.Repeat("x", size))})
+		}
+		commit := atptest.NewAccount("alice").Commit(writes...)
+		commit.Message.Blocks = car.Single(writes[0].Record)
+		got := messages(t, commit.Frame(1))
+		require.Len(t, got, 200)
+		require.Equal(t, wantNotes, strings.Count(strings.Join(got, ""), `"note"`))
+	}
+}
+
+func TestNoticesAreJSON(t *testing.T) {
+	require.JSONEq(t, `{"did":"","time_us":5,"kind":"error","error":{"name":"Bad","message":"a \"b\""}}`, string(Notice(event.Error, "Bad", `a "b"`, 5)))
+	require.True(t, json.Valid(Notice(event.Info, "Bad", "\xff", 0)))
+	require.JSONEq(t, `{"did":"","time_us":5,"cursor":3,"kind":"progress"}`, string(Progress(3, 5)))
+}
+
+func TestWritingAllocatesNothing(t *testing.T) {
+	write := sampleWriter(t)
+	require.Zero(t, testing.AllocsPerRun(2, write))
+}
+
+func sampleWriter(tb testing.TB) func() {
+	frames := atptest.SampleFrames(tb)
+	for i, frame := range frames {
+		_, frames[i] = canonical(tb, frame)
+	}
+	var e Event
+	var out []byte
+	return func() {
+		for _, frame := range frames {
+			count, _ := e.Load(frame, 7, 1000)
+			for i := range count {
+				out = e.Append(out[:0], i)
+			}
+		}
+	}
+}
+
+// BenchmarkSample writes 150 events.
+func BenchmarkSample(b *testing.B) {
+	write := sampleWriter(b)
+	for b.Loop() {
+		write()
+	}
+}
