@@ -18,12 +18,14 @@ import (
 )
 
 type serveCommand struct {
-	Data      string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
-	Listen    string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
-	Retention time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
-	MaxDisk   byteSize      `placeholder:"SIZE" help:"Most that stored events may take, such as 500GB. By default, the whole disk."`
-	Memory    byteSize      `placeholder:"SIZE" help:"Most memory that the node may take, such as 4GiB. Every cache and buffer is a share of it. Default: 80% of the machine or container."`
-	FirstSeq  int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
+	Data         string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
+	Listen       string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
+	Retention    time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
+	MaxDisk      byteSize      `placeholder:"SIZE" help:"Most that stored events may take, such as 500GB. By default, the whole disk."`
+	Archive      string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
+	RewriteAfter time.Duration `default:"30s" help:"How old events are when they are rewritten into compressed segments."`
+	Memory       byteSize      `placeholder:"SIZE" help:"Most memory that the node may take, such as 4GiB. Every cache and buffer is a share of it. Default: 80% of the machine or container."`
+	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
 	PlcURL            string        `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory."`
 	DirectoryLag      time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
@@ -76,7 +78,7 @@ func (c *serveCommand) config() (config node.Config, err error) {
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
 		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", RepairAfter: c.RepairAfter,
 		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
-		AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
+		AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, RewriteAfter: c.RewriteAfter, ArchiveURL: c.Archive, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
@@ -86,6 +88,8 @@ func (c *serveCommand) config() (config node.Config, err error) {
 	switch {
 	case c.Retention < time.Second:
 		return config, errors.New("--retention must be at least 1s")
+	case c.RewriteAfter < time.Second || c.RewriteAfter > 10*time.Minute:
+		return config, errors.New("--rewrite-after must lie between 1s and 10m")
 	case c.FirstSeq < 0 || c.FirstSeq > maxSeq:
 		return config, fmt.Errorf("--first-seq must lie between 1 and %d, the time in microseconds", maxSeq)
 	case min(c.DirectoryLag, c.RepairAfter) < 0 || min(c.MaxConsumers, c.MaxPerAddress) < 0:

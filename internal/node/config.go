@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net/netip"
@@ -41,14 +42,16 @@ type Config struct {
 	AllowPrivate    bool
 	PrivateTLS      bool
 
-	Retention time.Duration
-	MaxDisk   int64
-	FirstSeq  model.Seq
+	Retention    time.Duration
+	RewriteAfter time.Duration
+	ArchiveURL   string // empty if segments stay on the stores
+	MaxDisk      int64
+	FirstSeq     model.Seq
 }
 
-// extentAge is how long an extent is written to. Data outlives the retention by up to this much.
+// extentAge is how long an extent is written to. It is released only after that, once its events are rewritten.
 func (c *Config) extentAge() time.Duration {
-	return min(max(c.Retention/10, time.Second), 10*time.Minute)
+	return min(max(c.Retention/10, time.Second), cmp.Or(c.RewriteAfter, 30*time.Second))
 }
 
 // chunkRecords makes a chunk of order records a small part of a short retention too.

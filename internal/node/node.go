@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/probe"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/edge"
@@ -40,6 +41,7 @@ type Node struct {
 	net       *rpc.Network
 	control   *control.Client
 	directory *directory.Client
+	archive   *archive.Archive // nil without --archive
 	metrics   *prometheus.Registry
 	api       *api.Server
 	probes    *probe.Probes
@@ -67,7 +69,7 @@ func Open(config Config) (n *Node, err error) {
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{n.listen, n.settleMode, n.openRoles} {
+	for _, step := range []func() error{n.listen, n.settleMode, n.openArchive, n.openRoles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -128,7 +130,7 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
-			MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, TrustedProxies: n.TrustedProxies,
+			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, TrustedProxies: n.TrustedProxies,
 			CacheBytes: memory.Shares().Edge, SpareBytes: memory.Shares().EdgeSpare,
 		})
 	}
@@ -165,7 +167,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, HoldInOutage: n.HoldInOutage, MirrorDirectory: n.MirrorDirectory,
-		RepairAfter: n.RepairAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
+		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {
 		return nil, err

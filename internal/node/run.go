@@ -94,6 +94,7 @@ func (n *Node) startRoles(front, intake, core *stage) {
 	front.start(n.api.Run)
 	if n.store != nil {
 		core.start(n.store.Run)
+		intake.start(n.rewriteLog)
 	}
 	if n.edge != nil {
 		front.start(n.edge.Run)

@@ -110,7 +110,7 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 		return row(n.ID, n.Addr, strings.Join(n.Roles, ","), cmp.Or(strings.Join(n.Conditions, ", "), "up"), vote(n, cluster.Leader),
 			count(n.Hosts), count(n.Consumers), count(n.Extents), size(n.Stored), size(n.DiskFree), version(n))
 	})
-	return c.show(cluster, slices.Concat(summary(cluster), [][]string{nil}, nodes)...)
+	return c.show(cluster, slices.Concat(summary(cluster), windowSummary(cluster.Window), [][]string{nil}, nodes)...)
 }
 
 func vote(n wire.Node, leader string) string {

@@ -18,6 +18,7 @@ type hostCommands struct {
 	Import hostsImport `cmd:"" help:"Add the hosts in a file or at another relay, and read them from their newest event."`
 	Ban    hostsBan    `cmd:"" help:"Stop reading hosts."`
 	Unban  hostsUnban  `cmd:"" help:"Read banned hosts again, from where they stopped."`
+	Redact hostsRedact `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
 	Limit  hostsLimit  `cmd:"" help:"Slow a host down. No event is dropped."`
 }
 

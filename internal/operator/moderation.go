@@ -68,6 +68,7 @@ func (c *domainsUnban) Run(ctx context.Context) error {
 type accountCommands struct {
 	Takedown  accountsTakedown  `cmd:"" help:"Announce accounts as taken down, and relay no more of their commits."`
 	Restore   accountsRestore   `cmd:"" help:"Reverse takedowns, and resync the accounts that missed commits."`
+	Redact    accountsRedact    `cmd:"" help:"Take accounts down, and erase their events from the window."`
 	Takedowns accountsTakedowns `cmd:"" help:"List the accounts that are taken down."`
 }
 

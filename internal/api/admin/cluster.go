@@ -80,7 +80,7 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 	c := wire.Cluster{
 		Term: s.Term, SyncCopies: s.SyncCopies, Head: s.Bounds.Head, Trimmed: s.Bounds.Trimmed,
 		RetentionSeconds: s.Retention.Seconds(), KeptSeconds: s.Kept.Seconds(),
-		Bytes: s.Bytes, Extents: s.Extents, UnderReplicated: s.UnderReplicated, Unavailable: s.Unavailable,
+		Bytes: s.Bytes, Extents: s.Extents, UnderReplicated: s.UnderReplicated, Unavailable: s.Unavailable, Window: describeWindow(s),
 		Hosts: map[string]int{}, Accounts: s.Accounts, Marked: s.Marked,
 		BacklogRate: s.BacklogRate, DirectoryProblem: s.DirectoryProblem,
 	}
@@ -98,7 +98,7 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 		c.Nodes = append(c.Nodes, describeNode(n))
 	}
 	c.Copies = min(len(room), model.Copies)
-	if s.Bytes > 0 {
+	if s.Bytes > 0 && s.Window.Archived == 0 {
 		c.FitSeconds = c.KeptSeconds * float64(capacity(room, c.Copies)) / float64(s.Bytes)
 	}
 	return c

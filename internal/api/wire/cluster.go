@@ -19,6 +19,7 @@ type Cluster struct {
 	Extents         int     `json:"extents"`
 	UnderReplicated int     `json:"underReplicated"`
 	Unavailable     int     `json:"unavailable"`
+	Window          Window  `json:"window"`
 
 	Hosts            map[string]int `json:"hosts"` // by status
 	Accounts         int64          `json:"accounts"`

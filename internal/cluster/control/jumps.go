@@ -27,6 +27,9 @@ func (b *Bounds) CheckNext(after, next model.Seq) error {
 
 // Check fails if the reply to a request for what follows after has a hole that is no jump.
 func (r *OrderReply) Check(after model.Seq) error {
+	if r.Segment != nil {
+		return r.Bounds.CheckNext(after, max(after, r.Segment.After)+1)
+	}
 	if len(r.Records) == 0 && after >= r.Bounds.Trimmed {
 		return r.Bounds.CheckNext(after, r.Bounds.Head+1)
 	}

@@ -153,6 +153,7 @@ type ClusterStatus struct {
 	Hosts                                 map[HostStatus]int
 	Accounts, Marked                      int64
 	BacklogRate                           float64
+	Window                                WindowStatus
 	DirectoryProblem                      string
 }
 

@@ -164,6 +164,8 @@ type OrderRequest struct {
 type OrderReply struct {
 	Bounds  Bounds
 	Records []model.OrderRecord
+	// Segment stands in for Records if After is below Bounds.Rewritten.
+	Segment *model.Segment                    `cbor:",omitempty"`
 	Stores  map[model.ExtentID][]model.NodeID // whole copies first
 }
 
@@ -171,6 +173,9 @@ type OrderReply struct {
 type Bounds struct {
 	Trimmed model.Seq // the last seq that expired; 0 if none has
 	Head    model.Seq
+	// Rewritten is the last seq that is in a segment.
+	Rewritten  model.Seq        `cbor:",omitempty"`
+	Redactions model.Redactions `cbor:",omitzero"`
 	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1.
 	Jumps      []model.Jump  `cbor:",omitempty"`
 	Unrecorded model.Seq     `cbor:",omitempty"`

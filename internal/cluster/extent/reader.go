@@ -110,12 +110,7 @@ func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
 // at least one, and otherwise at most limit bytes. It serves repair, which knows
 // no locations.
 func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
-	var sound []byte
-	err := r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true}, rpc.Bulk, func(reply ReadReply) bool {
-		sound, _ = SoundPrefix(id, offset, reply.Records) // what follows damage is asked for again
-		return len(sound) > 0
-	})
-	return sound, err
+	return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true})
 }
 
 type answer struct {

@@ -16,7 +16,7 @@ const (
 	// They are the payload's length, the payload's CRC-32C, and a CRC-32C of those
 	// two with the extent's id and the record's offset, so that a record in the
 	// wrong place is damage too.
-	HeaderSize = 12
+	HeaderSize = model.RecordHeader
 	// MaxPayload is the size of the largest payload.
 	MaxPayload = 32 << 20
 	// ReadSize is the most that one read returns, unless one record is larger.

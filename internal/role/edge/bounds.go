@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/history"
 )
 
 // confirmTimeout outlasts an election.
@@ -15,7 +16,8 @@ const confirmTimeout = 1500 * time.Millisecond
 // the leader at a time. It is safe for concurrent use.
 type confirmer struct {
 	control *control.Client
-	calling sync.Mutex // taken before mu
+	history *history.Cache // is told of redactions before any caller reads
+	calling sync.Mutex     // taken before mu
 
 	mu   sync.Mutex
 	next func() (*control.Bounds, error) // a call that has not begun yet
@@ -41,5 +43,9 @@ func (c *confirmer) call(ctx context.Context) (*control.Bounds, error) {
 	c.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	return control.Call(ctx, c.control, control.ConfirmBounds, &control.None{})
+	bounds, err := control.Call(ctx, c.control, control.ConfirmBounds, &control.None{})
+	if err == nil {
+		c.history.NoteRedactions(bounds.Redactions)
+	}
+	return bounds, err
 }

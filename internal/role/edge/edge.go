@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -41,6 +42,7 @@ type Config struct {
 	Self    model.NodeID
 	Net     *rpc.Network
 	Control *control.Client
+	Archive *archive.Archive // nil if there is none
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
@@ -118,10 +120,10 @@ func New(config Config) *Edge {
 	return newEdge(config, extent.NewReader(config.Net, config.Control), defaultTuning)
 }
 
-func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
+func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
-	assembler := &assemble.Assembler{Control: config.Control, Payloads: payloads}
+	assembler := assemble.New(config.Control, stores, config.Archive)
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
 		history:     history.New(assembler, cacheBytes/2),
@@ -139,6 +141,7 @@ func newEdge(config Config, payloads assemble.Payloads, tuning tuning) *Edge {
 		},
 	}
 	e.renderings = render.NewCache(cacheBytes/6+config.SpareBytes/4, e.metrics.rendered)
+	e.confirmer.history = e.history
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,

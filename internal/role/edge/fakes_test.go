@@ -242,3 +242,7 @@ func (l *fakeLog) join(node model.Node) {
 	defer l.mu.Unlock()
 	l.view = &model.View{Version: l.view.Version + 1, ClusterVersion: model.NewestVersion, Nodes: append(slices.Clone(l.view.Nodes), node)}
 }
+
+func (s *fakeStores) ReadPaged(context.Context, []model.NodeID, model.ExtentID, uint32, uint32) ([]byte, error) {
+	return nil, errors.New("this log has no segments")
+}

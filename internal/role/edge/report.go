@@ -82,6 +82,9 @@ func (e *Edge) newest() (model.Seq, time.Duration) {
 		if err == nil && len(reply.Records) > 0 {
 			return head, reply.Records[0].Time
 		}
+		if err == nil && reply.Segment != nil {
+			return head, reply.Segment.LastTime
+		}
 	}
 	return head, span.Time
 }

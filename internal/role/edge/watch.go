@@ -54,6 +54,7 @@ type watcher struct {
 func (w *watcher) check(now time.Time) {
 	status := w.feed.Check(now)
 	pulse, recent := w.config.Control.Pulse()
+	w.history.NoteRedactions(pulse.Bounds.Redactions)
 	w.trimmed.Store(max(w.trimmed.Load(), pulse.Bounds.Trimmed))
 	self, _ := w.config.Control.View().Node(w.config.Self)
 	var problem error

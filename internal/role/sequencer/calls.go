@@ -30,6 +30,7 @@ func (s *Service) handleCalls() {
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
+	s.handleTaskCalls()
 	serve(s, control.PlanStore, (*office).planStore)
 	serve(s, control.ReadOrder, (*office).readCheckedOrder)
 	serve(s, control.ConfirmBounds, current((*office).confirmBounds))

@@ -64,6 +64,7 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 	if _, member := o.state.Summary().View.Node(r.Node); !member {
 		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
 	}
+	o.noteDropped(r)
 	keep, err := o.judgeStrays(ctx, r)
 	if err != nil {
 		return nil, err

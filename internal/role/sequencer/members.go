@@ -44,6 +44,7 @@ func (o *office) countStatus() *control.ClusterStatus {
 	if summary.Bounds.Head > summary.Bounds.Trimmed {
 		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
 	}
+	status.Window = o.windowStatus(summary)
 	hosts := map[model.NodeID]int{}
 	o.state.EachHost(0, func(h model.Host) bool {
 		hosts[h.Node]++

@@ -30,6 +30,7 @@ type office struct {
 	judge        judge
 	reports      hostReports
 	recentStatus recentStatus
+	tasks        tasks
 	storePlans   storePlans
 	grant        atomic.Pointer[grant]
 }
@@ -65,6 +66,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.order.trim},
 		{tickInterval, o.order.seal},
+		{tickInterval, o.watchErasure},
 	} {
 		duties.Go(func() { o.every(d.interval, d.do) })
 	}

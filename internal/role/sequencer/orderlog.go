@@ -30,7 +30,7 @@ const (
 )
 
 // orderLog reads, trims and seals the order log. Its newest records are in the
-// state, and the rest in chunks in the stores.
+// state. Older ones give way to segments or, while rewriting lags, go to the stores in chunks.
 type orderLog struct {
 	o       *office
 	reader  *extent.Reader
@@ -53,6 +53,13 @@ func (o *office) readOrder(ctx context.Context, r *control.OrderRequest) (*contr
 	}
 	bounds, records, err := o.order.read(ctx, r.After, min(cmp.Or(max(r.Limit, 0), maxOrderPage), maxOrderPage))
 	reply := &control.OrderReply{Bounds: bounds, Records: records, Stores: map[model.ExtentID][]model.NodeID{}}
+	if err == nil && r.After >= bounds.Trimmed && r.After < bounds.Rewritten {
+		var segments []model.Segment
+		reply.Bounds, segments = o.state.Segments(r.After, 1)
+		if r.After >= reply.Bounds.Trimmed {
+			reply.Segment, reply.Stores = &segments[0], o.storesOf(segments)
+		}
+	}
 	for i := range records {
 		if id := records[i].Location.Extent; id != 0 && reply.Stores[id] == nil {
 			reply.Stores[id] = o.state.StoresOf(id)
@@ -66,6 +73,9 @@ func (l *orderLog) read(ctx context.Context, after model.Seq, limit int) (contro
 	if chunk != nil {
 		records, err = l.load(ctx, chunk.Location)
 		records = state.RecordsAfter(records, after, limit)
+	}
+	if now := l.o.state.Summary().Bounds; err != nil && after < now.Rewritten { // the chunk has just been released
+		return now, nil, nil
 	}
 	return bounds, records, err
 }
@@ -107,6 +117,14 @@ func (l *orderLog) trim() error {
 
 func (l *orderLog) expiredThrough(through model.Seq, cutoff time.Duration) (model.Seq, error) {
 	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
+		if _, segments := l.o.state.Segments(through, 1); len(segments) > 0 { // each expires whole
+			if segments[0].LastTime > cutoff {
+				l.oldest.Store(int64(segments[0].FirstTime))
+				return through, nil
+			}
+			through = segments[0].Last
+			continue
+		}
 		// A chunk that has expired is not read, so one that is lost cannot stop trimming for good.
 		if _, _, chunk, _ := l.o.state.Order(through, 1); chunk != nil && chunk.Time <= cutoff {
 			through = chunk.Last

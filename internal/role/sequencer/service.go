@@ -51,6 +51,8 @@ type Config struct {
 	MirrorDirectory bool
 	// RepairAfter is how long a node may be down before its copies and its vote go to others.
 	RepairAfter time.Duration
+	// RewriteAfter is how old events are when they are rewritten into segments; 0 means the default.
+	RewriteAfter time.Duration
 	// ChunkRecords is how many order records are sealed at a time; 0 means the default.
 	ChunkRecords int
 

@@ -37,6 +37,14 @@ func (s *storePlans) checks(store model.NodeID) func(holder model.NodeID, stray 
 	}
 }
 
+// answered is the number of the plan with which a report was made, or 0 if that was not this leader's.
+func (s *storePlans) answered(r *control.StoreReport) uint64 {
+	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
+		return last.(*sentPlan).number
+	}
+	return 0
+}
+
 func (s *storePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
 	plan := &control.StorePlan{Issued: issued, Tag: rand.Uint64() | 1}
 	var had sentPlan

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	appended, repaired, scrubbed, lost prometheus.Counter
-	read                               *prometheus.CounterVec
-	syncSeconds                        prometheus.Histogram
+	appended, repaired, rewritten, scrubbed, lost prometheus.Counter
+	read                                          *prometheus.CounterVec
+	syncSeconds                                   prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
@@ -31,10 +31,11 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 		return 0
 	})
 	return &metrics{
-		appended: counter("appended_bytes_total", "Bytes taken from writers."),
-		repaired: counter("repaired_bytes_total", "Bytes fetched from other stores."),
-		scrubbed: counter("scrubbed_bytes_total", "Bytes read back from the disk and found sound."),
-		lost:     counter("lost_copies_total", "Copies that were whole and turned out missing or damaged."),
+		appended:  counter("appended_bytes_total", "Bytes taken from writers."),
+		repaired:  counter("repaired_bytes_total", "Bytes fetched from other stores."),
+		rewritten: counter("rewritten_bytes_total", "Bytes of the segments that this store wrote first."),
+		scrubbed:  counter("scrubbed_bytes_total", "Bytes read back from the disk and found sound."),
+		lost:      counter("lost_copies_total", "Copies that were whole and turned out missing or damaged."),
 		read: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "read_bytes_total", Help: "Bytes served to readers.",
 		}, []string{"lane"}),

@@ -6,21 +6,19 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // Edges ask for a record some milliseconds after it is written.
-const (
-	recentBytes = 64 << 20
-	recentAge   = time.Second
-)
+const recentAge = time.Second
 
 // recent holds the payloads written last, so that the live feed needs no file and
 // no copy. It is safe for concurrent use.
 type recent struct {
-	mu       sync.Mutex
-	payloads map[recordPlace][]byte
-	arrivals []arrival // oldest first
-	size     int
+	mu          sync.Mutex
+	payloads    map[recordPlace][]byte
+	arrivals    []arrival // oldest first
+	size, limit int
 }
 
 type recordPlace struct {
@@ -34,7 +32,9 @@ type arrival struct {
 	at    time.Time
 }
 
-func newRecent() *recent { return &recent{payloads: map[recordPlace][]byte{}} }
+func newRecent() *recent {
+	return &recent{payloads: map[recordPlace][]byte{}, limit: int(min(memory.Shares().Store/2, 64*memory.MiB))}
+}
 
 // add keeps a payload that has passed its checksum, and forgets the oldest ones.
 func (r *recent) add(at model.Location, payload []byte, now time.Time) {
@@ -44,7 +44,7 @@ func (r *recent) add(at model.Location, payload []byte, now time.Time) {
 	r.payloads[place] = payload
 	r.arrivals = append(r.arrivals, arrival{place, cap(payload), now})
 	r.size += cap(payload)
-	for len(r.arrivals) > 0 && (r.size > recentBytes || now.Sub(r.arrivals[0].at) > recentAge) {
+	for len(r.arrivals) > 0 && (r.size > r.limit || now.Sub(r.arrivals[0].at) > recentAge) {
 		delete(r.payloads, r.arrivals[0].place)
 		r.size -= r.arrivals[0].size
 		r.arrivals = r.arrivals[1:]

@@ -11,8 +11,10 @@ import (
 )
 
 func TestRecentPayloadsAreBoundedInBytesAndAge(t *testing.T) {
+	const recentBytes = 64 << 20
 	const size, length = recentBytes / 64, recentBytes/64 + extent.HeaderSize
 	r, now := newRecent(), time.Now()
+	r.limit = recentBytes
 	add := func(i uint32) {
 		payload := make([]byte, size)
 		payload[0] = byte(i)

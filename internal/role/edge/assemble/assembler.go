@@ -1,98 +1,111 @@
 package assemble
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/archive"
 )
 
 const (
-	// parallelExtents bounds the reads of one plan that are under way at once.
-	parallelExtents = 64
-	buildTimeout    = 10 * time.Second
+	walkRecords, walkBytes = 2048, 4 << 20
+	buildTimeout           = 10 * time.Second
 )
 
 // ErrTrimmed means that the next events have expired.
 var ErrTrimmed = rpc.NewError("the events have expired")
 
-// Payloads reads records of one extent, given in rising order. It may leave
-// out the frames of events outside the cover.
-type Payloads interface {
+// Stores reads extents. An *extent.Reader is one.
+type Stores interface {
+	// ReadShards reads records of one extent, given in rising order. It may leave out the frames of events outside the cover.
 	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error)
+	// ReadPaged reads a range of a segment's file.
+	ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error)
 }
 
-// Assembler reads the order log and the stores. It is safe for concurrent use.
+// Assembler reads the order log, the stores and the archive. It is safe for concurrent use.
 type Assembler struct {
-	Control  *control.Client
-	Payloads Payloads
+	Control    *control.Client
+	stores     Stores
+	archive    *archive.Archive
+	indexes    *lru.Cache[model.ExtentID, *segment.Index]
+	redactions redactions
 }
 
-// Order reads the order log. It returns ErrTrimmed rather than skip an event.
-func (a *Assembler) Order(ctx context.Context, request control.OrderRequest) (*control.OrderReply, error) {
+// New returns an assembler. The archive may be nil.
+func New(leader *control.Client, stores Stores, archive *archive.Archive) *Assembler {
+	indexes, _ := lru.New[model.ExtentID, *segment.Index](cachedIndexes) // fails only for a size below 1
+	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, redactions: redactions{loading: semaphore.NewWeighted(1)}}
+}
+
+// order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds.
+func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*control.OrderReply, error) {
 	reply, err := control.Call(ctx, a.Control, control.ReadOrder, &request)
 	if err != nil {
 		return nil, fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
 	}
 	if request.After < reply.Bounds.Trimmed {
-		return nil, ErrTrimmed
+		return reply, ErrTrimmed
 	}
-	if len(reply.Records) == 0 && reply.Bounds.Head > request.After && request.Wait > 0 {
+	if len(reply.Records) == 0 && reply.Segment == nil && reply.Bounds.Head > request.After && request.Wait > 0 {
 		// The seq has jumped, and the leader waits only for a reader at its head.
 		_, err = control.Call(ctx, a.Control, control.ReadOrder, &control.OrderRequest{After: reply.Bounds.Head, Limit: 1, Wait: request.Wait})
 	}
 	return reply, err
 }
 
-// Build reads a plan's payloads, from all their extents at once, and frames the
-// events in the cover.
-func (a *Assembler) Build(ctx context.Context, plan Plan, cover model.Cover, lane rpc.Lane) (*block.Block, error) {
-	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
-	defer cancel()
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelExtents)
-	var mu sync.Mutex
-	payloads := make(map[model.Location]model.Payload, len(plan.Records))
-	for extent, locations := range byExtent(plan) {
-		reads.Go(func() error {
-			read, err := a.Payloads.ReadShards(ctx, plan.Stores[extent], locations, cover, lane)
-			if err != nil {
-				return fmt.Errorf("reading extent %d: %w", extent, err)
+// each visits a plan's events that are in the cover, in order, with their redactions made.
+func (a *Assembler) each(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane, visit func(segment.Event) error) error {
+	redactAndVisit := visit
+	if plan.redacted != nil {
+		redactAndVisit = func(ev segment.Event) error {
+			if err := plan.redacted.apply(&ev); err != nil {
+				return err
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			for i, payload := range read {
-				payloads[locations[i]] = payload
-			}
-			return nil
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	return frame(plan, cover, payloads)
-}
-
-// byExtent lists each location that a plan needs once, in rising order.
-func byExtent(plan Plan) map[model.ExtentID][]model.Location {
-	extents := map[model.ExtentID][]model.Location{}
-	for _, record := range plan.Records {
-		if len(record.Inline) == 0 {
-			extents[record.Location.Extent] = append(extents[record.Location.Extent], record.Location)
+			return visit(ev)
 		}
 	}
-	for extent, locations := range extents {
-		slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Compare(a.Offset, b.Offset) })
-		extents[extent] = slices.Compact(locations)
+	if plan.Segment != nil {
+		return a.eachInSegment(ctx, plan, selection, redactAndVisit)
 	}
-	return extents
+	payloads, err := a.readPayloads(ctx, plan, selection.Cover, lane)
+	if err != nil {
+		return err
+	}
+	return eachInRecords(plan, payloads, selection.Cover, redactAndVisit)
+}
+
+// Walk visits those events of a draft that have not expired, with at least its redactions made.
+func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, visit func(segment.Event) error) error {
+	for after := draft.After; after < draft.Last; {
+		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, walkBytes)
+		switch {
+		case errors.Is(err, ErrTrimmed):
+			after = bounds.Trimmed
+			continue
+		case err != nil:
+			return err
+		case len(plans) == 0 || bounds.Redactions.Made < draft.Redactions:
+			return errors.New("the leader that answered has been replaced")
+		}
+		for _, plan := range plans {
+			if plan.After >= draft.Last {
+				break
+			}
+			if err := a.each(ctx, plan.Until(draft.Last), model.Selection{}, rpc.Bulk, visit); err != nil {
+				return err
+			}
+			after = plan.Last
+		}
+	}
+	return nil
 }

@@ -2,77 +2,93 @@ package assemble
 
 import (
 	"bytes"
-	"fmt"
+	"context"
 	"math"
 
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
-// frame builds a plan's block. It copies each payload byte once.
-func frame(plan Plan, cover model.Cover, payloads map[model.Location]model.Payload) (*block.Block, error) {
-	count := 0
+// Build reads a plan's events and frames those selected. It copies each byte once.
+// Only a segment has its proofs apart, so the block of any other plan keeps them.
+func (a *Assembler) Build(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (*block.Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+	defer cancel()
+	if plan.Segment == nil {
+		selection.Detail = model.WithProofs
+	}
+	f := newFramer(plan, selection)
+	if err := a.each(ctx, plan, selection, lane, f.add); err != nil {
+		return nil, err
+	}
+	return f.finish(plan), nil
+}
+
+// framer joins the parts at the end where it can, since a join need not clear the memory first, and
+// is sized exactly. The frames of a segment do not outlive their visit, so it copies those at once.
+type framer struct {
+	block  *block.Block
+	copies bool
+	parts  [][]byte
+	added  *bytes.Buffer
+	end    int
+}
+
+func newFramer(plan Plan, selection model.Selection) *framer {
+	count := int(plan.Block.Count)
 	for _, record := range plan.Records {
 		count += int(record.Count)
 	}
-	count = int(math.Ceil(float64(count) * cover.Share()))
-	b := &block.Block{After: plan.After, Last: plan.Last, Cover: cover, Events: make([]block.Event, 0, count)}
-	parts := make([][]byte, 0, 4*count)
+	count = int(math.Ceil(float64(count) * selection.Cover.Share()))
+	f := &framer{copies: plan.Segment != nil, block: &block.Block{
+		After: plan.After, Last: plan.Last, Cover: selection.Cover, Detail: selection.Detail,
+		Redactions: plan.Bounds.Redactions.Made, Events: make([]block.Event, 0, count),
+	}}
 	const maxSeqSize = 9
-	added := bytes.NewBuffer(make([]byte, 0, count*(ws.MaxHeaderSize+maxSeqSize)))
-	end := 0
-	err := eachEvent(plan, payloads, func(ev block.Event, stored model.StoredEvent) error {
-		if !cover.Has(ev.ShardKey) {
-			return nil
-		}
-		seq := event.AppendSeq(added.AvailableBuffer(), ev.Seq)
-		added.Write(seq)
-		length, start := len(stored.Before)+len(seq)+len(stored.After), added.Len()
-		err := ws.WriteHeader(added, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(length)})
-		header := added.Bytes()[start:]
-		parts = append(parts, header, stored.Before, seq, stored.After)
-		end += len(header) + length
-		ev.End = uint32(end)
-		b.Events = append(b.Events, ev)
-		return err
-	})
-	if err != nil {
-		return nil, err
+	size := count * (ws.MaxHeaderSize + maxSeqSize)
+	if f.copies {
+		size += int(plan.Size(selection))
+	} else {
+		f.parts = make([][]byte, 0, 4*count)
 	}
-	b.Data = bytes.Join(parts, nil) // unlike make, it does not clear the memory first
-	if len(cover) > 0 {
-		b.Omitted = max(0, int(plan.Bytes)-len(b.Data))
-	}
-	return b, nil
+	f.added = bytes.NewBuffer(make([]byte, 0, size))
+	return f
 }
 
-// eachEvent visits the events within a plan's bounds, in order.
-func eachEvent(plan Plan, payloads map[model.Location]model.Payload, visit func(block.Event, model.StoredEvent) error) error {
-	for _, record := range plan.Records {
-		rest := record.Inline
-		if len(rest) == 0 {
-			rest = payloads[record.Location]
-		}
-		var stored model.StoredEvent
-		var err error
-		for i := uint32(0); i < record.Skip && err == nil; i++ {
-			_, rest, err = rest.Next()
-		}
-		for seq, micros := range record.Times(plan.Untimed) {
-			if err != nil || seq > plan.Last {
-				break
-			}
-			stored, rest, err = rest.Next()
-			if err == nil && seq > plan.After {
-				err = visit(block.Event{Seq: seq, Time: record.Time, ShardKey: stored.ShardKey, Micros: micros}, stored.WithSince(record.Since))
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("the record at seq %d, in extent %d: %w", record.First, record.Location.Extent, err)
-		}
+func (f *framer) add(ev segment.Event) error {
+	var scratch [16]byte
+	seq, start := event.AppendSeq(scratch[:0], ev.Seq), f.added.Len()
+	length := len(ev.Before) + len(seq) + len(ev.After)
+	err := ws.WriteHeader(f.added, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(length)})
+	headerSize := f.added.Len() - start
+	if f.copies {
+		f.added.Write(ev.Before)
+		f.added.Write(seq)
+		f.added.Write(ev.After)
+	} else {
+		f.added.Write(seq)
+		added := f.added.Bytes()[start:]
+		f.parts = append(f.parts, added[:headerSize], ev.Before, added[headerSize:], ev.After)
 	}
-	return nil
+	f.end += headerSize + length
+	f.block.Events = append(f.block.Events, block.Event{Seq: ev.Seq, Time: ev.Time, End: uint32(f.end), ShardKey: ev.ShardKey, Micros: ev.Wall})
+	return err
+}
+
+func (f *framer) finish(plan Plan) *block.Block {
+	b := f.block
+	if f.copies {
+		b.Data = f.added.Bytes()
+	} else {
+		b.Data = bytes.Join(f.parts, nil)
+	}
+	if len(b.Cover) > 0 || b.Detail != model.WithProofs {
+		b.Omitted = max(0, int(plan.Bytes)-len(b.Data))
+	}
+	return b
 }

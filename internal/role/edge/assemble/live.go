@@ -65,17 +65,17 @@ type step struct {
 
 func (p *pipeline) plan(ctx context.Context, after model.Seq) error {
 	for {
-		reply, err := p.Order(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait})
+		plans, bounds, err := p.Plans(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}, liveBlockBytes*Stretch(p.cover))
 		if err != nil {
 			return err
 		}
-		seen, plans := time.Now(), Split(after, reply, liveBlockBytes*Stretch(p.cover))
+		seen := time.Now()
 		if len(plans) == 0 {
 			s, err := p.enqueue(ctx, 0)
 			if err != nil {
 				return err
 			}
-			s.update <- &Update{Reached: reply.Bounds.Head}
+			s.update <- &Update{Reached: bounds.Head}
 		}
 		for _, plan := range plans {
 			if err := p.start(ctx, plan, seen); err != nil {
@@ -92,7 +92,7 @@ func (p *pipeline) start(ctx context.Context, plan Plan, seen time.Time) error {
 		return err
 	}
 	p.tasks.Go(func() error {
-		b, err := p.Build(ctx, plan, p.cover, rpc.Live)
+		b, err := p.Build(ctx, plan, model.Selection{Cover: p.cover}, rpc.Live)
 		if err == nil {
 			b.Seen = seen
 			s.update <- &Update{Blocks: []*block.Block{b}}

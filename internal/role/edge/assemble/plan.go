@@ -1,22 +1,39 @@
-// Package assemble turns order records and the payloads in the stores into
-// blocks. The live feed and history both come from here, so they cannot differ.
+// Package assemble turns the sequenced log into blocks, from order records and payloads
+// or from segments. The live feed, history and the rewriting of the log all read it
+// here, so they cannot differ.
 package assemble
 
 import (
+	"context"
 	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-// Plan says how to build the block of the events above After, up to Last. Its
-// first and last records may reach beyond those ends.
+// Plan says how to build the block of the events above After, up to Last. It has
+// either Records, or a Segment and one of its blocks. They may reach beyond those ends.
 type Plan struct {
 	After, Last model.Seq
 	Records     []model.OrderRecord
+	Segment     *model.Segment
+	Block       segment.Block
 	Stores      map[model.ExtentID][]model.NodeID
-	Untimed     model.Untimed
-	Bytes       int64 // of the payloads to be read
+	Bounds      control.Bounds // when it was made
+	Bytes       int64          // of the whole feed's frames, roughly
+
+	redacted *redactedSet // nil if no event of the plan can be
+}
+
+// Size is about how much memory the plan's block takes.
+func (p Plan) Size(selection model.Selection) int64 {
+	const recordsShare = 0.3 // a little above that of real frames
+	share := selection.Cover.Share()
+	if p.Segment != nil && selection.Detail == model.WithoutProofs {
+		share *= recordsShare
+	}
+	return int64(share * float64(p.Bytes))
 }
 
 // Until returns the part of the plan that ends at or before last.
@@ -26,8 +43,38 @@ func (p Plan) Until(last model.Seq) Plan {
 	return p
 }
 
-// Split divides the records above after into plans that read about size bytes each.
-func Split(after model.Seq, reply *control.OrderReply, size int64) []Plan {
+// Plans reads the order log, and divides what follows into plans. Those of order records
+// read about size bytes each. There are none if no event lies between After and the head.
+func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, size int64) ([]Plan, control.Bounds, error) {
+	reply, err := a.order(ctx, request)
+	switch {
+	case reply == nil:
+		return nil, control.Bounds{}, err
+	case err != nil:
+		return nil, reply.Bounds, err
+	}
+	plans := splitRecords(request.After, reply, size)
+	if s := reply.Segment; s != nil {
+		index, err := a.index(ctx, s, reply.Stores[s.ID])
+		if err != nil {
+			return nil, reply.Bounds, err
+		}
+		plans = splitSegment(request.After, reply, index)
+	}
+	var redacted *redactedSet
+	if r := reply.Bounds.Redactions; request.After < r.Through || r.Erased == r.Made {
+		redacted, err = a.redactions.load(ctx, a.Control, r)
+	}
+	if err != nil {
+		return nil, reply.Bounds, err
+	}
+	for i := range plans {
+		plans[i].redacted = redacted
+	}
+	return plans, reply.Bounds, nil
+}
+
+func splitRecords(after model.Seq, reply *control.OrderReply, size int64) []Plan {
 	var plans []Plan
 	var previous model.Location
 	for _, record := range reply.Records {
@@ -37,7 +84,7 @@ func Split(after model.Seq, reply *control.OrderReply, size int64) []Plan {
 		// Records that share a payload stay together, so that it is read once.
 		shared := len(record.Inline) == 0 && record.Location == previous
 		if len(plans) == 0 || (!shared && plans[len(plans)-1].Bytes >= size) {
-			plans = append(plans, Plan{After: after, Stores: reply.Stores, Untimed: reply.Bounds.Untimed})
+			plans = append(plans, Plan{After: after, Stores: reply.Stores, Bounds: reply.Bounds})
 		}
 		plan := &plans[len(plans)-1]
 		if !shared {
@@ -45,6 +92,14 @@ func Split(after model.Seq, reply *control.OrderReply, size int64) []Plan {
 		}
 		after, previous = record.Last(), record.Location
 		plan.Last, plan.Records = after, append(plan.Records, record)
+	}
+	return plans
+}
+
+func splitSegment(after model.Seq, reply *control.OrderReply, index *segment.Index) (plans []Plan) {
+	for _, b := range index.Blocks[index.FindSeq(after+1):] {
+		plans = append(plans, Plan{After: after, Last: b.Last, Segment: reply.Segment, Block: b, Stores: reply.Stores, Bounds: reply.Bounds, Bytes: int64(b.FrameBytes)})
+		after = b.Last
 	}
 	return plans
 }

@@ -6,46 +6,73 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
 // Seek returns a position from which a reader misses no op dated at or after micros. At most
 // the first event that follows is older. Expired is set if micros is before the oldest
 // event kept, and older ones have expired. The cluster must be upgraded.
 func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
-	// Every event above high is later than micros. Found is the last that is known not to be.
+	// Every event above high is later than micros, and found is the last that is known not to be.
 	low, high, found := bounds.Trimmed, bounds.Head, model.Seq(0)
 	for low < high {
 		middle := low + (high-low)/2
-		first, last, err := a.datedBy(ctx, middle, micros)
+		reply, err := a.order(ctx, control.OrderRequest{After: middle, Limit: 1})
 		switch {
 		case errors.Is(err, ErrTrimmed):
-			low, found = middle+1, 0
+			low, found = reply.Bounds.Trimmed, 0
 		case err != nil:
 			return 0, false, err
-		case last < first:
-			high = middle
+		case reply.Segment == nil:
+			if last := lastInRecords(reply, micros); last > middle {
+				low, found = last, last
+			} else {
+				high = middle
+			}
+		case micros < reply.Segment.FirstMicros:
+			high = min(middle, reply.Segment.After)
+		case micros >= reply.Segment.LastMicros:
+			low, found = reply.Segment.Last, reply.Segment.Last
 		default:
-			low, found = last, last
+			found, err = a.lastInSegment(ctx, reply, micros)
+			if err != nil {
+				return 0, false, err
+			}
+			low = max(low, found)
+			high = low
 		}
 	}
-	if found == 0 {
+	if found <= bounds.Trimmed {
 		return low, low > 0, nil
 	}
 	return found - 1, false, nil
 }
 
-// datedBy returns a run of events that are no later than micros, from the first above after. It may be empty.
-func (a *Assembler) datedBy(ctx context.Context, after model.Seq, micros int64) (first, last model.Seq, err error) {
-	reply, err := a.Order(ctx, control.OrderRequest{After: after, Limit: 1})
-	if err != nil || len(reply.Records) == 0 {
-		return after + 1, after, err
-	}
-	record := &reply.Records[0]
-	for seq, at := range record.Times(reply.Bounds.Untimed) {
-		if at > micros {
-			break
+// lastInRecords returns the last event of a reply that is no later than micros, or 0.
+func lastInRecords(reply *control.OrderReply, micros int64) (last model.Seq) {
+	for _, record := range reply.Records {
+		for seq, at := range record.Times(reply.Bounds.Untimed) {
+			if at <= micros {
+				last = seq
+			}
 		}
-		last = seq
 	}
-	return max(after+1, record.First), last, nil
+	return last
+}
+
+// lastInSegment is lastInRecords for a segment that also has later events.
+func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply, micros int64) (last model.Seq, err error) {
+	index, err := a.index(ctx, reply.Segment, reply.Stores[reply.Segment.ID])
+	if err != nil {
+		return 0, err
+	}
+	plan := splitSegment(0, reply, index)[index.FindWall(micros+1)]
+	last = plan.After
+	err = a.eachInSegment(ctx, plan, model.Selection{Detail: model.WithoutProofs}, func(ev segment.Event) error {
+		if ev.Wall <= micros {
+			last = ev.Seq
+		}
+		return nil
+	})
+	return last, err
 }

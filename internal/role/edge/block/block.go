@@ -18,6 +18,8 @@ type Block struct {
 	Cover       model.Cover
 	Detail      model.Detail `cbor:",omitempty"`
 	Omitted     int          // bytes of the whole feed that Cover and Detail leave out
+	// Redactions is how many had been made when the events were read. It shows them all.
+	Redactions uint64 `cbor:",omitempty"`
 	// Seen is when this edge learnt of the events.
 	Seen time.Time `cbor:"-"`
 }

@@ -12,7 +12,7 @@ func (b *Block) Narrow(cover model.Cover) *Block {
 	if !slices.ContainsFunc(b.Events, func(ev Event) bool { return !cover.Has(ev.ShardKey) }) {
 		return b
 	}
-	narrow := &Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Omitted: b.Omitted + len(b.Data)}
+	narrow := &Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Redactions: b.Redactions, Omitted: b.Omitted + len(b.Data)}
 	var messages [][]byte
 	end := 0
 	for i, ev := range b.Events {

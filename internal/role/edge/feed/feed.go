@@ -169,7 +169,7 @@ func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Bl
 		return Found{Later: later}, nil
 	}
 	demand, _ := r.feed.demand() // and not this reader's alone, so that readers share blocks
-	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, demand.Cover)
+	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, model.Selection{Cover: demand.Cover, Detail: r.selection.Detail})
 	if err == nil {
 		visit(b)
 	}
@@ -180,7 +180,7 @@ func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Bl
 // held the next block, or else when it may; neither, if that block is history.
 func (r *Reader) Scan(after model.Seq, visit func(*block.Block) bool) (later <-chan struct{}, held bool) {
 	_, later = r.run.ring.Scan(after, func(b *block.Block) bool {
-		if !b.Selection().Includes(r.selection) { // it was fetched before this reader came
+		if !b.Selection().Includes(r.selection) || !r.run.History.Current(b) { // it was fetched before this reader came, or before a redaction
 			return false
 		}
 		held = true

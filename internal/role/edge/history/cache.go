@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,16 +16,17 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	pieceBytes = 1 << 20
 	// One read of the order log plans at most this many records, and pieces.
 	planRecords, planPieces = 2048, 128
+	// maxReadAhead is what a reader takes while a bucket answers twice, for an index and for a block.
+	maxReadAhead = 96 << 20
 	// The cache grows with its readers, up to its limit.
-	minBytes, bytesPerReader = 40 << 20, 3 * pieceBytes
-	maxReadAhead             = 16 << 20
-	buildingBytes            = 32 << 20
+	minBytes, bytesPerReader = 40 << 20, 8 * pieceBytes
 	keepUnused               = 20 * time.Second
 
 	retryPause = 50 * time.Millisecond
@@ -32,34 +34,37 @@ const (
 	patience = 15 * time.Second
 )
 
+var errOldLeader = errors.New("the order log was read before the newest redaction")
+
 // Cache is safe for concurrent use.
 type Cache struct {
-	assembler *assemble.Assembler
-	limit     int64
-	building  *semaphore.Weighted
-	ctx       context.Context // for work that readers share, so that it outlives each
-	stop      context.CancelFunc
-	work      sync.WaitGroup
+	assembler  *assemble.Assembler
+	limit      int64
+	building   *semaphore.Weighted
+	ctx        context.Context // for work that readers share, so that it outlives each
+	stop       context.CancelFunc
+	work       sync.WaitGroup
+	redactions atomic.Uint64 // changed only under mu
 
 	mu                  sync.Mutex
 	index               index
-	planning            map[model.Seq]*planning
+	planning            map[model.Seq]*job
+	readers             map[<-chan struct{}]*reader
+	redactedThrough     model.Seq
 	capacity, readAhead int64
-}
-
-// planning is a read of the order log. It has its outcome once done is closed.
-type planning struct {
-	done chan struct{}
-	err  error
 }
 
 // New returns a cache that holds at most limit bytes.
 func New(assembler *assemble.Assembler, limit int64) *Cache {
-	c := &Cache{assembler: assembler, limit: limit, building: semaphore.NewWeighted(buildingBytes), planning: map[model.Seq]*planning{}}
+	c := &Cache{assembler: assembler, limit: limit, planning: map[model.Seq]*job{}, readers: map[<-chan struct{}]*reader{}}
+	c.building = semaphore.NewWeighted(c.buildingBytes())
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.Fit(0)
 	return c
 }
+
+// buildingBytes bounds the blocks that are being built.
+func (c *Cache) buildingBytes() int64 { return min(max(c.limit/3, pieceBytes), maxReadAhead) }
 
 // Close ends all reading ahead. Call it once no Read is under way.
 func (c *Cache) Close() {
@@ -72,136 +77,166 @@ func (c *Cache) Close() {
 func (c *Cache) Fit(readers int) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := int64(max(readers, 1))
-	c.capacity = min(c.limit, max(minBytes, n*bytesPerReader))
+	n, ahead := int64(max(readers, 1)), int64(0)
+	for _, r := range c.readers {
+		ahead += r.window
+	}
+	c.capacity = min(c.limit, max(minBytes, n*bytesPerReader, 3*ahead))
 	c.readAhead = min(maxReadAhead, c.capacity/(2*n))
 	c.index.shrink(c.capacity, time.Now().Add(-keepUnused))
 	return c.index.size
 }
 
-// Read returns a block that continues from after and includes the cover, and reads
-// ahead as far as until. It returns assemble.ErrTrimmed if the next event has expired.
-func (c *Cache) Read(ctx context.Context, after, until model.Seq, cover model.Cover) (*block.Block, error) {
-	for start := time.Now(); ; {
-		b, err := c.try(ctx, after, until, cover)
-		switch {
-		case b != nil:
-			return b, nil
-		case err == nil:
-			continue
-		case errors.Is(err, assemble.ErrTrimmed) || time.Since(start) > patience:
-			return nil, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(retryPause):
-		}
-	}
-}
-
-// try waits for the block or, if none is planned yet, for a plan.
-func (c *Cache) try(ctx context.Context, after, until model.Seq, cover model.Cover) (*block.Block, error) {
-	build, planning := c.approach(after, until, cover)
-	if build == nil {
-		select {
-		case <-planning.done:
-			return nil, planning.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	select {
-	case <-build.done:
-		return build.block, build.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// approach starts whatever a reader at after needs now or soon.
-func (c *Cache) approach(after, until model.Seq, cover model.Cover) (*build, *planning) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now, first := time.Now(), c.index.find(after)
-	if first == nil {
-		return nil, c.plan(after)
-	}
-	passed := c.index.find(first.plan.After - 1)
-	if passed != nil && passed.queue == &c.index.wanted {
-		c.index.use(passed, &c.index.spent, now)
-	}
-	starting := passed == nil && first.build == nil
-	c.want(first, cover, now)
-	if starting { // reading ahead would delay the first event
-		return first.build, nil
-	}
-	for p, room := first, c.readAhead; room >= pieceBytes/2 && p.plan.Last < until; room -= max(p.plan.Bytes, pieceBytes/2) {
-		next := c.index.find(p.plan.Last)
-		if next == nil {
-			c.plan(p.plan.Last)
-			break
-		}
-		p = next
-		c.want(p, cover, now)
-	}
-	return first.build, nil
-}
-
-func (c *Cache) plan(after model.Seq) *planning {
-	if p := c.planning[after]; p != nil {
-		return p
-	}
-	p := &planning{done: make(chan struct{})}
-	c.planning[after] = p
-	c.work.Go(func() {
-		defer close(p.done)
-		ctx, cancel := context.WithTimeout(c.ctx, patience)
-		defer cancel()
-		// It waits only where the seq has jumped and no event has followed yet.
-		reply, err := c.assembler.Order(ctx, control.OrderRequest{After: after, Limit: planRecords, Wait: time.Second})
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.planning, after)
-		if p.err = err; err == nil {
-			plans := assemble.Split(after, reply, pieceBytes)
-			c.index.insert(plans[:min(len(plans), planPieces)], time.Now())
-		}
-	})
-	return p
-}
-
-func (c *Cache) want(p *piece, cover model.Cover, now time.Time) {
-	c.index.use(p, &c.index.wanted, now)
-	if p.build != nil && p.build.cover.Includes(cover) {
+// NoteRedactions drops all that was read before the newest of them.
+func (c *Cache) NoteRedactions(r model.Redactions) {
+	if r.Made <= c.redactions.Load() {
 		return
 	}
-	b := &build{cover: cover, done: make(chan struct{})}
-	p.build = b
-	c.work.Go(func() {
-		defer close(b.done)
-		b.block, b.err = c.build(p.plan, cover)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if b.err != nil {
-			c.index.drop(p) // a new plan shows whether the extent has moved or expired
-			return
-		}
-		c.index.grow(p, b.block.Size())
-		c.index.shrink(c.capacity, time.Time{})
-	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.Made > c.redactions.Load() {
+		c.redactions.Store(r.Made)
+		c.redactedThrough = r.Through
+		c.index.shrink(0, time.Time{})
+	}
 }
 
-func (c *Cache) build(plan assemble.Plan, cover model.Cover) (*block.Block, error) {
-	weight := min(plan.Bytes, buildingBytes)
-	if err := c.building.Acquire(c.ctx, weight); err != nil {
-		return nil, err
-	}
-	defer c.building.Release(weight)
-	return c.assembler.Build(c.ctx, plan, cover, rpc.Bulk)
-}
+// Current reports whether a block shows every redaction that this edge has heard of. No other may be served.
+func (c *Cache) Current(b *block.Block) bool { return b.Redactions >= c.redactions.Load() }
 
 // Seek is the assembler's.
 func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
 	return c.assembler.Seek(ctx, bounds, micros)
+}
+
+// Read returns a block that continues from after and includes the selection, and reads
+// ahead as far as until. It returns assemble.ErrTrimmed if the next event has expired.
+//
+// A reader is known by its ctx, so give the same one each time. When that ends, so does
+// the work that no other reader wants.
+func (c *Cache) Read(ctx context.Context, after, until model.Seq, selection model.Selection) (*block.Block, error) {
+	for start := time.Now(); ctx.Err() == nil; {
+		j := c.approach(ctx, after, until, selection)
+		if _, err := wait.Receive(ctx, j.done); err != nil {
+			return nil, err
+		}
+		switch {
+		case j.block != nil && c.Current(j.block):
+			return j.block, nil
+		case j.err == nil:
+		case errors.Is(j.err, assemble.ErrTrimmed) || time.Since(start) > patience:
+			return nil, j.err
+		default:
+			wait.Sleep(ctx, retryPause)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// Peek visits the blocks from after on that are already built, until visit returns false. It never waits.
+func (c *Cache) Peek(after model.Seq, selection model.Selection, visit func(*block.Block) bool) {
+	for b := c.built(after, selection); b != nil && visit(b); {
+		b = c.built(b.Last, selection)
+	}
+}
+
+func (c *Cache) built(after model.Seq, selection model.Selection) *block.Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.index.find(after); p != nil && p.build != nil && p.selection.Includes(selection) {
+		return p.build.block
+	}
+	return nil
+}
+
+// approach starts whatever a reader at after needs now or soon, and returns the job that it must wait for.
+func (c *Cache) approach(ctx context.Context, after, until model.Seq, selection model.Selection) *job {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, now, first := c.reader(ctx), time.Now(), c.index.find(after)
+	if first == nil {
+		return c.plan(r, after)
+	}
+	if passed := c.index.find(first.plan.After - 1); passed != nil && passed.queue == &c.index.wanted {
+		c.index.use(passed, &c.index.spent, now)
+	}
+	c.want(r, first, selection, now)
+	r.reach(first.plan.Last, first.weight(selection), first.build.block == nil, c.readAhead)
+	// The ring is of no use below a redaction.
+	until = max(until, c.redactedThrough)
+	for p, room := first, r.window; room > 0 && p.plan.Last < until; room -= p.weight(selection) {
+		next := c.index.find(p.plan.Last)
+		if next == nil {
+			c.plan(r, p.plan.Last)
+			break
+		}
+		p = next
+		c.want(r, p, selection, now)
+	}
+	return first.build
+}
+
+func (c *Cache) plan(r *reader, after model.Seq) *job {
+	if j := c.planning[after]; j != nil && r.join(j) {
+		return j
+	}
+	c.planning[after] = c.start(r, func(ctx context.Context, j *job) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		// It waits only where the seq has jumped and no event has followed yet.
+		plans, bounds, err := c.assembler.Plans(ctx, control.OrderRequest{After: after, Limit: planRecords, Wait: time.Second}, pieceBytes)
+		c.NoteRedactions(bounds.Redactions)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.planning[after] == j {
+			delete(c.planning, after)
+		}
+		if err == nil && bounds.Redactions.Made < c.redactions.Load() {
+			err = errOldLeader
+		}
+		if err == nil {
+			c.index.insert(plans[:min(len(plans), planPieces)], time.Now())
+		}
+		j.end(nil, err)
+	})
+	return c.planning[after]
+}
+
+func (c *Cache) want(r *reader, p *piece, selection model.Selection, now time.Time) {
+	c.index.use(p, &c.index.wanted, now)
+	if p.build != nil && p.selection.Includes(selection) && r.join(p.build) {
+		return
+	}
+	if p.plan.Segment == nil {
+		selection.Detail = model.WithProofs // as it is built anyway
+	}
+	if p.build != nil { // readers that differ must not take the piece from each other over and over
+		selection.Detail = min(selection.Detail, p.selection.Detail)
+	}
+	p.selection = selection
+	p.build = c.start(r, func(ctx context.Context, j *job) {
+		b, err := c.build(ctx, p, selection)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		j.end(b, err)
+		switch {
+		case p.build != j:
+		case err == nil:
+			c.index.grow(p, b.Size())
+			c.index.shrink(c.capacity, time.Time{})
+		case ctx.Err() != nil:
+			p.build = nil
+		default:
+			c.index.dropFrom(p) // a new plan shows whether the bytes have moved or expired
+		}
+	})
+}
+
+func (c *Cache) build(ctx context.Context, p *piece, selection model.Selection) (*block.Block, error) {
+	weight := min(p.weight(selection), c.buildingBytes())
+	if err := c.building.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer c.building.Release(weight)
+	return c.assembler.Build(ctx, p.plan, selection, rpc.Bulk)
 }

@@ -8,25 +8,22 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
-	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
 // piece is a stretch of the log that is planned, and perhaps built.
 type piece struct {
-	plan  assemble.Plan
-	build *build // nil until a reader comes near
-	size  int64
-	used  time.Time
-	queue *list.List // nil once it is dropped
-	place *list.Element
+	plan      assemble.Plan
+	build     *job            // nil until a reader comes near
+	selection model.Selection // of the build
+	size      int64
+	used      time.Time
+	queue     *list.List // nil once it is dropped
+	place     *list.Element
 }
 
-// build has its outcome once done is closed.
-type build struct {
-	cover model.Cover
-	done  chan struct{}
-	block *block.Block
-	err   error
+// weight is what the piece counts for in reading ahead. Even a tiny one costs requests.
+func (p *piece) weight(selection model.Selection) int64 {
+	return max(p.plan.Size(selection), pieceBytes/2)
 }
 
 // index holds pieces that do not overlap, and chooses which to drop. It is not
@@ -98,6 +95,17 @@ func (x *index) drop(p *piece) {
 	x.pieces, x.size = slices.Delete(x.pieces, i, i+1), x.size-p.size
 	p.queue.Remove(p.place)
 	p.queue = nil
+}
+
+// dropFrom drops a piece, and those after it that no reader has come near.
+func (x *index) dropFrom(p *piece) {
+	if p.queue == nil {
+		return
+	}
+	x.drop(p)
+	for next := x.find(p.plan.Last); next != nil && next.build == nil; next = x.find(next.plan.Last) {
+		x.drop(next)
+	}
 }
 
 // shrink drops pieces until the rest fit, and all that were last used before stale.

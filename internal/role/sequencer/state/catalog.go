@@ -19,7 +19,7 @@ type shelf uint8
 const (
 	openShelf    shelf = iota // those that are not sealed
 	sealedShelf               // the rest, by the version of their last change
-	expiryShelf               // the sealed ones, by their last seq
+	expiryShelf               // the sealed ones that hold no segment, by their last seq
 	surplusShelf              // those with more whole copies than they should have
 	storeShelf                // by each store that holds them
 )
@@ -45,6 +45,7 @@ type filing struct {
 	model.Extent
 	lastSeq model.Seq
 	version uint64
+	segment bool
 }
 
 func (f *filing) listings(all []listing) []listing {
@@ -52,9 +53,12 @@ func (f *filing) listings(all []listing) []listing {
 		return all
 	}
 	if f.Sealed {
-		all = append(all, listing{sealedShelf, f.version, f.ID}, listing{expiryShelf, uint64(f.lastSeq), f.ID})
+		all = append(all, listing{sealedShelf, f.version, f.ID})
 	} else {
 		all = append(all, listing{openShelf, 0, f.ID})
+	}
+	if f.Sealed && !f.segment {
+		all = append(all, listing{expiryShelf, uint64(f.lastSeq), f.ID})
 	}
 	if len(f.Whole) > len(f.Stores) {
 		all = append(all, listing{surplusShelf, 0, f.ID})
@@ -161,7 +165,7 @@ func (c *Catalog) file(e *extentRow, exists bool) {
 	var buffers [2][8]listing
 	old := e.filed.listings(buffers[0][:0])
 	if e.filed, e.unfiled = nil, false; exists {
-		e.filed = &filing{e.Extent, e.LastSeq, c.Version}
+		e.filed = &filing{e.Extent, e.LastSeq, c.Version, e.Segment}
 	}
 	current := e.filed.listings(buffers[1][:0])
 	for _, l := range old {

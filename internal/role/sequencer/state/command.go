@@ -32,6 +32,9 @@ type Command struct {
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
 	Import       *control.Import      `cbor:",omitempty"`
+	Segment      *SegmentChange       `cbor:",omitempty"`
+	Redact       *model.Redaction     `cbor:",omitempty"`
+	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
 
@@ -46,6 +49,7 @@ type Result struct {
 	Session model.Session
 	Extent  model.Extent
 	Account model.Account
+	Segment model.Segment
 	Added   int
 }
 
@@ -145,6 +149,12 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.jump(c.FirstSeq)
 	case c.Upgrade != 0:
 		m.upgrade(c.Upgrade, c.Jumps)
+	case c.Segment != nil:
+		r.Segment, r.Err = m.changeSegment(c.Segment)
+	case c.Redact != nil:
+		m.redact(*c.Redact)
+	case c.Erased != 0:
+		m.totals.Redactions.Erased = max(m.totals.Redactions.Erased, c.Erased)
 	case c.Formed:
 		m.totals.Formed = true
 	case c.Crawl != nil:
@@ -167,6 +177,10 @@ func (c *Command) eachDID(visit func(string)) {
 	case c.Identities != nil:
 		for i := range c.Identities.Changes {
 			visit(c.Identities.Changes[i].DID)
+		}
+	case c.Redact != nil:
+		for _, did := range c.Redact.DIDs {
+			visit(did)
 		}
 	case c.Suspect != nil:
 		for _, did := range c.Suspect.DIDs {

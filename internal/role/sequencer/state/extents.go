@@ -76,6 +76,7 @@ func (m *Machine) noteCopies(report *control.StoreReport) {
 			m.dropSurplus(e)
 		}
 	}
+	m.tendDrafts()
 }
 
 func (m *Machine) place(placements []Placement) {
@@ -104,15 +105,15 @@ func without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
 }
 
-// tendExtents deletes the extents that have expired, and the copies that are no longer needed.
+// tendExtents deletes the extents whose events have expired or been rewritten, and the copies that are no longer needed.
 func (m *Machine) tendExtents(retention time.Duration) {
 	m.fileChanges()
 	catalog := m.Catalog()
 	for surplus := range catalog.walk(surplusShelf, 0, 0) {
 		m.dropSurplus(m.extents[surplus.ID])
 	}
-	for expired := range catalog.walk(expiryShelf, 0, uint64(m.totals.Trimmed)) {
-		if e := m.extents[expired.ID]; e.Pins <= 0 || m.totals.Now-e.Used >= retention+pinLimit {
+	for expired := range catalog.walk(expiryShelf, 0, uint64(max(m.totals.Trimmed, m.totals.Rewritten))) {
+		if e := m.extents[expired.ID]; e.Pins <= 0 || m.totals.Now-e.Used >= retention+pinLimit || m.overridesPins(e, retention) {
 			m.deleteExtent(e.ID)
 		}
 	}

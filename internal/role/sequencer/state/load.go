@@ -22,6 +22,7 @@ func (m *Machine) load() error {
 		return err
 	}
 	m.totals, m.policy, m.hosts, m.tail = totals{}, policy{}, nil, nil
+	m.segments = nil
 	m.preloading.end()
 	if err := m.cache.Reset(); err != nil {
 		return err
@@ -33,6 +34,7 @@ func (m *Machine) load() error {
 		m.db.Get(policyTable.key(), into(&m.policy)),
 		eachRow(m.db.Reader, nodeTable.key(), nil, func(_ []byte, n *nodeRow) bool { m.nodes[n.ID] = n; return true }),
 		eachRow(m.db.Reader, extentTable.key(), nil, func(_ []byte, e *extentRow) bool { m.extents[e.ID] = e; return true }),
+		eachRow(m.db.Reader, segmentTable.key(), nil, func(_ []byte, s *model.Segment) bool { m.segments = append(m.segments, *s); return true }),
 		eachRow(m.db.Reader, hostTable.key(), nil, func(_ []byte, s *hostSettings) bool {
 			m.indexHost(&hostRow{hostSettings: *s})
 			return true

@@ -37,7 +37,8 @@ type Machine struct {
 	policy   policy
 	nodes    map[model.NodeID]*nodeRow
 	extents  map[model.ExtentID]*extentRow
-	hosts    []*hostRow // by ID - 1
+	hosts    []*hostRow      // by ID - 1
+	segments []model.Segment // by seq
 	byName   map[string]*hostRow
 	news     hostNews
 	tail     []model.OrderRecord // the newest records, for live readers

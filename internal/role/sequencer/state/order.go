@@ -128,14 +128,22 @@ func (m *Machine) tick(t *Tick) {
 	m.totals.Now += t.Elapsed
 	m.expireFed(m.totals.Now - t.Elapsed)
 	if t.Trim > m.totals.Trimmed {
-		m.check(eachRow(m.write.Reader, chunkTable.key(), number(uint64(m.totals.Trimmed)), func(_ []byte, chunk *Chunk) bool {
-			if chunk.Last <= t.Trim {
-				m.write.Visible.Delete(chunkTable.byNumber(uint64(chunk.Last)))
-			}
-			return chunk.Last < t.Trim
-		}))
+		m.dropOrder(t.Trim)
 		m.totals.Trimmed = t.Trim
-		m.dropRecords(t.Trim)
+		m.trimSegments()
 	}
+	m.tendDrafts()
 	m.tendExtents(t.Retention)
+}
+
+// dropOrder deletes the order records through a seq, in the state and in chunks.
+func (m *Machine) dropOrder(through model.Seq) {
+	from := max(m.totals.Trimmed, m.totals.Rewritten)
+	m.check(eachRow(m.write.Reader, chunkTable.key(), number(uint64(from)), func(_ []byte, chunk *Chunk) bool {
+		if chunk.Last <= through {
+			m.write.Visible.Delete(chunkTable.byNumber(uint64(chunk.Last)))
+		}
+		return chunk.Last < through
+	}))
+	m.dropRecords(through)
 }

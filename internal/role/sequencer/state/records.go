@@ -12,14 +12,14 @@ import (
 
 // Order returns up to limit records, from the one that holds the first seq above
 // after. If those have been moved to the stores it returns their chunk instead.
-// Below Bounds.Trimmed it returns neither.
+// Below Bounds.Trimmed or Bounds.Rewritten it returns neither.
 func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
 	for {
 		m.mu.RLock()
 		bounds, tail, flushed := m.bounds(), m.tail, m.write == nil
 		inTail := func(after model.Seq) bool { return len(tail) > 0 && after >= tail[0].First-1 }
 		switch {
-		case after < bounds.Trimmed || after >= bounds.Head:
+		case after < max(bounds.Trimmed, bounds.Rewritten) || after >= bounds.Head:
 			m.mu.RUnlock()
 			return bounds, nil, nil, nil
 		case inTail(after):

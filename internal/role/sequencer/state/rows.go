@@ -13,21 +13,23 @@ import (
 type table byte
 
 const (
-	accountTable  table = 'a' // DID: account
-	progressTable table = 'c' // host id: hostProgress
-	extentTable   table = 'e' // extent id: extentRow
-	fedTable      table = 'f' // period, DID: model.Identity
-	totalsTable   table = 'g' // totals
-	hostTable     table = 'h' // host id: hostSettings
-	homeTable     table = 'i' // host id, DID: nothing
-	markTable     table = 'm' // host id, DID: nothing
-	nodeTable     table = 'n' // node id: nodeRow
-	orderTable    table = 'o' // last seq: model.OrderRecord
-	parkedTable   table = 'p' // DID, 0, since: parkedCommit
-	policyTable   table = 'q' // policy
-	chunkTable    table = 's' // last seq: Chunk
-	takedownTable table = 't' // DID: nothing
-	versionTable  table = 'v' // model.ClusterVersion
+	accountTable   table = 'a' // DID: account
+	progressTable  table = 'c' // host id: hostProgress
+	extentTable    table = 'e' // extent id: extentRow
+	fedTable       table = 'f' // period, DID: model.Identity
+	totalsTable    table = 'g' // totals
+	hostTable      table = 'h' // host id: hostSettings
+	homeTable      table = 'i' // host id, DID: nothing
+	markTable      table = 'm' // host id, DID: nothing
+	nodeTable      table = 'n' // node id: nodeRow
+	orderTable     table = 'o' // last seq: model.OrderRecord
+	parkedTable    table = 'p' // DID, 0, since: parkedCommit
+	policyTable    table = 'q' // policy
+	redactionTable table = 'r' // number: model.Redaction
+	segmentTable   table = 'w' // last seq: model.Segment
+	chunkTable     table = 's' // last seq: Chunk
+	takedownTable  table = 't' // DID: nothing
+	versionTable   table = 'v' // model.ClusterVersion
 )
 
 func (t table) key() []byte               { return []byte{byte(t)} }
@@ -64,7 +66,7 @@ type totals struct {
 	Applied         uint64
 	Now             time.Duration // log time
 	Head, Trimmed   model.Seq
-	SealedThrough   model.Seq // order records up to here are in the stores, or trimmed
+	SealedThrough   model.Seq // order records up to here are in the stores, rewritten or trimmed
 	LastMark        uint64
 	LastSession     model.Session
 	LastExtent      model.ExtentID
@@ -73,6 +75,13 @@ type totals struct {
 	ViewVersion     uint64
 	SyncCopies      int
 	Formed          bool
+	Rewritten       model.Seq        `cbor:",omitempty"` // the events up to here are in segments, or trimmed
+	Drafts          []Draft          `cbor:",omitempty"` // by seq
+	Archive         uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	Redactions      model.Redactions `cbor:",omitzero"`
+	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
+	RedactedExtents model.ExtentID       `cbor:",omitempty"`
+	RedactedAt      time.Duration        `cbor:",omitempty"`
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
 	Untimed         model.Untimed        `cbor:",omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`
@@ -100,6 +109,7 @@ type extentRow struct {
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
+	Segment bool          `cbor:",omitempty"` // it holds a segment or a draft, and goes only with that
 
 	filed   *filing // nil until the catalog has it
 	unfiled bool    // it has changed since

@@ -18,7 +18,10 @@ type Summary struct {
 	Bounds          control.Bounds
 	HeadAt          int64 // about when Bounds.Head was current, in Unix microseconds; 0 if unknown
 	SealedThrough   model.Seq
-	Sealing         bool // extents are open for order records
+	Drafts          []Draft
+	Archive         uint64
+	RedactedExtents model.ExtentID // the last that may hold redacted events as ingest wrote them
+	Sealing         bool           // extents are open for order records
 	View            *model.View
 	Removed         []model.NodeID
 	hostsVersion    uint64
@@ -41,6 +44,7 @@ func (m *Machine) publish() {
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
 		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
 		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed, HeadAt: t.HeadAt,
+		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),
 	}
 	if old != nil && old.View.Version == t.ViewVersion {
@@ -67,7 +71,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) bounds() control.Bounds {
-	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.unrecorded(), Untimed: m.totals.Untimed}
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.unrecorded(), Untimed: m.totals.Untimed, Rewritten: m.totals.Rewritten, Redactions: m.totals.Redactions}
 }
 
 // Verdicts counts the claims that this process has applied.

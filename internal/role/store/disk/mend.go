@@ -58,7 +58,7 @@ func (d *Disk) mendAt(e *entry, before entry, length uint32, fetch Fetch) (int, 
 }
 
 func (d *Disk) fetchSound(e entry, length, limit uint32, fetch Fetch) ([]byte, error) {
-	if length > e.Size && !d.canSpare(length-e.Size) {
+	if length > e.Size && !d.CanSpare(length-e.Size) {
 		return nil, extent.ErrFull
 	}
 	records, err := fetch(e.Sound, limit)
@@ -71,9 +71,9 @@ func (d *Disk) fetchSound(e entry, length, limit uint32, fetch Fetch) ([]byte, e
 	return records, nil
 }
 
-// canSpare reports whether repair may take n more bytes. It must not be what
+// CanSpare reports whether repair or rewriting may take n more bytes. It must not be what
 // makes the store refuse live writes.
-func (d *Disk) canSpare(n uint32) bool {
+func (d *Disk) CanSpare(n uint32) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return int64(n) <= d.space.room()-d.space.margin()

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/control"
+)
+
+func (a *API) redact(r *http.Request) (any, error) {
+	body, err := web.Body[wire.Redact](r)
+	switch {
+	case err != nil:
+	case (body.DID == "") == (body.Host == ""):
+		err = web.Invalid("give either did or host")
+	case body.DID != "":
+		body.DID, err = web.DID(body.DID)
+	default:
+		body.Host, err = web.Host(body.Host, a.AllowPrivate)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !a.Control.View().Upgraded() {
+		return nil, refused(control.ErrNotUpgraded)
+	}
+	done, err := web.Ask(r.Context(), a.Control, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
+	a.record(r, cmp.Or(body.DID, body.Host), err)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Redacted{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
+}
+
+func describeWindow(s *control.ClusterStatus) wire.Window {
+	w := &s.Window
+	return wire.Window{
+		Rewritten: s.Bounds.Rewritten, Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
+		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems,
+		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing,
+	}
+}

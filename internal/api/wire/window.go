@@ -1,0 +1,32 @@
+package wire
+
+// Window describes the segments in which the retention window is kept.
+type Window struct {
+	Rewritten     int64 `json:"rewritten"` // the last seq that is in a segment
+	Segments      int   `json:"segments"`
+	Events        int64 `json:"events"`
+	Bytes         int64 `json:"bytes"` // of one copy
+	Archived      int   `json:"archived"`
+	ArchivedBytes int64 `json:"archivedBytes"`
+	// WaitingSeconds is the age of the oldest event that is in no segment yet.
+	WaitingSeconds float64  `json:"waitingSeconds"`
+	Problems       []string `json:"problems,omitempty"`
+	// Redactions have been made, and so many of them Erased. Erasing says what the next waits for.
+	Redactions uint64 `json:"redactions"`
+	Erased     uint64 `json:"erased"`
+	Erasing    string `json:"erasing,omitempty"`
+}
+
+// Redact names an account, or a host and the Cursor of the last answer.
+type Redact struct {
+	DID    string `json:"did,omitempty"`
+	Host   string `json:"host,omitempty"`
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// Redacted has a Cursor if the host has more accounts. Their bytes are gone once Window.Erased reaches Redaction.
+type Redacted struct {
+	Redaction uint64 `json:"redaction"`
+	Accounts  int    `json:"accounts"`
+	Cursor    string `json:"cursor,omitempty"`
+}

@@ -1,0 +1,108 @@
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+var (
+	// ErrTaskOver means that the outcome of a task is no longer wanted.
+	ErrTaskOver = rpc.NewError("the segment was replaced, given up or trimmed meanwhile")
+	// ErrOtherArchive refuses a store whose archive does not hold the cluster's segments.
+	ErrOtherArchive = rpc.NewError("the cluster's segments are in another archive: give every node the same --archive")
+	// ErrNotUpgraded refuses what needs Version2.
+	ErrNotUpgraded = rpc.NewError("every node must be upgraded first")
+)
+
+// Calls with which stores keep up the window. A store works on one task from each of the first
+// three at a time, so to ask for a task is to give the last one up.
+var (
+	// NextRewrite hands out the writing of a new segment.
+	NextRewrite = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextRewrite", Lane: rpc.Bulk}
+	// NextErasure hands out a search for redacted events, or the writing of a segment without them.
+	NextErasure = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextErasure", Lane: rpc.Bulk}
+	// NextArchiving hands out an upload, or a sweep of the archive.
+	NextArchiving = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextArchiving", Lane: rpc.Bulk}
+	// FinishTask takes a task's outcome.
+	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
+	// Garbage returns those of the archive's objects that may be deleted. They give only ID and Last.
+	Garbage = rpc.Method[[]model.Segment, []model.Segment]{Name: "sequencer.Garbage", Lane: rpc.Bulk}
+)
+
+// TaskRequest is a store's request for work.
+type TaskRequest struct {
+	Node model.NodeID
+	// FrameBytes is the most that the frames of a new segment should take.
+	FrameBytes int64
+	// Archive is the id of the store's archive, or 0 if that cannot be used.
+	Archive uint64
+	// Problem is why the store's last try failed.
+	Problem string
+}
+
+// Task has at most one of Write, Search, Upload and Sweep.
+type Task struct {
+	Write  *model.Segment
+	Search []model.Segment
+	Upload *model.Segment
+	Sweep  *Sweep
+	Stores map[model.ExtentID][]model.NodeID
+	// Redactions are what a search looks for.
+	Redactions model.Redactions
+}
+
+// Sweep deletes the garbage among the objects of the segments up to a seq.
+type Sweep struct {
+	Number  uint64
+	Through model.Seq
+}
+
+// Outcome is what a store did.
+type Outcome struct {
+	Node model.NodeID
+	// Written is synced on the store, and was read back and compared.
+	Written *model.Segment
+	// Uploaded is in the Archive, and was read back and compared.
+	Uploaded *model.Segment
+	Archive  uint64
+	// Searched says of each segment whether it may hold events that the first Redactions cover.
+	Searched   map[model.ExtentID]bool
+	Redactions uint64
+	Swept      *Sweep
+}
+
+// Calls that concern redaction.
+var (
+	// Redact takes accounts down and redacts their events. It returns once every replay that begins later shows that.
+	Redact = rpc.Method[RedactRequest, Redacted]{Name: "sequencer.Redact", Lane: rpc.Bulk}
+	// ListRedactions returns some of the redactions whose numbers are above the one given, in order.
+	ListRedactions = rpc.Method[uint64, []model.Redaction]{Name: "sequencer.ListRedactions", Lane: rpc.Bulk}
+)
+
+// RedactRequest names an account, or a host. A host is banned, and its accounts
+// are redacted a page at a time, from those whose DIDs sort after After.
+type RedactRequest struct {
+	DID, Host, After string
+}
+
+// Redacted has an empty Next after the last page.
+type Redacted struct {
+	Number   uint64 // of the newest redaction
+	Accounts int
+	Next     string
+}
+
+// WindowStatus describes the segments.
+type WindowStatus struct {
+	Segments, Archived   int
+	Events               int64
+	Bytes, ArchivedBytes int64 // of one copy
+	// Waiting is the age of the oldest event that is in no segment yet.
+	Waiting time.Duration
+	// Problems are why stores could not do their last tasks.
+	Problems []string
+	// Erasing says what the erasure of redacted events waits for, if any is under way.
+	Erasing string
+}

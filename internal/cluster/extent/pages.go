@@ -1,0 +1,48 @@
+package extent
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// ReadPaged returns a range of the file that an extent holds in pages.
+func (r *Reader) ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
+	return ReadPages(offset, length, func(offset, limit uint32) ([]byte, error) {
+		return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit})
+	})
+}
+
+// records returns at least one sound record. What follows damage is asked for again.
+func (r *Reader) records(ctx context.Context, stores []model.NodeID, request ReadRequest) (sound []byte, err error) {
+	err = r.fetch(ctx, stores, request, rpc.Bulk, func(reply ReadReply) bool {
+		sound, _ = SoundPrefix(request.Extent, request.Offset, reply.Records)
+		return len(sound) > 0
+	})
+	return sound, err
+}
+
+// ReadPages returns a range of a file in pages, given a source of whole and sound records.
+func ReadPages(offset, length uint32, records func(offset, limit uint32) ([]byte, error)) ([]byte, error) {
+	skip := offset % model.PageSize
+	at, end := model.PagedLength(offset-skip), model.PagedLength((offset+length+model.PageSize-1)/model.PageSize*model.PageSize)
+	var data []byte
+	for uint32(len(data)) < skip+length {
+		rest, err := records(at, end-at)
+		if err != nil {
+			return nil, fmt.Errorf("at offset %d: %w", at, err)
+		}
+		at += uint32(len(rest))
+		if data == nil {
+			data = rest[:0] // the pages move up over their headers
+		}
+		for len(rest) > 0 {
+			next := HeaderSize + binary.LittleEndian.Uint32(rest)
+			data, rest = append(data, rest[HeaderSize:next]...), rest[next:]
+		}
+	}
+	return data[skip : skip+length], nil
+}

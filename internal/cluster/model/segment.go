@@ -1,0 +1,42 @@
+package model
+
+import "time"
+
+// Segment is the events above After, up to Last, rewritten into one immutable file.
+type Segment struct {
+	// ID names the extent that holds the file on the stores, and its object in the archive.
+	ID          ExtentID
+	After, Last Seq
+	// FirstTime and LastTime are log times.
+	FirstTime, LastTime time.Duration
+	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
+	Redactions uint64 `cbor:",omitempty"`
+	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
+	// Contents is zero until the file is written.
+	Contents
+}
+
+// Contents describes a segment's file.
+type Contents struct {
+	Size, IndexSize         uint32
+	Events                  uint32
+	FirstMicros, LastMicros int64
+}
+
+// Redaction replaces the events of some accounts, up to a seq, by notices of their takedown.
+type Redaction struct {
+	Number  uint64 // from 1
+	At      time.Time
+	Through Seq
+	Host    string `cbor:",omitempty"` // if the operator named a host, whose accounts these are
+	DIDs    []string
+}
+
+// Redactions counts the redactions.
+type Redactions struct {
+	Made uint64
+	// Erased is how many of them have left no byte in any store or in the archive.
+	Erased uint64
+	// Through is the last seq that any of them covers.
+	Through Seq
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/outside/bucket"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/store/rewrite"
+	"driftwood.example/driftwood/internal/system/memory"
+)
+
+// openArchive sends no request, since a bucket that is down must not keep a node from starting.
+func (n *Node) openArchive() error {
+	if n.ArchiveURL == "" {
+		return nil
+	}
+	b, err := bucket.Open(context.Background(), n.ArchiveURL)
+	if err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster.Load}
+	return nil
+}
+
+// rewriteLog does the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.
+func (n *Node) rewriteLog(ctx context.Context) error {
+	rewriter := rewrite.Rewriter{
+		Self: n.self.ID, Control: n.control, Keep: n.store.Keep, Archive: n.archive, Log: n.Log,
+		Source:     assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive),
+		FrameBytes: min(memory.Shares().Store*3/4, 128*memory.MiB),
+	}
+	return rewriter.Run(ctx)
+}

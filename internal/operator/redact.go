@@ -1,0 +1,109 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const redactionRisk = "Every event of the account that is still kept will replay as a notice of its takedown, and its bytes are erased. This cannot be undone."
+
+type redactFlags struct {
+	Yes    bool `env:"-" help:"Confirm that the events are to be erased for good."`
+	NoWait bool `env:"-" help:"Return once no replay shows the events, while their bytes are still being erased."`
+}
+
+type accountsRedact struct {
+	someAccounts
+	redactFlags
+}
+
+func (*accountsRedact) Help() string { return redactionRisk }
+
+func (c *accountsRedact) Run(ctx context.Context) error {
+	var requests []wire.Redact
+	for _, did := range c.DIDs {
+		requests = append(requests, wire.Redact{DID: did})
+	}
+	c.warnOfStrangers(ctx)
+	return c.redact(ctx, &c.connection, requests)
+}
+
+type hostsRedact struct {
+	connection
+	redactFlags
+	Host string `arg:"" help:"A host's name."`
+}
+
+func (*hostsRedact) Help() string {
+	return "For each account that is on the host now: " + redactionRisk
+}
+
+func (c *hostsRedact) Run(ctx context.Context) error {
+	return c.redact(ctx, &c.connection, []wire.Redact{{Host: c.Host}})
+}
+
+func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.Redact) error {
+	if !f.Yes {
+		return errors.New("add --yes to go ahead. " + redactionRisk)
+	}
+	var last uint64
+	for _, request := range requests {
+		subject, meter, accounts := cmp.Or(request.DID, request.Host), c.meter(), 0
+		for more := true; more; {
+			var answer wire.Redacted
+			if err := c.post(ctx, "/admin/redact", request, &answer); err != nil {
+				meter.clear()
+				return fmt.Errorf("%s is not wholly redacted, so run the command again: %w", subject, err)
+			}
+			last, accounts, request.Cursor, more = answer.Redaction, accounts+answer.Accounts, answer.Cursor, answer.Cursor != ""
+			meter.update("redacted %s accounts", count(accounts))
+		}
+		meter.clear()
+		if err := c.done("redacted", subject); err != nil {
+			return err
+		}
+	}
+	if f.NoWait {
+		return nil
+	}
+	return awaitErasure(ctx, c, last)
+}
+
+func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
+	meter := c.meter()
+	for {
+		var cluster wire.Cluster
+		err := c.get(ctx, "/admin/cluster", nil, &cluster)
+		if cluster.Window.Erased >= redaction && err == nil {
+			meter.clear()
+			return c.done("erased", "their bytes from every store and the archive")
+		}
+		meter.update("erasing: %s", strings.Join(append([]string{cmp.Or(cluster.Window.Erasing, "starting")}, cluster.Window.Problems...), "; "))
+		if (err != nil && !isNamed(err, wire.Unavailable)) || !wait.Sleep(ctx, pollEvery) {
+			meter.clear()
+			return errors.Join(err, errors.New("the erasure goes on without this command, and `driftwood cluster status` shows its progress"))
+		}
+	}
+}
+
+// windowSummary is the rows of `cluster status` that concern segments.
+func windowSummary(w wire.Window) [][]string {
+	segments := fmt.Sprintf("%s, with %s events in %s; the last %s are not rewritten yet", count(w.Segments), count(w.Events), size(w.Bytes), span(w.WaitingSeconds))
+	rows := [][]string{{"Segments", segments}}
+	if w.Archived > 0 {
+		rows = append(rows, row("Archive", fmt.Sprintf("%s in %s segments; %s more wait on the stores", size(w.ArchivedBytes), count(w.Archived), count(w.Segments-w.Archived))))
+	}
+	if w.Erased < w.Redactions {
+		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
+	}
+	for _, problem := range w.Problems {
+		rows = append(rows, row("Problem", problem))
+	}
+	return rows
+}

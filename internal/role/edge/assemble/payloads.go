@@ -1,0 +1,83 @@
+package assemble
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+// parallelExtents bounds the reads of one plan that are under way at once.
+const parallelExtents = 64
+
+// readPayloads reads a plan's payloads, from all their extents at once.
+func (a *Assembler) readPayloads(ctx context.Context, plan Plan, cover model.Cover, lane rpc.Lane) (map[model.Location]model.Payload, error) {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelExtents)
+	var mu sync.Mutex
+	payloads := make(map[model.Location]model.Payload, len(plan.Records))
+	for extent, locations := range byExtent(plan) {
+		reads.Go(func() error {
+			read, err := a.stores.ReadShards(ctx, plan.Stores[extent], locations, cover, lane)
+			if err != nil {
+				return fmt.Errorf("reading extent %d: %w", extent, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for i, payload := range read {
+				payloads[locations[i]] = payload
+			}
+			return nil
+		})
+	}
+	return payloads, reads.Wait()
+}
+
+// byExtent lists each location that a plan needs once, in rising order.
+func byExtent(plan Plan) map[model.ExtentID][]model.Location {
+	extents := map[model.ExtentID][]model.Location{}
+	for _, record := range plan.Records {
+		if len(record.Inline) == 0 {
+			extents[record.Location.Extent] = append(extents[record.Location.Extent], record.Location)
+		}
+	}
+	for extent, locations := range extents {
+		slices.SortFunc(locations, func(a, b model.Location) int { return cmp.Compare(a.Offset, b.Offset) })
+		extents[extent] = slices.Compact(locations)
+	}
+	return extents
+}
+
+func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(segment.Event) error) error {
+	for _, record := range plan.Records {
+		rest := record.Inline
+		if len(rest) == 0 {
+			rest = payloads[record.Location]
+		}
+		var stored model.StoredEvent
+		var err error
+		for i := uint32(0); i < record.Skip && err == nil; i++ {
+			_, rest, err = rest.Next()
+		}
+		for seq, micros := range record.Times(plan.Bounds.Untimed) {
+			if err != nil || seq > plan.Last {
+				break
+			}
+			stored, rest, err = rest.Next()
+			if err == nil && seq > plan.After && cover.Has(stored.ShardKey) {
+				err = visit(segment.Event{Seq: seq, Time: record.Time, Wall: micros, StoredEvent: stored.WithSince(record.Since)})
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("the record at seq %d, in extent %d: %w", record.First, record.Location.Extent, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package assemble
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+// redactedSet holds the accounts of the redactions above one number, up to another. It only grows.
+type redactedSet struct {
+	above, upTo uint64 // guarded by redactions.loading
+
+	mu      sync.RWMutex
+	keys    map[uint32]bool
+	through map[string]model.Seq // by DID
+}
+
+// redactions keeps those that are not yet erased. The others have left nothing to replace.
+type redactions struct {
+	loading *semaphore.Weighted
+	set     *redactedSet
+}
+
+// load returns a set with at least the redactions that are not erased, or nil if all are.
+func (r *redactions) load(ctx context.Context, leader *control.Client, count model.Redactions) (*redactedSet, error) {
+	if count.Erased == count.Made {
+		r.forget(count.Erased)
+		return nil, nil
+	}
+	if err := r.loading.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.loading.Release(1)
+	if r.set == nil || r.set.above > count.Erased || r.set.upTo < count.Erased {
+		r.set = &redactedSet{above: count.Erased, upTo: count.Erased, keys: map[uint32]bool{}, through: map[string]model.Seq{}}
+	}
+	for r.set.upTo < count.Made {
+		page, err := control.Call(ctx, leader, control.ListRedactions, new(r.set.upTo))
+		if err == nil && len(*page) == 0 {
+			err = errors.New("the leader does not know them yet")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("reading the redactions: %w", err)
+		}
+		r.set.add(*page)
+	}
+	return r.set, nil
+}
+
+func (r *redactions) forget(erased uint64) {
+	if !r.loading.TryAcquire(1) {
+		return
+	}
+	defer r.loading.Release(1)
+	if r.set != nil && r.set.upTo <= erased {
+		r.set = nil
+	}
+}
+
+func (s *redactedSet) add(page []model.Redaction) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range page {
+		for _, did := range r.DIDs {
+			s.keys[model.ShardKey(did)], s.through[did] = true, r.Through
+		}
+		s.upTo = r.Number
+	}
+}
+
+func (s *redactedSet) hasKey(key uint32) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.keys[key]
+}
+
+// apply replaces a redacted event by a notice of the takedown. The notice depends
+// only on the event's account and time, so that it is the same wherever it is made.
+func (s *redactedSet) apply(ev *segment.Event) error {
+	if s == nil || !s.hasKey(ev.ShardKey) {
+		return nil
+	}
+	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), ev.After))
+	if err != nil {
+		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
+	}
+	s.mu.RLock()
+	through := s.through[parsed.DID]
+	s.mu.RUnlock()
+	if ev.Seq <= through {
+		ev.StoredEvent, _, err = model.Payload(nil).Append(event.NewAccount(parsed.DID, false, "takendown"), time.UnixMicro(ev.Wall)).Next()
+	}
+	return err
+}

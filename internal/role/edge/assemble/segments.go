@@ -1,0 +1,104 @@
+package assemble
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+// cachedIndexes take about 4 KB each.
+const cachedIndexes = 512
+
+var errNoArchive = errors.New("it is in the archive, and this node was started without --archive")
+
+// ReadSegment returns a range of a segment's file, from wherever that is.
+func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) (data []byte, err error) {
+	switch {
+	case !s.Archived:
+		data, err = a.stores.ReadPaged(ctx, stores, s.ID, offset, length)
+	case a.archive != nil:
+		data, err = a.archive.Read(ctx, s, offset, length)
+	default:
+		err = errNoArchive
+	}
+	return data, inSegment(s, err)
+}
+
+func inSegment(s *model.Segment, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("segment %d, of seqs %d to %d: %w", s.ID, s.After+1, s.Last, err)
+}
+
+func (a *Assembler) index(ctx context.Context, s *model.Segment, stores []model.NodeID) (*segment.Index, error) {
+	if index, cached := a.indexes.Get(s.ID); cached {
+		return index, nil
+	}
+	index, _, err := a.readIndex(ctx, s, stores, s.IndexSize)
+	if err == nil {
+		a.indexes.Add(s.ID, index)
+	}
+	return index, err
+}
+
+// readIndex also returns the first length bytes of the file.
+func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []model.NodeID, length uint32) (*segment.Index, []byte, error) {
+	start, err := a.ReadSegment(ctx, s, stores, 0, length)
+	if err != nil {
+		return nil, nil, err
+	}
+	index, err := segment.ParseIndex(start)
+	if err == nil && (index.Size != s.Size || len(index.Blocks) == 0 || index.Blocks[len(index.Blocks)-1].Last != s.Last) {
+		err = errors.New("another segment is in its place")
+	}
+	return index, start, inSegment(s, err)
+}
+
+// eachInSegment reads the proofs only if they are wanted.
+func (a *Assembler) eachInSegment(ctx context.Context, plan Plan, selection model.Selection, visit func(segment.Event) error) error {
+	var records, proofs []byte
+	reads, reading := errgroup.WithContext(ctx)
+	read := func(into *[]byte, span segment.Span) {
+		reads.Go(func() (err error) {
+			*into, err = a.ReadSegment(reading, plan.Segment, plan.Stores[plan.Segment.ID], span.Offset, span.Length)
+			return err
+		})
+	}
+	read(&records, plan.Block.Records)
+	if selection.Detail == model.WithProofs {
+		read(&proofs, plan.Block.Proofs)
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	return inSegment(plan.Segment, segment.Decode(records, proofs, selection.Cover, func(ev segment.Event) error {
+		switch {
+		case ev.Seq < plan.Block.First || ev.Seq > plan.Block.Last:
+			return segment.ErrCorrupt
+		case ev.Seq <= plan.After || ev.Seq > plan.Last:
+			return nil
+		}
+		return visit(ev)
+	}))
+}
+
+// Mentions reports whether a segment may hold events that are redacted and not yet erased. It reads only the shard keys.
+func (a *Assembler) Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error) {
+	redacted, err := a.redactions.load(ctx, a.Control, redactions)
+	if err != nil || redacted == nil {
+		return false, err
+	}
+	const keySize = 4 // as is the checksum that follows them
+	index, start, err := a.readIndex(ctx, s, stores, s.IndexSize+keySize*(s.Events+1))
+	if err != nil {
+		return false, err
+	}
+	blocks, err := index.Matching(start[index.Keys.Offset:], redacted.hasKey)
+	return len(blocks) > 0, inSegment(s, err)
+}

@@ -1,0 +1,277 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
+)
+
+const (
+	defaultRewriteAfter = 30 * time.Second
+	// maxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
+	maxDrafts = 128
+)
+
+// tasks hands the upkeep of the window to the stores. The drafts are in the state, and the rest is found again by each leader.
+type tasks struct {
+	drafting sync.Mutex // held from the choice of a draft to its commit
+
+	mu        sync.Mutex
+	erasure   upkeep.Erasure
+	archiving upkeep.Archiving
+	problems  map[problemKey]string
+}
+
+type problemKey struct {
+	node model.NodeID
+	work string
+}
+
+func (s *Service) handleTaskCalls() {
+	serve(s, control.NextRewrite, whenUpgraded("rewrite", (*office).nextRewrite))
+	serve(s, control.NextErasure, whenUpgraded("erase", (*office).nextErasure))
+	serve(s, control.NextArchiving, whenUpgraded("archive", (*office).nextArchiving))
+	serve(s, control.FinishTask, (*office).finishTask)
+	serve(s, control.Garbage, current(func(o *office, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
+		return new(o.state.Garbage(*objects)), nil
+	}))
+	serve(s, control.Redact, (*office).redact)
+	serve(s, control.ListRedactions, func(o *office, _ context.Context, after *uint64) (*[]model.Redaction, error) {
+		page, err := o.state.Redactions(*after)
+		return &page, err
+	})
+}
+
+// whenUpgraded notes the store's problem, and says where the segments of its next task are.
+func whenUpgraded(work string, next func(*office, context.Context, *control.TaskRequest) (control.Task, error)) func(*office, context.Context, *control.TaskRequest) (*control.Task, error) {
+	return func(o *office, ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
+		view := o.state.Summary().View
+		if n, _ := view.Node(r.Node); !view.Upgraded() || !n.Takes(model.Store) {
+			return &control.Task{}, nil
+		}
+		o.tasks.noteProblem(problemKey{r.Node, work}, r.Problem)
+		task, err := next(o, ctx, r)
+		if task.Stores = o.storesOf(task.Search); task.Upload != nil {
+			task.Stores[task.Upload.ID] = o.state.StoresOf(task.Upload.ID)
+		}
+		return &task, err
+	}
+}
+
+func (t *tasks) noteProblem(key problemKey, problem string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.problems == nil {
+		t.problems = map[problemKey]string{}
+	}
+	t.problems[key] = problem
+}
+
+func (o *office) storesOf(segments []model.Segment) map[model.ExtentID][]model.NodeID {
+	stores := map[model.ExtentID][]model.NodeID{}
+	for _, s := range segments {
+		if !s.Archived {
+			stores[s.ID] = o.state.StoresOf(s.ID)
+		}
+	}
+	return stores
+}
+
+// rewriteAfter is also the most log time that a segment spans, by which its events outlive the retention.
+func (o *office) rewriteAfter() time.Duration {
+	return min(cmp.Or(o.RewriteAfter, defaultRewriteAfter), max(o.retention()/10, time.Second))
+}
+
+func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
+	o.tasks.drafting.Lock()
+	defer o.tasks.drafting.Unlock()
+	if err := o.abandonDrafts(ctx, r.Node, false); err != nil {
+		return control.Task{}, err
+	}
+	summary := o.state.Summary()
+	after, until := upkeep.FirstGap(max(summary.Bounds.Rewritten, summary.Bounds.Trimmed), summary.Drafts)
+	if len(summary.Drafts) >= maxDrafts && until == upkeep.NoEnd {
+		return control.Task{}, nil
+	}
+	cut := upkeep.Cut{Segment: model.Segment{After: after, Last: after}, Until: until, Now: summary.Now, Span: o.rewriteAfter(), Room: r.FrameBytes}
+	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
+		_, records, err := o.order.read(ctx, cut.Segment.Last, limit)
+		if err != nil {
+			return control.Task{}, err
+		}
+		more = cut.Add(records)
+	}
+	if cut.Segment.Last == after {
+		return control.Task{}, nil
+	}
+	return o.beginDraft(ctx, state.Draft{Segment: cut.Segment, Writer: r.Node})
+}
+
+// abandonDrafts gives up what a store has left unwritten.
+func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replacing bool) error {
+	for _, d := range o.state.Summary().Drafts {
+		if d.Writer != writer || d.Size > 0 || (d.Replaces != 0) != replacing {
+			continue
+		}
+		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: d.ID}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
+	d.Stores = o.stores().NewExtent(d.Writer, nil, collect(o.state.Catalog().Open()))
+	if !slices.Contains(d.Stores, d.Writer) {
+		return control.Task{}, nil
+	}
+	// The store may hang up meanwhile, and the next draft must still be chosen with this one in view.
+	result, err := o.commit(o.ctx, &state.Command{Segment: &state.SegmentChange{Begin: &d}})
+	if err != nil {
+		return control.Task{}, err
+	}
+	return control.Task{Write: &result.Segment}, ctx.Err()
+}
+
+func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
+	o.tasks.drafting.Lock()
+	defer o.tasks.drafting.Unlock()
+	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
+		return control.Task{}, err
+	}
+	o.tasks.mu.Lock()
+	replace, search := o.tasks.erasure.Next(o.state, r.Node, time.Now())
+	target := o.tasks.erasure.Target()
+	o.tasks.mu.Unlock()
+	if replace == nil {
+		return control.Task{Search: search, Redactions: target}, nil
+	}
+	if len(o.state.Summary().Drafts) >= maxDrafts+maxDrafts/4 {
+		return control.Task{}, nil
+	}
+	fresh := model.Segment{After: replace.After, Last: replace.Last, FirstTime: replace.FirstTime, LastTime: replace.LastTime}
+	return o.beginDraft(ctx, state.Draft{Segment: fresh, Writer: r.Node, Replaces: replace.ID})
+}
+
+func (o *office) nextArchiving(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
+	if r.Archive != 0 && r.Archive != o.state.Summary().Archive {
+		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}); err != nil {
+			return control.Task{}, err
+		}
+	}
+	o.tasks.mu.Lock()
+	defer o.tasks.mu.Unlock()
+	return o.tasks.archiving.Next(o.state, r, o.rewriteAfter(), time.Now()), nil
+}
+
+func (o *office) finishTask(ctx context.Context, outcome *control.Outcome) (*control.None, error) {
+	if outcome.Written != nil || outcome.Uploaded != nil {
+		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive}
+		_, err := o.commit(ctx, &state.Command{Segment: change})
+		return &control.None{}, err
+	}
+	o.tasks.mu.Lock()
+	defer o.tasks.mu.Unlock()
+	o.tasks.erasure.Searched(outcome.Redactions, outcome.Searched)
+	o.tasks.archiving.Swept(outcome.Swept)
+	return &control.None{}, nil
+}
+
+// watchErasure records when the bytes of redacted events have left every disk.
+func (o *office) watchErasure() error {
+	o.tasks.mu.Lock()
+	erased := o.tasks.erasure.Step(o.state, &o.tasks.archiving, o.storePlans.sent.Load())
+	o.tasks.mu.Unlock()
+	if erased == 0 {
+		return nil
+	}
+	_, err := o.commit(o.ctx, &state.Command{Erased: erased})
+	if err == nil {
+		o.Log.Info("redacted events have left every store and the archive", "redactions", erased)
+	}
+	return err
+}
+
+// noteDropped tells the erasure which dropped extents a store still has.
+func (o *office) noteDropped(r *control.StoreReport) {
+	dropped := slices.DeleteFunc(slices.Clone(r.Strays), func(id model.ExtentID) bool {
+		_, live := o.state.Extent(id)
+		return live
+	})
+	o.tasks.mu.Lock()
+	defer o.tasks.mu.Unlock()
+	o.tasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
+}
+
+func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
+	if !o.state.Summary().View.Upgraded() {
+		return nil, control.ErrNotUpgraded
+	}
+	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
+	if r.Host != "" {
+		var err error
+		if redaction.DIDs, err = o.banAndList(ctx, r.Host, r.After); err != nil {
+			return nil, err
+		}
+	}
+	if len(redaction.DIDs) == control.MaxPage {
+		reply.Next = redaction.DIDs[control.MaxPage-1]
+	}
+	if reply.Accounts = len(redaction.DIDs); reply.Accounts > 0 {
+		if _, err := o.commit(ctx, &state.Command{Redact: redaction}); err != nil {
+			return nil, err
+		}
+	}
+	reply.Number = o.state.Summary().Bounds.Redactions.Made
+	return reply, nil
+}
+
+// banAndList returns a page of a host's accounts. The ban keeps it from adding events or accounts behind the page.
+func (o *office) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
+	host, known := o.state.Host(name)
+	if !known {
+		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
+	}
+	if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
+		return nil, err
+	}
+	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
+	for i := range accounts {
+		dids = append(dids, accounts[i].DID)
+	}
+	return dids, err
+}
+
+func (o *office) windowStatus(summary *state.Summary) (status control.WindowStatus) {
+	o.state.EachSegment(0, func(s *model.Segment) bool {
+		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
+		if s.Archived {
+			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
+		}
+		return true
+	})
+	switch _, records, chunk, _ := o.state.Order(max(summary.Bounds.Rewritten, summary.Bounds.Trimmed), 1); {
+	case chunk != nil:
+		status.Waiting = summary.Now - chunk.Time
+	case len(records) > 0:
+		status.Waiting = max(summary.Now-records[0].Time, 0)
+	}
+	o.tasks.mu.Lock()
+	defer o.tasks.mu.Unlock()
+	for key, problem := range o.tasks.problems {
+		if n, member := summary.View.Node(key.node); member && !n.Down && problem != "" {
+			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
+		}
+	}
+	slices.Sort(status.Problems)
+	status.Erasing = o.tasks.erasure.Waiting()
+	return status
+}

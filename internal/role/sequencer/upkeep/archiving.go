@@ -1,0 +1,88 @@
+package upkeep
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// fullSweepInterval bounds the life of an object that was uploaded just as its segment was replaced.
+	fullSweepInterval = time.Hour
+	// sweeping is the lease on the sweep. No segment has this id.
+	sweeping model.ExtentID = 0
+)
+
+// Archiving chooses uploads and sweeps. The zero value is a new leader's.
+type Archiving struct {
+	leases leases
+	inUse  bool // some store has an archive
+
+	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
+	fullAfter        uint64 // a full sweep with a higher number is wanted
+	sweptThrough     model.Seq
+	sweptAt, fullAt  time.Time
+	uploadNext       bool
+}
+
+// Next returns a store's task, which may be empty. Expired objects are swept once in a period.
+func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, now time.Time) (task control.Task) {
+	summary := s.Summary()
+	a.inUse = true
+	a.leases.release(r.Node, summary.View, now)
+	if r.Archive == 0 {
+		return task
+	}
+	// They take turns, so that a bucket which refuses the one still gets the other.
+	if !a.uploadNext {
+		task.Sweep = a.nextSweep(summary.Bounds.Trimmed, r.Node, period, now)
+	}
+	a.uploadNext = task.Sweep != nil
+	if task.Sweep != nil {
+		return task
+	}
+	s.EachSegment(0, func(segment *model.Segment) bool {
+		if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
+			task.Upload = new(*segment)
+		}
+		return task.Upload == nil
+	})
+	return task
+}
+
+func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.Duration, now time.Time) *control.Sweep {
+	if now.Sub(a.fullAt) > fullSweepInterval {
+		a.fullAt, a.fullAfter = now, a.sweeps
+	}
+	through := trimmed
+	switch {
+	case a.lastFull <= a.fullAfter:
+		through = NoEnd
+	case trimmed <= a.sweptThrough || now.Sub(a.sweptAt) < period:
+		return nil
+	}
+	if !a.leases.take(sweeping, node, now) {
+		return nil
+	}
+	a.sweeps, a.sweptAt = a.sweeps+1, now
+	return &control.Sweep{Number: a.sweeps, Through: through}
+}
+
+// Swept takes a sweep that has ended, or nil.
+func (a *Archiving) Swept(sweep *control.Sweep) {
+	switch {
+	case sweep == nil || sweep.Number > a.sweeps: // another leader began it
+	case sweep.Through == NoEnd:
+		a.lastFull = max(a.lastFull, sweep.Number)
+	default:
+		a.sweptThrough = max(a.sweptThrough, sweep.Through)
+	}
+}
+
+// wantFullSweep asks for a sweep that begins after this call, and returns the test of whether one has ended.
+func (a *Archiving) wantFullSweep() (done func() bool) {
+	after := a.sweeps
+	a.fullAfter = after
+	return func() bool { return a.lastFull > after }
+}

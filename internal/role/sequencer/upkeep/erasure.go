@@ -1,0 +1,159 @@
+package upkeep
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// searchSegments is how many segments one task searches.
+const searchSegments = 64
+
+// Erasure takes the bytes of redacted events off the disks. A pass deals with the
+// redactions made before it began. It waits for their events to be rewritten, has every
+// older segment searched and those that match written again, and then waits for the
+// stores and the archive to delete what was dropped. The zero value is a new leader's.
+type Erasure struct {
+	target  model.Redactions // zero between passes
+	extents model.ExtentID   // the last that may hold their events as ingest wrote them
+	waiting string
+
+	cleanThrough model.Seq
+	matches      map[model.ExtentID]bool // of the segments that were searched
+	leases       leases
+
+	// These are set once the state refers to none of the bytes.
+	swept     func() bool
+	afterPlan uint64
+	undeleted map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
+}
+
+// Target is what the pass under way erases.
+func (e *Erasure) Target() model.Redactions { return e.target }
+
+// Waiting says what that pass waits for, or "".
+func (e *Erasure) Waiting() string { return e.waiting }
+
+// eachSuspect visits the segments that may hold redacted events.
+func (e *Erasure) eachSuspect(s State, visit func(segment *model.Segment, searched bool) bool) {
+	clean := true
+	s.EachSegment(e.cleanThrough, func(segment *model.Segment) bool {
+		matches, searched := e.matches[segment.ID]
+		switch {
+		case segment.After >= e.target.Through:
+			return false
+		case segment.Redactions < e.target.Made && (matches || !searched):
+			clean = false
+			return visit(segment, searched)
+		case clean:
+			e.cleanThrough = segment.Last
+			delete(e.matches, segment.ID)
+		}
+		return true
+	})
+}
+
+// Next returns a segment for a store to write again, or else some to search.
+func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *model.Segment, search []model.Segment) {
+	summary := s.Summary()
+	e.leases.release(node, summary.View, now)
+	e.eachSuspect(s, func(segment *model.Segment, searched bool) bool {
+		switch {
+		case !searched && e.leases.take(segment.ID, node, now):
+			search = append(search, *segment)
+		case searched && len(search) == 0 && !slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
+			replace = new(*segment)
+		}
+		return replace == nil && len(search) < searchSegments
+	})
+	return replace, search
+}
+
+// Searched takes what a search for the first so many redactions found.
+func (e *Erasure) Searched(redactions uint64, matches map[model.ExtentID]bool) {
+	if redactions == 0 || redactions != e.target.Made {
+		return
+	}
+	for id, match := range matches {
+		e.matches[id] = match
+	}
+}
+
+// Reported takes the dropped extents that a store still had when it compared its disk with a plan.
+func (e *Erasure) Reported(node model.NodeID, plan uint64, dropped []model.ExtentID) {
+	if e.undeleted == nil || plan <= e.afterPlan {
+		return
+	}
+	if before, answered := e.undeleted[node]; answered { // those dropped since then are no concern
+		dropped = slices.DeleteFunc(before, func(id model.ExtentID) bool {
+			_, left := slices.BinarySearch(dropped, id)
+			return !left
+		})
+	}
+	e.undeleted[node] = dropped
+}
+
+// Step moves a pass on, given the number of the last plan that was sent to
+// any store. It returns how many redactions are erased, or 0 if that is no news.
+func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased uint64) {
+	summary := s.Summary()
+	if redactions := summary.Bounds.Redactions; redactions.Erased >= e.target.Made {
+		*e = Erasure{}
+		if redactions.Erased == redactions.Made {
+			return 0
+		}
+		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
+	}
+	if e.undeleted == nil {
+		e.waiting = e.stillInUse(s, summary)
+		if e.waiting != "" {
+			return 0
+		}
+		e.undeleted, e.afterPlan, e.swept = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.wantFullSweep()
+	}
+	e.waiting = e.stillOnDisk(s, summary, archiving.inUse)
+	if e.waiting != "" {
+		return 0
+	}
+	return e.target.Made
+}
+
+func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
+	unsearched, matching := 0, 0
+	e.eachSuspect(s, func(_ *model.Segment, searched bool) bool {
+		if searched {
+			matching++
+		} else {
+			unsearched++
+		}
+		return true
+	})
+	older := func(d state.Draft) bool { return d.Redactions < e.target.Made && d.After < e.target.Through }
+	extents := s.Catalog().Unrewritten(e.extents)
+	switch {
+	case unsearched+matching > 0:
+		return fmt.Sprintf("%d segments to search, %d to write again", unsearched, matching)
+	case extents > 0 || max(summary.Bounds.Rewritten, summary.Bounds.Trimmed) < e.target.Through || slices.ContainsFunc(summary.Drafts, older):
+		return fmt.Sprintf("waiting for the newest events to be rewritten, and %d extents to be released", extents)
+	}
+	return ""
+}
+
+func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving bool) string {
+	for _, n := range summary.View.Nodes {
+		if left, answered := e.undeleted[n.ID]; n.Roles.Has(model.Store) && (!answered || len(left) > 0) {
+			return "waiting for the store " + n.Addr + " to delete its old copies"
+		}
+	}
+	s.EachSegment(0, func(segment *model.Segment) bool {
+		archiving = archiving || segment.Archived
+		return !archiving
+	})
+	if archiving && !e.swept() {
+		return "waiting for old objects to be deleted from the archive"
+	}
+	return ""
+}

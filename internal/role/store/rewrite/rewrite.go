@@ -1,0 +1,123 @@
+// Package rewrite is a store's share of the upkeep of the retention window. As the
+// leader tells it, it rewrites the sequenced log into segments, moves them to the
+// archive, and writes again those that hold redacted events.
+//
+// It keeps nothing: a task that is cut short is begun again, and the store deletes what it left.
+package rewrite
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	idlePause   = 500 * time.Millisecond
+	maxPause    = 8 * time.Second
+	callTimeout = 30 * time.Second
+)
+
+// Source reads the sequenced log as a replay does.
+type Source interface {
+	// Walk visits those events of a draft that have not expired, with at least its redactions made.
+	Walk(ctx context.Context, draft *model.Segment, visit func(segment.Event) error) error
+	// ReadSegment returns a range of a segment's file.
+	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
+	// Mentions reports whether a segment may hold events that are redacted and not yet erased.
+	Mentions(ctx context.Context, s *model.Segment, stores []model.NodeID, redactions model.Redactions) (bool, error)
+}
+
+// Rewriter does one store's tasks.
+type Rewriter struct {
+	Self    model.NodeID
+	Control *control.Client
+	Source  Source
+	// Keep makes a file durable in a new extent on this store.
+	Keep    func(ctx context.Context, id model.ExtentID, file []byte) error
+	Archive *archive.Archive // nil if segments stay on the stores
+	// FrameBytes is the most that the frames of a new segment should take.
+	FrameBytes int64
+	Log        *slog.Logger
+}
+
+// Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
+func (r *Rewriter) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	workers.Go(func() { r.work(ctx, "rewriting", r.step(control.NextRewrite)) })
+	workers.Go(func() { r.work(ctx, "erasing", r.step(control.NextErasure)) })
+	if r.Archive != nil {
+		workers.Go(func() { r.work(ctx, "archiving", r.archivingStep()) })
+	}
+	workers.Wait()
+	return nil
+}
+
+// step asks for a task and does it. It reports whether there was one.
+type step func(context.Context, *control.TaskRequest) (busy bool, err error)
+
+func (r *Rewriter) work(ctx context.Context, name string, next step) {
+	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes}
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for pause := idlePause; wait.Sleep(ctx, pause); {
+		if !r.Control.View().Upgraded() {
+			continue
+		}
+		busy, err := next(ctx, new(request))
+		request.Problem = ""
+		switch {
+		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
+			request.Problem, pause = err.Error(), min(max(2*pause, idlePause), maxPause)
+			complaints.Do(func() { r.Log.Warn(name+" failed, and will be tried again", "problem", err) })
+		case busy:
+			pause = 0
+		default:
+			pause = idlePause
+		}
+	}
+}
+
+func (r *Rewriter) step(next rpc.Method[control.TaskRequest, control.Task]) step {
+	return func(ctx context.Context, request *control.TaskRequest) (bool, error) {
+		task, err := call(ctx, r, next, request)
+		outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
+		switch {
+		case err != nil:
+			return false, err
+		case task.Write != nil:
+			outcome.Written, err = r.write(ctx, *task.Write)
+		case len(task.Search) > 0:
+			outcome.Redactions = task.Redactions.Made
+			outcome.Searched, err = r.search(ctx, task)
+		case task.Upload != nil:
+			outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
+		case task.Sweep != nil:
+			outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep.Through)
+		default:
+			return false, nil
+		}
+		if err == nil {
+			_, err = call(ctx, r, control.FinishTask, outcome)
+		}
+		if task.Upload != nil && errors.Is(err, control.ErrTaskOver) { // the sweep for it may have gone by
+			err = r.Archive.Delete(ctx, task.Upload)
+		}
+		return true, err
+	}
+}
+
+func call[Q, A any](ctx context.Context, r *Rewriter, method rpc.Method[Q, A], request *Q) (*A, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return control.Call(ctx, r.Control, method, request)
+}

@@ -1,0 +1,92 @@
+package rewrite
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+// parallelSearches hides the round trips to a bucket.
+const parallelSearches = 16
+
+// write makes a draft durable on this store, once its file has decoded to the very events that were read.
+func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segment, error) {
+	var writer segment.Writer
+	var read, decoded digest
+	decoded.SetSeed(read.Seed())
+	var pace pace
+	err := r.Source.Walk(ctx, &draft, func(ev segment.Event) error {
+		if draft.Events == 0 {
+			draft.FirstMicros = ev.Wall
+		}
+		draft.Events, draft.LastMicros = draft.Events+1, ev.Wall
+		writer.Add(ev)
+		read.add(ev)
+		return pace.yield(ctx, ev)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("seqs %d to %d: %w", draft.After+1, draft.Last, err)
+	}
+	if draft.Events == 0 {
+		return nil, control.ErrTaskOver
+	}
+	file := writer.Finish()
+	err = segment.Walk(file, func(ev segment.Event) error {
+		decoded.add(ev)
+		return pace.yield(ctx, ev)
+	})
+	if err == nil && decoded.Sum64() != read.Sum64() {
+		err = errors.New("they decode to other events")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the segment of seqs %d to %d: %w", draft.After+1, draft.Last, err)
+	}
+	indexSize, _ := segment.IndexSize(file) // Walk has read it
+	draft.Size, draft.IndexSize = uint32(len(file)), uint32(indexSize)
+	return &draft, r.Keep(ctx, draft.ID, file)
+}
+
+// digest sums all that a replay shows of a run of events.
+type digest struct{ maphash.Hash }
+
+func (d *digest) add(ev segment.Event) {
+	var header [6 * 8]byte
+	for i, n := range [...]int64{ev.Seq, int64(ev.Time), ev.Wall, int64(ev.ShardKey), int64(len(ev.Before)), int64(len(ev.After))} {
+		binary.LittleEndian.PutUint64(header[8*i:], uint64(n))
+	}
+	for _, part := range [...][]byte{header[:], ev.Before, ev.After} {
+		_, _ = d.Write(part) // it never fails
+	}
+}
+
+func (r *Rewriter) search(ctx context.Context, task *control.Task) (map[model.ExtentID]bool, error) {
+	var mu sync.Mutex
+	matches := map[model.ExtentID]bool{}
+	var searches errgroup.Group
+	searches.SetLimit(parallelSearches)
+	for _, s := range task.Search {
+		searches.Go(func() error {
+			match, err := r.Source.Mentions(ctx, &s, task.Stores[s.ID], task.Redactions)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				matches[s.ID] = match
+			}
+			return err
+		})
+	}
+	// A segment that cannot be read is handed out again, and must not keep the others from being erased.
+	if err := searches.Wait(); len(matches) == 0 {
+		return nil, err
+	}
+	return matches, nil
+}

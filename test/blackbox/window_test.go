@@ -1,0 +1,200 @@
+package blackbox
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+const quickRewrite = "DRIFTWOOD_REWRITE_AFTER=1s"
+
+// startRelayWith is startRelay with variables, which unlike flags outlast a restart.
+func (w *world) startRelayWith(nodeCount int, env ...string) []*harness.Node {
+	nodes := make([]*harness.Node, nodeCount)
+	for i := range nodes {
+		nodes[i] = harness.NewNode(w.t, w.directory.URL)
+		nodes[i].Env = append(nodes[i].Env, env...)
+	}
+	if nodeCount > 1 {
+		harness.Link(nodes...)
+	}
+	for _, n := range nodes {
+		n.Start(w.t)
+	}
+	if nodeCount > 1 {
+		nodes[0].Do(w.t, "cluster", "init")
+	}
+	harness.AwaitHealth(w.t, nodes...)
+	w.announce(nodes[0])
+	return nodes
+}
+
+func archiveEnv(endpoint string) []string {
+	return append(fakebucket.Env(endpoint), quickRewrite, "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay")
+}
+
+func awaitWindow(t *testing.T, n *harness.Node, met func(wire.Cluster) bool) (status wire.Cluster) {
+	t.Helper()
+	harness.Await(t, func() error {
+		output, err := n.Try(t, "cluster", "status", "--json")
+		if err != nil {
+			return err
+		}
+		status = wire.Cluster{}
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		if !met(status) {
+			return fmt.Errorf("the window is not as awaited: %s", output)
+		}
+		return nil
+	})
+	return status
+}
+
+func allRewritten(c wire.Cluster) bool { return c.Window.Rewritten == c.Head }
+
+func allArchived(c wire.Cluster) bool {
+	return allRewritten(c) && c.Window.Archived == c.Window.Segments
+}
+
+func hasProblem(text string) func(wire.Cluster) bool {
+	return func(c wire.Cluster) bool { return strings.Contains(strings.Join(c.Window.Problems, "\n"), text) }
+}
+
+// storesHold reports whether any file of the nodes' stores has some bytes.
+func storesHold(t *testing.T, nodes []*harness.Node, wanted []byte) bool {
+	for _, n := range nodes {
+		files, err := filepath.Glob(filepath.Join(n.Data, "extents", "*.v*"))
+		require.NoError(t, err)
+		for _, file := range files {
+			data, err := os.ReadFile(file)
+			require.True(t, err == nil || errors.Is(err, fs.ErrNotExist), err)
+			if bytes.Contains(data, wanted) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func bucketHolds(t *testing.T, server *fakebucket.Server, wanted []byte) bool {
+	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+	require.NoError(t, err)
+	return slices.ContainsFunc(list.Contents, func(entry *gofakes3.Content) bool {
+		object, err := server.Backend.GetObject(fakebucket.Name, entry.Key, nil)
+		require.NoError(t, err)
+		data, err := io.ReadAll(object.Contents)
+		require.NoError(t, err)
+		return bytes.Contains(data, wanted)
+	})
+}
+
+func awaitNotHeld(t *testing.T, nodes []*harness.Node, wanted []byte) {
+	t.Helper()
+	harness.Await(t, func() error {
+		if storesHold(t, nodes, wanted) {
+			return fmt.Errorf("a store still has %q", wanted)
+		}
+		return nil
+	})
+}
+
+// link posts a record that links to a hash, and returns the hash. No compressor can hide it.
+func (a *author) link(t *testing.T) []byte {
+	hash := cid.Sum([]byte(a.DID))
+	writes := a.NewPosts(1)
+	writes[0].Record = slices.Concat([]byte("\xa1\x61x\xd8\x2a\x58\x25\x00"), []byte(cid.Prefix), hash[:])
+	a.host.Send(t, a.Commit(writes...).Frame(a.host.Sent().Last().Seq+1), a.Export(0))
+	return hash[:]
+}
+
+func TestSegmentsReplayTheSameAndRedactionErases(t *testing.T) {
+	t.Parallel()
+	harness.OnBothShapes(t, func(t *testing.T, nodeCount int) {
+		w := newWorld(t)
+		nodes := w.startRelayWith(nodeCount, quickRewrite)
+		culprit := w.authors[0]
+		secret, innocent := culprit.link(t), w.authors[1].link(t)
+		early := w.flow(nodes...)
+		awaitWindow(t, nodes[0], allRewritten)
+		awaitNotHeld(t, nodes, early.Last().Frame[len(early.Last().Frame)-100:]) // the extents are released
+		require.True(t, storesHold(t, nodes, secret))
+		restart(t, nodes...)
+		harness.RequireReplay(t, early, nodes...)
+
+		// The newest events are in extents and in the edges' rings, and the others in segments and their caches.
+		before := w.flow(nodes...)
+		_, err := nodes[0].Try(t, "accounts", "redact", culprit.DID)
+		require.ErrorContains(t, err, "--yes")
+		nodes[0].Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
+		after := requireRedacted(t, nodes[nodeCount-1], before, culprit.DID)
+		harness.RequireReplay(t, after, nodes...)
+
+		restart(t, nodes...)
+		harness.RequireReplay(t, after, nodes...)
+		awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+		require.False(t, storesHold(t, nodes, secret))
+		require.True(t, storesHold(t, nodes, innocent))
+		harness.RequireReplay(t, after, nodes...)
+	})
+}
+
+// requireRedacted returns a replay in which an account's events, and no others, have become notices of its takedown.
+func requireRedacted(t *testing.T, n *harness.Node, before harness.History, did string) harness.History {
+	t.Helper()
+	after := harness.Subscribe(t, n.URL, 0).Await(t, "the replay and the takedown", func(h harness.History) bool { return len(h) > len(before) })
+	for i, e := range after {
+		if i < len(before) && before[i].DID != did {
+			require.Equal(t, before[i].Frame, e.Frame)
+			continue
+		}
+		require.Equal(t, before[0].Seq+int64(i), e.Seq)
+		require.Equal(t, harness.Content{Type: harness.Account, DID: did, Status: "takendown"}, e.Content)
+	}
+	return after
+}
+
+func TestArchiveThroughAnOutageAndARedaction(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	server.SetFault(fakebucket.Refuse(http.StatusForbidden, "AccessDenied"))
+	w := newWorld(t)
+	nodes := w.startRelayWith(1, archiveEnv(server.URL)...)
+	culprit := w.authors[0]
+	secret, innocent := culprit.link(t), w.authors[1].link(t)
+	history := w.flow(nodes...)
+	awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return allRewritten(c) && hasProblem("AccessDenied")(c) })
+	require.True(t, storesHold(t, nodes, secret), "segments wait on the stores")
+
+	server.SetFault(nil)
+	restart(t, nodes...)
+	awaitWindow(t, nodes[0], allArchived)
+	awaitNotHeld(t, nodes, secret)
+	harness.RequireReplay(t, history, nodes...)
+	require.True(t, bucketHolds(t, server, secret))
+
+	other := newWorld(t).startRelayWith(1, archiveEnv(server.URL)...)
+	awaitWindow(t, other[0], hasProblem("belongs to cluster"))
+
+	require.Contains(t, nodes[0].Do(t, "hosts", "redact", culprit.host.Name, "--yes"), "erased")
+	require.False(t, bucketHolds(t, server, secret) || storesHold(t, nodes, secret))
+	awaitWindow(t, nodes[0], allArchived)
+	require.True(t, bucketHolds(t, server, innocent))
+	requireRedacted(t, nodes[0], history, culprit.DID)
+}
