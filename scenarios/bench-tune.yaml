@@ -1,0 +1,8 @@
+# A shorter bench-full, for tuning: `make bench-tune`.
+name: bench-tune
+network: {hosts: 1000, accounts: 3000000, tls: true, replay_memory: 5GiB, replay_disk: 0}
+load: {backlog: 800000, rate: 6000, duration: 5s}
+relay:
+  nodes: [{cores: 8}]
+  flags: [--directory-mirror]
+expect: {known_identities: true, replays: 0}
