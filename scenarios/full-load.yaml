@@ -1,6 +1,6 @@
 # For many machines: the whole target. Start the relay with --directory-mirror.
 name: full-load
-network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
+network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 # The small backlog holds the load back until the relay has imported the directory.
 load: {backlog: 30000, rate: 6000, duration: 2m}
 consumers: [{name: live, count: 300}]

@@ -16,6 +16,7 @@ type scenarioFlags struct {
 	Duration *time.Duration `help:"Length of the load, in place of the scenario's."`
 	Backlog  *int           `help:"Commits that exist before the run, in place of the scenario's."`
 	Seed     *uint64        `help:"Seed, in place of the scenario's."`
+	WorstP99 *time.Duration `name:"worst-p99" help:"Limit on the worst 10 s, in place of the scenario's."`
 	TLS      *bool          `name:"tls" negatable:"" help:"Whether to use TLS, in place of the scenario's choice."`
 }
 
@@ -31,6 +32,7 @@ func (f scenarioFlags) read() (*scenario.Scenario, error) {
 	override(&s.Load.Duration, f.Duration)
 	override(&s.Load.Backlog, f.Backlog)
 	override(&s.Network.TLS, f.TLS)
+	override(&s.Expect.WorstP99, f.WorstP99)
 	override(&s.Seed, f.Seed)
 	return s, s.Validate()
 }

@@ -19,6 +19,7 @@ var errViolations = errors.New("the checker found violations")
 
 type commands struct {
 	Run       runCommand       `cmd:"" help:"Run a scenario against a relay, and judge it."`
+	Machine   machineCommand   `cmd:"" help:"Do one machine's job in a run on several. Every machine runs the same command."`
 	Network   networkCommand   `cmd:"" help:"Serve one part of a scenario's network, for a run on several machines."`
 	Consumers consumersCommand `cmd:"" help:"Serve consumers, for a run on several machines."`
 	Frames    framesCommand    `cmd:"" help:"Write a scenario's commits to a file."`

@@ -30,9 +30,10 @@ type Measures struct {
 	First      Latencies   `json:"first_receipt_latency"`
 	Stragglers []Straggler `json:"live_consumers"`
 	// Untimed counts the delivered commits that are left out of the latencies.
-	Untimed  int      `json:"untimed_commits"`
-	Drains   []Drain  `json:"drains"`
-	Timeline []Window `json:"timeline"`
+	Untimed  int       `json:"untimed_commits"`
+	Drains   []Drain   `json:"drains"`
+	CatchUps []CatchUp `json:"catch_ups"`
+	Timeline []Window  `json:"timeline"`
 }
 
 // Window is one stretch of a run, from From to To seconds after its start.
@@ -81,6 +82,7 @@ func (h *history) measure() Measures {
 	m.front = h.front(live)
 	out.Stragglers = m.timeFanOut(live)
 	out.All, out.Small, out.First, out.Drains = m.all.summary(), m.small.summary(), m.first.summary(), m.drains
+	out.CatchUps = h.measureCatchUps()
 	whole := m.window(0, seconds)
 	out.Offered, out.Delivered = whole.Offered, whole.Delivered
 	step := 5 * ((seconds-1)/(5*maxWindows) + 1)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/fxamacker/cbor/v2"
@@ -216,4 +217,17 @@ func TestATakedownReplacesAnEventOnlyAfterARedaction(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACatchUpEndsWithinASecondOfTheHead(t *testing.T) {
+	w := newWorld(t)
+	late := consumer.NewRecord(consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Join: 20 * time.Second, Cursor: new(int64)}})
+	late.Dialled = start + 20e6
+	// At three times the load's speed, it gains two seconds in each.
+	for i, data := range w.frames() {
+		_, _ = late.Add(data, max(late.Dialled+int64(i+1)*1e6/3, start+int64(i)*1e6+20_000))
+	}
+	rules, m := w.judge(late)
+	assert.Empty(t, rules)
+	assert.Equal(t, []check.CatchUp{{FirstEvent: check.Latency(333333 * time.Microsecond), Seconds: 10, Events: 30, Rate: 3, Reached: true}}, m.CatchUps)
 }

@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/network"
+	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/internal/sim/worker"
 )
 
@@ -42,7 +43,7 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	r.Data = data
 	r.onExit(func() { os.RemoveAll(data) })
-	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.startRelay, r.startConsumers, r.crawl} {
+	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.startRelay, r.startConsumers, r.awaitImport, r.crawl} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -192,8 +193,15 @@ func (r *run) startConsumers(ctx context.Context) error {
 			}
 		}()
 	}
+	shared := r.consumers
+	if slices.ContainsFunc(r.Scenario.Consumers, func(g scenario.ConsumerGroup) bool { return g.Apart }) {
+		shared = shared[:max(1, len(shared)-1)]
+	}
 	for i, spec := range consumer.Plan(r.Scenario) {
-		pool := r.consumers[i%len(r.consumers)]
+		pool := shared[i%len(shared)]
+		if spec.Apart {
+			pool = r.consumers[len(r.consumers)-1]
+		}
 		pool.Specs = append(pool.Specs, spec)
 	}
 	// Clocks are compared now, while the machines are idle.

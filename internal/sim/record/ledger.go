@@ -125,6 +125,8 @@ type Stats struct {
 	Exports, ExportBytes int64
 	// Lookups counts the directory's answers for DIDs. Repeats counts those for a DID that was asked about before.
 	Lookups, Repeats int64
+	// Described counts the first identities that the directory has handed out, in any way.
+	Described int64
 	// LagP99 and LagMax say how long after its scheduled moment the generator had an event ready to send.
 	LagP99, LagMax time.Duration
 }
@@ -140,6 +142,7 @@ func (s *Stats) Add(o Stats) {
 	s.Exports += o.Exports
 	s.ExportBytes += o.ExportBytes
 	s.Lookups += o.Lookups
+	s.Described += o.Described
 	s.Repeats += o.Repeats
 	s.LagP99 = max(s.LagP99, o.LagP99)
 	s.LagMax = max(s.LagMax, o.LagMax)

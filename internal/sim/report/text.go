@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/check"
 )
 
-// WriteText prints the timeline, then one line for each figure, then the verdict.
+// WriteText prints the timeline, then one line for each figure, then the verdict, and for a clean run with a backlog the capacity.
 func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
@@ -47,6 +47,11 @@ func (r *Report) WriteText(w io.Writer) error {
 			line("consumers behind the first meanwhile: p50 %v, p99 %v, max %v", d.LagP50, d.LagP99, d.LagMax)
 		}
 	}
+	if len(r.CatchUps) > 0 {
+		c := r.CatchUps[0]
+		line("catch-up: slowest of %d is %s: %d events in %.1f s, %.0f events/s, first event %v, reached the head under load: %t",
+			len(r.CatchUps), c.Name, c.Events, c.Seconds, c.Rate, c.FirstEvent, c.Reached)
+	}
 	for _, replay := range r.Replays {
 		line("replay: %.0f events/s, first byte %v (%d events from %s)", replay.Rate, replay.FirstByte, replay.Events, replay.Edge)
 	}
@@ -64,6 +69,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		line("checker: clean")
 	} else {
 		line("checker: FAILED")
+	}
+	if len(r.Violations) == 0 && r.Usage != nil && r.Usage.DrainCPUPerCommit > 0 {
+		line("capacity: %.0f commits/s at %.1f us/commit", r.Drains[0].SteadyRate, r.Usage.DrainCPUPerCommit)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

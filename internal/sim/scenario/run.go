@@ -13,6 +13,7 @@ var Roles = []string{"ingest", "store", "sequencer", "edge"}
 // Run holds the sections about the relay and its consumers.
 type Run struct {
 	Relay     Relay           `yaml:"relay"`
+	Machines  Machines        `yaml:"machines"`
 	Consumers []ConsumerGroup `yaml:"consumers"`
 	Faults    []Fault         `yaml:"faults"`
 	// Redactions holds the moments at which one busy account each is redacted.
@@ -75,6 +76,8 @@ type ConsumerGroup struct {
 	DIDs        int      `yaml:"dids"`
 	// Shards makes consumer i read shard i modulo Shards.
 	Shards int `yaml:"shards"`
+	// Apart gives the group the last process of consumers to itself, so that its link can be slowed.
+	Apart bool `yaml:"apart"`
 	// Join is when the consumers connect, from the start of the load.
 	Join time.Duration `yaml:"join"`
 	// Cursor is where they start. Behind starts them at the event of that long before Join, and Spread spaces them evenly up to it.
@@ -118,6 +121,8 @@ type Expect struct {
 	MemoryGrowth Bytes `yaml:"memory_growth"`
 	// KnownIdentities says that the relay has imported the directory, and needs no lookup for an account that is well.
 	KnownIdentities bool `yaml:"known_identities"`
+	// DuringImport starts the run without waiting for a relay that mirrors the directory.
+	DuringImport bool `yaml:"during_import"`
 	// HostStatus has the relay's own account of each host judged.
 	HostStatus bool `yaml:"host_status"`
 }
@@ -126,6 +131,7 @@ func defaultRun() Run {
 	return Run{
 		Relay:        Relay{Nodes: []NodeGroup{{Count: 1}}, Retention: 72 * time.Hour},
 		Consumers:    []ConsumerGroup{{Name: "live", Count: 1}},
+		Machines:     Machines{Network: 1, Consumers: 1, Cores: 4},
 		RandomFaults: RandomFaults{For: 3 * time.Second},
 		Expect:       Expect{P99: 2 * time.Second, Settle: 45 * time.Second, Replays: 3},
 	}
@@ -146,7 +152,7 @@ func (s *Scenario) validateRun() error {
 	for i, group := range s.Consumers {
 		errs = append(errs, group.validate(fmt.Sprintf("consumers[%d].", i)))
 	}
-	errs = append(errs, s.validateFeeds())
+	errs = append(errs, s.validateFeeds(), s.Machines.validate())
 	if err := s.Relay.validate(); err != nil {
 		return errors.Join(append(errs, err)...)
 	}

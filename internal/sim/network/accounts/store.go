@@ -53,10 +53,10 @@ type Store struct {
 	Names []string
 	Hosts []*pds.Host
 
-	scenario               *scenario.Scenario
-	templates              templates
-	shards                 [Shards]shard
-	commits, events, bytes atomic.Int64
+	scenario                          *scenario.Scenario
+	templates                         templates
+	shards                            [Shards]shard
+	commits, events, bytes, described atomic.Int64
 
 	mu sync.Mutex
 	// guests lists, for each host, the accounts that came from elsewhere.
@@ -109,6 +109,7 @@ func (s *Store) firstIdentity(account uint32) plc.Identity {
 
 // Genesis returns the identity with which an account starts in the directory, if it does.
 func (s *Store) Genesis(account uint32) (plc.Identity, bool) {
+	s.described.Add(1)
 	if s.Plan.IsWeb(account) || s.Plan.Unborn(account) {
 		return plc.Identity{}, false
 	}
@@ -202,7 +203,7 @@ func (s *Store) AddCutoff(cutoff record.Cutoff) {
 // Stats returns the totals of the accounts and hosts.
 func (s *Store) Stats() record.Stats {
 	stats := record.Stats{
-		Commits: s.commits.Load(), Events: s.events.Load(), Bytes: s.bytes.Load(),
+		Commits: s.commits.Load(), Events: s.events.Load(), Bytes: s.bytes.Load(), Described: s.described.Load(),
 		Connections: s.Shared.Connections.Load(), Outdated: s.Shared.Outdated.Load(),
 		Exports: s.Shared.Exports.Load(), ExportBytes: s.Shared.ExportBytes.Load(),
 	}

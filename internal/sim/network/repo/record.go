@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
 	"driftwood.example/driftwood/internal/sim/network/lexicon"
@@ -27,6 +28,8 @@ const (
 	minText = 32
 )
 
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
+
 // newRecord returns a record of at most size bytes, or of its usual shape if size is zero. Its bytes are not kept: appendRecord makes them from the recipe.
 func newRecord(key mst.Key, rev mst.TID, owner uint32, size int, flavour Flavour) mst.Record {
 	text := max(minText, size-recordOverhead)
@@ -34,8 +37,10 @@ func newRecord(key mst.Key, rev mst.TID, owner uint32, size int, flavour Flavour
 		text = 0
 	}
 	r := mst.Record{Key: key, Rev: rev, Recipe: uint64(owner)<<32 | uint64(flavour)<<24 | uint64(text)}
-	var scratch [4096]byte
-	r.CID = dagcbor.Sum(appendRecord(scratch[:0], r))
+	scratch := scratches.Get().(*[]byte)
+	*scratch = appendRecord((*scratch)[:0], r)
+	r.CID = dagcbor.Sum(*scratch)
+	scratches.Put(scratch)
 	return r
 }
 

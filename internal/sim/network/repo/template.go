@@ -41,14 +41,13 @@ func NewTemplate(seed uint64, records, recordBytes int) mst.Tree {
 func NewThinTemplate(seed uint64, records int) mst.Tree {
 	random := rand.New(rand.NewPCG(seed, 1))
 	all, allHeights := keyPool()
-	var keys []mst.Key
-	var heights []uint8
+	keys, heights := make([]mst.Key, 0, records), make([]uint8, 0, records)
 	for collection, pool := range all {
 		count := len(pool) * min(records, pooledKeys) / pooledKeys
 		from := random.IntN(len(pool) - count + 1)
 		keys, heights = append(keys, pool[from:from+count]...), append(heights, allHeights[collection][from:from+count]...)
 	}
-	return build(mst.Thin(keys, heights), seed, 0)
+	return build(mst.Thin(keys, heights), seed, 1)
 }
 
 const pooledKeys = 400_000

@@ -1,0 +1,16 @@
+package scenario
+
+import "errors"
+
+// Machines says how many machines the simulator takes in a run on several. The relay takes one for each node, and the coordinator one.
+type Machines struct {
+	Network   int `yaml:"network"`
+	Consumers int `yaml:"consumers"`
+	// Cores is what each of the simulator's machines should have.
+	Cores int `yaml:"cores"`
+}
+
+func (m Machines) validate() error {
+	return errors.Join(
+		within("machines.network", m.Network, 1, 10_000), within("machines.consumers", m.Consumers, 1, 10_000), within("machines.cores", m.Cores, 1, 1024))
+}
