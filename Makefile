@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench faults strangers interop upgrade lint release dist
+.PHONY: build shifted demo test bench bench-full bench-tune faults strangers interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -20,6 +20,11 @@ test:
 # The fixed benchmark. Its figures come last.
 bench: build
 	@$(SIMULATE) scenarios/bench.yaml
+
+# The headline benchmark, and a shorter one for tuning, with a new seed each time. For an older relay: RELAY=FILE FLAGS=--no-tls.
+RELAY ?= bin/driftwood
+bench-full bench-tune: build
+	@bin/driftsim run --relay-bin $(RELAY) --seed $$(date +%s) $(FLAGS) scenarios/$@.yaml
 
 # Real processes that fail under load. Every scenario runs, even after one has failed.
 faults: build shifted
