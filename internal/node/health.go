@@ -42,7 +42,10 @@ func (n *Node) Health() (warning string, err error) {
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	}
-	if n.edge != nil {
+	if n.store != nil {
+		err = n.store.Health()
+	}
+	if n.edge != nil && err == nil {
 		err = n.edge.Health()
 	}
 	return warning, err

@@ -171,3 +171,23 @@ func expectText(problem error, texts ...string) error {
 	}
 	return nil
 }
+
+func TestFoldersWithoutTheirExtentsAreNotHealthy(t *testing.T) {
+	t.Parallel()
+	harness.OnBothShapes(t, func(t *testing.T, nodeCount int) {
+		w := newWorld(t)
+		nodes := w.startRelay(nodeCount)
+		before := w.flow(nodes...)
+		putBack := backUp(t, nodes...)
+		for _, n := range nodes {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "extents")))
+			n.Start(t)
+		}
+		for _, n := range nodes {
+			harness.Await(t, func() error { return expectText(n.Health(t.Context()), "missing from extents/") })
+		}
+		putBack()
+		startAll(t, nodes...)
+		require.Equal(t, before, w.flow(nodes...)[:len(before)])
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
@@ -102,11 +103,30 @@ func (w *world) fill(n *harness.Node, records int) {
 	w.mute.Store(true)
 	w.missing = w.stuck.Post()
 	w.post(w.stuck, w.stuck)
-	// Each refused commit ends a record.
-	for range records {
-		w.post(w.steady[0], w.banned)
-	}
+	w.addRecords(n, records)
 	w.flow(n)
+}
+
+// addRecords takes accounts down and restores them, since each announcement has an order record to itself.
+func (w *world) addRecords(n *harness.Node, count int) {
+	const accounts = 32
+	var calls errgroup.Group
+	for i := range accounts {
+		a := w.newAuthor(fmt.Sprint("filler", i), w.banned.host, w.banned.host.URL)
+		w.post(a)
+		n.AwaitCursor(w.t, a.host.URL, a.host.Sent().Last().Seq)
+		calls.Go(func() error {
+			for range count / accounts / 2 {
+				for _, down := range []bool{true, false} {
+					if err := n.TakeDown(w.t.Context(), a.DID, down); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(w.t, calls.Wait())
 }
 
 // load has the steady accounts write until the function that it returns is called.

@@ -27,7 +27,9 @@ func (s *Store) followPlan(ctx context.Context) {
 		next, err := s.exchange(ctx, report)
 		if err == nil {
 			plan = next.Complete(plan)
-			findings := Review(s.self, plan, s.disk.Copies())
+			copies := s.disk.Copies()
+			findings := Review(s.self, plan, copies)
+			s.losses.review(s.self, plan, copies, time.Now())
 			s.chores.set(findings)
 			s.remove(ctx, report.Strays, findings.Report.Strays, plan.Keep)
 		} else if ctx.Err() == nil {

@@ -56,6 +56,7 @@ type Store struct {
 	pacer                     *pacer
 	historyTurns, repairTurns *semaphore.Weighted
 	chores                    *chores
+	losses                    losses
 	metrics                   *metrics
 	stopped                   chan struct{}
 	failAfter                 time.Duration

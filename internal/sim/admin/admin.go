@@ -92,10 +92,20 @@ func (n Node) RequestCrawl(ctx context.Context, hostname string) error {
 }
 
 // Redact takes an account down, and its events out of the log.
-func (n Node) Redact(ctx context.Context, did string) error {
+func (n Node) Redact(ctx context.Context, did string) error { return n.moderate(ctx, "redact", did) }
+
+// TakeDown takes an account down, or restores it.
+func (n Node) TakeDown(ctx context.Context, did string, down bool) error {
+	if down {
+		return n.moderate(ctx, "takeDown", did)
+	}
+	return n.moderate(ctx, "reverseTakedown", did)
+}
+
+func (n Node) moderate(ctx context.Context, action, did string) error {
 	body, err := json.Marshal(map[string]string{"did": did})
 	if err == nil {
-		_, err = n.call(ctx, crawlTimeout, http.MethodPost, "/admin/repo/redact", body)
+		_, err = n.call(ctx, crawlTimeout, http.MethodPost, "/admin/repo/"+action, body)
 	}
 	return err
 }
