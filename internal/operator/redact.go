@@ -57,7 +57,7 @@ func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.
 		subject, meter, accounts := cmp.Or(request.DID, request.Host), c.meter(), 0
 		for more := true; more; {
 			var answer wire.Redacted
-			if err := c.post(ctx, "/admin/redact", request, &answer); err != nil {
+			if err := c.post(ctx, "/admin/repo/redact", request, &answer); err != nil {
 				meter.clear()
 				return fmt.Errorf("%s is not wholly redacted, so run the command again: %w", subject, err)
 			}

@@ -59,7 +59,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 
 		"GET /admin/hosts":         web.Handler(a.hosts),
 		"POST /admin/hosts/import": web.Handler(a.importHosts),
-		"POST /admin/redact":       web.Handler(a.redact),
+		"POST /admin/repo/redact":  web.Handler(a.redact),
 		"GET /admin/explain":       web.Handler(a.explain),
 		"GET /admin/consumers":     gathered(a.Survey.Consumers),
 		"GET /admin/repairs":       gathered(a.Survey.Repairs),
