@@ -31,6 +31,7 @@ type serveCommand struct {
 	DirectoryLag      time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
 	DirectoryOutage   string        `group:"Directory and hosts" enum:"flow,hold" default:"flow" help:"While the directory is unreachable: flow relays known accounts, hold stops the feed."`
 	DirectoryMirror   bool          `group:"Directory and hosts" help:"Store every identity in the directory. On a new relay, import them all before relaying."`
+	SweepInterval     time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. 0 turns that off."`
 	AllowPrivateHosts bool          `group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
 	PrivateHostsTLS   bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
 
@@ -78,7 +79,7 @@ func (c *serveCommand) config() (config node.Config, err error) {
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
 		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", RepairAfter: c.RepairAfter,
 		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
-		AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, RewriteAfter: c.RewriteAfter, ArchiveURL: c.Archive, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
+		SweepInterval: c.SweepInterval, AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, RewriteAfter: c.RewriteAfter, ArchiveURL: c.Archive, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
@@ -86,6 +87,8 @@ func (c *serveCommand) config() (config node.Config, err error) {
 	// The restore command jumps to the time in microseconds, which must lie above every seq in use.
 	maxSeq := time.Now().UnixMicro()
 	switch {
+	case c.SweepInterval != 0 && c.SweepInterval < time.Second:
+		return config, errors.New("--sweep-interval must be 0, or at least 1s")
 	case c.Retention < time.Second:
 		return config, errors.New("--retention must be at least 1s")
 	case c.RewriteAfter < time.Second || c.RewriteAfter > 10*time.Minute:

@@ -39,6 +39,7 @@ type Config struct {
 	DirectoryLag    time.Duration
 	HoldInOutage    bool
 	MirrorDirectory bool
+	SweepInterval   time.Duration
 	AllowPrivate    bool
 	PrivateTLS      bool
 

@@ -51,6 +51,7 @@ func (d *Directory) Publish(did string, document []byte) { d.documents.Store(did
 // Host streams the frames that it is given, and answers for each account as they leave it. It is safe for concurrent use.
 type Host struct {
 	URL, Name string
+	mux       *http.ServeMux
 
 	mu      sync.Mutex
 	sent    History
@@ -60,16 +61,25 @@ type Host struct {
 
 // NewHost serves a host with no accounts until the test ends.
 func NewHost(t *testing.T) *Host {
-	h := &Host{exports: map[string][]byte{}}
+	h := newHost()
+	h.listen(t, h.mux)
+	return h
+}
+
+func newHost() *Host {
 	mux := http.NewServeMux()
+	h := &Host{mux: mux, exports: map[string][]byte{}}
 	mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", h.subscribe)
 	mux.HandleFunc("/xrpc/com.atproto.server.describeServer", func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, object{"did": "did:web:localhost", "availableUserDomains": []string{".test"}})
 	})
 	mux.HandleFunc("/xrpc/{method}", h.answerForAccount)
-	h.URL = serve(t, mux)
-	h.Name = strings.TrimPrefix(h.URL, "http://")
 	return h
+}
+
+func (h *Host) listen(t *testing.T, handler http.Handler) {
+	h.URL = serve(t, handler)
+	h.Name = strings.TrimPrefix(h.URL, "http://")
 }
 
 // Send puts a frame on the stream. An export, unless it is nil, is what getRepo gives for its account from then on.

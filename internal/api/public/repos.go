@@ -55,7 +55,8 @@ func (a *API) listRepos(r *http.Request) (any, error) {
 	for i := range page.Accounts {
 		account := &page.Accounts[i]
 		list.Repos[i] = describeRepo(account)
-		list.Repos[i].Head, list.Repos[i].Rev = account.Head.Commit.String(), account.Head.Rev.String()
+		rev, commit := account.Latest()
+		list.Repos[i].Head, list.Repos[i].Rev = commit.String(), rev.String()
 	}
 	return list, nil
 }
@@ -66,8 +67,8 @@ func (a *API) getRepoStatus(r *http.Request) (any, error) {
 		return nil, err
 	}
 	answer := describeRepo(account)
-	if answer.Active && account.Head.Rev != 0 {
-		answer.Rev = account.Head.Rev.String()
+	if rev, _ := account.Latest(); answer.Active && rev != 0 {
+		answer.Rev = rev.String()
 	}
 	return answer, nil
 }
@@ -77,10 +78,11 @@ func (a *API) getLatestCommit(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if account.Head.Rev == 0 {
-		return nil, repoNotFound("this relay has relayed no commit of the account yet")
+	rev, commit := account.Latest()
+	if rev == 0 {
+		return nil, repoNotFound("this relay knows no commit of the account yet")
 	}
-	return latestCommit{CID: account.Head.Commit.String(), Rev: account.Head.Rev.String()}, nil
+	return latestCommit{CID: commit.String(), Rev: rev.String()}, nil
 }
 
 func (a *API) getRepo(r *http.Request) (any, error) {

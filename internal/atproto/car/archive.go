@@ -88,3 +88,16 @@ func cutSection(data []byte) (section, rest []byte, err error) {
 	}
 	return data[:size:size], data[size:], nil
 }
+
+// FindBlock returns one CBOR block of a CAR, which need have no root.
+func FindBlock(data []byte, c cid.CID) ([]byte, error) {
+	_, data, err := cutSection(data)
+	for err == nil && len(data) > 0 {
+		var section []byte
+		section, data, err = cutSection(data)
+		if block, invalid := parseBlock(section); invalid == nil && bytes.Equal(block.Link, c.Link()) {
+			return block.Data, nil
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%w: it lacks the block %s", ErrMalformed, c))
+}

@@ -101,5 +101,8 @@ type Op struct {
 	Action Action
 	Path   []byte
 	CID    cid.Link // the new record; nil for a delete
-	Prev   cid.Link // the old record; nil for a create
+	Prev   cid.Link // the old record; nil for a create, or if the host left it out
 }
+
+// LacksPrev reports an op that cannot be undone.
+func (op Op) LacksPrev() bool { return op.Prev == nil && op.Action != Create }

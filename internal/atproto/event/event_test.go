@@ -2,6 +2,7 @@ package event_test
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -94,7 +95,7 @@ func TestRecordedFramesComeOutUnchanged(t *testing.T) {
 		ev, err := event.Parse(line.Frame)
 		require.Equal(t, []any{line.Type, line.Seq, line.DID}, []any{"#" + ev.Kind.String(), ev.Seq, ev.DID})
 		if line.Facts.RepeatsPath {
-			require.ErrorIs(t, err, event.ErrInvalid)
+			require.True(t, errors.Is(err, event.ErrInvalid) || slices.ContainsFunc(ev.Ops, event.Op.LacksPrev), "line %d", line.N)
 			continue
 		}
 		require.NoError(t, err)
@@ -155,7 +156,7 @@ func TestRefusedEventsKeepTheirSeqAndDID(t *testing.T) {
 		"prevData as text":     {frame("#commit", object{"prevData": "bafy"}), event.ErrInvalid},
 		"ops as a map":         {frame("#commit", object{"ops": object{}}), event.ErrInvalid},
 		"an unknown action":    {frame("#commit", withOp(object{"action": "move"})), event.ErrInvalid},
-		"update without prev":  {frame("#commit", withOp(object{"prev": absent{}})), event.ErrInvalid},
+		"prev is no link":      {frame("#commit", withOp(object{"prev": "text"})), event.ErrInvalid},
 		"update without cid":   {frame("#commit", withOp(object{"cid": nil})), event.ErrInvalid},
 		"create with prev":     {frame("#commit", withOp(object{"action": "create"})), event.ErrInvalid},
 		"delete with cid":      {frame("#commit", withOp(object{"action": "delete"})), event.ErrInvalid},

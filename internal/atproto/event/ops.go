@@ -52,7 +52,7 @@ func readOp(item cbor.Value) (Op, error) {
 		return op, fmt.Errorf("%.100q is not a collection and a record key", op.Path)
 	case !cidOK || (op.CID == nil) != (op.Action == Delete):
 		return op, fmt.Errorf("cid does not fit a %s", op.Action)
-	case !prevOK || (op.Prev == nil) != (op.Action == Create):
+	case !prevOK || (op.Prev != nil && op.Action == Create):
 		return op, fmt.Errorf("prev does not fit a %s, so it cannot be undone", op.Action)
 	}
 	return op, nil

@@ -17,7 +17,7 @@ func (v *Verifier) Event(ev *event.Event, key sig.Key, now time.Time) (Head, err
 // WithoutSignature does the rest of the work of Verifier.Event, for benchmarks.
 func WithoutSignature(ev *event.Event) error {
 	w := workspaces.Get().(*workspace)
-	defer w.release(ev)
+	defer w.release(len(ev.Blocks))
 	commit, err := w.open(ev)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 			continue
 		}
 		ev, err := event.Parse(line.Frame)
-		if line.Facts.RepeatsPath {
+		if line.Facts.RepeatsPath && err != nil {
 			require.ErrorIs(t, err, event.ErrInvalid, "line %d", line.N)
 			verdicts[verify.Reason(err)]++
 			continue
@@ -36,6 +36,11 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 			require.ErrorIs(t, err, verify.ErrMismatch, "line %d", line.N)
 		case !line.Facts.SigValid:
 			require.ErrorIs(t, err, verify.ErrSignature, "line %d", line.N)
+		case line.Facts.RepeatsPath:
+			require.NoError(t, err, "line %d", line.N)
+			require.Equal(t, []any{event.Sync, line.Facts.Commit}, []any{ev.Kind, head.Commit.String()}, "line %d", line.N)
+			verdicts["became a #sync"]++
+			continue
 		default:
 			require.NoError(t, err, "line %d", line.N)
 			require.Equal(t, []string{line.Facts.Rev, line.Facts.Commit, line.Facts.Data},
@@ -46,5 +51,5 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 		}
 		verdicts[verify.Reason(err)]++
 	}
-	require.Equal(t, map[string]int{"accepted": 109, "schema": 3, "signature": 2, "mismatch": 3}, verdicts)
+	require.Equal(t, map[string]int{"accepted": 109, "schema": 1, "became a #sync": 2, "signature": 2, "mismatch": 3}, verdicts)
 }

@@ -7,10 +7,12 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/mst"
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -52,6 +54,7 @@ type Job struct {
 
 // Events checks #commit and #sync events that event.Parse accepted, faster together
 // than apart. It fills in the PrevData of a #commit that has a Since but lacks it.
+// A signed #commit whose ops lack prev proves its head and no more, so it becomes a #sync.
 // After an error the event is unchanged, and may be tried again.
 func (v *Verifier) Events(jobs []Job, now time.Time) {
 	checks := make([]sig.Check, 0, len(jobs))
@@ -66,11 +69,11 @@ func (v *Verifier) Events(jobs []Job, now time.Time) {
 	// The signature comes first, so that only an account can make us walk its tree.
 	v.signatures.VerifyAll(checks)
 	for i := range jobs {
-		job := &jobs[i]
+		job, size := &jobs[i], len(jobs[i].Event.Blocks)
 		if job.Err == nil {
 			job.Err, checks = job.finish(checks[0].Valid), checks[1:]
 		}
-		job.workspace.release(job.Event)
+		job.workspace.release(size)
 	}
 }
 
@@ -91,7 +94,13 @@ func (j *Job) finish(signed bool) error {
 	if !signed {
 		return errUnsigned
 	}
-	if j.Event.Kind == event.Commit {
+	switch ev := j.Event; {
+	case ev.Kind != event.Commit:
+	case slices.ContainsFunc(ev.Ops, event.Op.LacksPrev):
+		block, _ := j.workspace.blocks.Get(&ev.Commit)
+		sync := event.NewSync(ev.DID, ev.Rev, block)
+		ev.Kind, ev.Blocks, ev.Ops, ev.Since, ev.PrevData = sync.Kind, sync.Blocks, nil, 0, cid.CID{}
+	default:
 		if err := j.workspace.checkOps(j.Event, j.signed.Root); err != nil {
 			return err
 		}
@@ -111,8 +120,8 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 // maxPooledBlocks keeps the memory of a rare large event out of the pool.
 const maxPooledBlocks = 256 << 10
 
-func (w *workspace) release(ev *event.Event) {
-	if len(ev.Blocks) <= maxPooledBlocks {
+func (w *workspace) release(blockBytes int) {
+	if blockBytes <= maxPooledBlocks {
 		w.blocks.Reset()
 		w.tree.Reset()
 		workspaces.Put(w)

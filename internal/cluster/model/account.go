@@ -53,6 +53,7 @@ type Account struct {
 	Resolved time.Time // when the directory last stated Identity
 	Head     Head
 	Relayed  Relayed
+	Listed   Listed `cbor:",omitzero"`
 	// HostStatus is what the host last said, and StatusSeq is the seq of the
 	// last #account that was relayed.
 	HostStatus Status
@@ -60,6 +61,8 @@ type Account struct {
 	TakenDown  bool
 	// Rewound is set while the host's head is older than ours.
 	Rewound bool
+	// Refused is set from a refused event of its own host's until the next accepted commit.
+	Refused bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
 	// new cause for one.
 	Mark uint64
@@ -94,6 +97,8 @@ func (a *Account) Status() Status {
 		return Status{Inactive: true, Reason: "takendown"}
 	case !a.Identity.Exists():
 		return Status{Inactive: true, Reason: "deleted"}
+	case a.Listed.Rev != 0 && a.StatusSeq == 0:
+		return a.Listed.Status
 	case a.Rewound && !a.HostStatus.Inactive:
 		return Status{Reason: "desynchronized"}
 	}

@@ -51,6 +51,8 @@ type Host struct {
 	// Compared is the newest epoch for which the host's list of repositories has
 	// been compared with our heads.
 	Compared uint32
+	// Swept says that the list has been compared at least once.
+	Swept bool
 	// Crawls counts requests to crawl the host. A new one ends a wait to redial.
 	Crawls   uint32
 	Banned   bool // by name, or by a ban on its domain

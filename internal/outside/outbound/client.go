@@ -21,7 +21,7 @@ import (
 
 const (
 	dialTimeout = 10 * time.Second
-	// callTimeout bounds a whole call, or the wait for a download to begin.
+	// callTimeout bounds a whole call. A download's caller bounds that.
 	callTimeout    = 30 * time.Second
 	maxHeaderBytes = 64 << 10
 	maxRedirects   = 5
@@ -71,7 +71,6 @@ func New(config Config) *Client {
 			MaxConnsPerHost:        calls,
 			TLSClientConfig:        c.tls.Clone(),
 			TLSHandshakeTimeout:    dialTimeout,
-			ResponseHeaderTimeout:  callTimeout,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			MaxIdleConns:           min(maxIdleConns, calls/2),
 			MaxIdleConnsPerHost:    cmp.Or(config.IdlePerHost, 16),

@@ -111,6 +111,15 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 	return response.Body, nil
 }
 
+// Block returns a CAR that should hold one small block of a repository.
+func (c *Client) Block(ctx context.Context, host, did string, block cid.CID) ([]byte, error) {
+	body, err := c.Get(ctx, c.xrpcURL(host, "sync.getBlocks", url.Values{"did": {did}, "cids": {block.String()}}), maxAnswer)
+	if err != nil {
+		return nil, fmt.Errorf("getBlocks: %w", err)
+	}
+	return body, nil
+}
+
 // query calls a method of a server that must not be a relay.
 func (c *Client) query(ctx context.Context, host, method string, query url.Values, limit int64, answer any) error {
 	body, header, err := c.get(ctx, c.xrpcURL(host, method, query), limit)

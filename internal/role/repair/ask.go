@@ -14,7 +14,7 @@ const callTimeout = 20 * time.Second
 
 // inactiveErrors are the statuses that hosts report as errors.
 var inactiveErrors = map[string]model.Status{
-	"RepoNotFound":    policy.Deleted,
+	"RepoNotFound":    model.Deleted,
 	"RepoDeactivated": {Inactive: true, Reason: "deactivated"},
 	"RepoTakendown":   {Inactive: true, Reason: "takendown"},
 	"RepoSuspended":   {Inactive: true, Reason: "suspended"},
@@ -34,6 +34,7 @@ func (h *host) call(ctx context.Context, request func(context.Context) error) er
 // ask gets an account's status and head. Either of the two methods is enough.
 func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
+	repo.Status = policy.Plain(repo.Status)
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
 		return policy.Answer{Status: status}, nil
 	}
@@ -54,4 +55,10 @@ func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
 func isUnimplemented(err error) bool {
 	status := outbound.Refusal(err).Status
 	return status == http.StatusNotFound || status == http.StatusNotImplemented
+}
+
+// isRefused reports an answer that asking again will not change.
+func isRefused(err error) bool {
+	status := outbound.Refusal(err).Status
+	return status == http.StatusNotImplemented || (status/100 == 4 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout)
 }

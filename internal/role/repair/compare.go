@@ -1,14 +1,12 @@
 package repair
 
 import (
-	"context"
 	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
-	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -17,202 +15,209 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const (
-	// maxListPages ends a listing that never does, at ten million accounts.
-	maxListPages = 10_000
-	// listLookups of a host's unknown accounts are in flight, and each then rests for a tick.
-	listLookups       = 16
-	mostComparePause  = 10 * time.Minute
-	suspicionOfListed = "the host reset its stream, and its list of accounts differs from ours"
-)
+const listDiffers = "the host's list of accounts differs from ours"
 
-// listing is what a host's list has shown so far.
-type listing struct {
+// comparison is one pass over a host's list.
+type comparison struct {
+	*host
+	record model.Host
+	began  time.Time
+	reset  bool // the host's stream is known to have lost events
+
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
-	ours          map[uint64]struct{}
-	unimplemented bool
+	ours map[uint64]struct{}
+	// counted is how many of them are in the host's count of accounts.
+	counted   int64
+	differing page
 }
 
-// sawEpoch starts a comparison if the host has reset its stream since the last one.
-func (h *host) sawEpoch(epoch uint32) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.state.Position.Epoch = max(h.state.Position.Epoch, epoch)
-	if h.state.Position.Epoch > h.state.Compared && !h.comparing {
-		h.comparing = true
-		h.tasks.Go(h.compareEpochs)
+func newComparison(h *host, record model.Host) *comparison {
+	return &comparison{
+		host: h, record: record, began: time.Now(), reset: record.Position.Epoch > record.Compared,
+		seed: maphash.MakeSeed(), ours: map[uint64]struct{}{},
 	}
 }
 
-// compareEpochs pauses ever longer for a host that keeps resetting.
-func (h *host) compareEpochs() {
-	var resets policy.Spell
-	for state, due := h.uncompared(0); due; state, due = h.uncompared(state.Position.Epoch) {
-		began := time.Now()
-		if !h.compare(state) || !wait.Sleep(h.ctx, max(time.Since(began), resets.Again(time.Now(), mostComparePause))) {
-			return
-		}
+// run fails only if the host is forgotten.
+func (c *comparison) run() bool {
+	if c.reset && !c.persist(c.awaitCaughtUp) {
+		return false
 	}
-}
-
-// uncompared notes a finished epoch, and reports whether there is a newer one.
-func (h *host) uncompared(finished uint32) (model.Host, bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.state.Compared = max(h.state.Compared, finished)
-	h.comparing = h.state.Position.Epoch > h.state.Compared
-	return h.state, h.comparing
-}
-
-// compare marks the accounts whose last events the host's stream has lost. It
-// fails only if the host is forgotten.
-func (h *host) compare(state model.Host) bool {
-	ok := h.persist(h.awaitCaughtUp)
-	cursor, seen := "", listing{seed: maphash.MakeSeed(), ours: map[uint64]struct{}{}}
-	for page := 0; ok && page < maxListPages && (page == 0 || cursor != ""); page++ {
-		ok = h.persist(func() (err error) {
-			cursor, err = h.comparePage(state, cursor, &seen)
-			return err
-		}) && wait.Sleep(h.ctx, tick)
+	whole := c.eachPage("", c.comparePage)
+	if c.persist(c.markDiffering) && whole {
+		c.persist(c.markUnlisted)
 	}
-	if ok && cursor == "" && !seen.unimplemented {
-		ok = h.markUnlisted(&seen)
-	}
-	return ok && h.persist(func() error {
-		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
-		return err
-	})
-}
-
-// persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
-func (h *host) persist(step func() error) bool {
-	for failing := (policy.Spell{}); ; {
-		pause := mostRest
-		if h.connected() {
-			err := step()
-			if err == nil {
-				return true
-			}
-			h.log.Debug("cannot compare a host's accounts yet", "host", h.name, "error", err)
-			pause = failing.Again(time.Now(), mostComparePause)
-		}
-		if !wait.Sleep(h.ctx, pause) {
-			return false
-		}
-	}
+	return c.ctx.Err() == nil
 }
 
 // awaitCaughtUp spares a check of every account that the backlog will bring in step.
-func (h *host) awaitCaughtUp() (err error) {
+func (c *comparison) awaitCaughtUp() (err error) {
 	now := time.Now()
 	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp; {
-		evidence, err = h.awaitEvidence(h.ctx, now, now, evidence, mostReread)
+		evidence, err = c.awaitEvidence(c.ctx, now, now, evidence, mostReread)
 	}
 	return err
 }
 
-// comparePage returns the cursor to go on from, which after an error is the same.
-func (h *host) comparePage(state model.Host, cursor string, seen *listing) (string, error) {
-	var (
-		listed []outbound.Repo
-		next   string
-	)
-	err := h.call(h.ctx, func(ctx context.Context) (err error) {
-		listed, next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
-		return err
-	})
-	if isUnimplemented(err) {
-		h.log.Warn("a host reset its stream but cannot list its accounts; a lost commit will show at the account's next one", "host", h.name)
-		seen.unimplemented = true
-		return "", nil
+func (c *comparison) comparePage(p *page) bool {
+	var quiet, unknown []outbound.Repo
+	for i, repo := range p.repos {
+		a := &p.accounts[i]
+		switch {
+		case policy.Suspect(a, answerOf(repo), c.record):
+			c.differing.repos, c.differing.accounts = append(c.differing.repos, repo), append(c.differing.accounts, *a)
+		case !policy.Unnoted(a, answerOf(repo)):
+		case a.Identity.Host == c.name:
+			quiet, a.Listed = append(quiet, repo), answerOf(repo).Listed()
+		case a.Resolved.IsZero():
+			unknown = append(unknown, repo)
+		}
+		if a.Identity.Host == c.name {
+			c.ours[maphash.String(c.seed, repo.DID)] = struct{}{}
+			if policy.Counted(a) {
+				c.counted++
+			}
+		}
 	}
-	if err == nil {
-		err = h.markDiffering(state, listed, seen)
-	}
-	if err != nil {
-		return cursor, err
-	}
-	return next, nil
+	c.startLearning(unknown, p.next)
+	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing.repos) < control.MaxPage || c.persist(c.markDiffering))
 }
 
-func (h *host) markDiffering(state model.Host, listed []outbound.Repo, seen *listing) error {
-	listed = slices.DeleteFunc(listed, func(repo outbound.Repo) bool {
-		_, err := syntax.ParseDID(repo.DID)
-		return err != nil
-	})
-	dids := make([]string, len(listed))
-	for i, repo := range listed {
-		dids[i] = repo.DID
+// markDiffering marks the accounts that differed, unless the stream explains that. On a
+// healthy host most do only because they wrote a moment ago, and then no probe is needed.
+func (c *comparison) markDiffering() error {
+	pause := func() error {
+		wait.Sleep(c.ctx, policy.StreamLag)
+		return nil
 	}
-	accounts, err := h.accounts(h.ctx, dids...)
+	for _, await := range []func() error{pause, c.awaitCaughtUp} {
+		if c.reset || len(c.differing.repos) == 0 {
+			break
+		}
+		if err := await(); err != nil {
+			return err
+		}
+		if err := c.dropExplained(); err != nil {
+			return err
+		}
+	}
+	var dids, strangers []string
+	for i, repo := range c.differing.repos {
+		if dids = append(dids, repo.DID); c.differing.accounts[i].Identity.Host != c.name {
+			strangers = append(strangers, repo.DID)
+		}
+	}
+	_, unanswered := c.lookUpAll(strangers)
+	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
+		c.plan(func(s *policy.Sweeps) { s.Unfinished(time.Now()) })
+	}
+	err := c.suspect(dids)
+	if err == nil {
+		c.differing = page{}
+	}
+	return err
+}
+
+func (c *comparison) dropExplained() error {
+	current, err := c.accountsOf(c.differing.repos)
 	if err != nil {
 		return err
 	}
-	suspicion := control.Suspicion{Host: h.id, Reason: suspicionOfListed}
-	var lookups errgroup.Group
-	lookups.SetLimit(listLookups)
-	for i, repo := range listed {
-		if accounts[i].Identity.Host == h.name {
-			seen.ours[maphash.String(seen.seed, repo.DID)] = struct{}{}
-		}
-		if !policy.Suspect(&accounts[i], policy.Answer{Status: repo.Status, Rev: repo.Rev, Commit: repo.Commit}, state) {
-			continue
-		}
-		suspicion.DIDs = append(suspicion.DIDs, repo.DID)
-		if accounts[i].Identity.Host != h.name {
-			lookups.Go(func() error { return h.introduce(repo.DID) })
+	var left page
+	for i, repo := range c.differing.repos {
+		if policy.StillSuspect(&c.differing.accounts[i], &current[i], answerOf(repo), c.record) {
+			left.repos, left.accounts = append(left.repos, repo), append(left.accounts, current[i])
 		}
 	}
-	if err := lookups.Wait(); err != nil {
-		return err
-	}
-	return h.suspect(&suspicion)
+	c.differing = left
+	return nil
 }
 
 // markUnlisted marks the active accounts that the host's whole list left out,
 // since their deletion may be among the lost events.
-func (h *host) markUnlisted(seen *listing) (ok bool) {
-	request := control.AccountsOfHost{Host: h.id, Limit: control.MaxPage}
-	for more := true; more; {
-		ok = h.persist(func() error {
-			page, err := control.Call(h.ctx, h.config.Control, control.Hosted, &request)
-			if err != nil {
-				return err
-			}
-			suspicion := control.Suspicion{Host: h.id, Reason: suspicionOfListed}
-			for i := range *page {
-				a := &(*page)[i]
-				if _, listed := seen.ours[maphash.String(seen.seed, a.DID)]; !listed && policy.Missing(a) {
-					suspicion.DIDs = append(suspicion.DIDs, a.DID)
-				}
-			}
-			if err := h.suspect(&suspicion); err != nil {
-				return err
-			}
-			if more = len(*page) == request.Limit; more {
-				request.After = (*page)[len(*page)-1].DID
-			}
-			return nil
-		})
-		more = more && ok && wait.Sleep(h.ctx, tick)
+func (c *comparison) markUnlisted() error {
+	expected := true
+	if !c.reset { // the count spares the leader a second read of every account
+		info, err := control.Call(c.ctx, c.config.Control, control.GetHost, &c.name)
+		if err != nil {
+			return err
+		}
+		expected = info.Accounts > c.counted
 	}
-	return ok
+	if len(c.ours) > 0 {
+		c.believed()
+	}
+	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); expected; wait.Sleep(c.ctx, control.MaxPage*listedPause) {
+		hosted, err := control.Call(c.ctx, c.config.Control, control.Hosted, &request)
+		if err != nil {
+			return err
+		}
+		if err := c.markAbsent(*hosted); err != nil || len(*hosted) < request.Limit {
+			return err
+		}
+		request.After = (*hosted)[len(*hosted)-1].DID
+	}
+	return nil
 }
 
-func (h *host) suspect(suspicion *control.Suspicion) (err error) {
-	if len(suspicion.DIDs) > 0 {
-		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, suspicion)
+func (c *comparison) markAbsent(hosted []model.Account) error {
+	var missing []string
+	var gone []outbound.Repo
+	for i := range hosted {
+		a := &hosted[i]
+		_, listed := c.ours[maphash.String(c.seed, a.DID)]
+		switch {
+		case listed:
+		case policy.Missing(a):
+			missing = append(missing, a.DID)
+		case a.Listed.Rev != 0 && c.began.Sub(a.Resolved) > time.Second: // or it was unknown when its page was read
+			gone = append(gone, outbound.Repo{DID: a.DID})
+		}
 	}
-	return err
-}
-
-// introduce makes a listed account known to the sequencer. The directory's outage
-// fails the page, to be tried again; a did:web that does not answer is left out.
-func (h *host) introduce(did string) error {
-	_, err := h.lookUp(h.ctx, did)
-	if wait.Sleep(h.ctx, tick); strings.HasPrefix(did, "did:web:") {
+	if len(missing)+len(gone) == 0 || !c.believed() {
 		return nil
 	}
+	if err := c.noteListed(gone); err != nil {
+		return err
+	}
+	return c.suspect(missing)
+}
+
+func (c *comparison) believed() (believed bool) {
+	c.plan(func(s *policy.Sweeps) { believed = s.Believes(len(c.ours) == 0, time.Now()) })
+	return believed
+}
+
+func (h *host) suspect(dids []string) (err error) {
+	if len(dids) > 0 {
+		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: dids, Reason: listDiffers})
+	}
 	return err
+}
+
+func answerOf(repo outbound.Repo) policy.Answer {
+	return policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}
+}
+
+func withValidDIDs(repos []outbound.Repo) []outbound.Repo {
+	return slices.DeleteFunc(repos, func(repo outbound.Repo) bool {
+		_, err := syntax.ParseDID(repo.DID)
+		return err != nil
+	})
+}
+
+func didsOf(repos []outbound.Repo) []string {
+	dids := make([]string, len(repos))
+	for i, repo := range repos {
+		dids[i] = repo.DID
+	}
+	return dids
+}
+
+func (h *host) accountsOf(repos []outbound.Repo) ([]model.Account, error) {
+	if len(repos) == 0 {
+		return nil, nil
+	}
+	return h.accounts(h.ctx, didsOf(repos)...)
 }

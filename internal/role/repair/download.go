@@ -17,9 +17,12 @@ import (
 const (
 	// smallExport is the most that a fetch reads without one of the few large
 	// slots. That bounds the disk and memory in use.
-	smallExport = 32 << 20
-	maxExport   = 32 << 30
-	exportBurst = 256 << 10
+	smallExport  = 32 << 20
+	maxExport    = 32 << 30
+	exportBurst  = 256 << 10
+	exportHeader = 100
+	// startLimit is how long a host may take to begin. Some build the whole export first.
+	startLimit = 5 * time.Minute
 	// A download may fall this far behind the least rate of its lane, in bytes a second.
 	stallLimit     = 15 * time.Second
 	leastSmallRate = 16 << 10
@@ -47,14 +50,16 @@ func (l *lane) leave() { l.slots.Release(1) }
 func (j *job) download(ctx context.Context, repo *export.Repo, lane *lane, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	began := time.Now()
+	watchdog := time.AfterFunc(startLimit, func() { cancel(errTrickle) })
+	defer watchdog.Stop()
 	body, err := j.config.Outbound.GetRepo(ctx, j.name, j.did, since)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer body.Close()
-	watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
-	defer watchdog.Stop()
-	if err := repo.Add(ctx, &meter{ctx: ctx, job: j, lane: lane, body: body, watchdog: watchdog, credit: stallLimit}); err != nil {
+	credit := max(stallLimit, startLimit-time.Since(began))
+	if err := repo.Add(ctx, &meter{ctx: ctx, job: j, lane: lane, body: body, watchdog: watchdog, credit: credit}); err != nil {
 		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
@@ -80,7 +85,10 @@ func (m *meter) Read(p []byte) (int, error) {
 	if m.lane.large {
 		leastRate = leastLargeRate
 	}
-	m.credit = min(stallLimit, m.credit-time.Since(began)+time.Duration(n)*(time.Second/leastRate))
+	// A host may send the export's header long before its first block.
+	if m.credit += time.Duration(n)*(time.Second/leastRate) - time.Since(began); m.job.fetched.Load()+int64(n) > exportHeader {
+		m.credit = min(m.credit, stallLimit)
+	}
 	return n, cmp.Or(m.admit(n), err)
 }
 

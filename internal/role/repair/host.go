@@ -33,11 +33,16 @@ type host struct {
 	calls, fetches *gate
 	jobEnded       chan struct{}
 
-	mu                  sync.Mutex
-	state               model.Host
-	sweeping, comparing bool
-	jobs                map[string]*job
-	catchUp             policy.CatchUp
+	// These belong to the sweep that is under way.
+	resets    policy.Spell
+	lastReset time.Time
+
+	mu                           sync.Mutex
+	state                        model.Host
+	checking, sweeping, learning bool
+	sweeps                       policy.Sweeps
+	jobs                         map[string]*job
+	catchUp                      policy.CatchUp
 }
 
 func newHost(r *Repairer, state model.Host) *host {
@@ -45,6 +50,7 @@ func newHost(r *Repairer, state model.Host) *host {
 		Repairer: r, id: state.ID, name: state.Name, added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches),
 		jobEnded: make(chan struct{}, 1), jobs: map[string]*job{},
+		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)
 	return h
@@ -55,9 +61,9 @@ func (h *host) update(state model.Host) {
 	defer h.mu.Unlock()
 	state.Position.Epoch, state.Compared = max(state.Position.Epoch, h.state.Position.Epoch), max(state.Compared, h.state.Compared)
 	h.state = state
-	if state.Marked > 0 && !h.sweeping {
-		h.sweeping = true
-		h.tasks.Go(h.sweep)
+	if state.Marked > 0 && !h.checking {
+		h.checking = true
+		h.tasks.Go(h.checkMarked)
 	}
 }
 
@@ -66,29 +72,29 @@ func (h *host) connected() bool {
 	return ok && progress.Connected
 }
 
-// sweep goes round the host's marked accounts for as long as it has any. Nothing
+// checkMarked goes round the host's marked accounts for as long as it has any. Nothing
 // can be decided while the stream is down, so then it asks nobody anything.
-func (h *host) sweep() {
+func (h *host) checkMarked() {
 	var fruitless policy.Spell
 	for {
-		if h.connected() && h.sweepOnce() {
+		if h.connected() && h.startChecks() {
 			fruitless = policy.Spell{}
 		}
-		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopSweeping() {
+		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopChecking() {
 			return
 		}
 	}
 }
 
-func (h *host) stopSweeping() bool {
+func (h *host) stopChecking() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.sweeping = h.state.Marked > 0
-	return !h.sweeping
+	h.checking = h.state.Marked > 0
+	return !h.checking
 }
 
-// sweepOnce starts a job for each account that is due, and reports whether there was any.
-func (h *host) sweepOnce() (started bool) {
+// startChecks starts a job for each account that is due, and reports whether there was any.
+func (h *host) startChecks() (started bool) {
 	for after := ""; ; {
 		page, err := control.Call(h.ctx, h.config.Control, control.Marked, &control.AccountsOfHost{Host: h.id, After: after, Limit: markedPage})
 		if err != nil {

@@ -74,7 +74,8 @@ func (j *job) check(ctx context.Context) error {
 	case decision.Action == policy.Postpone:
 		return errors.New(decision.Reason)
 	}
-	return j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+	_, err = j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+	return err
 }
 
 // question reads the account and then asks the host, in that order.
@@ -120,10 +121,10 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	}
 }
 
-func (j *job) conclude(ctx context.Context, finding model.Finding) error {
+func (j *job) conclude(ctx context.Context, finding model.Finding) (*model.Account, error) {
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	applied := account.Mark == 0
 	switch finding.Kind {
@@ -134,12 +135,15 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	}
 	if !applied {
 		j.metrics.checks.WithLabelValues("overtaken").Inc()
-		return nil
+		return account, nil
+	}
+	if finding.Kind == model.StatusDiffers && finding.Status == model.Deleted {
+		j.plan(func(s *policy.Sweeps) { s.Lost(time.Now()) })
 	}
 	j.past.BadSigning = policy.Signing{}
 	j.metrics.checks.WithLabelValues(outcomes[finding.Kind]).Inc()
 	if finding.Kind != model.InStep {
 		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", finding.Basis.Trouble)
 	}
-	return nil
+	return account, nil
 }

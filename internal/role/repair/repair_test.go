@@ -15,7 +15,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -34,7 +33,7 @@ func TestQuietHost(t *testing.T) {
 	w.requireEnd(healthy, model.InStep)
 	w.requireEnd(lost, model.Resynced)
 	w.requireEnd(rotated, model.Resynced)
-	w.await(func() bool { return deleted.HostStatus == policy.Deleted })
+	w.await(func() bool { return deleted.HostStatus == model.Deleted })
 	w.do(func() { require.Equal(t, 2, w.calls["getRepo"]) })
 }
 
@@ -174,7 +173,7 @@ func TestNewEpochFindsAccountsThatTheHostNoLongerLists(t *testing.T) {
 	_, listed := w.add("listed", 0)
 	_, gone := w.add("gone", 0)
 	_, deleted := w.add("deleted", 0)
-	listed.Mark, gone.Mark, deleted.Mark, deleted.HostStatus = 0, 0, 0, policy.Deleted
+	listed.Mark, gone.Mark, deleted.Mark, deleted.HostStatus = 0, 0, 0, model.Deleted
 	delete(w.repos, gone.DID)
 	delete(w.repos, deleted.DID)
 	w.host.Marked = 0

@@ -19,6 +19,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -37,12 +38,18 @@ const (
 	// exportRatePerCore, in bytes a second, leaves most of each core to live events.
 	exportRatePerCore = 32 << 20
 	histories         = 1 << 16
+
+	// Sweeps take so many pages of lists and lookups of unknown accounts a second. Most lists have two pages.
+	pagesPerSecond   = 50
+	sweepsPerSecond  = pagesPerSecond / 2
+	lookupsPerSecond = 200
+	nodeLearners     = 1024
 )
 
 const (
 	tick = 100 * time.Millisecond
-	// epochScanGap is the time between looks for hosts that have reset their stream.
-	epochScanGap = time.Second
+	// sweepScanGap is the time between looks for hosts that need a sweep.
+	sweepScanGap = time.Second
 )
 
 // Config describes a Repairer.
@@ -51,6 +58,9 @@ type Config struct {
 	Control  *control.Client
 	Outbound *outbound.Client
 	Verifier *verify.Verifier
+	Payloads *extent.Reader
+	// SweepInterval is how often each host's list is compared with ours; 0 for only after a reset of its stream.
+	SweepInterval time.Duration
 	// Progress reports on a host's stream. It must be quick, and safe for concurrent use.
 	Progress func(model.HostID) (model.StreamProgress, bool)
 	Log      *slog.Logger
@@ -66,10 +76,10 @@ type Repairer struct {
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
 
-	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots *semaphore.Weighted
+	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
 
-	exportRate *rate.Limiter
-	histories  *lru.Cache[string, history]
+	exportRate, sweepStarts, pageRate, lookupRate *rate.Limiter
+	histories                                     *lru.Cache[string, history]
 
 	mu    sync.Mutex // taken before a host's
 	hosts map[model.HostID]*host
@@ -87,7 +97,9 @@ func New(config Config) *Repairer {
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
-		largeSlots: semaphore.NewWeighted(nodeLargeFetches),
+		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
+		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), pageRate: rate.NewLimiter(pagesPerSecond, pagesPerSecond/10),
+		lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*machine.Cores()), exportBurst),
 		hosts:      map[model.HostID]*host{},
 	}
@@ -98,10 +110,10 @@ func New(config Config) *Repairer {
 
 // Run works until ctx ends, and returns nil once all work has stopped.
 func (r *Repairer) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, epochScanGap) {
+	for wait.Sleep(ctx, sweepScanGap) {
 		for _, h := range r.watched() {
 			if progress, ok := r.config.Progress(h.id); ok {
-				h.sawEpoch(progress.Epoch)
+				h.sweepIfDue(progress, time.Now())
 			}
 		}
 	}
@@ -148,6 +160,8 @@ func (r *Repairer) watched() []*host {
 	defer r.mu.Unlock()
 	return slices.Collect(maps.Values(r.hosts))
 }
+
+func (r *Repairer) upgraded() bool { return r.config.Control.View().Upgraded() }
 
 func (r *Repairer) accounts(ctx context.Context, dids ...string) ([]model.Account, error) {
 	accounts, err := control.Call(ctx, r.config.Control, control.Accounts, &dids)

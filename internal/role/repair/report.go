@@ -86,9 +86,9 @@ func (j *job) describe() Job {
 }
 
 type metrics struct {
-	checks              *prometheus.CounterVec
-	probes, exportBytes prometheus.Counter
-	jobs                prometheus.Gauge
+	checks                      *prometheus.CounterVec
+	probes, sweeps, exportBytes prometheus.Counter
+	jobs                        prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
@@ -99,6 +99,9 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		}, []string{"outcome"}),
 		probes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftwood_repair_probes_total", Help: "Connections made to find the end of a host's stream.",
+		}),
+		sweeps: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftwood_repair_sweeps_total", Help: "Comparisons of a host's list of repositories with ours.",
 		}),
 		exportBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftwood_repair_export_bytes_total", Help: "Bytes of repositories fetched.",

@@ -7,26 +7,72 @@ import (
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	maxRounds = 12
-	// A head is recent if the round that proved it took less than this. Few
-	// commits can be parked, so an older one may have none left to chain from it.
-	recent = 2 * time.Second
+	// exportPatience is how long downloads may fail before a signed head is enough.
+	exportPatience = 2 * time.Minute
 )
 
-// resync fetches the repository, in the lane for its size, and reports what it proves.
+var errCrowded = errors.New("the account's held commits cannot wait for the export")
+
+// downloadError is a failure to get an export, as against one that does not verify.
+type downloadError struct{ error }
+
+func (e downloadError) Unwrap() error { return e.error }
+
+// resync brings the account to its host's head, with as many held commits as can be saved.
 func (j *job) resync(ctx context.Context) error {
+	began := time.Now()
+	finding, err := j.fetchInTurn(ctx)
+	unexported := j.givesUpOnExport(err, began)
+	through := finding.Head.Rev
+	switch {
+	case unexported:
+		j.log.Debug("a resync goes by the signed head", "did", j.did, "host", j.name, "cause", err)
+		through = max(j.facts.Answer.Rev, j.facts.Current.ParkedRev)
+	case err != nil:
+		return err
+	}
+	if released, err := j.releaseParked(ctx, through); released || err != nil {
+		return err
+	}
+	if unexported {
+		if finding, err = j.fetchHead(ctx); err != nil {
+			return err
+		}
+	} else if finding.Kind == model.Resynced {
+		finding.Basis = j.facts.Current
+	}
+	_, err = j.conclude(ctx, finding)
+	return err
+}
+
+func (j *job) givesUpOnExport(err error, began time.Time) bool {
+	if _, failed := errors.AsType[downloadError](err); !failed {
+		j.past.NoExportSince = time.Time{}
+		return errors.Is(err, errCrowded)
+	}
+	j.past.NoExportSince = cmp.Or(j.past.NoExportSince, began)
+	_, inactive := inactiveErrors[outbound.Refusal(err).Name]
+	return !inactive && (isRefused(err) || errors.Is(err, export.ErrTooLarge) || time.Since(j.past.NoExportSince) >= exportPatience)
+}
+
+// fetchInTurn fetches the repository, in the lane for its size, and returns what it proves.
+func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error) {
 	j.stage.Store(Queued)
-	var finding model.Finding
-	err := j.fetches.pass(ctx, func() error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	j.tasks.Go(func() { j.watchParked(ctx, cancel) })
+	err = j.fetches.pass(ctx, func() error {
 		lane, err := j.enterLane(ctx, j.past.Large)
 		if err != nil {
 			return err
@@ -37,9 +83,18 @@ func (j *job) resync(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return err
+		err = cmp.Or(context.Cause(ctx), err)
 	}
-	return j.conclude(ctx, finding)
+	return finding, err
+}
+
+// watchParked ends a fetch before the account's oldest held commits have to make room.
+func (j *job) watchParked(ctx context.Context, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, time.Second) {
+		if account, err := j.account(ctx, j.did); err == nil && account.Parked >= model.MaxParked/2 {
+			cancel(errCrowded)
+		}
+	}
 }
 
 func (j *job) fetch(ctx context.Context, lane *lane) (model.Finding, error) {
@@ -60,13 +115,12 @@ func (j *job) fetch(ctx context.Context, lane *lane) (model.Finding, error) {
 	return j.complete(ctx, repo, lane)
 }
 
-// complete adds replies until one recent root is whole.
+// complete adds replies until one root is whole.
 func (j *job) complete(ctx context.Context, repo *export.Repo, lane *lane) (finding model.Finding, err error) {
 	var since tid.TID
 	for range maxRounds {
-		began := time.Now()
-		if err = j.download(ctx, repo, lane, since); err != nil {
-			break
+		if err := j.download(ctx, repo, lane, since); err != nil {
+			return model.Finding{}, downloadError{err}
 		}
 		head, hasHead := repo.Head()
 		if hasHead && !j.facts.Answer.ReachedBy(head) {
@@ -75,19 +129,12 @@ func (j *job) complete(ctx context.Context, repo *export.Repo, lane *lane) (find
 		if hasHead && head.Rev <= j.facts.Current.Head.Rev {
 			return j.imported(head), nil
 		}
-		var proved model.Finding
-		if proved, err = j.prove(ctx, repo); err == nil {
-			if finding = proved; time.Since(began) < recent {
-				break
-			}
-		} else if !errors.Is(err, export.ErrIncomplete) || (hasHead && head.Rev == since) {
+		finding, err = j.prove(ctx, repo)
+		if !errors.Is(err, export.ErrIncomplete) || (hasHead && head.Rev == since) {
 			break
 		}
 		// A write during a download can replace even the commit block.
 		since = cmp.Or(head.Rev, j.facts.Answer.Rev)
-	}
-	if finding.Kind == model.Resynced {
-		return finding, nil // a proved head is good even if the next round failed
 	}
 	return finding, err
 }
@@ -115,9 +162,5 @@ func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, erro
 	if err != nil {
 		return model.Finding{}, fmt.Errorf("the host's export does not verify: %w", err)
 	}
-	return model.Finding{
-		Kind: model.Resynced, Basis: *basis,
-		Head:  model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root},
-		Frame: model.Payload(nil).Append(event.NewSync(j.did, head.Rev, block), time.Now()),
-	}, nil
+	return j.resynced(modelHead(head), block), nil
 }

@@ -27,6 +27,8 @@ func (s *Service) handleCalls() {
 	serve(s, control.Marked, (*office).marked)
 	serve(s, control.Hosted, (*office).hosted)
 	serve(s, control.Conclude, (*office).conclude)
+	serve(s, control.FirstParked, (*office).firstParked)
+	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
@@ -95,6 +97,10 @@ func (o *office) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.
 func (o *office) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
+}
+
+func (o *office) firstParked(_ context.Context, did *string) (*control.ParkedCommit, error) {
+	return o.state.FirstParked(*did)
 }
 
 func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {

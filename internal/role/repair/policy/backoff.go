@@ -36,8 +36,10 @@ type History struct {
 	Problem    string
 	BadSigning Signing
 	// Large says that the last export outgrew the room for small ones.
-	Large   bool
-	NextTry time.Time
+	Large bool
+	// NoExportSince is when the downloads began to fail.
+	NoExportSince time.Time
+	NextTry       time.Time
 
 	nextAfterNews, forgetAt time.Time
 	identity                model.Identity

@@ -20,15 +20,17 @@ const (
 	replayWindow = 72 * time.Hour
 )
 
-// Deleted is the status of an account that its host does not have.
-var Deleted = model.Status{Inactive: true, Reason: "deleted"}
-
 // Answer is what a host said of an account. Only an active one has a head, and
 // Commit is zero if the host gave the rev alone.
 type Answer struct {
 	Status model.Status
 	Rev    tid.TID
 	Commit cid.CID
+}
+
+// Listed is the answer as it is stored for an account that has no head.
+func (a Answer) Listed() model.Listed {
+	return model.Listed{Rev: a.Rev, Commit: a.Commit, Status: a.Status}
 }
 
 // ReachedBy reports whether an export's head is the one named or a later one,
@@ -107,8 +109,17 @@ func Judge(c *Case) Decision {
 	return c.judgeGap()
 }
 
+// Plain drops the reason "active", which some hosts give and which says nothing.
+func Plain(status model.Status) model.Status {
+	if status.Reason == "active" {
+		status.Reason = ""
+	}
+	return status
+}
+
 // SameStatus reports whether a host's status adds nothing to ours.
 func SameStatus(ours, theirs model.Status) bool {
+	ours, theirs = Plain(ours), Plain(theirs)
 	return ours == theirs || (ours.Inactive && theirs == model.Status{Inactive: true})
 }
 
@@ -175,29 +186,4 @@ func (c *Case) judgeGap() Decision {
 		return waitForStream
 	}
 	return Decision{Action: Resync}
-}
-
-// Suspect reports whether a host's listing of an account calls for a check. An
-// account with no head here matters only if it wrote after the host was added.
-func Suspect(a *model.Account, listed Answer, host model.Host) bool {
-	switch {
-	case a.Mark != 0 || a.TakenDown:
-		return false
-	case a.Head.Rev == 0 && a.StatusSeq == 0:
-		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
-	case a.Identity.Host != host.Name:
-		return false
-	case !SameStatus(a.HostStatus, listed.Status):
-		return true
-	case listed.Status.Inactive:
-		return false
-	case a.Head.Rev == 0:
-		return listed.Rev.Time().After(host.Added)
-	}
-	return listed.Commit != a.Head.Commit
-}
-
-// Missing reports whether an account's absence from its host's list calls for a check.
-func Missing(a *model.Account) bool {
-	return a.Mark == 0 && !a.TakenDown && !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0)
 }

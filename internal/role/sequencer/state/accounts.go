@@ -37,8 +37,8 @@ func (a *account) status() model.Status {
 func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
-		Relayed:    model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound,
+		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound, Refused: a.Refused,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
 }
@@ -52,7 +52,7 @@ func unixOrZero(seconds int64) time.Time {
 
 func (m *Machine) setHead(a open, head model.Head) {
 	m.change(a)
-	a.Head, a.Rewound = head, false
+	a.Head, a.Rewound, a.Refused, a.Listed = head, false, false, model.Listed{}
 	if a.ParkedRev <= head.Rev {
 		a.ParkedRev = 0
 	}
@@ -92,16 +92,19 @@ func (m *Machine) unmark(a open) {
 // host sent and we have not relayed is dropped.
 func (m *Machine) moveHome(a open, h *hostRow) {
 	old := m.host(a.Home)
+	defer m.recount(a)
 	if old == h {
 		return
 	}
 	if old != nil {
 		m.dropParked(a)
 		m.unmark(a)
-		m.countAccounts(old, -1)
+		if !a.Uncounted {
+			m.countAccounts(old, -1)
+		}
 		m.write.Blind.Delete(homeKey(old.ID, a.did))
 	}
-	m.change(a).Home = 0
+	m.change(a).Home, a.Uncounted = 0, false
 	if h != nil {
 		a.Home = h.ID
 		m.countAccounts(h, +1)
@@ -209,13 +212,13 @@ func (m *Machine) conclude(f *model.Finding) model.Account {
 	switch {
 	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
 		m.unmark(a)
-		a.Rewound = false
+		a.Rewound, a.Refused = false, a.Refused && !a.hasHead()
 		// An inactive account's head cannot be compared, so that waits for its return.
 		if a.Missed = a.HostStatus.Inactive; !a.Missed {
 			m.dropParked(a)
 		}
 	case f.Kind == model.StatusDiffers && a.StatusSeq == basis.StatusSeq:
-		m.change(a).HostStatus = f.Status
+		m.setHostStatus(a, f.Status)
 		m.announce(a)
 	case f.Kind == model.HostRewound && sameMark && a.Head == basis.Head:
 		m.unmark(a)

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -81,6 +80,7 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 		return m.judgeNotice(a, c, at)
 	}
 	m.mark(a, "refused an event: "+c.Reason)
+	a.Refused = m.upgraded()
 	return model.Noted
 }
 
@@ -95,6 +95,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 	switch {
 	case c.Key != a.Identity.Key:
 		m.mark(a, "refused a commit signed with a key that the directory has replaced")
+		a.Refused = m.upgraded()
 		return model.WrongKey
 	case a.TakenDown:
 		m.change(a).Missed = true
@@ -133,57 +134,8 @@ func (m *Machine) accept(a open, c *model.Claim, at spot) {
 	}
 }
 
-func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
-	last := a.LastNotice
-	if last.sameStream(c) && c.HostSeq <= last.Seq {
-		return model.Replayed
-	}
-	isStatus := c.Kind == model.ClaimAccount
-	if last.predates(c, m.at) {
-		// Times are only a hint, so the host is asked if the status is at stake.
-		if isStatus && c.Status != a.HostStatus {
-			m.mark(a, "the host sent a status that is older than its last one")
-		}
-		return model.Replayed
-	}
-	m.change(a).LastNotice = sightingOf(c)
-	switch {
-	case !isStatus && a.TakenDown:
-		return model.TakenDown
-	case !isStatus:
-		m.sequence(at)
-		return model.Sequenced
-	}
-	if last.Host == c.Host && last.Epoch != c.Epoch {
-		m.mark(a, "the host sent a status after it reset its stream")
-	}
-	a.HostStatus = c.Status
-	if a.TakenDown {
-		return model.TakenDown
-	}
-	a.StatusSeq, a.Announced = m.sequence(at), c.Status
-	m.resume(a)
-	return model.Sequenced
-}
-
 func sightingOf(c *model.Claim) sighting {
 	return sighting{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Time: c.Time}
 }
 
 func (s sighting) sameStream(c *model.Claim) bool { return s.Host == c.Host && s.Epoch == c.Epoch }
-
-// clockSlack is how far a host's clock may step back without its events looking like replays.
-const clockSlack = int64(time.Second / time.Microsecond)
-
-// predates reports whether, by the host's own clock, c is no news after s.
-func (s sighting) predates(c *model.Claim, now time.Time) bool {
-	switch future := now.UnixMicro() + clockSlack; {
-	case s.Host != c.Host || c.Time == 0:
-		return false
-	case s.Time > future && c.Time <= future: // the host's clock has been put right
-		return false
-	case s.Epoch != c.Epoch:
-		return c.Time <= s.Time
-	}
-	return c.Time < s.Time-clockSlack
-}

@@ -20,6 +20,7 @@ type Command struct {
 	Suspect      *control.Suspicion   `cbor:",omitempty"`
 	Conclude     *model.Finding       `cbor:",omitempty"`
 	Compared     *control.Comparison  `cbor:",omitempty"`
+	Listing      *control.Listing     `cbor:",omitempty"`
 	Copies       *control.StoreReport `cbor:",omitempty"`
 	Place        []Placement          `cbor:",omitempty"`
 	Assign       []Assignment         `cbor:",omitempty"`
@@ -129,6 +130,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Account = m.conclude(c.Conclude)
 	case c.Compared != nil:
 		m.noteCompared(c.Compared)
+	case c.Listing != nil:
+		m.noteListed(c.Listing)
 	case c.Copies != nil:
 		m.noteCopies(c.Copies)
 	case c.Place != nil:
@@ -181,6 +184,10 @@ func (c *Command) eachDID(visit func(string)) {
 	case c.Redact != nil:
 		for _, did := range c.Redact.DIDs {
 			visit(did)
+		}
+	case c.Listing != nil:
+		for i := range c.Listing.Accounts {
+			visit(c.Listing.Accounts[i].DID)
 		}
 	case c.Suspect != nil:
 		for _, did := range c.Suspect.DIDs {

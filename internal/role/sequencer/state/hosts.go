@@ -128,8 +128,8 @@ func (m *Machine) noteClaimed(h *hostRow, c *model.Claim) {
 }
 
 func (m *Machine) noteCompared(c *control.Comparison) {
-	if h := m.host(c.Host); h != nil && c.Epoch > h.Compared {
-		h.Compared = c.Epoch
+	if h := m.host(c.Host); h != nil && (c.Epoch > h.Compared || h.Swept != m.upgraded()) {
+		h.Compared, h.Swept = max(h.Compared, c.Epoch), m.upgraded()
 		m.changeHost(h)
 	}
 }
@@ -160,7 +160,7 @@ func (h *hostRow) load(now time.Duration) uint64 {
 func (h *hostRow) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now),
 	}
 }

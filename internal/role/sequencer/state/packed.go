@@ -28,7 +28,13 @@ func (a *account) pack(p *codec.Packer) {
 	a.HostStatus.Pack(p)
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed)
+	listed := a.Listed.Rev != 0
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed)
+	if listed {
+		codec.Number(p, &a.Listed.Rev)
+		p.Fixed(a.Listed.Commit[:])
+		a.Listed.Status.Pack(p)
+	}
 	codec.Number(p, &a.Mark)
 	codec.Number(p, &a.Parked)
 	codec.Number(p, &a.ParkedRev)

@@ -2,9 +2,11 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -120,4 +122,27 @@ func (m *Machine) dropParked(a open) {
 	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
 	}
 	m.change(a).ParkedRev = 0
+}
+
+// FirstParked returns the start of the account's first run of parked commits. It passes
+// over a lone commit that has others behind it, since a #sync there would release nothing.
+func (m *Machine) FirstParked(did string) (*control.ParkedCommit, error) {
+	accounts, err := m.readAccounts([]string{did})
+	if err = errors.Join(err, m.flush()); err != nil {
+		return nil, err
+	}
+	a, first := &accounts[0], new(control.ParkedCommit)
+	err = eachRow(m.db.Reader, parkedPrefix(did), number(uint64(a.ParkedFrom)), func(_ []byte, p *parkedCommit) bool {
+		m.mu.RLock()
+		defer m.mu.RUnlock()
+		switch c := &p.Claim; {
+		case !m.releasable(a, p):
+		case first.Head.Rev != 0 && c.PrevData == first.Head.Root && (c.Since == first.Head.Rev || c.LacksSince()):
+			return false
+		default:
+			*first = control.ParkedCommit{Head: c.Head, Location: p.At.Location, Index: p.At.Index, Stores: m.extents[p.At.Location.Extent].Holders()}
+		}
+		return true
+	})
+	return first, err
 }

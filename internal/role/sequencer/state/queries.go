@@ -20,7 +20,7 @@ func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
 // maxSkipped bounds the work for one page when most accounts have no commit yet.
 const maxSkipped = 20_000
 
-// ListAccounts pages through the accounts that have a head, by DID.
+// ListAccounts pages through the accounts that have a head, of their own or as their host lists it, by DID.
 func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error) {
 	if err := m.flush(); err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error)
 		if err := a.decode(value); err != nil {
 			return false, err
 		}
-		if a.hasHead() {
+		if a.hasHead() || a.Listed.Rev != 0 {
 			reply.Accounts = append(reply.Accounts, a.export(string(did)))
 		} else {
 			skipped++

@@ -27,6 +27,7 @@ const (
 	policyTable    table = 'q' // policy
 	redactionTable table = 'r' // number: model.Redaction
 	segmentTable   table = 'w' // last seq: model.Segment
+	noticeTable    table = 'u' // DID: the times of its earlier notices
 	chunkTable     table = 's' // last seq: Chunk
 	takedownTable  table = 't' // DID: nothing
 	versionTable   table = 'v' // model.ClusterVersion
@@ -128,6 +129,7 @@ type hostSettings struct {
 	Node         model.NodeID
 	Assignment   uint32
 	Compared     uint32
+	Swept        bool `cbor:",omitempty"`
 	Crawls       uint32
 	Banned       bool
 	DomainBanned bool
@@ -153,8 +155,9 @@ type account struct {
 	Fed      int64 // when the change feed last stated Identity; only in rows from before fedTable
 	// Home is the host that counts the account, and under which it is marked;
 	// 0 until that host has spoken for it.
-	Home model.HostID
-	Head model.Head
+	Home   model.HostID
+	Head   model.Head
+	Listed model.Listed
 	// LastCommit and LastNotice are the host's newest events of each sort.
 	LastCommit, LastNotice sighting
 	HostStatus             model.Status
@@ -163,6 +166,8 @@ type account struct {
 	TakenDown              bool
 	Rewound                bool
 	Missed                 bool // commits may have gone by while it was inactive
+	Refused                bool // its host's last commit was
+	Uncounted              bool // it is deleted, and left out of Home's count
 	Mark                   uint64
 	Parked                 uint32
 	ParkedRev              tid.TID

@@ -1,0 +1,116 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// hostLookups of one host's listed accounts are in flight at once, and learnedTogether share an entry of the log.
+	hostLookups     = 8
+	learnedTogether = 200
+	// spareLookups may find no account of the host's, beyond as many as do.
+	spareLookups = 1000
+)
+
+// startLearning looks up accounts that never wrote, and then those in the rest of the list.
+// It reads that at its own pace: a large host takes hours, and its sweeps must not wait for that.
+func (h *host) startLearning(unknown []outbound.Repo, cursor string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(unknown) == 0 || h.learning || !h.upgraded() || !h.learnerSlots.TryAcquire(1) {
+		return
+	}
+	h.learning = true
+	h.tasks.Go(func() {
+		defer h.learnerSlots.Release(1)
+		h.learn(unknown, cursor)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.learning = false
+	})
+}
+
+func (h *host) learn(first []outbound.Repo, cursor string) {
+	spare := spareLookups
+	learn := func(unknown []outbound.Repo) bool {
+		for some := range slices.Chunk(unknown, learnedTogether) {
+			confirmed, _ := h.lookUpAll(didsOf(some))
+			spare += confirmed - (len(some) - confirmed)
+			if confirmed > 0 && !h.persist(func() error { return h.noteListed(some) }) || spare < 0 {
+				return false
+			}
+		}
+		return true
+	}
+	if !learn(first) || cursor == "" {
+		return
+	}
+	h.eachPage(cursor, func(p *page) bool {
+		var unknown []outbound.Repo
+		for i, repo := range p.repos {
+			if a := &p.accounts[i]; a.Resolved.IsZero() && policy.Unnoted(a, answerOf(repo)) {
+				unknown = append(unknown, repo)
+			}
+		}
+		return learn(unknown)
+	})
+}
+
+// lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.
+func (h *host) lookUpAll(dids []string) (confirmed int, unanswered []string) {
+	var mu sync.Mutex
+	var lookups errgroup.Group
+	lookups.SetLimit(hostLookups)
+	for _, did := range dids {
+		if !h.awaitDirectory() {
+			break
+		}
+		lookups.Go(func() error {
+			identity, err := h.lookUp(h.ctx, did)
+			if err != nil {
+				wait.Sleep(h.ctx, mostRest)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				unanswered = append(unanswered, did)
+			} else if identity.Host == h.name {
+				confirmed++
+			}
+			return nil
+		})
+	}
+	_ = lookups.Wait() // none fails
+	return confirmed, unanswered
+}
+
+// awaitDirectory waits for a turn to look up an account that no event waits for.
+func (h *host) awaitDirectory() bool {
+	for h.lookupRate.Wait(h.ctx) == nil {
+		if pulse, _ := h.config.Control.Pulse(); pulse.DirectoryProblem == "" {
+			return true
+		}
+		wait.Sleep(h.ctx, mostRest)
+	}
+	return false
+}
+
+func (h *host) noteListed(repos []outbound.Repo) error {
+	if len(repos) == 0 || !h.upgraded() {
+		return nil
+	}
+	listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(repos))}
+	for i, repo := range repos {
+		listing.Accounts[i] = control.ListedAccount{DID: repo.DID, Listed: answerOf(repo).Listed()}
+	}
+	_, err := control.Call(h.ctx, h.config.Control, control.NoteListed, &listing)
+	return err
+}

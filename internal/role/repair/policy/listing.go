@@ -1,0 +1,47 @@
+package policy
+
+import "driftwood.example/driftwood/internal/cluster/model"
+
+// Suspect reports whether a host's listing of an account calls for a check. An
+// account with no head here matters only if it wrote after the host was added.
+func Suspect(a *model.Account, listed Answer, host model.Host) bool {
+	switch {
+	case a.Mark != 0 || a.TakenDown:
+		return false
+	case a.Head.Rev == 0 && a.StatusSeq == 0:
+		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
+	case a.Identity.Host != host.Name:
+		return false
+	case !SameStatus(a.HostStatus, listed.Status):
+		return true
+	case listed.Status.Inactive:
+		return false
+	case a.Head.Rev == 0:
+		return listed.Rev.Time().After(host.Added)
+	}
+	if listed.Commit.IsZero() {
+		return listed.Rev != 0 && listed.Rev != a.Head.Rev
+	}
+	return listed.Commit != a.Head.Commit
+}
+
+// Missing reports whether an account's absence from its host's list calls for a check.
+func Missing(a *model.Account) bool {
+	return a.Mark == 0 && !a.TakenDown && !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0)
+}
+
+// StillSuspect is Suspect after the stream has had its turn. The listing is by then older than what the stream brought.
+func StillSuspect(before, now *model.Account, listed Answer, host model.Host) bool {
+	unchanged := before.Head == now.Head && before.StatusSeq == now.StatusSeq
+	return Suspect(now, listed, host) && (unchanged || listed.Rev > now.Head.Rev)
+}
+
+// Unnoted reports whether a listing is news of an account that has no head here.
+func Unnoted(a *model.Account, listed Answer) bool {
+	return a.Head.Rev == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()
+}
+
+// Counted reports whether an account is sure to be in its host's count of accounts.
+func Counted(a *model.Account) bool {
+	return (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0) && a.HostStatus != model.Deleted
+}

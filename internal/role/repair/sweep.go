@@ -1,0 +1,137 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// maxListPages ends a listing that never does, at ten million accounts.
+	maxListPages = 10_000
+	// listedPause for each account makes two full pages a second, a fifth of what the reference host allows.
+	listedPause      = 500 * time.Microsecond
+	mostComparePause = 10 * time.Minute
+)
+
+// sweepIfDue starts to compare the host's list with ours, if it has reset its stream or its turn has come.
+func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.state.Position.Epoch = max(h.state.Position.Epoch, progress.Epoch)
+	state := h.state
+	switch {
+	case h.sweeping || !progress.Connected:
+	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.upgraded() && h.sweepStarts.AllowN(now, 1):
+		h.sweeping = true
+		h.tasks.Go(func() { h.sweep(state) })
+	}
+}
+
+// sweep marks the accounts whose last events the host's stream has left out.
+func (h *host) sweep(state model.Host) {
+	began, c := time.Now(), newComparison(h, state)
+	if !c.run() {
+		return
+	}
+	record := func() error {
+		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
+		return err
+	}
+	if (c.reset || !state.Swept) && !h.persist(record) {
+		return
+	}
+	h.metrics.sweeps.Inc()
+	h.plan(func(s *policy.Sweeps) { s.Ended(began, time.Now()) })
+	if c.reset { // a host that keeps resetting is compared ever more seldom
+		wait.Sleep(h.ctx, max(time.Since(began), h.resetPause()))
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false
+}
+
+func (h *host) resetPause() time.Duration {
+	now := time.Now()
+	if now.Sub(h.lastReset) > 2*mostComparePause {
+		h.resets = policy.Spell{}
+	}
+	h.lastReset = now
+	return h.resets.Again(now, mostComparePause)
+}
+
+func (h *host) plan(change func(*policy.Sweeps)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change(&h.sweeps)
+}
+
+// persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
+func (h *host) persist(step func() error) bool {
+	for failing := (policy.Spell{}); ; {
+		pause := mostRest
+		if h.connected() {
+			err := step()
+			if err == nil {
+				return true
+			}
+			h.log.Debug("cannot compare a host's accounts yet", "host", h.name, "error", err)
+			pause = failing.Again(time.Now(), mostComparePause)
+		}
+		if !wait.Sleep(h.ctx, pause) {
+			return false
+		}
+	}
+}
+
+// page is part of a host's list, with what we have of each account.
+type page struct {
+	repos    []outbound.Repo
+	accounts []model.Account
+	next     string
+}
+
+// eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
+func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
+	for range maxListPages {
+		var p *page
+		read := func() (err error) {
+			p, err = h.readPage(cursor)
+			return err
+		}
+		if !h.persist(read) || p == nil || !visit(p) {
+			return false
+		}
+		if cursor = p.next; cursor == "" {
+			return true
+		}
+		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.repos))*listedPause))
+	}
+	return false
+}
+
+// readPage returns nil if the host gives no list.
+func (h *host) readPage(cursor string) (p *page, err error) {
+	if err := h.pageRate.Wait(h.ctx); err != nil {
+		return nil, err
+	}
+	p = new(page)
+	err = h.call(h.ctx, func(ctx context.Context) (err error) {
+		p.repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
+		return err
+	})
+	if isRefused(err) {
+		h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
+		return nil, nil
+	}
+	if err == nil {
+		p.repos = withValidDIDs(p.repos)
+		p.accounts, err = h.accountsOf(p.repos)
+	}
+	return p, err
+}
