@@ -103,9 +103,9 @@ Dashboard:  /admin/
 
 func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	warning, err := s.config.Health()
-	status, answer := http.StatusOK, wire.Health{Status: "ok", Version: s.config.Version, Message: warning}
+	status, answer := http.StatusOK, wire.Health{Status: "ok", Version: s.config.Version, Message: web.WithoutAddresses(warning)}
 	if err != nil {
-		status, answer.Status, answer.Message = http.StatusServiceUnavailable, "error", err.Error()
+		status, answer.Status, answer.Message = http.StatusServiceUnavailable, "error", web.WithoutAddresses(err.Error())
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	web.Send(w, status, answer)

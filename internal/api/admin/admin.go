@@ -52,6 +52,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 	routes := http.NewServeMux()
 	for pattern, handler := range map[string]http.Handler{
 		"GET /admin/cluster":                web.Handler(a.cluster),
+		"GET /admin/cluster/health":         web.Handler(a.health),
 		"POST /admin/cluster/init":          change(a.initCluster),
 		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
 		"POST /admin/cluster/drain":         web.Handler(a.drain),

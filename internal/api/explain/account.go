@@ -3,6 +3,7 @@ package explain
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -44,8 +45,14 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return e.judgeHomeless(a)
 	case !host.flowing:
 		return verdict{false, "The account waits for its host. " + host.state, host.next}
+	case a.Refused:
+		return verdict{false, "The account's last event was not relayed: " + a.Trouble + ".", e.afterRefusal(a)}
+	case e.waitsInDoubt(a):
+		return verdict{false, "The account's last commit is not relayed: " + e.Host.Report.LastDoubt.Reason + ".",
+			"It waits for half a minute in case the directory is behind, and is then refused."}
 	case a.Mark != 0:
-		return verdict{a.Parked == 0 && !a.HostStatus.Inactive && !a.Rewound, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
+		failing := e.Repair != nil && e.Repair.LastError != ""
+		return verdict{a.Parked == 0 && !a.HostStatus.Inactive && !a.Rewound && !failing, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
 	case a.HostStatus.Inactive:
 		return verdict{false, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
 	case a.Rewound:
@@ -54,6 +61,22 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{true, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
 	}
 	return verdict{true, "The account is in step. " + host.state, host.next}
+}
+
+// doubtLasts is a little longer than ingest waits for the directory to change its answer.
+const doubtLasts = 45 * time.Second
+
+func (e Evidence) waitsInDoubt(a *model.Account) bool {
+	doubt := e.Host.Report.LastDoubt
+	return doubt.DID == a.DID && doubt.Rev > max(a.Head.Rev, a.ParkedRev) && e.Now.Sub(doubt.At) < doubtLasts
+}
+
+func (e Evidence) afterRefusal(a *model.Account) string {
+	const next = "It flows again once its host sends a commit that verifies with the directory's key."
+	if a.Mark == 0 {
+		return next
+	}
+	return next + " " + e.nextCheck()
 }
 
 func (e Evidence) judgeHomeless(a *model.Account) verdict {

@@ -44,6 +44,15 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		}},
 		{false, "is fetching the repository", func(w *world) { w.Mark, w.Parked, w.Repair = 1, 2, &wire.Repair{Stage: "fetching the repository"} }},
 		{false, "account is deactivated", func(w *world) { w.HostStatus = model.Status{Inactive: true, Reason: "deactivated"} }},
+		{false, "not relayed: refused an event: bad signature", func(w *world) { w.Refused, w.Trouble = true, "refused an event: bad signature" }},
+		{false, "not relayed: bad signature", func(w *world) {
+			w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Reason: "bad signature", Rev: 2}
+		}},
+		{true, "in step", func(w *world) { w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Rev: 1} }},
+		{false, "too few stores", func(w *world) {
+			w.View = &model.View{SyncCopies: 1, Nodes: []model.Node{{Roles: model.AllRoles, Full: true}}}
+		}},
+		{false, "could not be read: broken frame", func(w *world) { w.Host.Report.LastRefusal = model.Refusal{At: now, Reason: "broken frame"} }},
 		{false, "higher rev", func(w *world) { w.Rewound = true }},
 	} {
 		w := world{

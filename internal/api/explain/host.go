@@ -54,6 +54,9 @@ func (e Evidence) judgeHost() verdict {
 		return verdict{false, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
 	case e.Pulse.Held:
 		return verdict{false, "The whole feed is held, because the directory does not answer.", "Events flow again, with none lost, once it does."}
+	case e.View.LacksStores():
+		return verdict{false, "The whole feed has stopped, because too few stores are up and have room on their disks.",
+			"Events flow again, with none lost, once there is room: see `driftwood cluster status`."}
 	case h.Node == 0:
 		return verdict{false, "No node reads " + name + " yet.", "The leader gives it to an ingest node as soon as one can take it: see `driftwood cluster status`."}
 	case !h.Report.Connected:
@@ -78,6 +81,9 @@ func (e Evidence) judgeOffline() verdict {
 func (e Evidence) judgeConnected() verdict {
 	name, h := e.HostName, e.Host
 	switch {
+	case h.Report.Unreadable():
+		return verdict{false, name + " is connected, but its last frame could not be read: " + h.Report.LastRefusal.Reason + ".",
+			"Such frames are passed over. Its owner can see the reason in this relay's getHostStatus."}
 	case h.Throttled():
 		return verdict{true, fmt.Sprintf("%s has more accounts than its limit, so at most %d events a second are read.", name, model.ThrottledRate),
 			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --accounts 0`."}

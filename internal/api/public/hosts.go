@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
@@ -13,6 +14,13 @@ type hostStatus struct {
 	Seq          int64              `json:"seq,omitempty"`
 	AccountCount int64              `json:"accountCount"`
 	Status       control.HostStatus `json:"status"`
+}
+
+// hostDiagnosis adds, for a host's owner, why its events may not come through.
+type hostDiagnosis struct {
+	hostStatus
+	Problem     string       `json:"problem,omitempty"`
+	LastRefusal wire.Refusal `json:"lastRefusal,omitzero"`
 }
 
 type hostList struct {
@@ -51,5 +59,14 @@ func (a *API) getHostStatus(r *http.Request) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return describeHost(*h), nil
+	refusal := h.Report.LastRefusal
+	answer := hostDiagnosis{hostStatus: describeHost(*h), LastRefusal: wire.Refusal{At: refusal.At, DID: refusal.DID, Reason: refusal.Reason}}
+	switch {
+	case h.Status == control.HostBanned:
+	case !h.Report.Connected:
+		answer.Problem = web.WithoutAddresses(h.Report.Problem)
+	case h.Report.Unreadable():
+		answer.Problem = "its frames cannot be read: " + refusal.Reason
+	}
+	return answer, nil
 }

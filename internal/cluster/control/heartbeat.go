@@ -71,6 +71,8 @@ type Pulse struct {
 	Shedding bool
 	// TestRate is how many bytes a second a demoted node is to probe its links and disk with.
 	TestRate float64 `cbor:",omitempty"`
+	// NoHosts is set while no host is connected.
+	NoHosts bool
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -3,6 +3,8 @@ package model
 import (
 	"cmp"
 	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
 // HostID numbers hosts from 1, in the order in which they became known.
@@ -89,6 +91,13 @@ type HostReport struct {
 	Problem     string // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal
+	// LastDoubt is the last commit that its account's identity spoke against. It waits for the directory before it is refused.
+	LastDoubt Refusal
+}
+
+// Unreadable reports that the host's last frame was no event.
+func (r *HostReport) Unreadable() bool {
+	return r.LastRefusal.DID == "" && r.LastRefusal.At.After(r.LastEvent)
 }
 
 // Refusal tells why an event was not relayed.
@@ -96,4 +105,5 @@ type Refusal struct {
 	At     time.Time
 	DID    string
 	Reason string
+	Rev    tid.TID // set for a doubt
 }

@@ -117,6 +117,8 @@ func (h *host) Pause(paused bool) {
 
 func (h *host) Settled(position model.StreamPosition) { h.status.settle(position) }
 
+func (h *host) Doubted(doubt model.Refusal) { h.status.doubt(doubt) }
+
 func (h *host) Refused(did, label, reason string) {
 	h.session.metrics.refusals.WithLabelValues(label).Inc()
 	h.status.refuse(model.Refusal{At: time.Now(), DID: did, Reason: reason})

@@ -102,6 +102,12 @@ func (s *status) refuse(refusal model.Refusal) {
 	s.report.LastRefusal = refusal
 }
 
+func (s *status) doubt(doubt model.Refusal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.LastDoubt = doubt
+}
+
 func (s *status) progress() model.StreamProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()

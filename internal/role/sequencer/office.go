@@ -29,6 +29,7 @@ type office struct {
 	membership   sync.Mutex
 	judge        judge
 	reports      hostReports
+	noHosts      atomic.Bool
 	recentStatus recentStatus
 	tasks        tasks
 	storePlans   storePlans
@@ -63,6 +64,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.upgrade},
 		{repairInterval, o.watchCopies()},
 		{creditInterval, grantCredit},
+		{time.Second, o.watchConnected()},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.order.trim},
 		{tickInterval, o.order.seal},

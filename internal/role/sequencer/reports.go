@@ -49,6 +49,8 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 		return control.HostOffline
 	case h.Throttled() || (h.Rate() > 0 && r.byID[h.ID].Paused):
 		return control.HostThrottled
+	case r.byID[h.ID].Unreadable() && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
+		return control.HostOffline
 	case h.Load == 0 && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
 		return control.HostIdle
 	}

@@ -140,6 +140,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 		grant := o.grant.Load()
 		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
 		pulse.TestRate = o.judge.testRate(beat.Node.ID)
+		pulse.NoHosts = o.noHosts.Load()
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
 	}
 	return pulse

@@ -219,14 +219,20 @@ func (h *history) judgeNotice(a *account, d *delivery) {
 			return
 		}
 	}
-	if len(a.faults) == 0 && h.hosts[a.head.Host].Healthy() {
+	if !slices.ContainsFunc(a.faults, mayChangeStatus) && h.hosts[a.head.Host].Healthy() {
 		h.blame(Chain, a, "no host sent the #identity or #account at seq %d", d.Seq)
 	}
 }
 
 func (h *history) judgeCompleteness(a *account, c *chain) {
 	for i, e := range a.sent {
-		if e.Verdict != record.Must || a.taken[i] || h.excused(a, e, c) {
+		if e.Verdict != record.Must || a.taken[i] {
+			continue
+		}
+		if h.excused(a, e, c) {
+			if a.thrownAway(e, c) {
+				h.blame(ThrownAway, a, "%s chained from the one before, and a #sync passed over it", describe(e))
+			}
 			continue
 		}
 		h.blame(Lost, a, "%s from %s, due at %+.3f s, was not delivered",

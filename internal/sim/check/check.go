@@ -28,6 +28,7 @@ const (
 	Records    Rule = "records feed unlike the whole feed"
 	Redacted   Rule = "wrong redaction"
 	Lost       Rule = "lost event"
+	ThrownAway Rule = "valid commit thrown away by a resync"
 	Duplicate  Rule = "duplicate event"
 	Resync     Rule = "needless resync"
 	Stuck      Rule = "account not at its host's head"

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/record"
@@ -57,3 +58,12 @@ func (h *history) cutOff(a *account, e *record.Event) bool {
 		return revs{c.After, c.Through}.hold(e.Rev) && (wasDown || c.Blind || !c.Erased && at-due < inFlight)
 	})
 }
+
+// thrownAway reports a commit behind a gap that a #sync at an earlier commit would have saved.
+func (a *account) thrownAway(e *record.Event, c *chain) bool {
+	_, wasHead := slices.BinarySearch(c.visited, e.Rev)
+	return e.Kind == record.Commit && !wasHead && e.Rev > c.first && slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Gap })
+}
+
+// mayChangeStatus reports whether a fault can call for an #identity or #account of the relay's own.
+func mayChangeStatus(f record.Fault) bool { return !strings.HasPrefix(f.Kind, "software/") }

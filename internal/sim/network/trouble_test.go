@@ -89,7 +89,7 @@ func chains(commits []sentCommit) bool {
 		slices.SortFunc(commits, func(a, b sentCommit) int { return strings.Compare(a.Rev, b.Rev) }) // two streams have no order
 	}
 	for i := 1; i < len(commits); i++ {
-		if *commits[i].Since != commits[i-1].Rev {
+		if since := commits[i].Since; since != nil && *since != commits[i-1].Rev {
 			return false
 		}
 	}
@@ -142,7 +142,7 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 		}
 	}
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(forbidden)), []string{
-		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries",
+		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries", "software/active_status",
 		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes", "migrate/at_rest",
 	})
 }
@@ -156,6 +156,7 @@ func (a *aftermath) chainsBreakOnlyWhereExcused(t *testing.T) {
 	for _, name := range []string{"chain/gap", "chain/rewind", "chain/out_of_order", "chain/sync", "export/trickle", "habit/clock_jump", "huge_repo/gap"} {
 		assert.False(t, chains(a.victim(t, name)), name)
 	}
+	assert.Nil(t, a.victim(t, "software/null_since")[2].Since)
 	assert.Empty(t, a.victim(t, "chain/lost_last_commit"))
 	assert.Equal(t, "OutdatedCursor", subscribe(t, a.hosts[a.heads[a.faults["chain/lost_last_commit"].Account].Host].Name, 2).next(t).Name)
 	// Each sent ten commits before its reset, and three after it.
@@ -189,6 +190,9 @@ func (a *aftermath) badExportsFailOnce(t *testing.T) {
 
 func (a *aftermath) headsCanBeFetched(t *testing.T) {
 	for name, fault := range a.faults {
+		if name == "software/no_export" {
+			continue
+		}
 		head, ok := a.heads[fault.Account]
 		if !ok || !head.Reachable {
 			assert.Contains(t, []string{"identity/tombstone", "host/relay", "flood/forgeries", "flood/unknown_dids"}, name)

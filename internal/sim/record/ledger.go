@@ -81,6 +81,8 @@ type Fault struct {
 	At int64
 	// Resync says that a #sync of the relay's own is excusable for this account.
 	Resync bool
+	// Gap says that the commits behind the break all reached the relay whole, so a #sync excuses only the one that it names.
+	Gap bool
 }
 
 // Cutoff is a moment from which no relay can deliver some of an account's true commits.

@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // line holds the unfinished events that one host sent for one account. They are
@@ -111,6 +112,9 @@ func (c *Core) distrust(it *Item, why error, now time.Time) {
 		return
 	}
 	it.enter(doubted)
+	if it.signed() {
+		it.Source.reader.Doubted(model.Refusal{At: now, DID: it.line.did, Reason: Describe(why), Rev: it.Event.Rev})
+	}
 	c.suspend(it.line, now).lastDoubt = now
 	// The sequencer follows the directory's feed, so it often knows better already.
 	c.query(it.line)

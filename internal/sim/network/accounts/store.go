@@ -28,6 +28,8 @@ type Replica struct {
 	Host uint32
 	// Status is empty while the account is active.
 	Status string
+	// SpellsActive makes its host give the status "active".
+	SpellsActive bool
 	// Export, if set, answers getRepo in the host's place.
 	Export func(http.ResponseWriter, pds.Account, repo.Export)
 	// Former marks the replica on a host that the account has left. Unreachable marks a head that no relay can deliver.
@@ -139,7 +141,7 @@ func (s *Store) snapshot(host, account uint32) (pds.Account, bool) {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if r, ok := shard.replicas[place{host, account}]; ok {
-		return pds.Account{Repo: r.Repo, Status: r.Status, Export: r.Export}, true
+		return pds.Account{Repo: r.Repo, Status: r.Status, SpellsActive: r.SpellsActive, Export: r.Export}, true
 	}
 	if int(account) >= s.Plan.Accounts() || s.Plan.Home(account) != host || s.Plan.Unborn(account) {
 		return pds.Account{}, false

@@ -26,7 +26,7 @@ func (f Frame) Append(b []byte, seq uint64) []byte {
 func (f Frame) Len(seq uint64) int { return len(f.Bytes) + len(dagcbor.Uint(make([]byte, 0, 9), seq)) }
 
 // Omit names the fields of a #commit that some hosts leave out.
-type Omit struct{ PrevData, Obsolete bool }
+type Omit struct{ PrevData, Obsolete, Since, Prev bool }
 
 func begin(b []byte, kind string, fields int) []byte {
 	b = dagcbor.Uint(dagcbor.Text(dagcbor.Field(dagcbor.Map(b, 2), "t", kind), "op"), 1)
@@ -49,7 +49,7 @@ func Commit(buffer []byte, c *repo.Commit, blocks []byte, at time.Time, omit Omi
 	}
 	b := dagcbor.Array(dagcbor.Text(begin(buffer[:0], "#commit", fields), "ops"), len(c.Ops))
 	for i := range c.Ops {
-		b = appendOp(b, &c.Ops[i])
+		b = appendOp(b, &c.Ops[i], omit)
 	}
 	b = dagcbor.Text(dagcbor.Field(b, "rev", c.Rev.String()), "seq")
 	seqAt := len(b)
@@ -57,7 +57,7 @@ func Commit(buffer []byte, c *repo.Commit, blocks []byte, at time.Time, omit Omi
 	if !omit.Obsolete {
 		b = dagcbor.Array(dagcbor.Text(b, "blobs"), 0)
 	}
-	if c.Since == 0 {
+	if c.Since == 0 || omit.Since {
 		b = append(dagcbor.Text(b, "since"), dagcbor.Null)
 	} else {
 		b = dagcbor.Field(b, "since", c.Since.String())
@@ -73,14 +73,14 @@ func Commit(buffer []byte, c *repo.Commit, blocks []byte, at time.Time, omit Omi
 	return Frame{b, seqAt}
 }
 
-func appendOp(b []byte, op *repo.Op) []byte {
+func appendOp(b []byte, op *repo.Op, omit Omit) []byte {
 	action, fields := op.Action(), 4
-	if action == "create" {
+	if action == "create" || omit.Prev {
 		fields = 3
 	}
 	b = dagcbor.Link(dagcbor.Text(dagcbor.Map(b, fields), "cid"), &op.CID)
 	b = dagcbor.Field(b, "path", op.Key.String())
-	if action != "create" {
+	if fields == 4 {
 		b = dagcbor.Link(dagcbor.Text(b, "prev"), &op.Prev)
 	}
 	return dagcbor.Field(b, "action", action)

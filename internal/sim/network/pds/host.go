@@ -19,6 +19,8 @@ type Account struct {
 	Repo repo.Repo
 	// Status is empty while the account is active.
 	Status string
+	// SpellsActive gives an active account the status "active".
+	SpellsActive bool
 	// Export, if set, answers getRepo in the host's place.
 	Export func(w http.ResponseWriter, snapshot Account, export repo.Export)
 }
@@ -59,6 +61,8 @@ const (
 	IgnoresCursor
 	// ResendsCursor starts at the cursor's own event.
 	ResendsCursor
+	// Empty has no accounts and no events, as after a start on the wrong disk.
+	Empty
 )
 
 // Host is one host. It is safe for concurrent use.
@@ -137,6 +141,9 @@ func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/html")
 		w.WriteHeader(http.StatusBadGateway)
 		_, _ = io.WriteString(w, "<html><head><title>502 Bad Gateway</title></head><body><h1>502 Bad Gateway</h1></body></html>\r\n")
+		return
+	case Empty:
+		h.serveEmpty(w, r, modeChanged)
 		return
 	case Relay:
 		w.Header().Set("Server", "driftsim (atproto-relay)")

@@ -78,7 +78,11 @@ type repoStatus struct {
 }
 
 func (a Account) status() repoStatus {
-	return repoStatus{DID: a.Repo.DID, Rev: a.Repo.Rev.String(), Active: a.Status == "", Status: a.Status}
+	status := repoStatus{DID: a.Repo.DID, Rev: a.Repo.Rev.String(), Active: a.Status == "", Status: a.Status}
+	if status.Active && a.SpellsActive {
+		status.Status = "active"
+	}
+	return status
 }
 
 func (h *Host) headCID(a Account) string {

@@ -46,6 +46,8 @@ type Shape struct {
 	Flavour     Flavour
 	// PathTwice makes the commit create a record and then update it.
 	PathTwice bool
+	// Update makes the commit change one record, if there is any.
+	Update bool
 	// Luck seeds the draw of the usual mix. Zero leaves that to the rev.
 	Luck uint64
 }
@@ -87,6 +89,11 @@ func (r *Repo) chooseOps(tree mst.Tree, rev mst.TID, shape Shape) []Op {
 		first := record(mst.NewKey(mst.Like, r.recordKey(rev)))
 		shape.RecordBytes = max(shape.RecordBytes, minText+recordOverhead) + 1
 		return []Op{{Record: first}, {Record: record(first.Key), Prev: first.CID}}
+	}
+	if shape.Update {
+		if old, ok := tree.Pick(random.Uint64()); ok {
+			return []Op{{Record: record(old.Key), Prev: old.CID}}
+		}
 	}
 	count := max(1, shape.Ops)
 	if shape.Ops == 0 && random.IntN(100) < 2 {

@@ -51,7 +51,7 @@ func (a *actor) perform(at time.Duration, part func(*actor)) error {
 
 func (a *actor) strike() {
 	if a.Target != layout.Directory {
-		a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync})
+		a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync, Gap: a.script.gap})
 	}
 	a.script.play(a)
 }

@@ -16,8 +16,8 @@ import (
 )
 
 var chainScripts = map[string]script{
-	"chain/gap":          broken(gap),
-	"chain/rewind":       broken(rewind),
+	"chain/gap":          gapped(gap),
+	"chain/rewind":       gapped(rewind),
 	"chain/out_of_order": broken(outOfOrder),
 	"chain/sync":         broken(func(a *actor) { a.commits(1, record.Unsent); a.announceHead(record.Must) }),
 
@@ -81,17 +81,13 @@ type exporter func(a *actor, w http.ResponseWriter, snapshot pds.Account, export
 
 // badExport makes a gap, so that the relay fetches the repository, and spoils its first attempts.
 func badExport(attempts int32, spoil exporter) script {
-	return broken(func(a *actor) {
+	return gapped(func(a *actor) {
 		var asked atomic.Int32
-		// Exports run beside the script, and may come after it has ended.
-		own := *a
-		a.edit(func(s *accounts.Session) {
-			s.Export = func(w http.ResponseWriter, snapshot pds.Account, export repo.Export) {
-				if asked.Add(1) <= attempts {
-					spoil(&own, w, snapshot, export)
-				} else {
-					own.export(w, snapshot, export)
-				}
+		a.exportWith(func(a *actor, w http.ResponseWriter, snapshot pds.Account, export repo.Export) {
+			if asked.Add(1) <= attempts {
+				spoil(a, w, snapshot, export)
+			} else {
+				a.export(w, snapshot, export)
 			}
 		})
 		gap(a)

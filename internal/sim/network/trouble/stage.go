@@ -20,6 +20,8 @@ type script struct {
 	target layout.Target
 	// resync says that a relay may answer with a #sync of its own.
 	resync bool
+	// gap says that the #sync must cost no commit but the one that it names.
+	gap bool
 	// timed says that the victim's honest commits should be as prompt as anyone's.
 	timed bool
 	// prepare, if set, runs before any host is served.
@@ -31,7 +33,7 @@ type script struct {
 
 var scripts = func() map[string]script {
 	all := map[string]script{}
-	for _, group := range []map[string]script{identityScripts, directoryScripts, chainScripts, habitScripts, hostScripts, volumeScripts, greedScripts} {
+	for _, group := range []map[string]script{identityScripts, directoryScripts, chainScripts, habitScripts, softwareScripts, hostScripts, volumeScripts, greedScripts} {
 		maps.Copy(all, group)
 	}
 	return all

@@ -1,0 +1,26 @@
+package sequencer
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// reportsWithin is how long a new leader waits for the readers' reports.
+const reportsWithin = 2 * time.Second
+
+// watchConnected notes whether the relay reads no host at all.
+func (o *office) watchConnected() func() error {
+	began := time.Now()
+	return func() error {
+		none := time.Since(began) > reportsWithin
+		o.state.EachHost(0, func(h model.Host) bool {
+			status := o.reports.status(&h)
+			none = none && (status == control.HostOffline || status == control.HostBanned)
+			return none
+		})
+		o.noHosts.Store(none)
+		return nil
+	}
+}
