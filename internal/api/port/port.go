@@ -7,6 +7,7 @@ package port
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -47,7 +48,10 @@ func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ConnState:         l.changed,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, unwrap(c))
+		},
+		ConnState: l.changed,
 		// Strangers can cause these errors at will.
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
@@ -57,16 +61,32 @@ func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
 	return server, l
 }
 
+type connKey struct{}
+
+func unwrap(served net.Conn) *conn {
+	if secure, ok := served.(*tls.Conn); ok {
+		served = secure.NetConn()
+	}
+	return served.(*conn)
+}
+
+// admit gives a request for an upgrade a consumer's slot, which it keeps until its connection closes.
 func admit(consumers *files.Slots, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Upgrade") != "" {
-			if !consumers.TryTake() {
-				web.Fail(w, web.Errorf(http.StatusServiceUnavailable, "TooManyConsumers", "this node has no socket to spare for another consumer"))
-				return
-			}
-			defer consumers.Release()
+		if r.Header.Get("Upgrade") == "" {
+			next.ServeHTTP(w, r)
+			return
 		}
+		if !consumers.TryTake() {
+			web.Fail(w, web.Errorf(http.StatusServiceUnavailable, "TooManyConsumers", "this node has no socket to spare for another consumer"))
+			return
+		}
+		c := r.Context().Value(connKey{}).(*conn)
+		c.slot.Store(consumers)
 		next.ServeHTTP(w, r)
+		if !c.left.Load() { // it was refused
+			c.releaseSlot()
+		}
 	})
 }
 
@@ -84,6 +104,7 @@ type conn struct {
 	*net.TCPConn
 	listener *listener
 	left     atomic.Bool // it is no longer a request
+	slot     atomic.Pointer[files.Slots]
 
 	// The listener's lock guards these.
 	place    *list.Element
@@ -130,10 +151,7 @@ func (l *listener) leave(c *conn) {
 }
 
 func (l *listener) changed(served net.Conn, state http.ConnState) {
-	if secure, ok := served.(*tls.Conn); ok {
-		served = secure.NetConn()
-	}
-	c := served.(*conn)
+	c := unwrap(served)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -145,6 +163,17 @@ func (l *listener) changed(served net.Conn, state http.ConnState) {
 		c.received, c.since = 0, time.Now()
 		l.requests.MoveToBack(c.place)
 	}
+}
+
+func (c *conn) releaseSlot() {
+	if slots := c.slot.Swap(nil); slots != nil {
+		slots.Release()
+	}
+}
+
+func (c *conn) Close() error {
+	defer c.releaseSlot()
+	return c.TCPConn.Close()
 }
 
 func (c *conn) Read(p []byte) (int, error) {

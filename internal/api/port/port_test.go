@@ -27,7 +27,10 @@ func serve(t *testing.T, requests int) string {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Upgrade") != "" {
 				conn, _, _ := http.NewResponseController(w).Hijack()
-				_, _ = io.Copy(conn, io.MultiReader(strings.NewReader("HTTP/1.1 101 \r\n"), conn))
+				go func() {
+					defer conn.Close()
+					_, _ = io.Copy(conn, io.MultiReader(strings.NewReader("HTTP/1.1 101 \r\n"), conn))
+				}()
 			}
 		}),
 	})
@@ -73,6 +76,11 @@ func TestUnfinishedRequestsGiveWayAndConsumersDoNot(t *testing.T) {
 	requireLine(t, send(t, addr, "Upgrade: echo\r\n\r\n"), "503")
 	fmt.Fprintln(consumer, "still here")
 	requireLine(t, consumer, "still here")
+	consumer.Close()
+	require.Eventually(t, func() bool {
+		line, _ := bufio.NewReader(send(t, addr, "Upgrade: echo\r\n\r\n")).ReadString('\n')
+		return strings.Contains(line, "101")
+	}, 8*time.Second, 10*time.Millisecond, "its slot is given back")
 }
 
 func TestTheLargestRequestsGiveWay(t *testing.T) {
