@@ -106,7 +106,10 @@ func (h *host) Release(cost int, late bool) {
 
 func (h *host) Hold(bytes int) { h.holder.Add(int64(bytes)) }
 
-func (h *host) Stored(bytes int) { h.stored.Add(int64(bytes)) }
+func (h *host) Stored(bytes int) {
+	h.stored.Add(int64(bytes))
+	h.holder.Prove()
+}
 
 func (h *host) Recycle(frame *[]byte) { recycle(frame) }
 

@@ -3,7 +3,8 @@
 //
 // There are two rules. The less is free, the less a host may hold, so small
 // requests pass while large ones wait. And when the pool is short, the largest
-// holders are told to let go of everything.
+// holders are told to let go of everything. In both, a host that has proved
+// itself since it was last told so comes before one that has not.
 package holding
 
 import (
@@ -19,8 +20,10 @@ import (
 const (
 	// sweepInterval is longer than a healthy host takes to send a frame or to have it looked up.
 	sweepInterval = 50 * time.Millisecond
-	// A holder leaves free so many times what it holds, up to a quarter of the pool.
+	// A proven holder leaves free so many times what it holds, up to an eighth of the pool. Others leave a quarter.
 	headroom = 8
+	// doubt is how many times the bytes of an unproven holder count in a sweep.
+	doubt = 16
 )
 
 // Pool is safe for concurrent use.
@@ -49,10 +52,18 @@ type Holder struct {
 	held     atomic.Int64
 	least    atomic.Int64 // held at any moment since the last sweep
 	lastTake atomic.Int64
+	proven   atomic.Bool
 }
 
 // NewHolder returns a holder. Evict must not block, and must lead to the release of all that it holds.
 func (p *Pool) NewHolder(evict func()) *Holder { return &Holder{pool: p, evict: evict} }
+
+// Prove records that the host has brought an event to a good end.
+func (h *Holder) Prove() {
+	if !h.proven.Load() {
+		h.proven.Store(true)
+	}
+}
 
 // Add records bytes that are in memory already or, if negative, gives them back.
 func (h *Holder) Add(bytes int64) {
@@ -68,7 +79,14 @@ func (h *Holder) Add(bytes int64) {
 // TryTake adds bytes if there is room. With 0 it tells whether the holder may go on.
 func (h *Holder) TryTake(bytes int64) bool {
 	p, want := h.pool, h.held.Load()+bytes
-	if want > 0 && p.size-p.used.Load() < bytes+min(headroom*want, p.size/4) {
+	if want == 0 {
+		return true
+	}
+	spare := p.size / 4
+	if h.proven.Load() {
+		spare = min(headroom*want, p.size/8)
+	}
+	if p.size-p.used.Load() < bytes+spare {
 		return false
 	}
 	if bytes > 0 {
@@ -112,17 +130,22 @@ func (p *Pool) Run(ctx context.Context, holders func() []*Holder) error {
 func (p *Pool) sweep(holders []*Holder) {
 	type holding struct {
 		*Holder
-		bytes, take int64
+		bytes, weight, take int64
 	}
 	var lasting []holding
 	excess := -p.size / 2
 	for _, h := range holders {
 		if bytes := min(h.least.Load(), h.held.Load()); bytes > 0 {
-			lasting, excess = append(lasting, holding{h, bytes, h.lastTake.Load()}), excess+bytes
+			weight := bytes
+			if !h.proven.Load() {
+				weight *= doubt
+			}
+			lasting, excess = append(lasting, holding{h, bytes, weight, h.lastTake.Load()}), excess+bytes
 		}
 	}
-	slices.SortFunc(lasting, func(a, b holding) int { return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(b.take, a.take)) })
+	slices.SortFunc(lasting, func(a, b holding) int { return cmp.Or(cmp.Compare(b.weight, a.weight), cmp.Compare(b.take, a.take)) })
 	for ; excess > 0; lasting = lasting[1:] {
+		lasting[0].proven.Store(false)
 		lasting[0].evict()
 		excess -= lasting[0].bytes
 	}

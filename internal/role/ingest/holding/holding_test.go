@@ -32,11 +32,20 @@ func newRig(t *testing.T, holdings ...int64) *rig {
 
 func TestSmallRequestsPassWhileLargeOnesWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 350, 350, 0)
+		r := newRig(t, 420, 420, 0)
+		require.False(t, r.holders[2].TryTake(10))
+		r.holders[2].Prove()
 		require.False(t, r.holders[2].TryTake(100))
 		require.True(t, r.holders[2].TryTake(10))
+	})
+}
+
+func TestAProvenHolderOutlastsASmallerOneThatIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 400, 200, 200)
+		r.holders[0].Prove()
 		time.Sleep(time.Minute)
-		require.Empty(t, r.evicted, "nobody is evicted until somebody waits")
+		require.ElementsMatch(t, []int{1, 2}, r.evicted)
 	})
 }
 
