@@ -73,7 +73,7 @@ func (h *host) awaitRoom(ctx context.Context) error {
 			return err
 		}
 	}
-	for h.paused.Load() || h.inFlight.Load() >= h.session.budget.hostWindow {
+	for h.paused.Load() || h.inFlight.Load() >= h.window() {
 		h.status.holdBack()
 		select {
 		case <-h.room:
@@ -88,6 +88,16 @@ func (h *host) awaitRoom(ctx context.Context) error {
 	return h.holder.Take(ctx, 0)
 }
 
+// firstWindow keeps a crowd of new hosts from filling the budget before anything is known of their events.
+const firstWindow = 64 << 10
+
+func (h *host) window() int64 {
+	if h.holder.Proven() {
+		return h.session.budget.hostWindow
+	}
+	return firstWindow
+}
+
 // pay takes an item's cost from the budgets. Release gives it back.
 func (h *host) pay(ctx context.Context, it *triage.Item) error {
 	err := h.session.budget.of(it.Late).Acquire(ctx, int64(it.Cost))
@@ -99,7 +109,7 @@ func (h *host) pay(ctx context.Context, it *triage.Item) error {
 
 func (h *host) Release(cost int, late bool) {
 	h.session.budget.of(late).Release(int64(cost))
-	if left, window := h.inFlight.Add(-int64(cost)), h.session.budget.hostWindow; left < window && left+int64(cost) >= window {
+	if left := h.inFlight.Add(-int64(cost)); left+int64(cost) >= firstWindow && left < h.window() {
 		wait.Signal(h.room)
 	}
 }

@@ -58,8 +58,10 @@ func (g *Group) playHosts(ctx context.Context) error {
 		err = pace.Retry(ctx, time.Minute, func() error { return g.Relay.RequestCrawl(ctx, listener.Addr().String()) })
 		<-turns
 		for err == nil {
-			var conn net.Conn
-			if conn, err = listener.Accept(); err == nil {
+			var conn *net.TCPConn
+			if conn, err = listener.AcceptTCP(); err == nil {
+				// Thousands of full send buffers would take the cores and memory of the relay's own machine.
+				_ = conn.SetWriteBuffer(fragmentSize)
 				go g.serve(ctx, conn, send)
 			}
 		}

@@ -65,6 +65,9 @@ func (h *Holder) Prove() {
 	}
 }
 
+// Proven reports whether Prove has been called since the last eviction.
+func (h *Holder) Proven() bool { return h.proven.Load() }
+
 // Add records bytes that are in memory already or, if negative, gives them back.
 func (h *Holder) Add(bytes int64) {
 	held, used := h.held.Add(bytes), h.pool.used.Add(bytes)
