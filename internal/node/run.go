@@ -2,15 +2,15 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -132,19 +132,9 @@ func (n *Node) handOver() {
 }
 
 func (n *Node) serveHTTP(ctx context.Context) error {
-	server := &http.Server{
-		Handler:           n.api,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		// Strangers can cause these errors at will.
-		ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
-	}
+	_, consumers := files.Sockets()
+	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.TLS, Requests: files.Shares().Requests, Consumers: consumers, Log: n.Log})
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	listener := n.public
-	if n.TLS != nil {
-		listener = tls.NewListener(listener, n.TLS)
-	}
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
