@@ -65,28 +65,6 @@ func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*contro
 		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
 	}
 	o.noteDropped(r)
-	keep, err := o.judgeStrays(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	catalog := o.state.Catalog()
-	next := o.storePlans.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued)
-	next.Keep = keep
-	return next, nil
-}
-
-// judgeStrays returns those that the store must keep, and takes back any that the cluster needs.
-func (o *office) judgeStrays(ctx context.Context, r *control.StoreReport) ([]model.ExtentID, error) {
-	if len(r.Strays) == 0 {
-		return nil, nil
-	}
-	checked := o.storePlans.checks(r.Node) // first, so that the extents show what those checks found
-	var extents []model.Extent
-	for _, id := range r.Strays {
-		if e, live := o.state.Extent(id); live {
-			extents = append(extents, e)
-		}
-	}
-	keep, placements := plan.Strays(o.state.Summary().View, checked, r.Node, extents)
-	return keep, o.place(ctx, placements)
+	next, takenBack := o.storePlans.Answer(o.state, r)
+	return next, o.place(ctx, takenBack)
 }

@@ -32,7 +32,7 @@ type office struct {
 	noHosts      atomic.Bool
 	recentStatus recentStatus
 	tasks        tasks
-	storePlans   storePlans
+	storePlans   StorePlans
 	grant        atomic.Pointer[grant]
 }
 

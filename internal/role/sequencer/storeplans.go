@@ -3,15 +3,18 @@ package sequencer
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// storePlans remembers each store's last plan, so that the next need hold only what has changed.
-type storePlans struct {
+// StorePlans remembers each store's last plan, so that the next need hold only what has changed.
+type StorePlans struct {
 	last sync.Map      // *sentPlan by node id
 	sent atomic.Uint64 // numbers the plans of all stores, from 1
 }
@@ -25,8 +28,32 @@ type sentPlan struct {
 	offered map[model.ExtentID]uint64
 }
 
+// Answer returns a store's next plan, and placements that take back the stray copies which
+// the cluster needs. The machine must be current, and include the report.
+func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*control.StorePlan, []state.Placement) {
+	keep, takenBack := s.judgeStrays(machine, r)
+	catalog := machine.Catalog()
+	next := s.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued)
+	next.Keep = keep
+	return next, takenBack
+}
+
+func (s *StorePlans) judgeStrays(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, takenBack []state.Placement) {
+	if len(r.Strays) == 0 {
+		return nil, nil
+	}
+	checked := s.checks(r.Node) // first, so that the extents show what those checks found
+	var extents []model.Extent
+	for _, id := range r.Strays {
+		if e, live := machine.Extent(id); live {
+			extents = append(extents, e)
+		}
+	}
+	return plan.Strays(machine.Summary().View, checked, r.Node, extents)
+}
+
 // checks returns, as of now, whether a holder has looked at its disk since a store first reported a stray.
-func (s *storePlans) checks(store model.NodeID) func(holder model.NodeID, stray model.ExtentID) bool {
+func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, stray model.ExtentID) bool {
 	last := map[model.NodeID]sentPlan{}
 	for id, sent := range s.last.Range {
 		last[id.(model.NodeID)] = *sent.(*sentPlan)
@@ -38,14 +65,14 @@ func (s *storePlans) checks(store model.NodeID) func(holder model.NodeID, stray 
 }
 
 // answered is the number of the plan with which a report was made, or 0 if that was not this leader's.
-func (s *storePlans) answered(r *control.StoreReport) uint64 {
+func (s *StorePlans) answered(r *control.StoreReport) uint64 {
 	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
 		return last.(*sentPlan).number
 	}
 	return 0
 }
 
-func (s *storePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
+func (s *StorePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
 	plan := &control.StorePlan{Issued: issued, Tag: rand.Uint64() | 1}
 	var had sentPlan
 	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {

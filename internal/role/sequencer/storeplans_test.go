@@ -15,7 +15,7 @@ import (
 
 func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	leader, plan, partial := new(storePlans), new(control.StorePlan), 0
+	leader, plan, partial := new(StorePlans), new(control.StorePlan), 0
 	var byID [12]*model.Extent
 	for step := range uint32(2000) {
 		for range random.IntN(4) {
@@ -30,7 +30,7 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 		case 0:
 			continue
 		case 1:
-			leader = new(storePlans)
+			leader = new(StorePlans)
 		}
 		if reply.Partial {
 			partial++
@@ -43,7 +43,7 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 
 func TestOnlyAReportBegunAfterAStrayWasOfferedVouchesForIt(t *testing.T) {
 	const holder, returner = 1, 2
-	leader, tags := new(storePlans), map[model.NodeID]uint64{}
+	leader, tags := new(StorePlans), map[model.NodeID]uint64{}
 	report := func(store model.NodeID, strays ...model.ExtentID) {
 		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Strays: strays}, nil, 9).Tag
 	}
@@ -75,7 +75,7 @@ func BenchmarkStorePlan(b *testing.B) {
 					stores := []model.NodeID{1 << 62, 1<<62 + 1, 1<<62 + 2}
 					held = append(held, &model.Extent{ID: id + 1, Stores: stores, Whole: stores, Sealed: true, Length: 128 << 20})
 				}
-				plans, report, size := new(storePlans), new(control.StoreReport), 0
+				plans, report, size := new(StorePlans), new(control.StoreReport), 0
 				report.Has = plans.next(report, held, n).Tag
 				for b.Loop() {
 					plan := plans.next(report, held, n)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -31,7 +30,7 @@ func (s *Store) followPlan(ctx context.Context) {
 			findings := Review(s.self, plan, copies)
 			s.losses.review(s.self, plan, copies, time.Now())
 			s.chores.set(findings)
-			s.remove(ctx, report.Strays, findings.Report.Strays, plan.Keep)
+			s.remove(ctx, Released(report.Strays, findings.Report.Strays, plan.Keep))
 		} else if ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}
@@ -52,13 +51,9 @@ func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*cont
 	return plan, err
 }
 
-// remove deletes the copies that two plans in a row did not name, unless they are to be kept.
-// The wait also lets reads finish that were sent here just before a copy moved.
-func (s *Store) remove(ctx context.Context, reported, strays, keep []model.ExtentID) {
-	for _, id := range strays {
-		_, twice := slices.BinarySearch(reported, id)
-		_, kept := slices.BinarySearch(keep, id)
-		if !twice || kept || s.chores.mending(id) || ctx.Err() != nil {
+func (s *Store) remove(ctx context.Context, released []model.ExtentID) {
+	for _, id := range released {
+		if s.chores.mending(id) || ctx.Err() != nil {
 			continue
 		}
 		if err := s.disk.Remove(id); err != nil {

@@ -51,3 +51,13 @@ func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
 		f.Mend = append(f.Mend, e)
 	}
 }
+
+// Released returns the copies that two plans in a row did not name, unless they are to be kept.
+// The wait also lets reads finish that were sent here just before a copy moved.
+func Released(reported, strays, keep []model.ExtentID) []model.ExtentID {
+	return slices.DeleteFunc(slices.Clone(strays), func(id model.ExtentID) bool {
+		_, twice := slices.BinarySearch(reported, id)
+		_, kept := slices.BinarySearch(keep, id)
+		return !twice || kept
+	})
+}
