@@ -4,7 +4,12 @@ network: {hosts: 100, accounts: 5000}
 load: {rate: 500, duration: 56s}
 relay:
   nodes: [{count: 3}]
-consumers: [{name: live, count: 3}]
+consumers:
+  - {name: live, count: 3}
+  - {name: records, count: 3, records: true, compress: deflate}
+  - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
+  - {name: followed, records: true, dids: 200}
+  - {name: chains, compress: deflate, dids: 20}
 faults:
   - {kind: kill, target: leader, at: 3s, for: 3s}
   - {kind: kill, target: follower, at: 11s, for: 3s}

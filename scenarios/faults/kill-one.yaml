@@ -2,7 +2,12 @@
 name: kill-one
 network: {hosts: 100, accounts: 5000}
 load: {rate: 500, duration: 20s}
-consumers: [{name: live, count: 2}]
+consumers:
+  - {name: live, count: 2}
+  - {name: records, count: 3, records: true, compress: deflate}
+  - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
+  - {name: followed, records: true, dids: 200}
+  - {name: chains, compress: deflate, dids: 20}
 faults:
   - {kind: kill, at: 4s, for: 1s}
   - {kind: kill, at: 10s}

@@ -8,6 +8,11 @@ consumers:
   - {name: live, count: 3}
   - {name: sharded, count: 2, shards: 2}
   - {name: late, join: 30s, behind: 20s}
+  - {name: records, count: 3, records: true, compress: deflate}
+  - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
+  - {name: followed, records: true, dids: 200}
+  - {name: chains, compress: deflate, dids: 20}
+  - {name: late-records, records: true, join: 30s, behind: 20s}
 misbehaviour:
   - {kind: migrate, count: 16, at: 2s, over: 30s}
   - {kind: chain, count: 10, at: 2s, over: 30s}

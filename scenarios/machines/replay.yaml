@@ -2,7 +2,7 @@
 # For a bucket, add -- --archive s3://BUCKET/PREFIX.
 name: replay
 network: {hosts: 1000, accounts: 1000000, tls: true}
-load: {phases: [{rate: 25000, duration: 2m}, {rate: 100, duration: 150s}]}
+load: {phases: [{rate: 25000, duration: 2m}, {rate: 100, duration: 1m}]}
 relay:
   flags: [--directory-mirror]
   nodes:

@@ -28,7 +28,7 @@ type expanded struct {
 
 // shared holds recent results for all consumers of a process. Most get the same bytes after the same history,
 // and inflating each one's copy of the whole feed would take more cores than the relay has.
-var shared [1 << 14]atomic.Pointer[expanded]
+var shared [1 << 17]atomic.Pointer[expanded]
 
 func expandOnce(key uint64, expand func() ([]byte, error)) (*expanded, error) {
 	slot := &shared[key%uint64(len(shared))]

@@ -43,7 +43,7 @@ func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records
 		cursor = 0
 	}
 	if expect.ReplayReaders > 0 && !mayBeTrimmed {
-		if records, err = r.replayInStretches(ctx, cursor, last); err != nil {
+		if records, err = r.replayInStretches(ctx, cursor, witnessedSeqs(witnesses)); err != nil {
 			return nil, nil, err
 		}
 		replays = append(replays, describeReplay(fmt.Sprint(len(records), " readers"), records...))
@@ -68,11 +68,13 @@ func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records
 }
 
 // replayInStretches shares the log out among the consumers' machines, since one link would take minutes over it.
-func (r *run) replayInStretches(ctx context.Context, after, last int64) ([]*consumer.Record, error) {
+func (r *run) replayInStretches(ctx context.Context, after int64, seqs []int64) ([]*consumer.Record, error) {
 	pools := slices.DeleteFunc(slices.Clone(r.consumers), func(pool *worker.ConsumersClient) bool { return r.isLost(pool) })
 	pools = pools[:min(len(pools), r.Scenario.Expect.ReplayReaders)]
 	r.say("replaying the log in %d stretches", len(pools))
-	bound := func(i int) int64 { return after + (last-after)*int64(i)/int64(len(pools)) }
+	// Each bound is a seq that was issued, since the relay refuses a cursor inside a jump.
+	seqs = append([]int64{after}, seqs...)
+	bound := func(i int) int64 { return seqs[(len(seqs)-1)*i/len(pools)] }
 	records, err := ask(ctx, r, pools, func(pool *worker.ConsumersClient) (*consumer.Record, error) {
 		i := slices.Index(pools, pool)
 		return pool.Read(ctx, worker.Range{
@@ -80,6 +82,16 @@ func (r *run) replayInStretches(ctx context.Context, after, last int64) ([]*cons
 		})
 	})
 	return slices.DeleteFunc(records, func(record *consumer.Record) bool { return record == nil }), err
+}
+
+func witnessedSeqs(witnesses []*consumer.Record) (seqs []int64) {
+	for _, witness := range witnesses {
+		for i := range witness.Events {
+			seqs = append(seqs, witness.Events[i].Seq)
+		}
+	}
+	slices.Sort(seqs)
+	return seqs
 }
 
 // describeReplay sums up readers that began together.
