@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,9 +41,9 @@ type consumer struct {
 	// end stops the stream. It is set before started.
 	end context.CancelCauseFunc
 
-	// options is the newest filter, and adopted the stream's. Updated signals a new one.
-	options, adopted atomic.Pointer[filter.Filter]
-	updated          chan struct{}
+	// options is the newest filter, and updated signals a new one.
+	options atomic.Pointer[filter.Filter]
+	updated chan struct{}
 
 	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
 	reader   *feed.Reader
@@ -50,6 +51,7 @@ type consumer struct {
 	blocks   []*block.Block
 	batch    block.Batch
 	pings    <-chan time.Time
+	link     link
 	part     int   // with position, a block.Position
 	micros   int64 // of the last message sent or passed over
 	told     int64 // the mark that the consumer knows of
@@ -58,6 +60,7 @@ type consumer struct {
 	informed bool      // that its start is not the log's first event
 
 	started       atomic.Bool
+	shown         atomic.Pointer[shown]
 	position      atomic.Int64 // the last seq sent or passed over
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
@@ -68,6 +71,8 @@ type consumer struct {
 func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	c.messages = render.Stream{Cache: c.edge.renderings, Form: c.form, Shard: c.shard, Filter: new(filter.Filter), Untimed: bounds.Untimed}
 	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
+	c.chooseCompression(false)
+	c.show()
 	pings := time.NewTicker(c.pingInterval())
 	defer pings.Stop()
 	c.pings, c.batch.Limit = pings.C, c.socket.Appetite()
@@ -75,7 +80,7 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 		return err
 	}
 	c.told, c.toldAt = max(c.told, c.mark()), time.Now()
-	if err := c.awaitHello(ctx); err != nil {
+	if err := cmp.Or(c.awaitHello(ctx), c.adopt(c.options.Load())); err != nil {
 		return err
 	}
 	c.reader = c.edge.feed.Join(bounds.Head, c.selection())
@@ -120,6 +125,7 @@ func (c *consumer) step(ctx context.Context) error {
 	}
 	start := time.Now()
 	sent, err := c.write(ctx)
+	c.chooseCompression(found.more || found.InHistory)
 	switch {
 	case err != nil:
 		return err
@@ -160,8 +166,11 @@ func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, 
 		return found, err
 	}
 	first, usable := c.blocks[0], len(c.blocks)
-	if first.Last != c.prepared {
+	if first.Last != c.prepared && c.messages.Current() != (render.Form{}) {
 		c.prepared = first.Last
+		if found.InHistory {
+			c.edge.history.Peek(c.blocks[usable-1].Last, c.selection(), collect)
+		}
 		c.prepare(c.blocks[1:])
 	}
 	if err := c.messages.Fill(&c.batch, c.blocks[:usable]); err != nil {
@@ -204,7 +213,7 @@ func (c *consumer) sharedRounds() *rounds {
 	case c.shard.Of > 1 || c.part > 0:
 	case c.messages.Filter.DIDs() > 0:
 		return c.edge.wakeups
-	case c.form == render.Form{} && c.socket.Direct() && c.edge.pause() > 0:
+	case c.messages.Form == render.Form{} && c.socket.Direct() && c.edge.pause() > 0:
 		return c.edge.broadcast
 	}
 	return nil

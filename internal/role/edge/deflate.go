@@ -2,12 +2,51 @@ package edge
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/gobwas/httphead"
 	"github.com/gobwas/ws/wsflate"
 
+	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/socket"
 )
+
+// deflateWish is what a consumer's URL says about its client's offer of permessage-deflate.
+type deflateWish uint8
+
+const (
+	deflateIfNeeded deflateWish = iota
+	alwaysDeflate
+	declineDeflate
+)
+
+// link is what a consumer knows of its connection's need for compression.
+type link struct {
+	pace.DeflateSwitch
+	checked time.Time
+}
+
+// chooseCompression turns permessage-deflate on or off between two writes.
+func (c *consumer) chooseCompression(behind bool) {
+	if c.deflate != deflateIfNeeded || c.edge.config.AlwaysDeflate || c.form.Compression == render.Uncompressed {
+		return
+	}
+	now := time.Now()
+	if behind && now.Sub(c.link.checked) >= pace.DeflateCheck {
+		c.link.checked = now
+		limit := c.socket.Bottleneck(now)
+		c.link.Observe(now, limit == socket.Network || limit == socket.SendBuffer, limit == socket.Reader || limit == socket.ReceiveBuffer)
+	}
+	form := c.form
+	if !c.link.On(now) {
+		form.Compression = render.Uncompressed
+	}
+	if form != c.messages.Form {
+		c.messages.Form = form
+		c.show()
+	}
+}
 
 // negotiateDeflate takes the first offer of permessage-deflate that the shared renderings
 // can meet, and writes the answer into a header. The others are declined, as the protocol asks.

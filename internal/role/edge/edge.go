@@ -57,6 +57,8 @@ type Config struct {
 	SpareBytes int64
 	// ContinueExpired gives an expired cursor a notice and the oldest event, in place of an error.
 	ContinueExpired bool
+	// AlwaysDeflate compresses for every client that offers it, and not only for those whose link needs it.
+	AlwaysDeflate bool
 }
 
 // tuning holds the values that tests cannot wait for or fill.

@@ -39,7 +39,7 @@ type world struct {
 }
 
 func startWorld(tb testing.TB, adjust ...func(*setup)) *world {
-	w := &world{testEdge: startLone(tb, adjust...), random: rand.New(rand.NewPCG(3, 4))}
+	w := &world{testEdge: startLone(tb, append([]func(*setup){func(s *setup) { s.AlwaysDeflate = true }}, adjust...)...), random: rand.New(rand.NewPCG(3, 4))}
 	w.log.mu.Lock()
 	w.log.bounds.Untimed = testTimes
 	w.log.mu.Unlock()

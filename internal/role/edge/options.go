@@ -61,7 +61,7 @@ func (c *consumer) adopt(next *filter.Filter) error {
 		return &streamError{"TooManyDids", err.Error()}
 	}
 	c.messages.Filter = next
-	c.adopted.Store(next)
+	c.show()
 	return nil
 }
 

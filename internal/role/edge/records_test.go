@@ -169,6 +169,17 @@ func TestDeflatedFramesAndWantedDIDs(t *testing.T) {
 	})
 }
 
+func TestByDefaultAConsumerWithAGoodLinkInflatesNothing(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, func(s *setup) { s.AlwaysDeflate = false })
+	w.bustle(t, 2)
+	for query, want := range map[string][2]bool{"": {true, false}, "&compress=deflate": {true, true}, "&compress=false": {false, false}} {
+		l := w.listen(t, "/subscribe?cursor=0"+query, offerDeflate)
+		l.expect(w.records(t, 0), nil)
+		require.Equal(t, want, [2]bool{l.agreed != "", l.wire < l.size}, query)
+	}
+}
+
 func TestOffersOfDeflate(t *testing.T) {
 	t.Parallel()
 	const plain = "permessage-deflate; client_no_context_takeover"

@@ -9,6 +9,8 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
@@ -55,18 +57,27 @@ func (e *Edge) Consumers() []Consumer {
 }
 
 var bottlenecks = map[socket.Bottleneck]string{
+	socket.Network:       "limited by the network",
 	socket.SendBuffer:    "limited by this node's send buffer: raise net.ipv4.tcp_wmem",
 	socket.ReceiveBuffer: "limited by its receive buffer: it must raise net.ipv4.tcp_rmem, or read faster",
 	socket.Reader:        "limited by how fast it reads",
 }
 
+// shown is what other goroutines may know of a consumer's stream.
+type shown struct {
+	form   render.Form
+	filter *filter.Filter
+}
+
+func (c *consumer) show() { c.shown.Store(&shown{c.messages.Current(), c.messages.Filter}) }
+
 // describe gives all but the lag.
 func (c *consumer) describe() Consumer {
-	options := c.adopted.Load()
+	shown := c.shown.Load()
 	return Consumer{
 		ID: c.id, Address: c.address, UserAgent: c.userAgent, Since: c.since, Shard: c.shard.String(),
 		Cursor: c.position.Load(), Events: c.events.Load(), Bytes: c.bytes.Load(),
-		Form: c.form.For(c.shard, options).String(), WantedDIDs: options.DIDs(), WantedCollections: options.Collections(),
+		Form: shown.form.String(), WantedDIDs: shown.filter.DIDs(), WantedCollections: shown.filter.Collections(),
 	}
 }
 

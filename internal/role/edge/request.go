@@ -24,6 +24,7 @@ type subscription struct {
 	cursor       cursor
 	shard        model.Shard
 	form         render.Form
+	deflate      deflateWish
 	requireHello bool
 }
 
@@ -40,8 +41,6 @@ func (s *subscription) selection() model.Selection {
 type request struct {
 	subscription
 	filter *filter.Filter
-	// deflate is set if an offer of permessage-deflate is to be accepted.
-	deflate bool
 }
 
 // refusal is an answer in place of the upgrade.
@@ -157,12 +156,12 @@ func (r *request) readFilter(query url.Values) (err error) {
 func (r *request) readCompression(query url.Values, header http.Header) error {
 	switch asked := query.Get("compress"); {
 	case r.form.Records && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
-		r.form.Compression = render.Zstd
+		r.form.Compression, r.deflate = render.Zstd, declineDeflate
 	case asked == "deflate":
-		r.deflate = true
-	case asked == "":
-		r.deflate = r.form.Records
-	case asked != "false":
+		r.deflate = alwaysDeflate
+	case asked == "false":
+		r.deflate = declineDeflate
+	case asked != "":
 		return fmt.Errorf("compress must be deflate, false or, on /subscribe, true for zstd, but is %.40q", asked)
 	}
 	return nil

@@ -85,7 +85,6 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
 	}
 	c.options.Store(asked.filter)
-	c.adopted.Store(asked.filter)
 	if refused := e.roster.admit(c); refused != nil {
 		return refused
 	}
@@ -97,7 +96,7 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		e.config.Log.Debug("the log's bounds were not confirmed", "error", err)
 		return unavailable(errNoLeader)
 	}
-	if !c.upgrade(w, r, asked.deflate) {
+	if !c.upgrade(w, r) {
 		e.roster.remove(c)
 		return nil
 	}
@@ -109,8 +108,8 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 }
 
 // upgrade reports whether the consumer has a socket. If not, the request has been answered.
-func (c *consumer) upgrade(w http.ResponseWriter, r *http.Request, deflate bool) bool {
-	if deflate {
+func (c *consumer) upgrade(w http.ResponseWriter, r *http.Request) bool {
+	if c.deflate != declineDeflate {
 		c.form.Compression = negotiateDeflate(r.Header, w.Header())
 	}
 	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header()}.Upgrade(r, w)

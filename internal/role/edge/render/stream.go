@@ -38,19 +38,18 @@ func (s Start) admits(ev *block.Event) bool { return ev.Micros >= s.Micros || ev
 // WantsAll reports whether the consumer takes every message.
 func (s *Stream) WantsAll() bool { return s.Shard.Of <= 1 && s.Filter.WantsAll() }
 
-// For returns the form that a consumer which accepts f mostly gets.
-func (f Form) For(shard model.Shard, wanted *filter.Filter) Form {
+// Current is the form that the consumer mostly gets under its present filter.
+func (s *Stream) Current() Form {
+	form := s.Form
 	switch {
-	case f.Compression == Zstd:
-	case wanted.DIDs() > 0: // compressing all events would cost more than its few are worth
-		f.Compression = Uncompressed
-	case f.Compression == Deflate && (shard.Of > 1 || !wanted.WantsAll()):
-		f.Compression = DeflateEach
+	case form.Compression == Zstd:
+	case s.Filter.DIDs() > 0: // compressing all events would cost more than its few are worth
+		form.Compression = Uncompressed
+	case form.Compression == Deflate && !s.WantsAll():
+		form.Compression = DeflateEach
 	}
-	return f
+	return form
 }
-
-func (s *Stream) current() Form { return s.Form.For(s.Shard, s.Filter) }
 
 // Fill adds to a batch that has just been reset, from blocks that continue from
 // its position, until it is full.
@@ -69,7 +68,7 @@ func (s *Stream) add(batch *block.Batch, source *block.Block) (room bool, err er
 		batch.Pass(source)
 		return true, nil
 	}
-	form := s.current()
+	form := s.Current()
 	if form.Compression == Deflate {
 		r, err := s.Cache.get(source, form, s.Untimed)
 		if err != nil {
@@ -140,13 +139,13 @@ func (s *Stream) recordTest(r *rendering) func(int) bool {
 
 // Prepare starts to render a block that the consumer will soon read, and reports whether to go on.
 func (s *Stream) Prepare(source *block.Block) bool {
-	form := s.current()
+	form := s.Current()
 	return form != (Form{}) && (!s.mayWant(source, 0) || s.Cache.prepare(source, form, s.Untimed))
 }
 
 // Reread returns the rest of a large message, from a block that holds its event.
 func (s *Stream) Reread(source *block.Block, lost block.Tail, size int) (block.Tail, error) {
-	form := s.current()
+	form := s.Current()
 	if !lost.Deflated && form.Compression != Zstd {
 		form.Compression = Uncompressed
 	}

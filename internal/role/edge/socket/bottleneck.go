@@ -9,8 +9,10 @@ import (
 type Bottleneck uint8
 
 const (
-	// NoBuffer means that it was the network, or a lack of things to send.
-	NoBuffer Bottleneck = iota
+	// None means that it has lacked things to send, or does not tell.
+	None Bottleneck = iota
+	// Network means that bytes are waiting, though both buffers have room.
+	Network
 	// SendBuffer is this machine's, which must hold a round trip's worth of bytes.
 	SendBuffer
 	// ReceiveBuffer is the peer's, where its window is open but all of it is in flight.
@@ -31,7 +33,7 @@ const (
 type usage struct {
 	busy, sendLimited, windowLimited time.Duration // ever
 	roundTrip                        time.Duration
-	window                           int
+	window, unsent                   int
 }
 
 // meter remembers the usage at the start of the last two periods.
@@ -45,7 +47,7 @@ type meter struct {
 func (s *Socket) Bottleneck(now time.Time) Bottleneck {
 	var present usage
 	if s.kernel == nil || s.kernel.Control(func(fd uintptr) { present = usageOf(fd) }) != nil {
-		return NoBuffer
+		return None
 	}
 	m := &s.meter
 	m.mu.Lock()
@@ -59,8 +61,10 @@ func (s *Socket) Bottleneck(now time.Time) Bottleneck {
 func judge(from, to usage) Bottleneck {
 	busy, send, window := to.busy-from.busy, to.sendLimited-from.sendLimited, to.windowLimited-from.windowLimited
 	switch {
+	case 4*max(send, window) <= busy && to.unsent >= openWindow && to.roundTrip >= farAway:
+		return Network
 	case 4*max(send, window) <= busy:
-		return NoBuffer
+		return None
 	case send > window:
 		return SendBuffer
 	case to.window >= openWindow && to.roundTrip >= farAway:

@@ -25,6 +25,7 @@ func usageOf(fd uintptr) usage {
 	const micros = time.Microsecond
 	return usage{
 		busy: time.Duration(info.Busy_time) * micros, sendLimited: time.Duration(info.Sndbuf_limited) * micros,
-		windowLimited: time.Duration(info.Rwnd_limited) * micros, roundTrip: time.Duration(info.Min_rtt) * micros, window: int(info.Snd_wnd),
+		windowLimited: time.Duration(info.Rwnd_limited) * micros, roundTrip: time.Duration(info.Rtt) * micros,
+		window: int(info.Snd_wnd), unsent: int(info.Notsent_bytes),
 	}
 }
