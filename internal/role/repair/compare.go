@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -153,7 +154,7 @@ func (c *comparison) markUnlisted() error {
 		if err != nil {
 			return err
 		}
-		if err := c.markAbsent(*hosted); err != nil || len(*hosted) < request.Limit {
+		if err := errors.Join(c.compareRate.WaitN(c.ctx, len(*hosted)), c.markAbsent(*hosted)); err != nil || len(*hosted) < request.Limit {
 			return err
 		}
 		request.After = (*hosted)[len(*hosted)-1].DID
@@ -215,9 +216,17 @@ func didsOf(repos []outbound.Repo) []string {
 	return dids
 }
 
-func (h *host) accountsOf(repos []outbound.Repo) ([]model.Account, error) {
-	if len(repos) == 0 {
-		return nil, nil
+// accountsOf reads a page at a time, however long the host has made its own.
+func (h *host) accountsOf(repos []outbound.Repo) (all []model.Account, err error) {
+	for some := range slices.Chunk(repos, control.MaxPage) {
+		if err := h.compareRate.WaitN(h.ctx, len(some)); err != nil {
+			return nil, err
+		}
+		accounts, err := h.accounts(h.ctx, didsOf(some)...)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, accounts...)
 	}
-	return h.accounts(h.ctx, didsOf(repos)...)
+	return all, nil
 }

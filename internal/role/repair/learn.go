@@ -15,7 +15,7 @@ import (
 const (
 	// hostLookups of one host's listed accounts are in flight at once, and learnedTogether share an entry of the log.
 	hostLookups     = 8
-	learnedTogether = 200
+	learnedTogether = 100
 	// spareLookups may find no account of the host's, beyond as many as do.
 	spareLookups = 1000
 )
@@ -42,9 +42,13 @@ func (h *host) learn(first []outbound.Repo, cursor string) {
 	spare := spareLookups
 	learn := func(unknown []outbound.Repo) bool {
 		for some := range slices.Chunk(unknown, learnedTogether) {
-			confirmed, _ := h.lookUpAll(didsOf(some))
-			spare += confirmed - (len(some) - confirmed)
-			if confirmed > 0 && !h.persist(func() error { return h.noteListed(some) }) || spare < 0 {
+			var confirmed, asked int
+			step := func() (err error) {
+				confirmed, asked, err = h.learnSome(some)
+				return err
+			}
+			ok := h.persist(step)
+			if spare += confirmed - (asked - confirmed); !ok || spare < 0 {
 				return false
 			}
 		}
@@ -62,6 +66,24 @@ func (h *host) learn(first []outbound.Repo, cursor string) {
 		}
 		return learn(unknown)
 	})
+}
+
+// learnSome spares the directory the accounts that have written since their page was read.
+func (h *host) learnSome(repos []outbound.Repo) (confirmed, asked int, err error) {
+	accounts, err := h.accountsOf(repos)
+	if err != nil {
+		return 0, 0, err
+	}
+	var dids []string
+	for i := range accounts {
+		if accounts[i].Resolved.IsZero() {
+			dids = append(dids, accounts[i].DID)
+		}
+	}
+	if confirmed, _ = h.lookUpAll(dids); confirmed > 0 || len(dids) < len(repos) {
+		err = h.noteListed(repos)
+	}
+	return confirmed, len(dids), err
 }
 
 // lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.
@@ -104,13 +126,20 @@ func (h *host) awaitDirectory() bool {
 }
 
 func (h *host) noteListed(repos []outbound.Repo) error {
-	if len(repos) == 0 || !h.upgraded() {
+	if !h.upgraded() {
 		return nil
 	}
-	listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(repos))}
-	for i, repo := range repos {
-		listing.Accounts[i] = control.ListedAccount{DID: repo.DID, Listed: answerOf(repo).Listed()}
+	for some := range slices.Chunk(repos, learnedTogether) {
+		if err := h.noteRate.WaitN(h.ctx, len(some)); err != nil {
+			return err
+		}
+		listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(some))}
+		for i, repo := range some {
+			listing.Accounts[i] = control.ListedAccount{DID: repo.DID, Listed: answerOf(repo).Listed()}
+		}
+		if _, err := control.Call(h.ctx, h.config.Control, control.NoteListed, &listing); err != nil {
+			return err
+		}
 	}
-	_, err := control.Call(h.ctx, h.config.Control, control.NoteListed, &listing)
-	return err
+	return nil
 }

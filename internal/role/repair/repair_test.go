@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -234,4 +235,36 @@ func TestDownloadLimits(t *testing.T) {
 		_, err = read(1<<30, 2*smallExport)
 		require.ErrorContains(t, err, "waits its turn")
 	})
+}
+
+func TestHostWithNoExportIsResyncedAtItsSignedHead(t *testing.T) {
+	w := newWorld(t)
+	repo, _ := w.add("bridged", 1)
+	forged, account := w.add("forged", 0)
+	forged.RotateKey()
+	forged.Post()
+	w.methods["getRepo"] = func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusNotImplemented) }
+	w.methods["getBlocks"] = func(out http.ResponseWriter, r *http.Request) {
+		repo := w.repos[r.FormValue("did")]
+		const rootless = "\x11\xa2\x65roots\x80\x67version\x01"
+		rooted := atptest.CAR(repo.Head.Commit, repo.CommitBlock)
+		_, _ = out.Write(append([]byte(rootless), rooted[1+rooted[0]:]...))
+	}
+	w.repairer.Watch(w.host)
+	w.requireEnd(repo, model.Resynced)
+	require.Eventually(t, func() bool {
+		job, _ := w.repairer.Job(w.host.ID, forged.DID)
+		return strings.Contains(job.LastError, "bad signature")
+	}, time.Minute, time.Millisecond)
+	w.do(func() { require.NotZero(t, account.Mark) })
+}
+
+func TestFailingDownloadsGiveWayToTheSignedHead(t *testing.T) {
+	j := newJob(newHost(New(Config{}), model.Host{}), "")
+	broken, longAgo := downloadError{&outbound.StatusError{Status: 500}}, time.Now().Add(-exportPatience)
+	require.False(t, j.givesUpOnExport(broken, time.Now()))
+	require.False(t, j.givesUpOnExport(errors.New("it does not verify"), longAgo))
+	require.False(t, j.givesUpOnExport(downloadError{&outbound.StatusError{Status: 400, Name: "RepoTakendown"}}, longAgo))
+	require.True(t, j.givesUpOnExport(broken, time.Now()))
+	require.True(t, j.givesUpOnExport(errCrowded, time.Now()))
 }

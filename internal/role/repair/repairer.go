@@ -39,11 +39,14 @@ const (
 	exportRatePerCore = 32 << 20
 	histories         = 1 << 16
 
-	// Sweeps take so many pages of lists and lookups of unknown accounts a second. Most lists have two pages.
-	pagesPerSecond   = 50
-	sweepsPerSecond  = pagesPerSecond / 2
-	lookupsPerSecond = 200
-	nodeLearners     = 1024
+	// Sweeps give way to live events. Most lists have two pages.
+	pagesPerSecond  = 50
+	sweepsPerSecond = pagesPerSecond / 2
+	// Of the listed accounts, so many are compared, stored and looked up.
+	comparedPerSecond = 10_000
+	notedPerSecond    = 2000
+	lookupsPerSecond  = 200
+	nodeLearners      = 1024
 )
 
 const (
@@ -78,8 +81,8 @@ type Repairer struct {
 
 	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
 
-	exportRate, sweepStarts, pageRate, lookupRate *rate.Limiter
-	histories                                     *lru.Cache[string, history]
+	exportRate, sweepStarts, pageRate, compareRate, noteRate, lookupRate *rate.Limiter
+	histories                                                            *lru.Cache[string, history]
 
 	mu    sync.Mutex // taken before a host's
 	hosts map[model.HostID]*host
@@ -99,6 +102,7 @@ func New(config Config) *Repairer {
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), pageRate: rate.NewLimiter(pagesPerSecond, pagesPerSecond/10),
+		compareRate: rate.NewLimiter(comparedPerSecond, control.MaxPage), noteRate: rate.NewLimiter(notedPerSecond, learnedTogether),
 		lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*machine.Cores()), exportBurst),
 		hosts:      map[model.HostID]*host{},

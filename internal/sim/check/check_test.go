@@ -46,6 +46,10 @@ func TestBrokenHistories(t *testing.T) {
 		}, []check.Rule{check.Resync}},
 		"a #sync for a commit": {gap, []check.Rule{check.Resync, check.Lost, check.Timely}},
 		"a #sync for a gap":    {func(w *world) { gap(w); mayResync(w) }, nil},
+		"a #sync behind a gap": {func(w *world) {
+			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true, Gap: true}}
+			w.feed = slices.Replace(w.feed, 1, 3, w.sync(w.feed[2]))
+		}, []check.Rule{check.ThrownAway}},
 		"a #sync backwards":    {func(w *world) { mayResync(w); w.feed = append(w.feed, w.sync(w.feed[1])) }, []check.Rule{check.Chain}},
 		"a #sync of a forgery": {func(w *world) { gap(w); mayResync(w); w.ledger.Events[1].Verdict = record.Forged }, []check.Rule{check.Chain}},
 		"an invented #account": {func(w *world) { w.feed = append(w.feed, event{kind: "#account", did: w.feed[0].did, active: true}) }, []check.Rule{check.Chain}},

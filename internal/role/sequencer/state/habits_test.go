@@ -108,3 +108,17 @@ func TestListedAccountsAreShownAndChangeNoRule(t *testing.T) {
 	require.Len(t, shown(), 1)
 	require.Zero(t, shown()[0].Listed)
 }
+
+func BenchmarkReleaseParked(b *testing.B) {
+	for range b.N {
+		b.StopTimer()
+		r := newRig(b)
+		r.submit(r.commit(alice, 0, 1))
+		for rev := tid.TID(3); rev < model.MaxParked/2; rev++ {
+			r.submit(r.commit(alice, rev-1, rev))
+		}
+		basis := r.get(alice)
+		b.StartTimer()
+		r.resync(basis, 3)
+	}
+}
