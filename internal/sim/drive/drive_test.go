@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,7 +66,7 @@ consumers:
 
 	var text bytes.Buffer
 	require.NoError(t, result.WriteText(&text))
-	assert.True(t, strings.HasSuffix(text.String(), "checker: clean\n"), text.String())
+	assert.Regexp(t, `checker: clean\ncapacity: [1-9]\d* commits/s at [\d.]+ us/commit\n$`, text.String())
 	_, err = json.Marshal(result)
 	assert.NoError(t, err)
 }
