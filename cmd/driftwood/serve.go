@@ -27,10 +27,12 @@ type serveCommand struct {
 	Memory       byteSize      `placeholder:"SIZE" help:"Most memory that the node may take, such as 4GiB. Every cache and buffer is a share of it. Default: 80% of the machine or container."`
 	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
-	PlcURL            string        `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory."`
+	PlcURL            []string      `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
+	PlcFeedURL        []string      `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
+	PlcUnlimited      bool          `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
 	DirectoryLag      time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
-	DirectoryOutage   string        `group:"Directory and hosts" enum:"flow,hold" default:"flow" help:"While the directory is unreachable: flow relays known accounts, hold stops the feed."`
-	DirectoryMirror   bool          `group:"Directory and hosts" help:"Store every identity in the directory. On a new relay, import them all before relaying."`
+	DirectoryOutage   string        `group:"Directory and hosts" enum:"hold,flow" default:"hold" help:"While the directory is unreachable: hold makes the feed wait; flow relays known accounts, and so may relay an old host."`
+	DirectoryMirror   bool          `group:"Directory and hosts" help:"Store every identity in the directory. They are imported in the background."`
 	SweepInterval     time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. 0 turns that off."`
 	AllowPrivateHosts bool          `group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
 	PrivateHostsTLS   bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
@@ -78,7 +80,8 @@ func (c *serveCommand) config() (config node.Config, err error) {
 	config = node.Config{
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
 		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", RepairAfter: c.RepairAfter,
-		DirectoryURL: c.PlcURL, DirectoryLag: c.DirectoryLag, HoldInOutage: c.DirectoryOutage == "hold", MirrorDirectory: c.DirectoryMirror,
+		DirectoryURLs: c.PlcURL, FeedURLs: c.PlcFeedURL, UnlimitedFeed: c.PlcUnlimited,
+		DirectoryLag: c.DirectoryLag, FlowInOutage: c.DirectoryOutage == "flow", MirrorDirectory: c.DirectoryMirror,
 		SweepInterval: c.SweepInterval, AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, RewriteAfter: c.RewriteAfter, ArchiveURL: c.Archive, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,
 	}
 	for _, p := range c.TrustedProxies {

@@ -35,9 +35,12 @@ type Config struct {
 	PreviousSecrets []string // one, while the secret is being rotated
 	RepairAfter     time.Duration
 
-	DirectoryURL    string
+	DirectoryURLs []string
+	// FeedURLs serve the directory's change feed, if DirectoryURLs do not.
+	FeedURLs        []string
+	UnlimitedFeed   bool
 	DirectoryLag    time.Duration
-	HoldInOutage    bool
+	FlowInOutage    bool
 	MirrorDirectory bool
 	SweepInterval   time.Duration
 	AllowPrivate    bool

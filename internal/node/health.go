@@ -34,7 +34,7 @@ func (n *Node) Health() (warning string, err error) {
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
 	case pulse.Held:
-		return "", fmt.Errorf("the feed waits for the directory: %s", pulse.DirectoryProblem)
+		warning = "the feed waits for the directory, while history is served: " + pulse.DirectoryProblem
 	case pulse.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
 	case self.Degraded != "":

@@ -116,9 +116,11 @@ func (n *Node) openRoles() (err error) {
 	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
 	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe")})
-	n.directory, err = directory.New(directory.Config{URL: n.DirectoryURL, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log})
+	n.directory, err = directory.New(directory.Config{
+		URLs: n.DirectoryURLs, FeedURLs: n.FeedURLs, Unlimited: n.UnlimitedFeed, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log,
+	})
 	if err != nil {
-		return fmt.Errorf("--plc-url: %w", err)
+		return fmt.Errorf("--plc-url or --plc-feed-url: %w", err)
 	}
 	if n.Roles.Has(model.Store) {
 		n.store, err = store.Open(store.Config{
@@ -168,7 +170,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
-		DirectoryLag: n.DirectoryLag, HoldInOutage: n.HoldInOutage, MirrorDirectory: n.MirrorDirectory,
+		DirectoryLag: n.DirectoryLag, HoldInOutage: !n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {

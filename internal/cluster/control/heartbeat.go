@@ -77,4 +77,6 @@ type Pulse struct {
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.
 	Held bool
+	// Unfollowed is set while stored identities do not keep up with the directory, as when it has no change feed.
+	Unfollowed bool
 }

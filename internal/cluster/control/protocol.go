@@ -44,7 +44,7 @@ var (
 	ReportHosts = rpc.Method[[]model.HostReport, None]{Name: "sequencer.ReportHosts", Lane: rpc.Bulk}
 	// Identities returns stored identities at once, in the order asked.
 	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
-	// Lookup asks the directory about a DID and returns once the answer is stored.
+	// Lookup asks the directory about a DID, after the call began, and returns once the answer is stored.
 	Lookup = rpc.Method[string, model.Identity]{Name: "sequencer.Lookup", Lane: rpc.Live}
 )
 
@@ -76,8 +76,8 @@ type AssignmentsReply struct {
 type StoredIdentity struct {
 	_        struct{} `cbor:",toarray"`
 	Identity model.Identity
-	// Fresh is how much longer it may be used. If that is not positive, call
-	// Lookup, and use Identity only if it exists and the directory gives no answer.
+	// Fresh is how much longer it may be used. If that is not positive, an event
+	// waits for a Lookup that began after it arrived.
 	Fresh   time.Duration
 	Relayed model.Relayed
 }

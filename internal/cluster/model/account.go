@@ -1,32 +1,11 @@
 package model
 
 import (
-	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
-	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
-
-// Identity is what the directory says of an account. The zero value is a DID
-// that is unknown or tombstoned, or whose document names no usable host and key.
-type Identity struct {
-	_    struct{} `cbor:",toarray"`
-	Host string   // normalised, like Host.Name
-	Key  sig.Key
-}
-
-// Exists reports whether any host may speak for the account.
-func (id Identity) Exists() bool { return id.Host != "" }
-
-// IdentityLifetime is how long an identity is used before it is looked up again.
-func IdentityLifetime(did string) time.Duration {
-	if strings.HasPrefix(did, "did:web:") {
-		return time.Minute // it has no change feed
-	}
-	return 30 * 24 * time.Hour
-}
 
 // Head is an account's newest accepted commit. The zero value is none.
 type Head struct {
@@ -95,7 +74,7 @@ func (a *Account) Status() Status {
 	switch {
 	case a.TakenDown:
 		return Status{Inactive: true, Reason: "takendown"}
-	case !a.Identity.Exists():
+	case a.Identity.Deleted():
 		return Status{Inactive: true, Reason: "deleted"}
 	case a.Listed.Rev != 0 && a.StatusSeq == 0:
 		return a.Listed.Status

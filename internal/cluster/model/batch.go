@@ -1,6 +1,8 @@
 package model
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -24,6 +26,10 @@ type Batch struct {
 	// event in the payload; every other claim has exactly one.
 	Claims   Claims
 	Progress []HostProgress
+	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
+	Age time.Duration `cbor:",omitempty"`
+	// Disputed lists claims that the leader refuses, since only the directory could say whose they are.
+	Disputed []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`
 }

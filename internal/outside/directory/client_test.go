@@ -40,13 +40,16 @@ func TestResolveTellsNoFromNoAnswer(t *testing.T) {
 	}{
 		"found":           {handler: answering(200, good), want: found},
 		"another service": {handler: edit(`"service":[`, `"service":[{"id":"#x","serviceEndpoint":{"a":1}},`), want: found},
-		"unknown":         {handler: answering(404, "")},
-		"tombstoned":      {handler: answering(410, "")},
-		"another's":       {handler: answering(200, string(atptest.NewAccount("bob").Document("https://pds.example")))},
-		"no key":          {handler: edit("Multikey", "RSA")},
-		"no host":         {handler: edit("https://PDS.example/", "mailto:a@b")},
-		"down":            {handler: answering(503, ""), noAnswer: true},
-		"a proxy's page":  {handler: answering(200, "<html>"), noAnswer: true},
+		"a path":          {handler: edit("https://PDS.example/", "https://pds.example/pds"), want: found},
+		"unknown":         {handler: answering(404, `{"message":"DID not registered: x"}`), want: model.Unusable},
+		"a proxy's 404":   {handler: answering(404, "<html>"), want: model.Unusable},
+		"tombstoned":      {handler: answering(404, `{"message":"DID not available: x"}`)},
+		"gone":            {handler: answering(410, "")},
+		"another's":       {handler: answering(200, string(atptest.NewAccount("bob").Document("https://pds.example"))), want: model.Unusable},
+		"no key":          {handler: edit("Multikey", "RSA"), want: model.Unusable},
+		"no host":         {handler: edit("https://PDS.example/", "mailto:a@b"), want: model.Unusable},
+		"down":            {handler: answering(503, ""), noAnswer: true, want: model.Unusable},
+		"a proxy's page":  {handler: answering(200, "<html>"), noAnswer: true, want: model.Unusable},
 	} {
 		got, err := serve(t, test.handler).Resolve(t.Context(), account.DID)
 		require.Equal(t, test.noAnswer, err != nil, "%s: %v", name, err)
@@ -60,7 +63,7 @@ func TestUnresolvableDIDsCostNoRequest(t *testing.T) {
 	for _, did := range []string{"", "did:key:abc", "did:plc:../export", "did:web:localhost", "did:web:localhost:80", "did:web:a.test%2Fpath"} {
 		got, err := client.Resolve(t.Context(), did)
 		require.NoError(t, err)
-		require.Zero(t, got)
+		require.Equal(t, model.Unusable, got)
 	}
 }
 
@@ -82,6 +85,31 @@ func webDID(t *testing.T, handler http.HandlerFunc) string {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return "did:web:" + strings.Replace(server.Listener.Addr().String(), ":", "%3A", 1)
+}
+
+func TestAFailingSiteIsNoTombstone(t *testing.T) {
+	client := serve(t, http.NotFoundHandler())
+	for _, site := range []http.HandlerFunc{answering(404, ""), answering(410, ""), answering(200, "<html>"), answering(200, "{}")} {
+		got, err := client.Resolve(t.Context(), webDID(t, site))
+		require.NoError(t, err)
+		require.Equal(t, model.Unusable, got)
+	}
+}
+
+func TestLookupsGoPastADirectoryThatIsDownOrTrails(t *testing.T) {
+	account := atptest.NewAccount("alice")
+	var config Config
+	for _, handler := range []http.HandlerFunc{answering(503, ""), answering(404, ""), answering(200, string(account.Document("https://pds.example")))} {
+		config.URLs = append(config.URLs, serve(t, handler).resolvers[0].url)
+	}
+	client, err := New(config)
+	require.NoError(t, err)
+	for range 2 * breakerFailures {
+		got, err := client.Resolve(t.Context(), account.DID)
+		require.NoError(t, err)
+		require.Equal(t, "pds.example", got.Host)
+	}
+	require.False(t, client.LookupsFail())
 }
 
 func TestSlowWebHostHoldsUpNobodyElse(t *testing.T) {
@@ -118,9 +146,9 @@ func TestEveryTypeOfOperation(t *testing.T) {
 		`{"seq":5,"did":"did:plc:5","nullified":true,"operation":{"type":"plc_tombstone"}}`,
 	}
 	require.Equal(t, []Change{
-		{"did:plc:1", model.Identity{Host: "pds.example", Key: testKey}},
+		{"did:plc:1", model.Identity{Host: "1.example", Key: testKey}},
 		{"did:plc:2", model.Identity{Host: "old.example", Key: testKey}},
-		{DID: "did:plc:3"}, {DID: "did:plc:4"},
+		{DID: "did:plc:3"}, {"did:plc:4", model.Unusable},
 	}, readExport(t, strings.Join(lines, "\r\n")))
 }
 
@@ -130,8 +158,7 @@ func readExport(t *testing.T, export string) (changes []Change) {
 			fmt.Fprint(w, export)
 		}
 	}))
-	feed := client.Follow(t.Context(), FromStart, func(u Update) { changes = append(changes, u.Changes...) })
-	require.NoError(t, feed.Sync(t.Context()))
+	require.NoError(t, client.Import(t.Context(), "", func(u Update) error { changes = append(changes, u.Changes...); return nil }))
 	return changes
 }
 

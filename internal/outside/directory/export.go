@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
-	"time"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -18,84 +21,114 @@ const (
 	maxPageBytes = 16 << 20
 	// leastPageLimit is the fewest entries at which any directory ends a page.
 	leastPageLimit = 10
-	// parallelPages are fetched and parsed at once while there is a backlog.
-	parallelPages = 8
+
+	// The public directory allows 500 requests for /export in five minutes. These make at most 495.
+	exportBurst = 60
+	exportRate  = 1.45 // a second
 )
 
-// place is a point in the feed: just after a seq or, in a directory that has no
-// seqs, just after a time. The zero value is the start of either kind.
-type place struct {
-	Seq    int64 `json:"seq,omitempty"`
-	Millis int64 `json:"time,omitempty"` // of the last entry, in both kinds
+// exporter is a server of the change feed. All of a process's requests to it share its limit.
+type exporter struct {
+	client *Client
+	url    string
+	id     uint32
+
+	budget    *rate.Limiter
+	pause     pause
+	unlimited bool
+	// What it has shown of itself.
+	hadStream, lacksStream, refused atomic.Bool
 }
 
-func (e entry) place() place { return place{Seq: e.seq, Millis: e.millis} }
+func newExporter(c *Client, address string, unlimited bool) *exporter {
+	return &exporter{client: c, url: address, id: crc32.ChecksumIEEE([]byte(address)), budget: rate.NewLimiter(exportRate, exportBurst), unlimited: unlimited}
+}
 
-func (p place) byTime() bool { return p.Seq == 0 && p.Millis != 0 }
+// limited reports whether requests must stay within the public directory's limit. A server
+// with no stream is another one, and can only be polled.
+func (x *exporter) limited() bool {
+	pollsOnly := x.lacksStream.Load() && !x.hadStream.Load()
+	return x.refused.Load() || !x.unlimited && !pollsOnly
+}
 
-// plus moves by seqs, or by milliseconds.
-func (p place) plus(n int64) place {
-	if p.byTime() {
-		return place{Millis: p.Millis + n}
+// awaitTurn returns when a request is within the limit.
+func (x *exporter) awaitTurn(ctx context.Context) error {
+	if err := x.pause.check(); err != nil || !x.limited() {
+		return err
 	}
-	return place{Seq: p.Seq + n}
+	return x.budget.Wait(ctx)
 }
 
-func (p place) String() string {
-	if p.byTime() {
-		return time.UnixMilli(p.Millis).UTC().Format("2006-01-02T15:04:05.000Z")
+// awaitSpareTurn leaves half of the burst to requests that events wait for.
+func (x *exporter) awaitSpareTurn(ctx context.Context) error {
+	for x.limited() && x.budget.Tokens() < exportBurst/2 && wait.Sleep(ctx, pollGap/4) {
 	}
-	return strconv.FormatInt(p.Seq, 10)
+	return x.awaitTurn(ctx)
 }
 
-// page reads up to count entries, though older directories ignore the count.
-func (c *Client) page(ctx context.Context, after place, count int) ([]entry, error) {
+func (x *exporter) probe(ctx context.Context) error {
+	if err := x.awaitTurn(ctx); err != nil {
+		return err
+	}
+	_, err := x.page(ctx, place{}, 1)
+	return err
+}
+
+// isAbsent reports, of a request for a feed's start, that the server has no feed.
+func isAbsent(err error) bool {
+	switch outbound.Refusal(err).Status {
+	case http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+		return true
+	}
+	return false
+}
+
+// page reads up to count entries, though older directories ignore the count. Await a turn first.
+func (x *exporter) page(ctx context.Context, after place, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
-	body, err := c.trusted.Get(ctx, c.url+"/export?"+query.Encode(), maxPageBytes)
-	if after == (place{}) && outbound.Refusal(err).Status == http.StatusNotFound {
-		c.noFeed.Do(func() {
-			c.log.Warn("the directory has no change feed, so a move is seen only when a host shows it: check --plc-url", "url", c.url+"/export")
-		})
-		return nil, nil // a directory with no feed is like one whose feed stays empty
+	body, err := x.client.trusted.Get(ctx, x.url+"/export?"+query.Encode(), maxPageBytes)
+	x.pause.extend(outbound.RetryAfter(err))
+	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
+		x.refused.Store(true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read /export: %w", err)
 	}
 	var entries []entry
 	for line := range bytes.Lines(bytes.TrimSpace(body)) {
-		e, err := c.readEntry(line)
+		e, err := x.client.readEntry(line)
 		if err != nil {
 			return nil, fmt.Errorf("read /export after %s: %w", after, err)
+		}
+		if e.seq == 0 {
+			x.lacksStream.Store(true)
 		}
 		entries = append(entries, e)
 	}
 	return entries, nil
 }
 
-// pages reads on from a place with n requests at once, up to the first page that
-// fails or is not full. A full page spans at least pageSize seqs, so the pages
-// leave nothing out, though they may overlap.
-func (c *Client) pages(ctx context.Context, after place, n int) ([][]entry, error) {
-	pages, errs := make([][]entry, n), make([]error, n)
-	var requests sync.WaitGroup
-	for i := range n {
-		requests.Go(func() { pages[i], errs[i] = c.page(ctx, after.plus(int64(i*pageSize)), pageSize) })
+// pager tells which page of a feed is its last. Directories end pages at different
+// lengths, so only one that is shorter than another surely is.
+type pager struct{ longest int }
+
+// next returns where to read on after a page, if the feed may have more.
+func (p *pager) next(after place, page []entry) (_ place, more bool) {
+	if len(page) < max(p.longest, leastPageLimit) {
+		return place{}, false
 	}
-	requests.Wait()
-	for i, page := range pages {
-		if errs[i] != nil {
-			return pages[:i], errs[i]
-		}
-		if len(page) < pageSize {
-			return pages[:i+1], nil
-		}
+	p.longest = len(page)
+	end := page[len(page)-1].place()
+	// The rest of a page's last millisecond may be on the next page.
+	if end.byTime() && end.Millis-1 > after.Millis {
+		end = end.plus(-1)
 	}
-	return pages, nil
+	return end, true
 }
 
 // seek finds the place after the last entry older than a time, in a number of
 // requests that grows with the logarithm of the feed's length.
-func (c *Client) seek(ctx context.Context, millis int64) (place, error) {
+func seek(millis int64, read func(after place, count int) ([]entry, error)) (place, error) {
 	var (
 		found    place
 		stride   int64 // 0 reads a page, and any other probes that far ahead
@@ -106,7 +139,7 @@ func (c *Client) seek(ctx context.Context, millis int64) (place, error) {
 		if stride == 0 && found != (place{}) {
 			count = pageSize
 		}
-		page, err := c.page(ctx, found.plus(stride), count)
+		page, err := read(found.plus(stride), count)
 		if err != nil {
 			return place{}, err
 		}
@@ -114,7 +147,8 @@ func (c *Client) seek(ctx context.Context, millis int64) (place, error) {
 		for i := 0; i < len(page) && page[i].millis < millis; i++ {
 			found = page[i].place()
 		}
-		switch overshot = overshot || found == before; {
+		overshot = overshot || found == before
+		switch {
 		case stride == 0 && (found == before || (count == pageSize && len(page) < leastPageLimit)):
 			return found, nil
 		case !overshot:

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -39,17 +40,24 @@ type fakeFeed struct {
 	pageCap  int64
 	stream   bool
 	halfOpen bool   // the stream neither sends nor answers
-	backlog  bool   // the stream answers pings, but sends nothing
+	stalled  bool   // the stream answers pings, but sends nothing
 	closing  string // closes each stream with this reason
-	status   int
+	status   int    // of every answer
+	// exportStatus and streamStatus are those of one path.
+	exportStatus, streamStatus int
+	madeAt                     time.Time // if set, the time on every operation
+	roundTrip                  time.Duration
+	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
 
-	polls, pongs, streams int
+	polls, pongs, streams, lookups int
+	changed                        *sync.Cond
 }
 
 func (f *fakeFeed) change(do func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	do()
+	f.changed.Broadcast()
 }
 
 func (f *fakeFeed) count(counter *int) (n int) {
@@ -62,28 +70,49 @@ func (f *fakeFeed) line(n int64) string {
 	if f.perMilli > 0 {
 		at, place = genesis.Add(time.Duration(n/f.perMilli)*time.Millisecond), `"nullified":false`
 	}
-	return fmt.Sprintf(`{%s,"did":"did:plc:%d","cid":"c%[2]d","createdAt":%q,"operation":{"type":"plc_operation",`+
-		`"verificationMethods":{"atproto":%q},"services":{"atproto_pds":{"type":%q,"endpoint":"https://pds.example"}}}}`,
-		place, n, at.Format(time.RFC3339Nano), keyText, hostServiceType)
+	if !f.madeAt.IsZero() {
+		at = f.madeAt
+	}
+	did := n
+	if f.dids > 0 {
+		did %= f.dids
+	}
+	return fmt.Sprintf(`{%s,"did":"did:plc:%d","cid":"c%d","createdAt":%q,"operation":{"type":"plc_operation",`+
+		`"verificationMethods":{"atproto":%q},"services":{"atproto_pds":{"type":%q,"endpoint":"https://%d.example"}}}}`,
+		place, did, n, at.Format(time.RFC3339Nano), keyText, hostServiceType, n)
 }
 
 func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	f.mu.Lock()
-	if f.status == 0 && f.stream && r.URL.Path == "/export/stream" {
-		f.streams++
-		f.mu.Unlock()
+	var status int
+	var delay time.Duration
+	f.change(func() {
+		switch delay = f.roundTrip; r.URL.Path {
+		case "/export":
+			f.polls++
+			status = cmp.Or(f.status, f.exportStatus)
+		case "/export/stream":
+			f.streams++
+			if status = cmp.Or(f.status, f.streamStatus); !f.stream {
+				status = http.StatusNotFound
+			}
+		default:
+			f.lookups++
+			status = cmp.Or(f.status, http.StatusNotFound)
+		}
+	})
+	switch wait.Sleep(r.Context(), delay); {
+	case status != 0:
+		w.WriteHeader(status)
+	case r.URL.Path == "/export":
+		_, _ = io.WriteString(w, f.page(r))
+	default:
 		f.serveStream(w, r)
-		return
 	}
+}
+
+func (f *fakeFeed) page(r *http.Request) string {
+	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.URL.Path != "/export" {
-		http.NotFound(w, r)
-		return
-	}
-	if f.polls++; f.status != 0 {
-		w.WriteHeader(f.status)
-		return
-	}
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64)
 	count, _ := strconv.ParseInt(r.FormValue("count"), 10, 64)
 	first := after/f.spacing + 1
@@ -95,10 +124,9 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for n := first; n <= f.ops && n < first+min(count, f.pageCap); n++ {
 		lines = append(lines, f.line(n))
 	}
-	_, _ = io.WriteString(w, strings.Join(lines, "\n"))
+	return strings.Join(lines, "\n")
 }
 
-// serveStream sends operations only when pinged, just ahead of the pong.
 func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 	cursor, _ := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
 	conn, _, _, err := ws.UpgradeHTTP(r, w)
@@ -106,29 +134,35 @@ func (f *fakeFeed) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	sent := cursor / f.spacing
-	f.change(func() {
+	var pongs [][]byte
+	ended := false
+	go func() {
+		defer f.change(func() { ended = true })
+		for {
+			ping, err := wsutil.ReadClientMessage(conn, nil)
+			if err != nil {
+				return
+			}
+			f.change(func() {
+				time.AfterFunc(f.roundTrip, func() { f.change(func() { pongs = append(pongs, ping[0].Payload) }) })
+			})
+		}
+	}()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for sent := cursor / f.spacing; !ended && cmp.Or(f.status, f.streamStatus) == 0; f.changed.Wait() {
 		if sent > f.ops {
 			closeWith(conn, "FutureCursor")
+		} else if f.closing != "" {
+			closeWith(conn, f.closing)
 		}
-	})
-	for {
-		ping, err := wsutil.ReadClientMessage(conn, nil)
-		if err != nil {
-			return
+		for ; sent < f.ops && !f.halfOpen && !f.stalled; sent++ {
+			_ = ws.WriteFrame(conn, ws.NewTextFrame([]byte(f.line(sent+1))))
 		}
-		f.change(func() {
-			if f.closing != "" {
-				closeWith(conn, f.closing)
-			}
-			for ; sent < f.ops && !f.halfOpen && !f.backlog; sent++ {
-				_ = ws.WriteFrame(conn, ws.NewTextFrame([]byte(f.line(sent+1))))
-			}
-			if !f.halfOpen {
-				f.pongs++
-				_ = ws.WriteFrame(conn, ws.NewPongFrame(ping[0].Payload))
-			}
-		})
+		for ; len(pongs) > 0 && !f.halfOpen; pongs = pongs[1:] {
+			f.pongs++
+			_ = ws.WriteFrame(conn, ws.NewPongFrame(pongs[0]))
+		}
 	}
 }
 
@@ -141,55 +175,120 @@ func serve(tb testing.TB, handler http.Handler) *Client {
 	server := httptest.NewServer(handler)
 	tb.Cleanup(server.Close)
 	client, err := New(Config{
-		URL: server.URL + "/", Outbound: outbound.New(outbound.Config{AllowPrivate: true}),
+		URLs: []string{server.URL + "/"}, Outbound: outbound.New(outbound.Config{AllowPrivate: true}),
 		AllowPrivate: true, Log: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(tb, err)
 	return client
 }
 
-func (f *fakeFeed) start(tb testing.TB) *Client {
-	f.spacing = max(f.spacing, 1)
-	if f.pageCap == 0 {
-		f.pageCap = pageSize
-	}
-	return serve(tb, f)
+// pipes is a listener in memory, which lets a test run on synctest's clock.
+type pipes struct {
+	conns chan net.Conn
+	ctx   context.Context
+	close context.CancelFunc
 }
 
-// reader records what a feed emits.
+func (p *pipes) Accept() (net.Conn, error) { return wait.Receive(p.ctx, p.conns) }
+func (p *pipes) Close() error              { p.close(); return nil }
+func (p *pipes) Addr() net.Addr            { return &net.TCPAddr{} }
+
+// start serves feeds in memory, in order of preference. Call it within synctest.Test.
+func start(t *testing.T, feeds ...*fakeFeed) *Client {
+	return startAs(t, "directory", feeds...)
+}
+
+func startAs(t *testing.T, name string, feeds ...*fakeFeed) *Client {
+	config, listeners := Config{Log: slog.New(slog.DiscardHandler)}, map[string]*pipes{}
+	for i, f := range feeds {
+		f.spacing, f.pageCap, f.changed = max(f.spacing, 1), cmp.Or(f.pageCap, pageSize), sync.NewCond(&f.mu)
+		l, server, addr := &pipes{conns: make(chan net.Conn)}, &http.Server{Handler: f}, fmt.Sprintf("%s%d.test:80", name, i)
+		l.ctx, l.close = context.WithCancel(t.Context())
+		go server.Serve(l) //nolint:errcheck // it ends with the test
+		t.Cleanup(func() { server.Close(); time.Sleep(time.Minute) })
+		config.URLs, listeners[addr] = append(config.URLs, "http://"+addr), l
+	}
+	config.Dial = func(ctx context.Context, _, addr string) (net.Conn, error) {
+		near, far := net.Pipe()
+		if !wait.Send(listeners[addr].ctx, listeners[addr].conns, far) {
+			return nil, net.ErrClosed
+		}
+		return near, nil
+	}
+	client, err := New(config)
+	require.NoError(t, err)
+	return client
+}
+
+// reader records what a feed emits and reports.
 type reader struct {
 	*Feed
 	stop context.CancelFunc
 
-	mu     sync.Mutex
-	ops    []int64
-	cursor string
+	mu       sync.Mutex
+	changes  []Change
+	cursor   string
+	status   Status
+	reported chan struct{}
 }
 
 func follow(tb testing.TB, client *Client, cursor string) *reader {
 	ctx, stop := context.WithCancel(tb.Context())
-	r := &reader{stop: stop}
+	r := &reader{stop: stop, reported: make(chan struct{})}
 	r.Feed = client.Follow(ctx, cursor, func(u Update) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.cursor = u.Cursor
-		for _, change := range u.Changes {
-			n, _ := strconv.ParseInt(strings.TrimPrefix(change.DID, "did:plc:"), 10, 64)
-			r.ops = append(r.ops, n)
-		}
+		r.cursor, r.changes = cmp.Or(u.Cursor, r.cursor), append(r.changes, u.Changes...)
+	}, func(status Status) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		close(r.reported)
+		r.status, r.reported = status, make(chan struct{})
 	})
 	return r
+}
+
+func (r *reader) state() (Status, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status, r.reported
+}
+
+// passes reports whether a round trip that begins after the call ends within a time.
+func (r *reader) passes(within time.Duration) bool {
+	asked, timeout := time.Now(), time.After(within)
+	r.Want(asked)
+	for status, reported := r.state(); !status.Covered.After(asked); status, reported = r.state() {
+		select {
+		case <-reported:
+		case <-timeout:
+			return false
+		}
+	}
+	return true
 }
 
 // sync passes the fence, and returns what has been emitted by then.
 func (r *reader) sync(tb testing.TB) (ops []int64, cursor string) {
 	tb.Helper()
-	ctx, cancel := context.WithTimeout(tb.Context(), time.Minute)
-	defer cancel()
-	require.NoError(tb, r.Sync(ctx), r.Problem())
+	require.True(tb, r.passes(time.Minute))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Clone(r.ops), r.cursor
+	for _, change := range r.changes {
+		n, _ := strconv.ParseInt(strings.TrimSuffix(change.Identity.Host, ".example"), 10, 64)
+		ops = append(ops, n)
+	}
+	return ops, r.cursor
+}
+
+// keepWanting asks for round trips as a busy relay does, and returns the longest wait for one.
+func (r *reader) keepWanting(length time.Duration) (longest time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		r.Want(time.Now())
+		status, _ := r.state()
+		longest = max(longest, time.Since(status.Covered))
+	}
+	return longest
 }
 
 func (r *reader) requireOps(tb testing.TB, first, last int64) {

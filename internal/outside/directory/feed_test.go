@@ -1,14 +1,20 @@
 package directory
 
 import (
-	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+func bubble(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+}
 
 func eachKind(t *testing.T, ops int64, test func(*testing.T, *fakeFeed, *Client)) {
 	for name, feed := range map[string]*fakeFeed{
@@ -18,30 +24,50 @@ func eachKind(t *testing.T, ops int64, test func(*testing.T, *fakeFeed, *Client)
 		"short pages": {pageCap: 100},
 		"by time":     {perMilli: 7},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble(t, name, func(t *testing.T) {
 			feed.ops = ops
-			test(t, feed, feed.start(t))
+			test(t, feed, start(t, feed))
 		})
 	}
 }
 
 func TestFenceCoversEveryEarlierChange(t *testing.T) {
 	eachKind(t, 0, func(t *testing.T, feed *fakeFeed, client *Client) {
-		r := follow(t, client, "")
-		_, cursor := r.sync(t)
-		require.NotEmpty(t, cursor)
+		r := follow(t, client, Before(time.Now()))
+		r.sync(t)
+		status, _ := r.state()
+		require.False(t, status.Proven || status.Absent, "an empty feed may be so for good")
 		for n := int64(1); n <= 30; n++ {
 			feed.change(func() { feed.ops = n })
 			r.requireOps(t, 1, n)
 		}
-		require.Empty(t, r.Problem())
+		status, _ = r.state()
+		require.Equal(t, Status{Covered: status.Covered, Unanswered: status.Unanswered, Proven: true}, status)
 	})
 }
 
-func TestMirrorReadsEachOperationOnce(t *testing.T) {
+func TestBacklogBringsEachAccountsLastChange(t *testing.T) {
+	eachKind(t, 3500, func(t *testing.T, feed *fakeFeed, client *Client) {
+		feed.dids = 1200
+		follow(t, client, "").requireOps(t, 2301, 3500)
+	})
+}
+
+func TestImportReadsEveryOperationAndResumes(t *testing.T) {
 	eachKind(t, 3500, func(t *testing.T, _ *fakeFeed, client *Client) {
-		follow(t, client, FromStart).requireOps(t, 1, 3500)
+		seen, cursor := map[string]bool{}, ""
+		for done := false; !done; {
+			done = nil == client.Import(t.Context(), cursor, func(u Update) error {
+				for _, change := range u.Changes {
+					seen[change.DID] = true
+				}
+				if cursor = u.Cursor; cursor != "" {
+					return assert.AnError
+				}
+				return nil
+			})
+		}
+		require.Len(t, seen, 3500)
 	})
 }
 
@@ -64,19 +90,18 @@ func TestEndIsFoundInALongFeedAndSurvivesARestart(t *testing.T) {
 	})
 }
 
-func TestStreamSparesPollsAndCallersShareThem(t *testing.T) {
-	feed := &fakeFeed{}
-	r := follow(t, feed.start(t), FromStart)
-	began := time.Now()
-	var callers sync.WaitGroup
-	for range 200 {
-		callers.Go(func() { r.sync(t) })
-	}
-	callers.Wait()
-	require.LessOrEqual(t, feed.count(&feed.polls), 1+int(time.Since(began)/leastPollGap))
-
-	feed.change(func() { feed.stream = true })
-	r.awaitStream(t, feed)
+func TestAFarDirectoryAddsItsRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true, roundTrip: 100 * time.Millisecond}
+		r := follow(t, start(t, feed), "")
+		r.awaitStream(t, feed)
+		var batches sync.WaitGroup
+		for range 1000 {
+			batches.Go(func() { assert.True(t, r.passes(feed.roundTrip*21/20)) })
+			time.Sleep(4 * time.Millisecond)
+		}
+		batches.Wait()
+	})
 }
 
 func TestBrokenStreamFallsBackToPolls(t *testing.T) {
@@ -85,10 +110,9 @@ func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 		"too slow":  func(f *fakeFeed) { f.closing = "ConsumerTooSlow" },
 		"outdated":  func(f *fakeFeed) { f.closing = "OutdatedCursor" },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble(t, name, func(t *testing.T) {
 			feed := &fakeFeed{stream: true}
-			r := follow(t, feed.start(t), FromStart)
+			r := follow(t, start(t, feed), "")
 			r.awaitStream(t, feed)
 			feed.change(func() { breakIt(feed); feed.ops = 3 })
 			r.requireOps(t, 1, 3)
@@ -98,94 +122,199 @@ func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 	}
 }
 
-func TestPongIsNoFenceWhileTheStreamReplays(t *testing.T) {
-	feed := &fakeFeed{stream: true, backlog: true, spacing: 1, pageCap: pageSize}
-	client := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/export/stream" {
-			feed.change(func() { feed.ops = 1 }) // between the last poll and the stream's start
+func TestStalledStreamIsFoundOutAndTrustedNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true}
+		r := follow(t, start(t, feed), "")
+		r.awaitStream(t, feed)
+		feed.change(func() { feed.stalled, feed.ops = true, 2 })
+		r.keepWanting(checkGap)
+		r.requireOps(t, 1, 2)
+		for n := int64(3); n < 20; n++ {
+			r.keepWanting(time.Duration(n) * 300 * time.Millisecond)
+			feed.change(func() { feed.ops = n })
+			r.requireOps(t, 1, n)
 		}
-		feed.ServeHTTP(w, r)
-	}))
-	r := follow(t, client, FromStart)
-	require.Eventually(t, func() bool { return feed.count(&feed.streams) > 0 }, time.Minute, time.Millisecond)
-	for n := int64(1); n <= 10; n++ {
-		feed.change(func() { feed.ops = n })
-		r.requireOps(t, 1, n)
-	}
+		feed.change(func() { feed.stalled = false })
+		r.keepWanting(2 * mostRedialGap)
+		feed.change(func() { feed.ops++ })
+		r.keepWanting(time.Second)
+		require.Less(t, r.keepWanting(10*time.Second), 50*time.Millisecond, "pings serve again")
+	})
+}
+
+func TestStreamThatCannotBeCheckedStopsServing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true}
+		r := follow(t, start(t, feed), "")
+		r.awaitStream(t, feed)
+		feed.change(func() { feed.stalled, feed.exportStatus = true, http.StatusBadGateway })
+		r.keepWanting(trustFor)
+		require.False(t, r.passes(time.Minute))
+	})
 }
 
 func TestOutageHoldsTheFence(t *testing.T) {
-	for _, status := range []int{http.StatusServiceUnavailable, http.StatusNotFound, http.StatusTooManyRequests} {
-		feed := &fakeFeed{ops: 1}
-		r := follow(t, feed.start(t), FromStart)
-		r.requireOps(t, 1, 1)
-		feed.change(func() { feed.status, feed.ops, feed.polls = status, 2, 0 })
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		require.ErrorIs(t, r.Sync(ctx), context.DeadlineExceeded)
-		cancel()
-		require.Eventually(t, func() bool { return r.Problem() != "" }, time.Minute, time.Millisecond)
-		require.Contains(t, r.Problem(), http.StatusText(status))
-		if status == http.StatusTooManyRequests {
-			require.LessOrEqual(t, feed.count(&feed.polls), 1+int(time.Since(began)/time.Second))
-		}
-		feed.change(func() { feed.status = 0 })
-		r.requireOps(t, 1, 2)
-		require.Empty(t, r.Problem())
-		r.stop()
-		require.Eventually(t, func() bool { return r.Sync(t.Context()) != nil }, time.Minute, time.Millisecond)
+	for _, code := range []int{http.StatusServiceUnavailable, http.StatusNotFound, http.StatusTooManyRequests} {
+		bubble(t, fmt.Sprint(code), func(t *testing.T) {
+			feed := &fakeFeed{ops: 1}
+			r := follow(t, start(t, feed), "")
+			r.requireOps(t, 1, 1)
+			feed.change(func() { feed.status, feed.ops = code, 2 })
+			require.False(t, r.passes(10*time.Second))
+			status, _ := r.state()
+			require.Contains(t, status.Problem, http.StatusText(code))
+			require.Greater(t, time.Since(status.Unanswered), 9*time.Second)
+			feed.change(func() { feed.status = 0 })
+			require.True(t, r.passes(time.Second+fastPollGap))
+			r.requireOps(t, 1, 2)
+			status, _ = r.state()
+			require.Empty(t, status.Problem)
+		})
 	}
 }
 
-func TestDirectoryWithoutAFeedIsEmpty(t *testing.T) {
-	follow(t, serve(t, http.NotFoundHandler()), "").requireOps(t, 1, 0)
+func TestExportStaysWithinThePublicLimit(t *testing.T) {
+	for name, trouble := range map[string]func(*fakeFeed){
+		"healthy":           func(*fakeFeed) {},
+		"stream is down":    func(f *fakeFeed) { f.streamStatus = http.StatusBadGateway },
+		"stream is gone":    func(f *fakeFeed) { f.streamStatus = http.StatusNotFound },
+		"stream is dropped": func(f *fakeFeed) { f.closing = "ConsumerTooSlow" },
+	} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 1_000_000, pageCap: 10, stream: true}
+			client := start(t, feed)
+			r := follow(t, client, cursor{client.exporters[0].id, place{Seq: feed.ops}}.encode())
+			r.awaitStream(t, feed)
+			go client.Import(t.Context(), "", func(Update) error { return nil }) //nolint:errcheck // it ends with the test
+			feed.change(func() { trouble(feed) })
+			require.Less(t, r.keepWanting(5*time.Minute), time.Second)
+			require.Less(t, feed.count(&feed.polls), 500)
+			require.Greater(t, feed.count(&feed.polls), 400)
+			require.Less(t, feed.count(&feed.streams), 100)
+		})
+	}
+}
+
+func TestOnlyADirectoryWithNoStreamAndNoLimitIsPolledFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1}
+		r := follow(t, start(t, feed), "")
+		r.sync(t)
+		require.LessOrEqual(t, r.keepWanting(10*time.Second), 3*fastPollGap)
+		feed.change(func() { feed.status = http.StatusTooManyRequests })
+		r.keepWanting(time.Second)
+		feed.change(func() { feed.status, feed.polls = 0, 0 })
+		r.keepWanting(5 * time.Minute)
+		require.Less(t, feed.count(&feed.polls), 500)
+	})
+}
+
+func TestStreamIsRedialledWhileExportRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true}
+		r := follow(t, start(t, feed), "")
+		r.awaitStream(t, feed)
+		feed.change(func() { feed.status = http.StatusTooManyRequests })
+		time.Sleep(time.Minute)
+		feed.change(func() { feed.status, feed.exportStatus = 0, http.StatusTooManyRequests })
+		time.Sleep(2 * mostRedialGap)
+		require.False(t, r.passes(time.Second), "nothing shows that the stream is current")
+		feed.change(func() { feed.ops, feed.madeAt = 2, time.Now() })
+		r.requireOps(t, 1, 2)
+	})
+}
+
+func TestDirectoryThatIsDownGetsFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true}
+		client := start(t, feed)
+		r := follow(t, client, "")
+		r.awaitStream(t, feed)
+		feed.change(func() { feed.status, feed.polls, feed.streams = http.StatusServiceUnavailable, 0, 0 })
+		for range 10_000 {
+			_, err := client.Resolve(t.Context(), "did:plc:alice")
+			require.ErrorContains(t, err, "503")
+			r.Want(time.Now())
+			time.Sleep(time.Millisecond)
+		}
+		require.True(t, client.LookupsFail())
+		require.Less(t, feed.count(&feed.polls)+feed.count(&feed.streams)+feed.count(&feed.lookups), 100)
+		feed.change(func() { feed.status = 0 })
+		time.Sleep(breakerGap)
+		_, err := client.Resolve(t.Context(), "did:plc:alice")
+		require.NoError(t, err)
+	})
+}
+
+func TestFeedIsAbsentOnlyIfNoDirectoryHasOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica := func() *fakeFeed { return &fakeFeed{exportStatus: http.StatusNotFound} }
+		r := follow(t, start(t, replica(), replica()), Before(time.Now()))
+		r.sync(t)
+		status, _ := r.state()
+		require.Equal(t, Status{Covered: status.Covered, Absent: true}, status)
+
+		r = follow(t, start(t, replica(), &fakeFeed{ops: 3}), Before(time.Now()))
+		r.requireOps(t, 1, 3)
+		status, _ = r.state()
+		require.False(t, status.Absent)
+	})
+}
+
+func TestAnotherDirectoryStandsInOnceItHasCaughtUp(t *testing.T) {
+	for name, fail := range map[string]func(*fakeFeed){
+		"down":   func(f *fakeFeed) { f.status = http.StatusBadGateway },
+		"silent": func(f *fakeFeed) { f.halfOpen, f.roundTrip = true, 30*time.Second },
+	} {
+		bubble(t, name, func(t *testing.T) {
+			first, second := &fakeFeed{ops: 5000, dids: 1, stream: true}, &fakeFeed{ops: 4990, dids: 1, stream: true, spacing: 3}
+			r := follow(t, start(t, first, second), "")
+			r.awaitStream(t, first)
+			first.change(func() { fail(first) })
+			require.False(t, r.passes(5*time.Second))
+			r.requireEmitted(t, 5000)
+			second.change(func() { second.ops = 5002 })
+			r.awaitStream(t, second)
+			r.requireEmitted(t, 5000, 5002)
+
+			first.change(func() { first.status, first.halfOpen, first.roundTrip, first.ops = 0, false, 0, 5002 })
+			require.Less(t, r.keepWanting(2*preferGap), time.Second)
+			second.change(func() { second.pongs = 0 })
+			r.awaitStream(t, first)
+			require.Zero(t, second.count(&second.pongs))
+		})
+	}
+}
+
+func (r *reader) requireEmitted(t *testing.T, ops ...int) {
+	t.Helper()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	require.Len(t, r.changes, len(ops))
+	for i, n := range ops {
+		require.Equal(t, fmt.Sprint(n, ".example"), r.changes[i].Identity.Host)
+	}
 }
 
 // Operations are a minute apart, so the hour that is read again holds 61.
 func TestAnotherDirectorysCursorIsFoundByTime(t *testing.T) {
-	_, cursor := follow(t, (&fakeFeed{ops: 5000}).start(t), "").sync(t)
-	follow(t, (&fakeFeed{ops: 5002, spacing: 5}).start(t), cursor).requireOps(t, 4940, 5002)
+	synctest.Test(t, func(t *testing.T) {
+		_, cursor := follow(t, start(t, &fakeFeed{ops: 5000}), "").sync(t)
+		follow(t, startAs(t, "other", &fakeFeed{ops: 5002, spacing: 5}), cursor).requireOps(t, 4940, 5002)
+	})
 }
 
 func TestFeedThatWentBackIsFoundByTime(t *testing.T) {
-	feed := &fakeFeed{ops: 5000, stream: true}
-	client := feed.start(t)
-	first := follow(t, client, "")
-	_, cursor := first.sync(t)
-	first.stop()
-	feed.change(func() { feed.ops = 4990 })
-	r := follow(t, client, cursor)
-	r.awaitStream(t, feed)
-	r.requireOps(t, 4940, 4990)
-}
-
-func BenchmarkMirror(b *testing.B) {
-	const ops = 200_000
-	client := (&fakeFeed{ops: ops}).start(b)
-	for b.Loop() {
-		r := follow(b, client, FromStart)
-		r.sync(b)
-		r.stop()
-	}
-	b.ReportMetric(ops*float64(b.N)/b.Elapsed().Seconds(), "ops/s")
-}
-
-// BenchmarkFence times one Sync, with calls 5 ms apart as batches are.
-func BenchmarkFence(b *testing.B) {
-	for name, feed := range map[string]*fakeFeed{"ping": {stream: true}, "poll": {}} {
-		b.Run(name, func(b *testing.B) {
-			r := follow(b, feed.start(b), FromStart)
-			if feed.stream {
-				r.awaitStream(b, feed)
-			}
-			var waited time.Duration
-			for b.Loop() {
-				time.Sleep(5 * time.Millisecond)
-				began := time.Now()
-				r.sync(b)
-				waited += time.Since(began)
-			}
-			b.ReportMetric(float64(waited.Microseconds())/float64(b.N), "µs/fence")
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 5000, stream: true}
+		client := start(t, feed)
+		first := follow(t, client, "")
+		_, cursor := first.sync(t)
+		first.stop()
+		feed.change(func() { feed.ops = 4990 })
+		r := follow(t, client, cursor)
+		r.awaitStream(t, feed)
+		r.requireOps(t, 4940, 4990)
+	})
 }

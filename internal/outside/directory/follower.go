@@ -1,237 +1,209 @@
 package directory
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
-	"hash/crc32"
 	"maps"
+	"slices"
 	"time"
 
-	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	leastPollGap = 20 * time.Millisecond
-	// heartbeat is the time between round trips that no Sync asks for.
+	// heartbeat is the time between round trips that nobody asks for.
 	heartbeat = time.Second
-	// mostRetryGap is short because the relay is degraded until the directory is back.
-	mostRetryGap = 500 * time.Millisecond
 	// overlap is read again in a feed that pages by time, where an operation can
 	// appear after one with a later time.
 	overlap = time.Second
 	// rewind is read again when the place is found by time. It covers the
 	// difference between two clocks, and what a cache hides from lookups.
 	rewind = time.Hour
+	// maxBacklog is how many accounts' changes are gathered before they are emitted.
+	maxBacklog = 250_000
 )
 
-// cursor is the stored form of a place. Seqs mean nothing at another directory.
-type cursor struct {
-	Directory uint32 `json:"directory"`
-	place
+// source is a follower's place at one exporter.
+type source struct {
+	*exporter
+	pager
+	at, emitted place
+	seekTo      int64            // if not 0, at must first be found from this time
+	newest      int64            // the latest time on any of its entries
+	recent      map[string]int64 // times of the entries within overlap, by CID
+	absent      bool
+
+	failures int
+	retryAt  time.Time
+	// stalled is set once its stream has missed an operation, until a stream is first with one.
+	stalled bool
 }
 
-func (c cursor) encode() string {
-	text, _ := json.Marshal(c) // numbers always encode
-	return string(text)
-}
-
-// Before returns a cursor that lies safely before a moment, at any directory.
-func Before(moment time.Time) string {
-	return cursor{place: place{Millis: moment.UnixMilli()}}.encode()
-}
-
-// follower is the one goroutine that reads the feed. It polls until a stream has
-// caught up with the polls, and again whenever the stream fails.
+// follower is the one goroutine that decides what to ask of the feed. Requests run
+// beside it and come back as events, so that pings never wait for a poll or for each other.
 type follower struct {
-	*Client
-	feed *Feed
-	emit func(Update)
+	client *Client
+	feed   *Feed
+	emit   func(Update)
+	report func(Status)
+	events chan func(now time.Time)
 
-	at     place
-	seekTo int64            // if not 0, at must first be found from this time
-	recent map[string]int64 // times of the entries within overlap, by CID
+	sources []*source
+	source  *source // the one in use
+	// newest is the latest time on an emitted entry. A source that has nothing so late is trailing.
+	newest           int64
+	backlog          map[string]entry // by DID
+	taken            int
+	status, reported Status
 
-	longestPage int
-	lastPoll    time.Time
-	pollTook    time.Duration
-	pollGap     time.Duration
-	failures    int
-	retryAt     time.Time
-
-	link     *link // nil if there is no stream
-	redialAt time.Time
-	redials  int
+	poll    poll
+	link    *link // nil if there is no stream
+	redial  time.Time
+	redials int
 }
 
-func newFollower(c *Client, feed *Feed, text string, emit func(Update)) *follower {
-	f := &follower{Client: c, feed: feed, emit: emit, recent: map[string]int64{}, longestPage: leastPageLimit, pollGap: leastPollGap}
-	var saved cursor
-	switch {
-	case text == "":
-		f.seekTo = time.Now().Add(-rewind).UnixMilli()
-	case text == FromStart:
-	case json.Unmarshal([]byte(text), &saved) != nil:
-		c.log.Warn("the directory's cursor is unreadable; reading its feed from the start", "cursor", text)
-	case saved.Directory == f.directoryID():
-		f.at = saved.place
-	default:
-		f.seekTo = saved.Millis - rewind.Milliseconds()
+func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
+	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
+	for _, x := range c.exporters {
+		s := &source{exporter: x, recent: map[string]int64{}}
+		if x.id == saved.Directory {
+			s.at, s.emitted, s.newest = saved.place, saved.place, saved.Millis
+			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.place != place{}
+		} else if saved.Millis != 0 {
+			s.seekTo = saved.Millis - rewind.Milliseconds()
+		}
+		f.sources = append(f.sources, s)
 	}
+	f.source, f.reported = cmp.Or(f.source, f.sources[0]), f.status
 	return f
 }
 
-func (f *follower) directoryID() uint32 { return crc32.ChecksumIEEE([]byte(f.url)) }
-
 func (f *follower) run(ctx context.Context) {
-	defer f.trusted.CloseIdle()
+	defer f.client.trusted.CloseIdle()
 	timer := time.NewTimer(0)
 	for {
-		var arrivals <-chan arrival
-		if f.link != nil {
-			arrivals = f.link.arrivals
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case first := <-arrivals:
-			f.receive(first)
+		case event := <-f.events:
+			event(time.Now())
+			for range len(f.events) {
+				(<-f.events)(time.Now())
+			}
 		case <-f.feed.wake:
 		case <-timer.C:
 		}
-		if f.link != nil && f.link.checked && f.link.seq >= f.at.Seq {
-			timer.Reset(f.ping())
-		} else {
-			timer.Reset(f.pollIfDue(ctx))
+		if f.streaming(time.Now()) {
+			f.flush()
 		}
+		f.tell()
+		now := time.Now()
+		timer.Reset(min(f.tendLink(ctx, now), f.tendPolls(ctx, now)))
+		f.tell()
 	}
 }
 
-// pollIfDue returns how long to wait before it is called again.
-func (f *follower) pollIfDue(ctx context.Context) time.Duration {
-	ticket, waiting := f.feed.tickets()
-	opened := f.link != nil && f.link.socket != nil
-	gap := heartbeat
-	if waiting || f.failures > 0 || (opened && !f.link.checked) {
-		gap = f.pollGap
+// send has the follower's goroutine run an event, unless ctx has ended by then.
+func (f *follower) send(ctx context.Context, event func(now time.Time)) {
+	wait.Send(ctx, f.events, func(now time.Time) {
+		if ctx.Err() == nil {
+			event(now)
+		}
+	})
+}
+
+func (f *follower) tell() {
+	status := f.status
+	if f.streaming(time.Now()) {
+		status.Problem, status.CatchingUp, status.Unanswered = "", false, f.link.unanswered()
 	}
-	if wait := max(gap-time.Since(f.lastPoll), time.Until(f.retryAt)); wait > 0 {
-		return wait
+	if status != f.reported {
+		f.reported = status
+		f.report(status)
 	}
-	f.lastPoll = time.Now()
-	err := f.findPlace(ctx)
-	if err == nil {
-		err = f.catchUp(ctx)
+}
+
+// cover ends a round trip. What it brought goes first.
+func (f *follower) cover(began time.Time) {
+	f.flush()
+	if f.status.Problem != "" && f.source.failures == 0 {
+		f.client.log.Info("reading the directory's changes again", "url", f.source.url)
+		f.status.Problem = ""
 	}
+	f.status.Unanswered, f.status.CatchingUp = time.Time{}, false
+	if began.After(f.status.Covered) {
+		f.status.Covered = began
+	}
+}
+
+// take adds an entry to the backlog, if it is new.
+func (f *follower) take(e entry) {
+	s := f.source
+	_, seen := s.recent[e.cid]
 	switch {
-	case ctx.Err() != nil:
-	case err != nil:
-		f.failed(err)
+	case e.seq > s.at.Seq:
+		s.at = e.place()
+	case e.seq == 0 && !seen:
+		s.at = place{Millis: max(s.at.Millis, e.millis)}
+		s.recent[e.cid] = e.millis
 	default:
-		f.succeeded(ticket)
-		if opened {
-			f.link.checked = true
-		} else if f.link == nil && !f.at.byTime() && time.Now().After(f.redialAt) {
-			f.link = f.dial(ctx, f.at)
-		}
+		return
 	}
-	return 0
-}
-
-func (f *follower) failed(err error) {
-	if f.failures++; f.failures == 1 {
-		f.log.Warn("cannot read the directory's changes", "error", err)
+	s.newest = max(s.newest, e.millis)
+	if !e.nullified {
+		f.taken++
+		e.order = f.taken
+		f.backlog[e.DID] = e
 	}
-	f.feed.setProblem(err.Error())
-	asked := outbound.RetryAfter(err)
-	if asked > 0 {
-		f.pollGap = min(2*f.pollGap, heartbeat)
-	}
-	f.retryAt = time.Now().Add(max(asked, min(time.Duration(f.failures)*leastPollGap, mostRetryGap)))
-}
-
-func (f *follower) succeeded(ticket uint64) {
-	if f.failures > 0 {
-		f.log.Info("reading the directory's changes again")
-	}
-	f.failures, f.pollGap = 0, max(leastPollGap, f.pollGap-f.pollGap/100)
-	f.feed.hear()
-	f.feed.setProblem("")
-	f.feed.serve(ticket)
-}
-
-func (f *follower) findPlace(ctx context.Context) error {
-	if f.seekTo == 0 {
-		return nil
-	}
-	at, err := f.seek(ctx, f.seekTo)
-	if err != nil {
-		return err
-	}
-	f.at, f.seekTo = at, 0
-	f.publish(nil)
-	return nil
-}
-
-// catchUp polls until the directory has no more.
-func (f *follower) catchUp(ctx context.Context) error {
-	after, parallel := f.at, 1
-	if after.byTime() {
-		after = after.plus(-overlap.Milliseconds())
-	}
-	for {
-		began := time.Now()
-		pages, err := f.pages(ctx, after, parallel)
-		f.pollTook = time.Since(began)
-		for _, page := range pages {
-			f.apply(page)
-		}
-		if err != nil {
-			return err
-		}
-		// Directories end pages at different lengths, so only a page shorter than
-		// another is surely the last.
-		last := pages[len(pages)-1]
-		if len(last) < f.longestPage {
-			return nil
-		}
-		f.longestPage = max(f.longestPage, len(last))
-		end := last[len(last)-1].place()
-		// The rest of a page's last millisecond may be on the next page.
-		if end.byTime() && end.Millis-1 > after.Millis {
-			end = end.plus(-1)
-		}
-		if after, parallel = end, 1; len(last) == pageSize && !end.byTime() {
-			parallel = parallelPages
-			f.feed.setProblem("catching up, now at operation " + end.String())
-		}
+	if len(f.backlog) >= maxBacklog && !f.trailing() {
+		f.flush()
 	}
 }
 
-// apply emits the entries that are new.
-func (f *follower) apply(entries []entry) {
-	var changes []Change
+func (f *follower) trailing() bool { return f.source.newest < f.newest }
+
+// flush emits the backlog.
+func (f *follower) flush() {
+	s := f.source
+	if s.at == s.emitted && len(f.backlog) == 0 {
+		return
+	}
+	// A wait for the log is no silence of the directory's.
+	f.reported.Unanswered, f.status.Unanswered = time.Time{}, time.Time{}
+	f.report(f.reported)
+	began := time.Now()
+
+	entries := slices.SortedFunc(maps.Values(f.backlog), func(a, b entry) int { return a.order - b.order })
+	for ; len(entries) > pageSize; entries = entries[pageSize:] {
+		f.emit(Update{Changes: changesOf(entries[:pageSize])})
+	}
+	f.emit(Update{Changes: changesOf(entries), Cursor: cursor{s.id, s.at}.encode()})
+
+	maps.DeleteFunc(s.recent, func(_ string, millis int64) bool { return millis < s.at.Millis-overlap.Milliseconds() })
+	s.emitted, f.newest, f.backlog, f.status.Proven = s.at, s.newest, map[string]entry{}, true
+	if f.link != nil {
+		f.link.excuse(began, time.Now())
+	}
+}
+
+func changesOf(entries []entry) (changes []Change) {
 	for _, e := range entries {
-		_, seen := f.recent[e.cid]
-		switch {
-		case e.seq > f.at.Seq:
-			f.at = e.place()
-		case e.seq == 0 && !seen:
-			f.at = place{Millis: max(f.at.Millis, e.millis)}
-			f.recent[e.cid] = e.millis
-		default:
-			continue
-		}
 		if !e.nullified {
 			changes = append(changes, e.Change)
 		}
 	}
-	maps.DeleteFunc(f.recent, func(_ string, millis int64) bool { return millis < f.at.Millis-overlap.Milliseconds() })
-	if len(changes) > 0 {
-		f.publish(changes)
-	}
+	return changes
 }
 
-func (f *follower) publish(changes []Change) {
-	f.feed.hear()
-	f.emit(Update{Changes: changes, Cursor: cursor{f.directoryID(), f.at}.encode()})
+// use turns to another source. What the last one brought and was not emitted may be out of date, and is dropped.
+func (f *follower) use(next *source) {
+	f.closeLink()
+	f.poll.cancel()
+	f.source.at = f.source.emitted
+	clear(f.source.recent)
+	clear(f.backlog)
+	if next.at == (place{}) && f.newest != 0 {
+		next.seekTo = f.newest - rewind.Milliseconds()
+	}
+	f.source, f.poll, f.redial, f.redials = next, poll{}, time.Time{}, 0
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -23,7 +24,7 @@ type document struct {
 func (c *Client) readDocument(did string, body []byte) (model.Identity, error) {
 	var doc document
 	if err := decode(body, &doc); err != nil || doc.ID != did {
-		return model.Identity{}, err
+		return model.Unusable, err
 	}
 	for _, service := range doc.Service {
 		if doc.names(service.ID, "#atproto_pds") && service.Type == hostServiceType {
@@ -32,7 +33,7 @@ func (c *Client) readDocument(did string, body []byte) (model.Identity, error) {
 			}
 		}
 	}
-	return model.Identity{}, nil
+	return model.Unusable, nil
 }
 
 func (d *document) names(id, fragment string) bool { return id == fragment || id == d.ID+fragment }
@@ -54,10 +55,14 @@ func (d *document) key() sig.Key {
 	return sig.Key{}
 }
 
+// identity takes the host of an endpoint, even of one that wrongly has a path.
 func (c *Client) identity(endpoint string, key sig.Key) model.Identity {
+	if u, err := url.Parse(endpoint); err == nil && u.Host != "" && u.User == nil {
+		endpoint = u.Scheme + "://" + u.Host
+	}
 	host, err := hostname.Normalize(endpoint, c.allowPrivate)
 	if err != nil || key.IsZero() {
-		return model.Identity{}
+		return model.Unusable
 	}
 	return model.Identity{Host: host, Key: key}
 }
@@ -69,6 +74,7 @@ type entry struct {
 	millis    int64
 	cid       string
 	nullified bool // a later entry overrules it
+	order     int  // among the entries that a follower has taken
 }
 
 func (c *Client) readEntry(line []byte) (entry, error) {
@@ -91,12 +97,13 @@ func (c *Client) readEntry(line []byte) (entry, error) {
 		return entry{}, fmt.Errorf("%.80q is not an operation", line)
 	}
 	e := entry{
-		Change: Change{DID: exported.DID}, seq: exported.Seq, millis: exported.CreatedAt.UnixMilli(), cid: exported.CID,
+		Change: Change{DID: exported.DID, Identity: model.Unusable}, seq: exported.Seq, millis: exported.CreatedAt.UnixMilli(), cid: exported.CID,
 		nullified: exported.Nullified != nil && exported.Nullified != false,
 	}
-	// A tombstone, or an operation with no usable key or host, leaves no identity.
 	op := &exported.Operation
 	switch service := op.Services["atproto_pds"]; {
+	case op.Type == "plc_tombstone":
+		e.Identity = model.Identity{}
 	case op.Type == "create":
 		key, _ := sig.ParseDIDKey(op.SigningKey)
 		e.Identity = c.identity(op.Service, key)

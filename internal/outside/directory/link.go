@@ -12,152 +12,213 @@ import (
 )
 
 const (
+	// Pings overlap, up to so many in one round trip.
+	pingsPerTrip = 32
 	leastPingGap = time.Millisecond
-	// pongPatience, plus three polls' time, is how long a ping may go unanswered.
-	// Giving up is cheap, since polls take over at once.
-	pongPatience  = 400 * time.Millisecond
-	mostRedialGap = time.Minute
+	// pongPatience, plus three polls' time, is how long a ping may go unanswered, or
+	// a stream be behind the polls. Giving up is cheap, since polls take over at once.
+	pongPatience = 400 * time.Millisecond
+	// trustFor is how long a stream serves as the fence after it was last seen to be current.
+	trustFor = 3 * checkGap
+
+	leastRedialGap = 50 * time.Millisecond
+	mostRedialGap  = 5 * time.Second
+	// noStreamGap is the time between dials of a server that has no stream.
+	noStreamGap = time.Minute
 )
+
+var errStalled = errors.New("the stream lacks an operation that /export has")
 
 // link is one connection to /export/stream.
 //
-// A directory answers pings at once even while it replays a backlog. So a pong
-// is a fence only after a poll that began once the link was open (checked), and
-// once the link has delivered all that the polls have (seq).
+// A directory answers pings while it replays a backlog, and also when its stream has stalled.
+// So a pong ends a round trip only while the link has lately been checked by a poll, and has
+// delivered all that the polls have.
 type link struct {
-	arrivals chan arrival
-	close    context.CancelFunc
-	socket   *outbound.Socket // nil until it is open
-	checked  bool
-	seq      int64
+	close           context.CancelFunc
+	socket          *outbound.Socket // nil until it is open
+	opened, checked time.Time
+	seq             int64
+	behind          time.Time // since when it has lacked an operation and brought none
 
-	pings, pongs uint64 // the number of the last one
-	ticket       uint64 // of the last ping
-	lastPing     time.Time
-	pongDue      time.Time // while pings > pongs
+	pings    []time.Time // those with no answer yet
+	pongs    uint64      // the number of the last one
+	lastPing time.Time
+	trip     time.Duration
+	excused  time.Time // the follower was not listening until then
 }
 
-// arrival has one field set.
-type arrival struct {
-	opened *outbound.Socket
-	entry  entry
-	pong   []byte
-	err    error
-}
-
-func (c *Client) dial(ctx context.Context, after place) *link {
-	ctx, cancel := context.WithCancel(ctx)
-	l := &link{arrivals: make(chan arrival, pageSize), close: cancel, seq: after.Seq}
-	deliver := func(a arrival) {
-		select {
-		case l.arrivals <- a:
-		case <-ctx.Done():
-		}
+func (l *link) unanswered() time.Time {
+	switch {
+	case len(l.pings) == 0:
+		return time.Time{}
+	case l.excused.After(l.pings[0]):
+		return l.excused
 	}
-	go func() { deliver(arrival{err: c.readStream(ctx, after, deliver)}) }()
-	return l
+	return l.pings[0]
 }
 
-func (c *Client) readStream(ctx context.Context, after place, deliver func(arrival)) error {
-	socket, err := c.trusted.OpenSocket(ctx, c.url+"/export/stream?cursor="+after.String())
+// excuse overlooks a long time in which the follower could not listen.
+func (l *link) excuse(from, to time.Time) {
+	if to.Sub(from) > pongPatience/4 {
+		l.excused, l.behind = to, time.Time{}
+	}
+}
+
+// streaming reports whether pings serve as round trips.
+func (f *follower) streaming(now time.Time) bool {
+	l := f.link
+	return l != nil && now.Sub(l.checked) < trustFor && l.seq >= f.source.at.Seq && !f.source.stalled && !f.trailing()
+}
+
+// tendLink dials, pings or gives up, as is due, and returns how soon to call it again.
+func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
+	l, s := f.link, f.source
+	switch {
+	case l == nil && (s.seekTo != 0 || s.absent || s.at.byTime()):
+		return heartbeat
+	case l == nil && now.Before(f.redial):
+		return f.redial.Sub(now)
+	case l == nil:
+		f.dial(ctx)
+		return heartbeat
+	case l.socket == nil:
+		return heartbeat
+	case l.seq >= s.at.Seq:
+		l.behind = time.Time{}
+	case l.behind.IsZero():
+		l.behind = now
+	}
+	patience := pongPatience + 3*f.poll.took
+	switch listening := len(f.events) == 0; {
+	case listening && !l.behind.IsZero() && now.Sub(l.behind) > patience:
+		s.stalled = true
+		f.client.log.Warn("the directory's stream has stalled; polling until it moves again", "url", s.url)
+		f.dropLink(errStalled, now)
+		return 0
+	case listening && len(l.pings) > 0 && now.Sub(l.unanswered()) > patience:
+		f.dropLink(errors.New("no answer to a ping"), now)
+		return 0
+	case !f.streaming(now):
+		return pongPatience / 4
+	}
+	return min(f.ping(now), pongPatience/4)
+}
+
+// ping sends a ping if one is due, and returns how soon the next may be.
+func (f *follower) ping(now time.Time) time.Duration {
+	l, asked, gap := f.link, f.status.Covered, heartbeat
+	if len(l.pings) > 0 {
+		asked = l.lastPing
+	}
+	if f.feed.wantsAfter(asked) {
+		gap = max(leastPingGap, l.trip/pingsPerTrip)
+	}
+	if left := l.lastPing.Add(gap).Sub(now); left > 0 {
+		return left
+	}
+	l.pings, l.lastPing = append(l.pings, now), now
+	if err := l.socket.Ping(binary.BigEndian.AppendUint64(nil, l.pongs+uint64(len(l.pings)))); err != nil {
+		f.dropLink(err, now)
+		return 0
+	}
+	return gap
+}
+
+// ponged takes the answer to a ping, which also stands for those before it.
+func (f *follower) ponged(number uint64, now time.Time) {
+	l := f.link
+	if number <= l.pongs || number > l.pongs+uint64(len(l.pings)) {
+		return
+	}
+	began := l.pings[number-l.pongs-1]
+	l.pings, l.pongs, l.trip = l.pings[number-l.pongs:], number, now.Sub(began)
+	if f.streaming(now) {
+		f.cover(began)
+	}
+}
+
+func (f *follower) streamed(e entry, now time.Time) {
+	l, s := f.link, f.source
+	l.seq, l.behind = e.seq, time.Time{}
+	if e.seq > s.at.Seq && !l.checked.IsZero() {
+		s.stalled = false
+	}
+	// While /export refuses, an operation that was made just now shows that the stream is current.
+	if made := time.UnixMilli(e.millis); s.failures > 0 && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
+		l.checked = now
+	}
+	f.take(e)
+}
+
+func (f *follower) dial(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	x, after := f.source.exporter, f.source.at
+	f.link = &link{close: cancel, seq: after.Seq}
+	go func() {
+		err := f.readStream(ctx, x, after)
+		f.send(ctx, func(now time.Time) { f.dropLink(err, now) })
+	}()
+}
+
+// readStream runs beside the follower, and touches it only through events.
+func (f *follower) readStream(ctx context.Context, x *exporter, after place) error {
+	socket, err := f.client.trusted.OpenSocket(ctx, x.url+"/export/stream?cursor="+after.String())
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	deliver(arrival{opened: socket})
+	x.hadStream.Store(true)
+	f.send(ctx, func(now time.Time) { f.link.socket, f.link.opened = socket, now })
 	for {
 		kind, message, err := socket.Read(func(n int) []byte { return make([]byte, n) })
 		if err != nil {
 			return err
 		}
 		if kind == ws.OpPong {
-			deliver(arrival{pong: message})
+			if len(message) == 8 {
+				f.send(ctx, func(now time.Time) { f.ponged(binary.BigEndian.Uint64(message), now) })
+			}
 			continue
 		}
-		e, err := c.readEntry(message)
+		e, err := f.client.readEntry(message)
 		if err != nil {
 			return err
 		}
 		if e.seq == 0 {
 			return errors.New("the stream sent an operation with no seq")
 		}
-		deliver(arrival{entry: e})
+		f.send(ctx, func(now time.Time) { f.streamed(e, now) })
 	}
 }
 
-// receive takes what has arrived as one update, and then serves its pongs.
-func (f *follower) receive(first arrival) {
-	l := f.link
-	arrivals := []arrival{first}
-	for range len(l.arrivals) {
-		arrivals = append(arrivals, <-l.arrivals)
-	}
-	var (
-		entries []entry
-		pong    []byte
-	)
-	for _, a := range arrivals {
-		switch {
-		case a.opened != nil:
-			l.socket = a.opened
-		case a.entry.seq != 0:
-			entries, l.seq = append(entries, a.entry), a.entry.seq
-		case len(a.pong) == 16:
-			pong = a.pong
-		}
-	}
-	began := time.Now()
-	f.apply(entries)
-	l.pongDue = l.pongDue.Add(time.Since(began)) // a slow emit is not the directory's fault
-	if pong != nil {
-		l.pongs, l.pongDue, f.redials = binary.BigEndian.Uint64(pong), time.Now().Add(f.patience()), 0
-		f.succeeded(min(binary.BigEndian.Uint64(pong[8:]), l.ticket))
-	}
-	if err := arrivals[len(arrivals)-1].err; err != nil {
-		f.dropLink(err)
+func (f *follower) closeLink() {
+	if f.link != nil {
+		f.link.close()
+		f.link = nil
 	}
 }
-
-// ping sends a ping if one is due, and returns how long to wait before it is called again.
-func (f *follower) ping() time.Duration {
-	l := f.link
-	if l.pings > l.pongs && time.Now().After(l.pongDue) && len(l.arrivals) == 0 {
-		f.dropLink(errors.New("no answer to a ping"))
-		return 0
-	}
-	ticket, waiting := f.feed.tickets()
-	gap := heartbeat
-	if waiting && ticket > l.ticket {
-		gap = leastPingGap
-	}
-	if wait := gap - time.Since(l.lastPing); wait > 0 {
-		if l.pings > l.pongs {
-			return min(wait, time.Until(l.pongDue))
-		}
-		return wait
-	}
-	if l.pings == l.pongs {
-		l.pongDue = time.Now().Add(f.patience())
-	}
-	l.pings, l.ticket, l.lastPing = l.pings+1, ticket, time.Now()
-	if err := l.socket.Ping(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.pings), ticket)); err != nil {
-		f.dropLink(err)
-		return 0
-	}
-	return time.Until(l.pongDue)
-}
-
-func (f *follower) patience() time.Duration { return pongPatience + 3*f.pollTook }
 
 // dropLink falls back to polls, which also mend OutdatedCursor and ConsumerTooSlow.
-func (f *follower) dropLink(cause error) {
-	f.log.Debug("polling the directory, for want of its stream", "cause", cause)
-	f.link.close()
-	f.link = nil
-	f.redialAt = time.Now().Add(max(outbound.RetryAfter(cause), min(leastPollGap<<min(f.redials, 20), mostRedialGap)))
-	f.redials++
+func (f *follower) dropLink(cause error, now time.Time) {
+	l, s := f.link, f.source
+	f.client.log.Debug("polling the directory, for want of its stream", "cause", cause)
+	f.closeLink()
+	if len(l.pings) > 0 {
+		f.owe(l.unanswered())
+	}
+	if l.socket != nil && now.Sub(l.opened) > mostRedialGap {
+		f.redials, f.poll.began = 0, time.Time{} // those who wait for its pongs get a poll at once
+	}
+	gap := min(leastRedialGap<<min(f.redials, 20), mostRedialGap)
+	if isAbsent(cause) && !s.hadStream.Load() {
+		s.lacksStream.Store(true)
+		gap = noStreamGap
+	}
+	f.redial, f.redials = now.Add(max(outbound.RetryAfter(cause), gap)), f.redials+1
 	if closed, ok := errors.AsType[*outbound.CloseError](cause); ok && closed.Reason == "FutureCursor" {
-		f.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", f.at.Seq)
-		f.seekTo = f.at.Millis - rewind.Milliseconds()
+		f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.at.Seq)
+		f.poll.cancel()
+		s.seekTo, f.newest, f.poll.more = s.at.Millis-rewind.Milliseconds(), 0, true
 	}
 }

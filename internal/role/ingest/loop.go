@@ -83,6 +83,8 @@ func (l *loop) run(ctx context.Context) error {
 		case apply := <-l.news:
 			apply(time.Now())
 		case <-ticker.C:
+			pulse, _ := l.config.Control.Pulse()
+			l.core.SetFollowed(!pulse.Unfollowed && pulse.DirectoryProblem == "")
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
@@ -210,6 +212,9 @@ func (l *loop) keepLookingUp(ctx context.Context, lookup *triage.Lookup) {
 }
 
 func (l *loop) query(ctx context.Context, query *triage.Query) {
+	if len(query.Disputed) > 0 && l.config.Control.View().Upgraded() {
+		_, _ = control.Call(ctx, l.config.Control, control.Dispute, &query.Disputed) // the next query repeats it
+	}
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
 		if err == nil {

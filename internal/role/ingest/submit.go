@@ -38,6 +38,15 @@ type submission struct {
 	pending *extent.Pending
 }
 
+// aged returns the message with the age of its newest event.
+func (s *submission) aged() *model.Batch {
+	message := s.message
+	if len(s.batch.Items) > 0 {
+		message.Age = time.Since(slices.MaxFunc(s.batch.Items, func(a, b *triage.Item) int { return a.Read.Compare(b.Read) }).Read)
+	}
+	return &message
+}
+
 func newSubmitter(s *session, writer *extent.Writer) *submitter {
 	return &submitter{session: s, writer: writer, packed: make(chan *submission, batchesBuffer)}
 }
@@ -118,12 +127,12 @@ func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, mo
 	again := slices.Clone(s.unconfirmed)
 	s.mu.Unlock()
 	for _, sub := range again {
-		if pipe.Send(&sub.message) != nil {
+		if pipe.Send(sub.aged()) != nil {
 			return
 		}
 	}
 	for {
-		if sub := s.nextDurable(ctx); sub == nil || pipe.Send(&sub.message) != nil {
+		if sub := s.nextDurable(ctx); sub == nil || pipe.Send(sub.aged()) != nil {
 			return
 		}
 	}

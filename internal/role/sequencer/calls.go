@@ -22,6 +22,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.ReportHosts, (*office).reportHosts)
 	serve(s, control.Identities, (*office).storedIdentities)
 	serve(s, control.Lookup, (*office).lookup)
+	serve(s, control.Dispute, (*office).dispute)
 
 	serve(s, control.Accounts, current((*office).accounts))
 	serve(s, control.Marked, (*office).marked)
@@ -104,8 +105,7 @@ func (o *office) firstParked(_ context.Context, did *string) (*control.ParkedCom
 }
 
 func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
-	// A finding can put an event on the feed, so the directory is heard first.
-	if err := o.fence.pass(ctx, time.Now()); err != nil {
+	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
 	result, err := o.commit(ctx, &state.Command{Conclude: f})

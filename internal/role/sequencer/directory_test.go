@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -22,7 +23,12 @@ type fakeDirectory struct {
 	documents map[string][]byte
 	down      bool
 	feedDown  bool
-	pollDelay time.Duration
+	noFeed    bool
+	age       time.Duration // of the operations that are published
+	pageLimit int
+	// A whole page after holdAfter waits until held is closed.
+	holdAfter string
+	held      chan struct{}
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
 }
@@ -50,7 +56,14 @@ func (d *fakeDirectory) publish(a *atptest.Account, host string) {
 	d.cache(a, host)
 	d.do(func() {
 		d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":"https://%s"}}`,
-			len(d.feed)+1, a.DID, time.Now().Format(time.RFC3339Nano), a.Key, host))
+			len(d.feed)+1, a.DID, time.Now().Add(-d.age).Format(time.RFC3339Nano), a.Key, host))
+	})
+}
+
+func (d *fakeDirectory) tombstone(a *atptest.Account) {
+	d.do(func() {
+		d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"plc_tombstone"}}`,
+			len(d.feed)+1, a.DID, time.Now().Add(-d.age).Format(time.RFC3339Nano)))
 	})
 }
 
@@ -60,11 +73,13 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		switch document := d.documents[r.URL.Path[1:]]; {
 		case d.down, d.feedDown && r.URL.Path == "/export":
 			status = http.StatusServiceUnavailable
-		case r.URL.Path == "/export":
+		case r.URL.Path == "/export" && !d.noFeed:
 			after, _ := strconv.Atoi(r.FormValue("after"))
-			body = []byte(strings.Join(d.feed[min(after, len(d.feed)):], "\n"))
-			delay := d.pollDelay
-			wait = func() { time.Sleep(delay) }
+			lines := d.feed[min(after, len(d.feed)):]
+			body = []byte(strings.Join(lines[:min(len(lines), cmp.Or(d.pageLimit, len(lines)))], "\n"))
+			if r.FormValue("after") == d.holdAfter && r.FormValue("count") != "1" {
+				wait = func() { <-d.held }
+			}
 		case document == nil:
 			status = http.StatusNotFound
 		default:

@@ -77,7 +77,7 @@ func (r *rig) start() {
 	c.Net, c.Metrics = rpc.NewLone(), prometheus.NewRegistry()
 	c.Control = control.NewClient(c.Net, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{Node: c.Self} })
 	var err error
-	c.Directory, err = directory.New(directory.Config{URL: r.directory.url, Log: quiet})
+	c.Directory, err = directory.New(directory.Config{URLs: []string{r.directory.url}, Log: quiet})
 	require.NoError(r.t, err)
 	service, err := Open(c)
 	require.NoError(r.t, err)

@@ -2,12 +2,15 @@ package sequencer
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -22,7 +25,7 @@ func (d *fakeDirectory) moveBehindACache() {
 // readFeed returns once all that the directory has published is applied.
 func (r *rig) readFeed() {
 	call(r, control.ConfirmBounds, control.None{})
-	require.NoError(r.t, r.office.Load().fence.feed.Sync(r.t.Context()))
+	require.NoError(r.t, r.office.Load().fence.pass(r.t.Context(), time.Now()))
 	r.age(0)
 }
 
@@ -61,13 +64,13 @@ func TestCachedLookupDoesNotHideAnUnknownAccountsMove(t *testing.T) {
 }
 
 func TestCachedLookupDoesNotHideAMoveFromBeforeTheFirstStart(t *testing.T) {
-	r := newRigWith(t, Config{}, (*fakeDirectory).moveBehindACache)
+	r := newRigWith(t, Config{HoldInOutage: true}, (*fakeDirectory).moveBehindACache)
 	r.readFeed()
 	r.requireBobAt(newHost)
 }
 
 func TestMoveIsNotSkippedIfTheFeedIsDownAtTheFirstStart(t *testing.T) {
-	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.feedDown = true })
+	r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.feedDown = true })
 	r.stop()
 	r.directory.publish(alice, newHost)
 	r.directory.do(func() { r.directory.feedDown = false })
@@ -77,7 +80,7 @@ func TestMoveIsNotSkippedIfTheFeedIsDownAtTheFirstStart(t *testing.T) {
 }
 
 func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRig(t, Config{HoldInOutage: true})
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
@@ -91,10 +94,130 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 }
 
 func TestLookupsCountAgainOnceCachesHaveExpired(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRig(t, Config{HoldInOutage: true})
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
 	r.age(2 * time.Minute)
 	r.eventually(func() bool { return call(r, control.Lookup, bob.DID).Host == oldHost })
+}
+
+func (r *rig) stored(a *atptest.Account) control.StoredIdentity {
+	return call(r, control.Identities, []string{a.DID})[0]
+}
+
+func (r *rig) account(a *atptest.Account) model.Account {
+	return call(r, control.Accounts, []string{a.DID})[0]
+}
+
+func TestOnlyATombstoneIsAnnouncedAsDeleted(t *testing.T) {
+	r := newRig(t, Config{HoldInOutage: true})
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.directory.do(func() { delete(r.directory.documents, alice.DID) })
+	require.Equal(t, model.Unusable, call(r, control.Lookup, alice.DID))
+	require.Equal(t, oldHost, r.hostOfAlice())
+
+	r.directory.publish(alice, "no host")
+	require.Equal(t, model.WrongHost, <-r.send())
+	account := r.account(alice)
+	require.Zero(t, account.Status())
+	require.Zero(t, account.StatusSeq)
+
+	r.directory.tombstone(alice)
+	r.readFeed()
+	account = r.account(alice)
+	require.Equal(t, "deleted", account.Status().Reason)
+	require.NotZero(t, account.StatusSeq)
+}
+
+func TestATombstoneThatWasUndoneDuringAStopIsNotAnnounced(t *testing.T) {
+	r := newRig(t, Config{HoldInOutage: true})
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.stop()
+	r.directory.tombstone(alice)
+	r.directory.publish(alice, oldHost)
+	r.start()
+	require.Equal(t, model.Sequenced, <-r.send())
+	require.Zero(t, r.account(alice).StatusSeq)
+}
+
+func TestWithNoFeedNoStoredIdentityServes(t *testing.T) {
+	r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.noFeed = true })
+	require.Equal(t, model.Sequenced, <-r.send())
+	require.Zero(t, r.stored(alice).Fresh)
+	require.Empty(t, r.pulse().DirectoryProblem)
+
+	finding := model.Finding{Kind: model.StatusDiffers, Basis: r.account(alice), Status: model.Status{Inactive: true}}
+	r.directory.cache(alice, newHost)
+	require.Zero(t, call(r, control.Conclude, finding).HostStatus, "the old host's word was taken")
+}
+
+func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
+	r := newRig(t, Config{HoldInOutage: true})
+	r.directory.cache(bob, oldHost)
+	var requests atomic.Int32
+	release := make(chan struct{})
+	r.directory.do(func() { r.directory.beforeAnswer = func() { requests.Add(1); <-release } })
+	var callers sync.WaitGroup
+	callers.Go(func() { _, _ = try(r, control.Lookup, bob.DID) })
+	r.eventually(func() bool { return requests.Load() == 1 })
+	r.directory.cache(bob, newHost)
+	callers.Go(func() {
+		defer close(release)
+		ids := r.office.Load().identities
+		r.eventually(func() bool { ids.mu.Lock(); defer ids.mu.Unlock(); return ids.lookups[bob.DID].next != nil })
+	})
+	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
+	callers.Wait()
+}
+
+func TestRefusedAccountIsCheckedOnceTheDirectoryNamesItsHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		noFeed bool
+		before string
+	}{"a new DID": {}, "a move": {before: newHost}, "a new DID with no feed": {noFeed: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.publish(alice, oldHost); d.noFeed = test.noFeed })
+			if test.before != "" {
+				r.directory.publish(bob, test.before)
+				r.requireBobAt(test.before)
+			}
+			host := call(r, control.GetHost, oldHost).Host
+			awaited := r.office.Load().identities.awaited
+			awaited.note(model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID}}, time.Now())
+			require.NoError(t, r.office.Load().watchAwaited())
+			require.Zero(t, r.account(bob).Mark)
+			r.directory.publish(bob, oldHost)
+			r.eventually(func() bool { return r.account(bob).Mark != 0 })
+		})
+	}
+}
+
+func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
+	carol, held := atptest.NewAccount("carol"), make(chan struct{})
+	r := newRigWith(t, Config{MirrorDirectory: true}, func(d *fakeDirectory) {
+		d.age = 24 * time.Hour
+		d.publish(alice, newHost)
+		d.tombstone(alice)
+		d.publish(bob, oldHost)
+		d.publish(carol, oldHost)
+		for n := range 2000 {
+			d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":"did:plc:%d"}`, len(d.feed)+1, n))
+		}
+		d.publish(alice, oldHost)
+		d.publish(bob, newHost)
+		d.age, d.pageLimit, d.holdAfter, d.held = 0, 1000, "1000", held
+	})
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.eventually(func() bool { return r.state.Summary().Import.Cursor != "" })
+	require.Zero(t, r.stored(bob), "an old operation is shown")
+	r.directory.tombstone(carol)
+	require.Equal(t, model.Sequenced, <-r.send())
+
+	close(held)
+	r.eventually(func() bool { return r.stored(bob).Fresh > 0 })
+	require.Equal(t, newHost, r.stored(bob).Identity.Host)
+	require.Zero(t, r.stored(carol).Identity)
+	require.Zero(t, r.account(alice).StatusSeq)
+	require.Zero(t, r.account(alice).Mark)
 }

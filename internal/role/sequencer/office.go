@@ -20,7 +20,7 @@ type office struct {
 	ctx        context.Context
 	term       *consensus.Term
 	identities *identities
-	fence      *fence
+	fence      *gate
 	order      *orderLog
 
 	// calls is held for reading by each call, so that the state is not closed under one.
@@ -45,7 +45,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		return
 	}
 	o.identities, o.order = newIdentities(o), newOrderLog(o)
-	o.fence = newFence(o, o.identities.follow())
+	o.fence = newGate(o)
 	grantCredit := o.grantCredit()
 	_ = grantCredit() // it never fails, and no pulse may go out without a grant
 	s.Log.Info("leading", "term", term.Number())
@@ -65,6 +65,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{repairInterval, o.watchCopies()},
 		{creditInterval, grantCredit},
 		{time.Second, o.watchConnected()},
+		{awaitInterval, o.watchAwaited},
+		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.order.trim},
 		{tickInterval, o.order.seal},

@@ -15,8 +15,9 @@ import (
 const pipelineDepth = 256
 
 type arrival struct {
-	batch *model.Batch
-	at    time.Time
+	batch    model.Batch
+	at       time.Time // when its newest event reached the relay
+	received time.Time
 }
 
 // submit takes a session's batches through the fence and the log, in order.
@@ -36,18 +37,24 @@ func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model
 		if err != nil {
 			return err
 		}
-		wait.Send(ctx, arrivals, arrival{batch, time.Now()})
+		// The time on the way here is left out, which only makes the events seem newer.
+		next := arrival{batch: *batch, at: time.Now().Add(-batch.Age), received: time.Now()}
+		next.batch.Age = 0
+		if len(batch.Claims) > 0 {
+			o.fence.expect(next.at)
+		}
+		wait.Send(ctx, arrivals, next)
 		return nil
 	})
 	go stage(func() error {
 		next, err := wait.Receive(ctx, arrivals)
 		if err == nil && len(next.batch.Claims) > 0 {
-			err = o.fence.pass(ctx, next.at)
+			err = o.admit(ctx, &next)
 		}
 		if err != nil {
 			return err
 		}
-		wait.Send(ctx, proposals, o.propose(&state.Command{Batch: next.batch}))
+		wait.Send(ctx, proposals, o.propose(&state.Command{Batch: &next.batch}))
 		return nil
 	})
 	stage(func() error {
@@ -62,4 +69,17 @@ func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model
 		return pipe.Send(&result.Receipt)
 	})
 	return context.Cause(ctx)
+}
+
+func (o *office) admit(ctx context.Context, next *arrival) error {
+	if err := o.fence.pass(ctx, next.at); err != nil {
+		return err
+	}
+	now := time.Now()
+	o.metrics.fenceWait.Observe(now.Sub(next.received).Seconds())
+	o.identities.awaited.note(next.batch.Claims, now)
+	if o.state.Summary().View.Upgraded() {
+		next.batch.Disputed = o.fence.refused(next.batch.Claims, next.at)
+	}
+	return nil
 }

@@ -25,6 +25,7 @@ type cache struct {
 	start      time.Time
 	limit      int
 	young, old map[uint64]cached
+	bypassed   bool
 }
 
 type cached struct {
@@ -42,14 +43,36 @@ func (c *cache) hash(name string) uint64 { return max(1, maphash.String(c.seed, 
 func (c *cache) seconds(t time.Time) uint32 { return uint32(t.Sub(c.start) / time.Second) }
 
 func (c *cache) get(did string, now time.Time) (identity, bool) {
-	hash := c.hash(did)
+	entry, ok := c.find(c.hash(did), now)
+	return identity{entry.host, entry.key}, ok && !c.bypassed
+}
+
+func (c *cache) find(hash uint64, now time.Time) (cached, bool) {
 	entry, ok := c.young[hash]
 	if !ok {
-		if entry, ok = c.old[hash]; ok {
+		entry, ok = c.old[hash]
+		if ok {
 			c.store(hash, entry)
 		}
 	}
-	return identity{entry.host, entry.key}, ok && c.seconds(now) < entry.expires
+	return entry, ok && c.seconds(now) < entry.expires
+}
+
+// noteDenied remembers that a lookup named another host than the one that spoke for an account.
+func (c *cache) noteDenied(did string, host uint64, until time.Time) {
+	c.store(c.hash(did)^host, cached{expires: c.seconds(until)})
+}
+
+func (c *cache) wasDenied(did string, host uint64, now time.Time) bool {
+	_, ok := c.find(c.hash(did)^host, now)
+	return ok
+}
+
+func (c *cache) compact(id model.Identity) identity {
+	if !id.Exists() {
+		return identity{}
+	}
+	return identity{c.hash(id.Host), id.Key}
 }
 
 // put returns the compact form of id. It keeps only identities that exist, so

@@ -13,9 +13,9 @@ const (
 	patience = 30 * time.Second
 	// webPatience ends the wait for a did:web server that gives no answer. Unlike
 	// the directory it may be gone for good, and would hold its host's cursor for ever.
-	webPatience = 10 * time.Minute
-	// expiredUse is how long an expired identity serves after a lookup got no answer.
-	expiredUse = 30 * time.Second
+	webPatience = 2 * time.Minute
+	// denialMemory is how long one lookup stands for all that a host sends for another's account.
+	denialMemory = time.Hour
 
 	shortestRetry = 100 * time.Millisecond
 	longestRetry  = 4 * time.Second
@@ -39,13 +39,12 @@ type stall struct {
 	lastDoubt time.Time
 	// owed asks for a lookup that begins after this moment, though no event waits for it.
 	owed time.Time
-	// expired is the stored identity, for use if the directory gives no answer.
-	expired model.Identity
 
 	queried    time.Time // when the last answered query began
 	answered   time.Time // when the last answered lookup began
 	looked     time.Time // when the last lookup ended
 	unanswered time.Time // since when lookups have got no answer
+	followed   bool      // the change feed keeps the stored identity current
 	looking    bool      // a lookup is queued or running
 	denied     bool      // the last answer left events in doubt
 }
@@ -60,9 +59,11 @@ func retryDue(began, asked, now time.Time) bool {
 
 // Query asks for the stored identities of DIDs.
 type Query struct {
-	DIDs  []string
-	lines []*line
-	began time.Time
+	DIDs []string
+	// Disputed are those for which a host has spoken that their identity does not name.
+	Disputed []string
+	lines    []*line
+	began    time.Time
 }
 
 func (c *Core) query(l *line) {
@@ -70,6 +71,15 @@ func (c *Core) query(l *line) {
 		l.querying = true
 		c.queries.push(l)
 	}
+}
+
+// SetFollowed says whether stored identities keep up with the directory. While they
+// do not, the sequencer is asked about every event, and only a lookup speaks against one.
+func (c *Core) SetFollowed(followed bool) { c.cache.bypassed = !followed }
+
+// elsewhere reports whether events are in doubt because the account's identity names another host.
+func (l *line) elsewhere() bool {
+	return l.doubted > 0 && l.identity != identity{} && l.identity.host != l.source.name
 }
 
 // Unasked counts the DIDs that wait for a query.
@@ -85,6 +95,9 @@ func (c *Core) NextQuery(now time.Time) *Query {
 	for i := range n {
 		q.lines[i] = c.queries.pop()
 		q.DIDs[i] = q.lines[i].did
+		if q.lines[i].elsewhere() {
+			q.Disputed = append(q.Disputed, q.DIDs[i])
+		}
 	}
 	return q
 }
@@ -101,14 +114,17 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 		case l.unsure() == 0:
 		case stored.Fresh > 0:
 			c.learn(l, c.cache.put(l.did, stored.Identity, q.began.Add(stored.Fresh)), now)
-		case l.stall != nil && l.stall.denied:
+		case l.stall != nil && l.stall.denied && l.identity.host != l.source.name:
 			c.learn(l, l.identity, now)
 		default:
-			c.suspend(l, now).expired = stored.Identity
+			c.suspend(l, now) // for a lookup that begins after each event arrived
 		}
 		l.querying = false
 		if l.stall != nil {
-			l.stall.queried = q.began
+			l.stall.queried, l.stall.followed = q.began, answer[i].Fresh > 0 && !c.cache.bypassed
+			if c.feedDecides(l, now) {
+				l.deny(q.began, now)
+			}
 			c.pursue(l, now)
 		}
 		c.advance(l, now)
@@ -126,12 +142,21 @@ func (c *Core) owe(l *line, after, now time.Time) {
 
 func (l *line) wantsLookup() bool { return l.unsure() > 0 || !l.stall.owed.IsZero() }
 
-// lookupDue spares the directory while queries can bring the same news: the
-// sequencer follows the changes of each did:plc that it has stored.
-func (l *line) lookupDue(now time.Time) bool {
+// feedDecides reports that the directory has named another host once, and that the
+// sequencer would hear of a move. Queries then bring all that lookups could.
+func (c *Core) feedDecides(l *line, now time.Time) bool {
+	return l.stall.followed && l.elsewhere() && c.cache.wasDenied(l.did, l.source.name, now)
+}
+
+func (c *Core) lookupDue(l *line, now time.Time) bool {
 	st := l.stall
-	followed := l.identity != identity{} && strings.HasPrefix(l.did, "did:plc:")
-	if followed && st.denied && st.owed.IsZero() && !st.lastDoubt.After(st.answered) {
+	switch {
+	case !st.owed.IsZero():
+	case l.querying && st.unanswered.IsZero(), c.feedDecides(l, now):
+		return false
+	case l.unchecked > 0 && st.unanswered.IsZero():
+		return true
+	case st.followed && st.denied && !st.lastDoubt.After(st.answered):
 		return now.Sub(st.looked) >= patience/3
 	}
 	return retryDue(st.since, st.looked, now)
@@ -140,7 +165,7 @@ func (l *line) lookupDue(now time.Time) bool {
 // pursue queues a stalled line's next lookup, if it is due.
 func (c *Core) pursue(l *line, now time.Time) {
 	st, s := l.stall, l.source
-	if !st.looking && l.wantsLookup() && l.lookupDue(now) {
+	if !st.looking && l.wantsLookup() && c.lookupDue(l, now) {
 		st.looking = true
 		if st.denied || l.unsure() == 0 {
 			s.retries.push(l)
@@ -220,10 +245,23 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 	c.enrol(s, now)
 }
 
+// answered judges the events that arrived before the lookup began. Whether its answer
+// serves later ones is for the sequencer to say, so it is not cached.
 func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	l, st := lookup.line, lookup.line.stall
 	before, unsure := l.identity, l.unsure()
-	c.learn(l, c.cache.put(l.did, id, lookup.began.Add(model.IdentityLifetime(l.did))), now)
+	c.cache.evict(l.did)
+	l.identity = c.cache.compact(id)
+	for _, it := range l.items {
+		switch {
+		case !it.stage.needsIdentity():
+		case !it.Read.After(lookup.began):
+			c.judge(it, now)
+		case it.stage == doubted && l.identity != before:
+			it.enter(unchecked)
+			l.unchecked++
+		}
+	}
 	cost := min(max(now.Sub(lookup.began)/4, leastCost), failureCost)
 	if l.identity.host == l.source.name && (l.identity != before || l.unsure() < unsure) {
 		cost = 0
@@ -232,10 +270,21 @@ func (c *Core) answered(lookup *Lookup, id model.Identity, now time.Time) {
 	if !st.owed.After(lookup.began) {
 		st.owed = time.Time{}
 	}
-	st.expired, st.answered, st.denied = model.Identity{}, lookup.began, l.unsure() > 0
+	if l.elsewhere() {
+		c.cache.noteDenied(l.did, l.source.name, now.Add(denialMemory))
+	}
+	l.deny(lookup.began, now)
+	if l.unchecked > 0 {
+		c.query(l)
+	}
+}
+
+// deny counts an answer against the doubted events that arrived before it was asked for.
+func (l *line) deny(asked, now time.Time) {
+	l.stall.answered, l.stall.denied = asked, l.doubted > 0
 	for _, it := range l.items {
 		switch {
-		case it.stage != doubted || it.Read.After(lookup.began):
+		case it.stage != doubted || it.Read.After(asked):
 		case it.deniedAt.IsZero():
 			it.deniedAt = now
 		case now.Sub(it.deniedAt) >= patience:
@@ -248,13 +297,13 @@ func (c *Core) unanswered(l *line, now time.Time) {
 	if l.stall.unanswered.IsZero() {
 		l.stall.unanswered = now
 	}
-	if l.stall.expired.Exists() {
-		c.learn(l, c.cache.put(l.did, l.stall.expired, now.Add(expiredUse)), now)
+	if l.unchecked > 0 {
+		c.query(l) // the sequencer may let the stored identity serve meanwhile
 	}
 	if !strings.HasPrefix(l.did, "did:web:") {
 		return
 	}
-	l.stall.owed = time.Time{} // its identity expires within a minute anyway
+	l.stall.owed = time.Time{} // its next event is looked up anyway
 	for _, it := range l.items {
 		if it.stage.needsIdentity() && now.Sub(it.Read) >= webPatience {
 			it.refuse(errNoDocument)

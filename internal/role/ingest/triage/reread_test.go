@@ -81,7 +81,7 @@ func TestAMoveDoesNotBeginAnOldDoubtAgain(t *testing.T) {
 		down, refused bool
 	}{
 		"old":                     {did: alice, age: patience + time.Second, claimed: 2, refused: true},
-		"young when last denied":  {did: alice, age: patience - time.Second, claimed: 2},
+		"young when last denied":  {did: alice, age: patience - 6*time.Second, claimed: 2},
 		"read for the first time": {did: alice, age: time.Hour},
 		"never denied":            {did: alice, age: time.Hour, claimed: 2, down: true},
 		"of an unknown account":   {did: nobody, age: time.Hour, claimed: 2},

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -107,7 +106,7 @@ func TestAStrayEventCostsFewLookups(t *testing.T) {
 	require.Equal(t, []string{"2"}, w.take(), "the change feed ends the wait")
 	w.pass(patience)
 	require.Equal(t, []string{"!1"}, w.take())
-	require.Equal(t, map[string]int{alice: 4, bob: 1}, w.lookups)
+	require.Equal(t, map[string]int{alice: 1, bob: 1}, w.lookups)
 }
 
 func TestInvalidEventWaitsUntilItsAccountCanBeMarked(t *testing.T) {
@@ -132,22 +131,6 @@ func TestIdentityEventPromptsOneLookupWithoutWaiting(t *testing.T) {
 	h.notice("did:plc:new", event.Identity)
 	w.pass(time.Minute)
 	require.Equal(t, map[string]int{alice: 1, "did:plc:new": 1}, w.lookups)
-}
-
-func TestExpiredIdentityServesOnlyWithoutAnAnswer(t *testing.T) {
-	const did = "did:web:alice.example"
-	w, h := twoAccounts()
-	w.stored[did] = control.StoredIdentity{Identity: model.Identity{Host: h.name, Key: key1}}
-	w.down = true
-	h.commit(did, key1)
-	w.pass(expiredUse + time.Second)
-	require.Equal(t, []string{"1"}, w.take())
-
-	w.down = false
-	w.publish(did, h, key2)
-	h.commit(did, key1)
-	w.pass(time.Minute)
-	require.Equal(t, []string{"!2"}, w.take())
 }
 
 func TestDeadWebServerDoesNotHoldTheCursorForEver(t *testing.T) {

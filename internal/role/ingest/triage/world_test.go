@@ -81,7 +81,7 @@ func (w *world) publish(did string, h *testHost, key sig.Key) {
 
 func (w *world) know(did string, h *testHost, key sig.Key) {
 	w.publish(did, h, key)
-	w.stored[did] = control.StoredIdentity{Identity: w.directory[did], Fresh: model.IdentityLifetime(did)}
+	w.stored[did] = control.StoredIdentity{Identity: w.directory[did], Fresh: model.IdentityLifetime}
 }
 
 // commit sends a commit that carries the key it was signed with in place of its CID.
@@ -139,7 +139,7 @@ func (w *world) answerLookup(l *Lookup) {
 	}
 	id := w.directory[l.DID]
 	if id.Exists() {
-		w.stored[l.DID] = control.StoredIdentity{Identity: id, Fresh: model.IdentityLifetime(l.DID), Relayed: w.stored[l.DID].Relayed}
+		w.stored[l.DID] = control.StoredIdentity{Identity: id, Fresh: model.IdentityLifetime, Relayed: w.stored[l.DID].Relayed}
 	}
 	w.core.LookedUp(l, id, nil, w.now)
 }

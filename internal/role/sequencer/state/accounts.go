@@ -112,30 +112,6 @@ func (m *Machine) moveHome(a open, h *hostRow) {
 	}
 }
 
-func (m *Machine) installIdentities(ids *Identities) {
-	if ids.Cursor != "" {
-		m.totals.DirectoryCursor = ids.Cursor
-	}
-	for _, change := range ids.Changes {
-		if change.Fed {
-			m.noteFed(&change)
-		}
-		a := m.account(change.DID)
-		if a.Resolved == 0 && (!change.Create || !change.Identity.Exists()) {
-			continue
-		}
-		moved := a.Identity.Host != change.Identity.Host
-		m.change(a)
-		a.Identity, a.Resolved = change.Identity, m.at.Unix()
-		if moved && (a.Home != 0 || a.relayed()) {
-			m.followMove(a)
-		}
-		if a.TakenDown {
-			m.announce(a)
-		}
-	}
-}
-
 // followMove crawls the account's new host, and checks that nothing was lost on the way.
 func (m *Machine) followMove(a open) {
 	var h *hostRow

@@ -19,33 +19,21 @@ func TestFeedsWordOnAnyDIDIsKeptForAMinuteOrTwo(t *testing.T) {
 	expectAfter := func(elapsed time.Duration, want *model.Identity) {
 		r.must(Command{Tick: &Tick{Elapsed: elapsed}})
 		for range 2 {
-			got, err := r.LatelyFed("did:plc:x", start)
+			got, err := r.RecentChange("did:plc:x")
 			require.NoError(t, err)
 			require.Equal(t, want, got)
 			require.NoError(t, r.flush())
 		}
 	}
-	expectAfter(fedPeriod-1, nil)
+	expectAfter(changePeriod-1, nil)
 	moved := model.Identity{Host: "c.example.com", Key: key1}
 	feed(moved)
-	expectAfter(fedPeriod, &moved)
+	expectAfter(changePeriod, &moved)
 	feed(model.Identity{})
 	expectAfter(0, &model.Identity{})
-	expectAfter(fedPeriod, &model.Identity{})
+	expectAfter(changePeriod, &model.Identity{})
 	expectAfter(1, nil)
 	require.NotContains(t, string(image(t, r.Machine)), "did:plc:x")
-}
-
-func TestFeedsWordInAnAccountsRowCountsForAMinute(t *testing.T) {
-	r := newRig(t)
-	moved := model.Identity{Host: "c.example.com", Key: key1}
-	row := account{Identity: moved, Resolved: start.Unix(), Fed: start.Unix()}
-	r.unflushed.rows["did:plc:x"] = row.appendTo(nil)
-	for elapsed, want := range map[time.Duration]*model.Identity{time.Second: &moved, 2 * fedPeriod: nil} {
-		got, err := r.LatelyFed("did:plc:x", start.Add(elapsed))
-		require.NoError(t, err)
-		require.Equal(t, want, got)
-	}
 }
 
 func TestChainingCommitsAreSequencedOnceAndMarkNothing(t *testing.T) {

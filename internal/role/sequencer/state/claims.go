@@ -34,7 +34,12 @@ func (m *Machine) applyBatch(b *model.Batch) (model.Receipt, error) {
 		if i < len(b.Ops) && m.upgraded() {
 			at.Width = max(b.Ops[i], 1)
 		}
-		verdict := m.judge(n.ID, c, at)
+		var verdict model.Verdict
+		if _, disputed := slices.BinarySearch(b.Disputed, i); disputed {
+			verdict = m.refuseDisputed(n.ID, *c)
+		} else {
+			verdict = m.judge(n.ID, c, at)
+		}
 		m.verdicts[verdict]++
 		// Moving a host makes it replay, so replays must not be a reason to move it again.
 		if verdict != model.Replayed && verdict != model.StaleAssignment {

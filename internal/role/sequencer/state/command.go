@@ -68,6 +68,8 @@ type OpenExtent struct {
 type Identities struct {
 	Changes []IdentityChange
 	Cursor  string
+	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
+	Import *Import `cbor:",omitempty"`
 }
 
 // IdentityChange is ignored for an unknown DID unless Create is set.

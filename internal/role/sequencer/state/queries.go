@@ -9,10 +9,12 @@ import (
 
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
+	progress := m.Summary().Import
 	stored, err := m.readAccounts(dids)
 	accounts := make([]model.Account, len(stored))
 	for i := range stored {
 		accounts[i] = stored[i].export(dids[i])
+		progress.date(&accounts[i])
 	}
 	return accounts, err
 }

@@ -73,6 +73,7 @@ type totals struct {
 	LastExtent      model.ExtentID
 	OrderExtents    []model.ExtentID // open, for sealing order records
 	DirectoryCursor string
+	Import          Import `cbor:",omitzero"`
 	ViewVersion     uint64
 	SyncCopies      int
 	Formed          bool

@@ -28,6 +28,7 @@ type Summary struct {
 	Records         uint64 // order records that this process has made
 	Unassigned      uint64 // rises when a host may need a reader
 	DirectoryCursor string
+	Import          Import
 	Formed          bool
 	// Outdated is closed when there is a newer summary.
 	Outdated chan struct{}
@@ -43,7 +44,7 @@ func (m *Machine) publish() {
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
 		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
-		DirectoryCursor: t.DirectoryCursor, Formed: t.Formed, HeadAt: t.HeadAt,
+		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed, HeadAt: t.HeadAt,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),
 	}

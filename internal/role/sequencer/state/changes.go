@@ -10,14 +10,14 @@ import (
 // What the change feed says of any DID, known or not, is kept for the period of log
 // time in which it came and for the next. That outlasts a cache in front of the
 // directory. No rule reads these rows, so a replica that lacks some does not diverge.
-const fedPeriod = time.Minute
+const changePeriod = time.Minute
 
-func periodOf(now time.Duration) uint64 { return uint64(now / fedPeriod) }
+func periodOf(now time.Duration) uint64 { return uint64(now / changePeriod) }
 
-func fedKey(period uint64, did string) []byte { return append(fedTable.byNumber(period), did...) }
+func changeKey(period uint64, did string) []byte { return append(fedTable.byNumber(period), did...) }
 
-func (m *Machine) noteFed(change *IdentityChange) {
-	key, row := fedKey(periodOf(m.totals.Now), change.DID), codec.Marshal(&change.Identity)
+func (m *Machine) noteChange(change *IdentityChange) {
+	key, row := changeKey(periodOf(m.totals.Now), change.DID), codec.Marshal(&change.Identity)
 	m.write.Blind.Set(key, row)
 	m.unflushed.Lock()
 	defer m.unflushed.Unlock()
@@ -30,11 +30,11 @@ func (m *Machine) expireFed(before time.Duration) {
 	}
 }
 
-// LatelyFed returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
-func (m *Machine) LatelyFed(did string, now time.Time) (identity *model.Identity, err error) {
+// RecentChange returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
+func (m *Machine) RecentChange(did string) (identity *model.Identity, err error) {
 	period := periodOf(m.Summary().Now)
 	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
-		key := fedKey(period-age, did)
+		key := changeKey(period-age, did)
 		m.unflushed.RLock()
 		row := m.unflushed.fed[string(key)]
 		m.unflushed.RUnlock()
@@ -44,13 +44,5 @@ func (m *Machine) LatelyFed(did string, now time.Time) (identity *model.Identity
 			err = m.db.Get(key, into(&identity))
 		}
 	}
-	if identity != nil || err != nil {
-		return identity, err
-	}
-	// A state from before these rows has the time of a known account's last change in the account.
-	accounts, err := m.readAccounts([]string{did})
-	if err != nil || now.Sub(time.Unix(accounts[0].Fed, 0)).Abs() > fedPeriod {
-		return nil, err
-	}
-	return &accounts[0].Identity, nil
+	return identity, err
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -32,7 +31,8 @@ func TestMoveDuringAStopIsLearntBeforeAnythingIsRelayed(t *testing.T) {
 }
 
 func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRig(t, Config{HoldInOutage: false})
+	r.readFeed()
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
 	require.Equal(t, model.Sequenced, <-r.send())
@@ -47,12 +47,19 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	call(r, control.GetHost, newHost)
 }
 
-func TestOutageEndsForADirectoryThatIsOnlyFarAway(t *testing.T) {
-	r := newRig(t, Config{})
+func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {
+	r := newRigWith(t, Config{HoldInOutage: false}, func(d *fakeDirectory) { d.publish(alice, oldHost) })
+	r.readFeed()
 	r.directory.do(func() { r.directory.down = true })
-	r.eventually(func() bool { return r.pulse().DirectoryProblem != "" })
-	r.directory.do(func() { r.directory.down, r.directory.pollDelay = false, promptTrip })
-	r.eventually(func() bool { return r.pulse().DirectoryProblem == "" })
+	verdict := r.send()
+	call(r, control.Dispute, []string{alice.DID})
+	require.Equal(t, model.WrongHost, <-verdict)
+	require.NotZero(t, r.account(alice).Mark)
+	require.Zero(t, r.stored(alice).Fresh)
+
+	r.directory.do(func() { r.directory.down = false })
+	r.eventually(func() bool { return r.stored(alice).Fresh > 0 })
+	require.Equal(t, model.Sequenced, <-r.send())
 }
 
 func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
@@ -73,33 +80,13 @@ func TestDirectoryLagAcceptsAnEarlierRoundTrip(t *testing.T) {
 	require.Equal(t, model.Sequenced, <-r.send())
 }
 
-func TestOwnStallIsNoOutage(t *testing.T) {
-	r := newRig(t, Config{})
-	require.Equal(t, model.Sequenced, <-r.send())
-	r.diskFull.Store(true)
-	r.directory.publish(alice, oldHost)
-	require.NoError(t, r.office.Load().fence.feed.Sync(t.Context()))
-	r.directory.do(func() {
-		for range changesInFlight {
-			r.directory.feed = append(r.directory.feed, fmt.Sprintf(`{"seq":%d,"did":"did:plc:gone"}`, len(r.directory.feed)+1))
-		}
-	})
-	r.directory.publish(alice, newHost)
-	verdict := r.send()
-	r.eventually(r.office.Load().identities.heldUp.Load)
-	time.Sleep(2 * outageAfter)
-	r.diskFull.Store(false)
-	require.Equal(t, model.WrongHost, <-verdict)
-}
-
 func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
-	r := newRig(t, Config{})
-	feed := r.office.Load().fence.feed
+	r := newRig(t, Config{HoldInOutage: true})
 	r.directory.cache(bob, oldHost)
 	r.directory.do(func() {
 		r.directory.beforeAnswer = sync.OnceFunc(func() {
 			r.directory.publish(bob, newHost)
-			_ = feed.Sync(t.Context())
+			_ = r.office.Load().fence.pass(t.Context(), time.Now())
 		})
 	})
 	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
@@ -107,7 +94,7 @@ func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
 }
 
 func TestCachedLookupDoesNotUndoAMoveUnderAnyLeader(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRig(t, Config{HoldInOutage: true})
 	r.directory.publish(alice, newHost)
 	r.directory.cache(alice, oldHost)
 	r.eventually(func() bool { return r.hostOfAlice() == newHost })

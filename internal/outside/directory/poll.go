@@ -1,0 +1,208 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/outside/outbound"
+)
+
+const (
+	// pollGap keeps polls within a limited server's rate, and fastPollGap is for any other.
+	pollGap     = 700 * time.Millisecond
+	fastPollGap = 20 * time.Millisecond
+	// checkGap is the time between the polls that check a stream.
+	checkGap = 2 * time.Second
+	// pollTimeout doubles with each failure, so that a slow page gets through. A server with no stand-in gets the most at once.
+	pollTimeout     = 2 * time.Second
+	mostPollTimeout = 16 * time.Second
+	// preferGap is how often the first server is tried while another is in use.
+	preferGap = time.Minute
+)
+
+var errTrailing = errors.New("its feed is behind what another directory has shown")
+
+// poll is the state of the requests for /export, of which one runs at a time.
+type poll struct {
+	stop      context.CancelFunc // nil unless one runs
+	began     time.Time
+	took      time.Duration
+	more      bool  // the last page may not be the feed's last
+	next      place // where to read on, if so
+	preferred time.Time
+}
+
+func (p *poll) cancel() {
+	if p.stop != nil {
+		p.stop()
+		p.stop = nil
+	}
+}
+
+// tendPolls starts a poll if one is due, and returns how soon to call it again.
+func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
+	if f.poll.stop != nil {
+		return heartbeat
+	}
+	f.preferFirst(ctx, now)
+	if left := max(f.poll.began.Add(f.gap(now)).Sub(now), f.source.retryAt.Sub(now)); left > 0 {
+		return left
+	}
+	ctx, f.poll.stop = context.WithCancel(ctx)
+	s, read := f.source, f.reader(ctx)
+	if millis := s.seekTo; millis != 0 {
+		go func() {
+			at, err := seek(millis, read)
+			f.send(ctx, func(now time.Time) { f.sought(at, err, now) })
+		}()
+		return heartbeat
+	}
+	after := s.at
+	switch {
+	case after.byTime() && f.poll.more:
+		after = f.poll.next
+	case after.byTime():
+		after = after.plus(-overlap.Milliseconds())
+	}
+	go func() {
+		page, err := read(after, pageSize)
+		f.send(ctx, func(now time.Time) { f.polled(after, page, err, now) })
+	}()
+	return heartbeat
+}
+
+func (f *follower) gap(now time.Time) time.Duration {
+	switch l := f.link; {
+	case f.poll.more:
+		return 0
+	case f.status.Absent:
+		return heartbeat
+	case l != nil && l.socket != nil && !f.poll.began.After(l.opened):
+		return time.Millisecond
+	case f.streaming(now):
+		return checkGap
+	case !f.feed.wantsAfter(f.status.Covered) && f.source.failures == 0:
+		return heartbeat
+	case f.source.limited() && f.source.failures == 0:
+		return pollGap
+	}
+	return fastPollGap
+}
+
+// reader returns a function that reads a page in its turn, from any goroutine.
+func (f *follower) reader(ctx context.Context) func(place, int) ([]entry, error) {
+	x, timeout := f.source.exporter, mostPollTimeout
+	if len(f.sources) > 1 {
+		timeout = min(timeout, pollTimeout<<min(f.source.failures, 8))
+	}
+	return func(after place, count int) ([]entry, error) {
+		if err := x.awaitTurn(ctx); err != nil {
+			return nil, err
+		}
+		began := time.Now()
+		f.send(ctx, func(time.Time) {
+			f.poll.began = began
+			f.owe(began)
+		})
+		request, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		page, err := x.page(request, after, count)
+		if err == nil {
+			f.send(ctx, func(now time.Time) {
+				f.poll.took = now.Sub(began)
+				if len(page) > 0 || !f.trailing() {
+					f.status.Unanswered = time.Time{}
+				}
+			})
+		}
+		return page, err
+	}
+}
+
+// owe notes a request that has no answer yet.
+func (f *follower) owe(since time.Time) {
+	if f.status.Unanswered.IsZero() {
+		f.status.Unanswered = since
+	}
+}
+
+func (f *follower) sought(at place, err error, now time.Time) {
+	f.poll.cancel()
+	if err != nil {
+		f.failed(err, now)
+		return
+	}
+	s := f.source
+	s.at, s.emitted, s.seekTo, s.newest = at, place{}, 0, at.Millis
+	f.poll.more, f.poll.next = true, at
+}
+
+func (f *follower) polled(after place, page []entry, err error, now time.Time) {
+	f.poll.cancel()
+	if err != nil {
+		f.failed(err, now)
+		return
+	}
+	s := f.source
+	s.absent, f.status.Absent = false, false
+	for _, e := range page {
+		f.take(e)
+	}
+	f.poll.next, f.poll.more = s.next(after, page)
+	switch {
+	case f.poll.more:
+		f.status.CatchingUp, f.status.Problem = true, ""
+	case f.trailing():
+		f.failed(errTrailing, now)
+	default:
+		s.failures = 0
+		f.cover(f.poll.began)
+		if l := f.link; l != nil && l.socket != nil && f.poll.began.After(l.opened) {
+			l.checked = f.poll.began
+		}
+	}
+}
+
+func (f *follower) failed(err error, now time.Time) {
+	s := f.source
+	s.failures++
+	s.absent = isAbsent(err) && s.at == place{}
+	s.retryAt = now.Add(max(outbound.RetryAfter(err), min(fastPollGap<<min(s.failures, 8), pollGap)))
+	f.poll.more = false
+	if !slices.ContainsFunc(f.sources, func(s *source) bool { return !s.absent }) && !f.status.Proven {
+		if !f.status.Absent {
+			f.client.log.Warn("the directory has no change feed, so every event waits for a lookup: see --plc-feed-url", "url", s.url+"/export")
+		}
+		s.failures, f.status.Absent = 0, true
+		f.cover(f.poll.began)
+		return
+	}
+	if s.failures == 1 {
+		f.client.log.Warn("cannot read the directory's changes", "url", s.url, "error", err)
+	}
+	f.status.Problem = err.Error()
+	f.owe(now)
+	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s && !f.streaming(now) {
+		f.use(next)
+	}
+}
+
+// preferFirst goes back to the first server once it answers, since the others may be replicas that trail it.
+func (f *follower) preferFirst(ctx context.Context, now time.Time) {
+	first := f.sources[0]
+	if f.source == first || first.absent || now.Sub(f.poll.preferred) < preferGap {
+		return
+	}
+	justLeft := f.poll.preferred.IsZero()
+	f.poll.preferred = now
+	if justLeft {
+		return
+	}
+	go func() {
+		if first.probe(ctx) == nil {
+			f.send(ctx, func(time.Time) { f.use(first) })
+		}
+	}()
+}

@@ -1,0 +1,154 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
+	"golang.org/x/net/publicsuffix"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/outside/outbound"
+)
+
+const (
+	maxDocument   = 64 << 10
+	lookupTimeout = 10 * time.Second
+	// nextAfter is how long a directory has to answer while there is another to ask.
+	nextAfter = 2 * time.Second
+	// Lookups in flight: at one directory, at one did:web domain, and at all of those.
+	plcLookups    = 256
+	domainLookups = 8
+	webLookups    = 512
+	knownDomains  = 8192
+	// tombstoneMessage is all that tells the directory's 404 for a tombstone from that for an unknown DID.
+	tombstoneMessage = "DID not available"
+)
+
+// resolver is a directory that answers lookups.
+type resolver struct {
+	url string
+	*server
+	breaker breaker
+}
+
+// Resolve looks a DID up. Only a tombstone gives the zero identity: a DID that is unknown or
+// of another method, or whose document names no host and key, is model.Unusable. An error means
+// that there was no answer; outbound.RetryAfter tells if the server asked for a pause.
+func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error) {
+	parsed, err := syntax.ParseDID(did)
+	if err != nil {
+		return model.Unusable, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	identity := model.Unusable
+	switch parsed.Method() {
+	case "plc":
+		identity, err = c.resolvePLC(ctx, did)
+	case "web":
+		identity, err = c.resolveWeb(ctx, parsed)
+	}
+	if err != nil {
+		return model.Unusable, fmt.Errorf("resolve %.100s: %w", did, err)
+	}
+	return identity, nil
+}
+
+// LookupsFail reports whether every directory is failing to answer them.
+func (c *Client) LookupsFail() bool {
+	for _, r := range c.resolvers {
+		if !r.breaker.isOpen() {
+			return false
+		}
+	}
+	return true
+}
+
+// resolvePLC goes on past a directory that does not know the DID, since a replica trails.
+func (c *Client) resolvePLC(ctx context.Context, did string) (identity model.Identity, err error) {
+	for i, r := range c.resolvers {
+		timeout := lookupTimeout
+		if i < len(c.resolvers)-1 {
+			timeout = nextAfter
+		}
+		identity, err = c.ask(ctx, r, did, timeout)
+		if err == nil && identity != model.Unusable {
+			break
+		}
+	}
+	return identity, err
+}
+
+func (c *Client) ask(ctx context.Context, r *resolver, did string, timeout time.Duration) (model.Identity, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return r.call(ctx, func() (model.Identity, error) {
+		if err := r.breaker.admit(time.Now()); err != nil {
+			return model.Unusable, err
+		}
+		identity, err := c.fetch(ctx, r.url, did)
+		r.breaker.record(err, time.Now())
+		return identity, err
+	})
+}
+
+func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identity, error) {
+	body, err := c.trusted.Get(ctx, directory+"/"+url.PathEscape(did), maxDocument)
+	switch refusal := outbound.Refusal(err); {
+	case err == nil:
+		return c.readDocument(did, body)
+	case refusal.Status == http.StatusGone, refusal.Status == http.StatusNotFound && strings.HasPrefix(refusal.Message, tombstoneMessage):
+		return model.Identity{}, nil
+	case namesNobody(err):
+		return model.Unusable, nil
+	}
+	return model.Unusable, err
+}
+
+// namesNobody reports a failure that is the server's answer, and will not mend by itself.
+func namesNobody(err error) bool {
+	switch outbound.Refusal(err).Status {
+	case http.StatusNotFound, http.StatusGone, http.StatusBadRequest:
+		return true
+	}
+	return errors.Is(err, outbound.ErrTooLarge)
+}
+
+func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity, error) {
+	name := did.Identifier()
+	host, err := hostname.Normalize(strings.NewReplacer("%3A", ":", "%3a", ":").Replace(name), c.allowPrivate)
+	if hasPath := strings.Contains(name, ":"); err != nil || hasPath {
+		return model.Unusable, nil
+	}
+	return c.domain(host).call(ctx, func() (model.Identity, error) {
+		if err := c.webSlots.Acquire(ctx, 1); err != nil {
+			return model.Unusable, err
+		}
+		defer c.webSlots.Release(1)
+		body, err := c.web.Get(ctx, c.web.HostURL(host)+"/.well-known/did.json", maxDocument)
+		if err != nil && !namesNobody(err) && !errors.Is(err, outbound.ErrForbiddenAddress) {
+			return model.Unusable, err
+		}
+		identity, _ := c.readDocument(did.String(), body) // what the domain serves is its answer, even if that is not JSON
+		return identity, nil
+	})
+}
+
+// domain groups hosts by their owner, for whom subdomains are free.
+func (c *Client) domain(host string) *server {
+	if owner, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && !hostname.IsPrivate(host) {
+		host = owner
+	}
+	fresh := newServer(domainLookups)
+	if known, ok, _ := c.domains.PeekOrAdd(host, fresh); ok {
+		return known
+	}
+	return fresh
+}

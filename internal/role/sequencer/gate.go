@@ -1,0 +1,158 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// lastChance lets a leader that has only stalled read the answer in its socket.
+	lastChance = fence.OutageAfter / 8
+	askAgain   = 5 * time.Second
+)
+
+// gate gives the fence its clock and its feed, and holds callers until it admits them.
+type gate struct {
+	o    *office
+	feed *directory.Feed
+
+	mu      sync.Mutex
+	fence   *fence.Fence
+	changed chan struct{}
+}
+
+func newGate(o *office) *gate {
+	g := &gate{o: o, fence: fence.New(fence.Policy{Lag: o.DirectoryLag, Flow: !o.HoldInOutage}), changed: make(chan struct{})}
+	g.feed = o.identities.follow(func(status directory.Status) {
+		g.update(func() { g.fence.Observe(status, time.Now()) })
+	})
+	return g
+}
+
+// read answers a question under the lock.
+func read[T any](g *gate, question func(*fence.Fence) T) T {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return question(g.fence)
+}
+
+func (g *gate) update(change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	was := g.fence.InOutage()
+	change()
+	if problem, held := g.fence.Problem(); g.fence.InOutage() && !was {
+		g.o.Log.Warn("the directory does not answer", "problem", problem, "feed_held", held)
+	} else if was && !g.fence.InOutage() {
+		g.o.Log.Info("the directory answers again")
+	}
+	close(g.changed)
+	g.changed = make(chan struct{})
+}
+
+// expect begins the round trip for something that arrived at a moment.
+func (g *gate) expect(arrived time.Time) { g.feed.Want(g.fence.Needs(arrived)) }
+
+// pass returns when something that arrived at a moment may be proposed.
+func (g *gate) pass(ctx context.Context, arrived time.Time) error {
+	g.expect(arrived)
+	for {
+		g.mu.Lock()
+		admitted, changed := g.fence.Admits(arrived), g.changed
+		g.mu.Unlock()
+		if admitted {
+			return nil
+		}
+		if _, err := wait.Receive(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// refused lists the claims of an admitted batch that the fence refuses.
+func (g *gate) refused(claims model.Claims, arrived time.Time) []int {
+	return read(g, func(f *fence.Fence) (indexes []int) {
+		for i := 0; f.Flowing() && i < len(claims); i++ {
+			if claims[i].Kind != model.ClaimRefusal && f.Refuses(claims[i].DID, arrived) {
+				indexes = append(indexes, i)
+			}
+		}
+		return indexes
+	})
+}
+
+func (g *gate) trust(did string) fence.Trust {
+	return read(g, func(f *fence.Fence) fence.Trust { return f.Trust(did) })
+}
+
+func (g *gate) lookedUp(did string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fence.LookedUp(did)
+}
+
+func (g *gate) inOutage() bool { return read(g, (*fence.Fence).InOutage) }
+func (g *gate) current() bool  { return read(g, (*fence.Fence).Current) }
+
+func (g *gate) problem() (problem string, held bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.fence.Problem()
+}
+
+func (o *office) dispute(_ context.Context, dids *[]string) (*control.None, error) {
+	g, now := o.fence, time.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, did := range *dids {
+		g.fence.Dispute(did, now)
+	}
+	return &control.None{}, nil
+}
+
+func (g *gate) run() {
+	for asked := (time.Time{}); wait.Sleep(g.o.ctx, fence.TickInterval); {
+		now := time.Now()
+		g.update(func() { g.fence.Tick(now) })
+		if lag := g.o.DirectoryLag; lag > 0 {
+			g.feed.Want(now.Add(-lag / 2)) // so that batches seldom have to wait
+		}
+		if read(g, (*fence.Fence).CutOff) && now.Sub(asked) >= askAgain {
+			asked = now
+			for _, voter := range g.o.raft.Status().Voters {
+				if voter.ID != g.o.Self.ID {
+					go g.handOverIfReachedBy(voter.Addr)
+				}
+			}
+		}
+	}
+}
+
+// probeDirectory succeeds if a voter gets a prompt answer from the change feed.
+var probeDirectory = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDirectory"}
+
+func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, fence.CutOffAfter)
+	defer cancel()
+	return &control.None{}, s.Directory.Probe(ctx)
+}
+
+// handOverIfReachedBy gives up the lead if another voter reaches the directory while this one
+// hears nothing from it. A directory that is merely slow or busy would be so for the next leader too.
+func (g *gate) handOverIfReachedBy(voter string) {
+	ctx, cancel := context.WithTimeout(g.o.ctx, askAgain)
+	defer cancel()
+	_, err := probeDirectory.Call(ctx, g.o.Net, voter, &control.None{})
+	if err == nil && wait.Sleep(ctx, lastChance) && read(g, (*fence.Fence).CutOff) {
+		g.o.Log.Warn("handing over: another voter reaches the directory", "voter", voter)
+		_ = g.o.term.HandOver(ctx) // if it fails, the next probe asks again
+	}
+}

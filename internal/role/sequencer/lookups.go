@@ -1,0 +1,157 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// usableOnce is a freshness that has run out before the next event comes.
+const usableOnce = time.Nanosecond
+
+// lookup is one request to the directory. Those who ask while it runs share the next one,
+// so that each answer is newer than its question, and an account has one lookup at a time.
+type lookup struct {
+	changed  *model.Identity // what the change feed has said since it began
+	next     *lookup
+	done     chan struct{}
+	identity model.Identity
+	err      error
+}
+
+func (o *office) lookup(ctx context.Context, did *string) (*model.Identity, error) {
+	ids, mine := o.identities, &lookup{done: make(chan struct{})}
+	ids.mu.Lock()
+	running, shared := ids.lookups[*did], false
+	switch {
+	case running == nil:
+		ids.lookups[*did] = mine
+	case running.next == nil:
+		running.next = mine
+	default:
+		mine, shared = running.next, true
+	}
+	ids.mu.Unlock()
+	if !shared {
+		if running != nil {
+			<-running.done
+		}
+		mine.identity, mine.err = ids.resolve(*did, mine)
+		ids.finish(*did, mine)
+	}
+	if _, err := wait.Receive(ctx, mine.done); err != nil {
+		return nil, err
+	}
+	return &mine.identity, mine.err
+}
+
+func (ids *identities) finish(did string, l *lookup) {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	if l.next == nil {
+		delete(ids.lookups, did)
+	} else {
+		ids.lookups[did] = l.next
+	}
+	close(l.done)
+}
+
+// resolve stores the answer, unless it is unusable: that may pass, and says nothing against what is stored.
+func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
+	identity, err := ids.ask(did)
+	stored, readErr := ids.o.state.Accounts([]string{did})
+
+	ids.mu.Lock()
+	if l.changed != nil {
+		identity, err = *l.changed, nil
+	}
+	var group *install
+	if err == nil && readErr == nil && worthStoring(&stored[0], identity) {
+		group = ids.installSoon(state.IdentityChange{DID: did, Identity: identity, Create: true})
+	}
+	ids.mu.Unlock()
+
+	if err != nil {
+		return identity, fmt.Errorf("%w: %s", control.ErrDirectoryUnavailable, err.Error())
+	}
+	ids.o.fence.lookedUp(did)
+	if group == nil {
+		return identity, readErr
+	}
+	<-group.proposed
+	_, err = group.proposal.wait(ids.o.ctx)
+	return identity, err
+}
+
+// ask lets the change feed's recent word outrank a lookup, which a cache may answer.
+func (ids *identities) ask(did string) (model.Identity, error) {
+	changed, err := ids.recentChange(did)
+	if err != nil {
+		return model.Identity{}, err
+	}
+	if changed != nil && ids.o.fence.current() {
+		return *changed, nil
+	}
+	ids.o.metrics.lookups.Inc()
+	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
+	if err == nil && changed != nil && identity != *changed {
+		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
+	}
+	return identity, err
+}
+
+func worthStoring(stored *model.Account, answer model.Identity) bool {
+	return answer != model.Unusable && (stored.Identity != answer || answer.Exists() && freshness(stored) < model.IdentityLifetime/2)
+}
+
+// freshness is how much longer a followed identity may be used. One dated in the future
+// was stored under a wrong clock, and is looked up again.
+func freshness(a *model.Account) time.Duration {
+	age := time.Since(a.Resolved)
+	if !a.Identity.Exists() || age < -time.Minute {
+		return 0
+	}
+	return model.IdentityLifetime - age
+}
+
+func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
+	accounts, err := o.state.Accounts(*dids)
+	lookupsFail := o.Directory.LookupsFail()
+	identities := read(o.fence, func(f *fence.Fence) []control.StoredIdentity {
+		identities := make([]control.StoredIdentity, len(accounts))
+		for i := range accounts {
+			a := &accounts[i]
+			identities[i] = control.StoredIdentity{Identity: a.Identity, Relayed: a.Relayed}
+			switch trust := f.Trust(a.DID); {
+			case trust == fence.LookUp || !a.Identity.Exists():
+			case trust == fence.Followed && freshness(a) > 0:
+				identities[i].Fresh = freshness(a)
+			case lookupsFail || f.InOutage():
+				identities[i].Fresh = usableOnce
+			}
+		}
+		return identities
+	})
+	return &identities, err
+}
+
+// confirm hears the directory before a finding, which can put an event on the feed. If the
+// identity has changed, the state sees that the finding no longer holds.
+func (o *office) confirm(ctx context.Context, f *model.Finding) error {
+	if err := o.fence.pass(ctx, time.Now()); err != nil || o.fence.trust(f.Basis.DID) != fence.LookUp {
+		return err
+	}
+	identity, err := o.lookup(ctx, &f.Basis.DID)
+	// A document often vanishes with its account, and the last host named may still say so.
+	if err == nil && *identity == model.Unusable && f.Kind == model.Resynced {
+		return errors.New("the account's DID document names no host and key")
+	}
+	return err
+}

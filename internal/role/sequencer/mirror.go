@@ -1,0 +1,45 @@
+package sequencer
+
+import (
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const (
+	// importInterval is the pause after an import has failed.
+	importInterval = 2 * time.Second
+	pagesInFlight  = 4
+)
+
+// importDirectory stores every identity in the directory, beside the relay's other work.
+func (o *office) importDirectory() error {
+	summary := o.state.Summary()
+	if !o.MirrorDirectory || summary.Import.Done != 0 || !summary.View.Upgraded() {
+		return nil
+	}
+	var inFlight []proposal
+	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
+		page := &state.Identities{Changes: make([]state.IdentityChange, len(update.Changes)), Import: &state.Import{Cursor: update.Cursor}}
+		for i, c := range update.Changes {
+			page.Changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: true}
+		}
+		inFlight = append(inFlight, o.propose(&state.Command{Identities: page}))
+		if len(inFlight) < pagesInFlight {
+			return nil
+		}
+		_, err := inFlight[0].wait(o.ctx)
+		inFlight = inFlight[1:]
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("import the directory: %w", err)
+	}
+	if _, err := o.commit(o.ctx, &state.Command{Identities: &state.Identities{Import: &state.Import{Done: time.Now().Unix()}}}); err != nil {
+		return err
+	}
+	o.Log.Info("the directory is imported")
+	return nil
+}

@@ -1,0 +1,71 @@
+package state
+
+import "driftwood.example/driftwood/internal/cluster/model"
+
+// imported, as account.Resolved, marks an identity that only the import has stated. While
+// the import runs it may be years old, so nobody is shown it.
+const imported = 1
+
+// Import is how far the directory's whole feed has been read.
+type Import struct {
+	Cursor string `cbor:",omitempty"`
+	Done   int64  `cbor:",omitempty"` // Unix seconds
+}
+
+func (m *Machine) installIdentities(ids *Identities) {
+	resolved := m.at.Unix()
+	if ids.Cursor != "" {
+		m.totals.DirectoryCursor = ids.Cursor
+	}
+	if ids.Import != nil {
+		resolved = imported
+		if *ids.Import != (Import{}) {
+			m.totals.Import = *ids.Import
+		}
+	}
+	for i := range ids.Changes {
+		change := &ids.Changes[i]
+		if change.Fed {
+			m.noteChange(change)
+		}
+		a := m.account(change.DID)
+		// A mirror keeps tombstones too, so that the import does not undo one.
+		create := change.Create && (change.Identity.Exists() || change.Fed && m.upgraded())
+		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
+			continue
+		}
+		m.setIdentity(a, change.Identity, resolved)
+	}
+}
+
+func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64) {
+	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
+	m.change(a)
+	a.Identity, a.Resolved = identity, resolved
+	if moved && (a.Home != 0 || a.relayed()) {
+		m.followMove(a)
+	}
+	if a.TakenDown {
+		m.announce(a)
+	}
+}
+
+// date gives an imported identity the time of the import's end, and hides it until then.
+func (i Import) date(a *model.Account) {
+	if a.Resolved.Unix() != imported {
+		return
+	}
+	a.Resolved = unixOrZero(i.Done)
+	if i.Done == 0 {
+		a.Identity = model.Identity{}
+	}
+}
+
+// refuseDisputed marks the account, so that it is resynced if the host was the right one after all.
+func (m *Machine) refuseDisputed(from model.NodeID, c model.Claim) model.Verdict {
+	c.Kind, c.Reason = model.ClaimRefusal, "another host spoke for the account while the directory was unreachable"
+	if verdict := m.judge(from, &c, spot{}); verdict != model.Noted {
+		return verdict
+	}
+	return model.WrongHost
+}
