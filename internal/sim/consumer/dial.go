@@ -74,7 +74,7 @@ func address(edge string, spec Spec, cursor int64) string {
 	}
 	if spec.Compress == scenario.Zstd {
 		query.Set("compress", "true")
-	} else if spec.Compress == scenario.Deflate && !spec.Records {
+	} else if spec.Compress == scenario.Deflate {
 		query.Set("compress", "deflate")
 	}
 	path := "/xrpc/com.atproto.sync.subscribeRepos?"

@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	deflateLevel = 4
+	deflateLevel = 2
 	// A message above aloneAbove refers to no other, so it is the same in any block. A
 	// consumer that waits within one can then let go of it, and read it again.
 	aloneAbove = 32 << 10
