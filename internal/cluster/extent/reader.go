@@ -29,7 +29,9 @@ type Reader struct {
 
 // NewReader returns a reader. Share it, since it learns which stores are slow.
 func NewReader(net *rpc.Network, cluster Cluster) *Reader {
-	return &Reader{net: net, cluster: cluster, ranking: newRanking(net.Addr())}
+	r := &Reader{net: net, cluster: cluster, ranking: newRanking(net.Addr())}
+	r.forwardReads()
+	return r
 }
 
 // Read returns the payloads of records of one extent, given in rising order.
@@ -171,6 +173,6 @@ func (r *Reader) ask(ctx context.Context, store model.Node, request ReadRequest,
 	}
 	request.Store = store.ID
 	start := time.Now()
-	reply, err := call.Call(ctx, r.net, store.Addr, &request)
+	reply, err := r.reach(ctx, call, store, &request)
 	return answer{store.ID, reply, err, time.Since(start)}
 }

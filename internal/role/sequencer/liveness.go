@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // verdictTime is how long a leader that has demoted itself lets the verdict travel before it hands over.
@@ -40,24 +41,33 @@ func (j *judge) testRate(id model.NodeID) float64 {
 }
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
-func (o *office) judgeNodes() error {
-	view := o.state.Summary().View
-	if !view.Upgraded() {
-		return nil
+func (s *Service) judgeNodes(ctx context.Context) error {
+	for wait.Sleep(ctx, watchInterval) {
+		if s.office.Load() != nil {
+			s.observe(s.Self.ID)
+		} else {
+			s.observe(0)
+		}
 	}
-	contacts, _ := o.contacts.all()
-	o.judge.mu.Lock()
-	defer o.judge.mu.Unlock()
-	o.judge.plan.Observe(time.Now(), view, contacts, o.Self.ID)
-	o.judge.testRates.Store(new(o.judge.plan.TestRates(view, contacts)))
 	return nil
+}
+
+func (s *Service) observe(leader model.NodeID) {
+	view := s.state.Summary().View
+	if !view.Upgraded() {
+		return
+	}
+	contacts, _ := s.contacts.all()
+	s.judge.mu.Lock()
+	defer s.judge.mu.Unlock()
+	s.judge.plan.Observe(time.Now(), view, contacts, leader)
+	s.judge.testRates.Store(new(s.judge.plan.TestRates(view, contacts)))
 }
 
 // watchNodes keeps the view in step with the heartbeats and the judge.
 func (o *office) watchNodes() func() error {
 	var trustFrom time.Time
 	looked := time.Now()
-	_ = o.judgeNodes() // it never fails, and must first learn the last leader's verdicts
 	return func() error {
 		defer func() { looked = time.Now() }()
 		// If this process has stalled, the others' heartbeats are still in its sockets.

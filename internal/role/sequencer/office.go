@@ -27,7 +27,6 @@ type office struct {
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
 	membership   sync.Mutex
-	judge        judge
 	reports      hostReports
 	noHosts      atomic.Bool
 	recentStatus recentStatus
@@ -49,6 +48,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	grantCredit := o.grantCredit()
 	_ = grantCredit() // it never fails, and no pulse may go out without a grant
 	s.Log.Info("leading", "term", term.Number())
+	s.observe(0) // the last leader's verdicts stand
 	s.office.Store(o)
 
 	var duties sync.WaitGroup
@@ -58,7 +58,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		do       func() error
 	}{
 		{watchInterval, o.watchNodes()},
-		{watchInterval, o.judgeNodes},
 		{watchInterval, o.placeHosts()},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},

@@ -66,6 +66,7 @@ type Service struct {
 	state    *state.Machine
 	raft     *consensus.Node
 	contacts *contacts
+	judge    judge
 	metrics  *metrics
 	office   atomic.Pointer[office]
 }
@@ -97,6 +98,7 @@ func stateFolder(dir string) string { return filepath.Join(dir, "state") }
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.raft.Run(ctx) })
+	group.Go(func() error { return s.judgeNodes(ctx) })
 	group.Go(func() error {
 		for {
 			term, err := s.raft.Lead(ctx)

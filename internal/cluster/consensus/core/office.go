@@ -165,6 +165,9 @@ func (c *Core) tickOffice() {
 	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
 		c.Log.Warn("the log's disk has stalled; handing over leadership")
 		c.transfer(c.membership.Voters)
+	case o.closed && c.now < c.election.restUntil:
+		// The hand-over has failed, perhaps on a bad link. Standing again would only repeat it.
+		c.raiseTerm(o.term + 1)
 	case o.closed && c.state.Commit == c.last.Index:
 		c.renewTerm()
 	}

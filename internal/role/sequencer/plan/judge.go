@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +29,8 @@ const (
 )
 
 // Judge demotes the nodes that lag behind their peers, and decides when they have earned their work back.
-// It lives as long as one leader's term. The view holds its verdicts. The zero value is ready for use.
+// Every sequencer keeps one, so that a new leader knows at once who lags. The view holds the verdicts.
+// The zero value is ready for use.
 type Judge struct {
 	records map[model.NodeID]*record
 	at      time.Time
@@ -48,25 +48,27 @@ func (r *record) rest() time.Duration { return min(firstRest<<min(max(r.setbacks
 
 func (r *record) inTest(now time.Time) bool { return r.cause != "" && now.Sub(r.since) >= r.rest() }
 
-// Observe takes the newest heartbeats. Call it many times a second.
+// Observe takes the newest heartbeats. Call it many times a second. Leader is 0 unless this node leads.
 func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact, leader model.NodeID) {
 	elapsed := min(now.Sub(j.at), debtLimit/4) // a leader that stalled saw nothing meanwhile
 	known := j.records
 	j.at, j.records = now, make(map[model.NodeID]*record, len(view.Nodes))
 	for _, n := range view.Nodes {
 		if j.records[n.ID] = known[n.ID]; known[n.ID] == nil {
-			j.records[n.ID] = inherit(n, now)
+			j.records[n.ID] = new(record)
+			j.records[n.ID].adopt(n.Degraded, now)
 		}
 	}
-	late := findLate(view, contacts, func(a, b model.NodeID) int {
-		return cmp.Or(cmp.Compare(j.suspicion(a), j.suspicion(b)), compareBool(a != leader, b != leader))
-	})
+	late := findLate(view, contacts, leader, j.debt)
 	for _, n := range view.Nodes {
 		r := j.records[n.ID]
 		c, heard := contacts[n.ID]
 		switch {
 		case heard && c.Silence <= DownAfter && c.Vitals.Progress.Uptime <= startUp:
 			r.cause, r.debt, r.setbacks = "", 0, 0 // an operator who mends a machine restarts it
+		case leader == 0:
+			r.charge(elapsed, late[n.ID])
+			r.adopt(n.Degraded, now)
 		case r.cause != "":
 			r.recover(now, elapsed, late[n.ID], n.Down)
 		default:
@@ -78,28 +80,22 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 	}
 }
 
-func inherit(n model.Node, now time.Time) *record {
-	if n.Degraded == "" {
-		return &record{}
-	}
-	return &record{cause: n.Degraded, setbacks: 1, since: now}
-}
-
-func compareBool(a, b bool) int {
+// adopt follows the leader's verdict. A rest begins again with the next leader.
+func (r *record) adopt(cause string, now time.Time) {
 	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
+	case r.cause != "":
+		r.cause, r.debt, r.since = cause, 0, now
+	case cause != "":
+		r.demote(cause, now)
 	}
-	return -1
 }
 
-func (j *Judge) suspicion(id model.NodeID) time.Duration {
+// debt counts a demoted node as deepest in it.
+func (j *Judge) debt(id model.NodeID) time.Duration {
 	if r := j.records[id]; r.cause == "" {
 		return r.debt
 	}
-	return 2 * debtLimit
+	return 3 * debtLimit
 }
 
 // mayDemote keeps the demoted a minority: if most nodes lag, there are no peers to lag behind.
@@ -118,11 +114,14 @@ func (r *record) charge(elapsed time.Duration, late lateness) {
 
 func (r *record) work(now time.Time, elapsed time.Duration, late lateness, mayDemote bool) {
 	r.charge(elapsed, late)
-	if r.debt < debtLimit || !mayDemote {
-		return
+	if r.debt >= debtLimit && late.wait > 0 && mayDemote {
+		r.demote(late.cause, now)
 	}
+}
+
+func (r *record) demote(cause string, now time.Time) {
 	forgiven := int(min(now.Sub(r.since)/forgiveAfter, 100))
-	r.cause, r.debt, r.setbacks, r.since = late.cause, 0, max(0, r.setbacks-forgiven)+1, now
+	r.cause, r.debt, r.setbacks, r.since = cause, 0, max(0, r.setbacks-forgiven)+1, now
 }
 
 func (r *record) recover(now time.Time, elapsed time.Duration, late lateness, down bool) {

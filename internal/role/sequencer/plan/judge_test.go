@@ -15,10 +15,11 @@ const ms = time.Millisecond
 
 // court plays a cluster to a judge, ten reports a second. Node 1 leads. Healthy waits are noisy, and now and then stall.
 type court struct {
-	view   *model.View
-	judge  Judge
-	now    time.Time
-	random *rand.Rand
+	view     *model.View
+	judge    Judge
+	follower Judge
+	now      time.Time
+	random   *rand.Rand
 	// link and report add a fault.
 	link   func(from, to model.NodeID) time.Duration
 	report func(id model.NodeID, c *Contact)
@@ -61,6 +62,7 @@ func (c *court) step() {
 		}
 	}
 	c.judge.Observe(c.now, c.view, c.contacts, 1)
+	c.follower.Observe(c.now, c.view, c.contacts, 0)
 	for _, n := range Nodes(c.view, c.contacts, 0, voters, &c.judge) {
 		if n.Degraded != "" && c.view.Nodes[n.ID-1].Degraded == "" {
 			c.demotions++
@@ -99,6 +101,15 @@ func (c *court) slowLinks(victim model.NodeID, delay time.Duration) {
 	c.link = func(from, _ model.NodeID) time.Duration {
 		if from == victim {
 			return delay
+		}
+		return 0
+	}
+}
+
+func (c *court) partition(side map[model.NodeID]int) {
+	c.link = func(from, to model.NodeID) time.Duration {
+		if side[from]*side[to] < 0 {
+			return time.Second
 		}
 		return 0
 	}
@@ -199,17 +210,22 @@ func TestANodeThatFailsOnlyUnderLoadIsTestedEverMoreSeldom(t *testing.T) {
 func TestOneSideOfAPartialPartitionIsDemoted(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newCourt(5, seed)
-		side := map[model.NodeID]int{2: 1, 3: 1, 4: -1, 5: -1}
-		c.link = func(from, to model.NodeID) time.Duration {
-			if side[from]*side[to] < 0 {
-				return time.Second
-			}
-			return 0
-		}
+		c.partition(map[model.NodeID]int{2: 1, 3: 1, 4: -1, 5: -1})
 		c.run(1500 * ms)
 		require.Contains(t, []ids{{2, 3}, {4, 5}}, c.demoted())
 		c.run(time.Minute)
 		require.Equal(t, 2, c.demotions)
+	}
+}
+
+func TestTheLeadersSideOfAPartialPartitionStays(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCourt(5, seed)
+		c.afflict(1, func(p *control.Progress) { p.Disk = time.Second })
+		c.run(300 * ms) // an earlier stall must not tip the scales
+		c.heal()
+		c.partition(map[model.NodeID]int{1: 1, 5: 1, 2: -1, 3: -1})
+		c.until(t, 1500*ms, 2, 3)
 	}
 }
 
@@ -235,6 +251,14 @@ func TestAVerdictOutlastsTheLeaderButNotARestart(t *testing.T) {
 	require.Equal(t, ids{3}, c.demoted())
 	c.afflict(3, func(p *control.Progress) { p.Uptime = time.Second })
 	c.until(t, 100*ms)
+}
+
+func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(3, time.Second)
+	c.run(500 * ms)
+	c.judge, c.follower = c.follower, Judge{}
+	c.until(t, 300*ms, 3)
 }
 
 func TestHostsFollowTheLoadThatMachinesHave(t *testing.T) {

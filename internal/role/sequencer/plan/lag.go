@@ -56,10 +56,10 @@ func gather(view *model.View, contacts map[model.NodeID]Contact) reports {
 // lightIntake strains no machine, however little the others read.
 const lightIntake = 16 << 20
 
-// findLate returns the nodes that are late now. Suspicion settles which end of a link is blamed.
-func findLate(view *model.View, contacts map[model.NodeID]Contact, suspicion func(a, b model.NodeID) int) map[model.NodeID]lateness {
+// findLate returns the nodes that are late now.
+func findLate(view *model.View, contacts map[model.NodeID]Contact, leader model.NodeID, debt func(model.NodeID) time.Duration) map[model.NodeID]lateness {
 	r := gather(view, contacts)
-	r.compareLinks(suspicion)
+	r.compareLinks(leader, debt)
 	r.compare("its disk syncs slowly", func(p control.Progress) time.Duration { return p.Disk }, probeFloor, severe)
 	r.compare("it cannot reach the hosts", func(p control.Progress) time.Duration { return p.Outside }, workFloor, workFloor)
 	// A busy node's work is moved by other means, and a demotion would only overload the rest.
@@ -120,7 +120,7 @@ func (l links) usual() time.Duration {
 
 // compareLinks blames few nodes for many late links: first the one with the largest share of them,
 // whose links then count against nobody else. One late link alone says nothing of either end.
-func (r reports) compareLinks(suspicion func(a, b model.NodeID) int) {
+func (r reports) compareLinks(leader model.NodeID, debt func(model.NodeID) time.Duration) {
 	all := links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
@@ -142,6 +142,13 @@ func (r reports) compareLinks(suspicion func(a, b model.NodeID) int) {
 		}
 	}
 	share := func(id model.NodeID) float64 { return float64(len(late[id])) / float64(len(all[id])) }
+	// Of two sides that cannot reach each other, the leader's stays. Otherwise the blame stays where it has been.
+	suspicion := func(id model.NodeID) time.Duration {
+		if late[id][leader] > 0 {
+			return debt(id) + debtLimit
+		}
+		return debt(id)
+	}
 	for {
 		maps.DeleteFunc(late, func(id model.NodeID, peers map[model.NodeID]time.Duration) bool {
 			return len(peers) < 2 || share(id) < 0.5
@@ -150,7 +157,7 @@ func (r reports) compareLinks(suspicion func(a, b model.NodeID) int) {
 			return
 		}
 		worst := slices.MaxFunc(slices.Collect(maps.Keys(late)), func(a, b model.NodeID) int {
-			return cmp.Or(cmp.Compare(share(a), share(b)), suspicion(a, b), cmp.Compare(a, b))
+			return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(suspicion(a), suspicion(b)), cmp.Compare(a, b))
 		})
 		delays := slices.Sorted(maps.Values(late[worst]))
 		r.blame(worst, "its links to other nodes are slow", delays[(len(delays)-1)/2])
