@@ -22,6 +22,8 @@ const (
 	farewell = time.Minute
 	// evictionGrace is how long it has once the edge stops serving.
 	evictionGrace = 500 * time.Millisecond
+	// demotionGrace is shorter, since on a bad link the close frame waits behind all that is unsent.
+	demotionGrace = 150 * time.Millisecond
 )
 
 // streamError is an error that the protocol tells the consumer by name.
@@ -126,7 +128,13 @@ func (c *consumer) attend(shift context.Context, bounds control.Bounds) {
 	ctx, end := context.WithCancelCause(shift)
 	defer end(nil)
 	c.end = end
-	defer context.AfterFunc(shift, func() { time.AfterFunc(evictionGrace, c.socket.Abort) })()
+	defer context.AfterFunc(shift, func() {
+		if errors.Is(context.Cause(shift), errDemoted) {
+			time.AfterFunc(demotionGrace, c.socket.Reset)
+		} else {
+			time.AfterFunc(evictionGrace, c.socket.Abort)
+		}
+	})()
 	listening, stopListening := context.WithCancel(context.Background())
 	peerGone := make(chan struct{})
 	go func() {

@@ -105,16 +105,16 @@ func (j *Judge) mayDemote(view *model.View) bool {
 }
 
 func (r *record) charge(elapsed time.Duration, late lateness) {
-	if late.wait == 0 {
+	if late.weight == 0 {
 		r.debt = max(0, r.debt-elapsed/payBack)
 	} else {
-		r.debt = min(debtLimit, r.debt+time.Duration(float64(elapsed)*min(1, float64(late.wait)/float64(severe))))
+		r.debt = min(debtLimit, r.debt+time.Duration(float64(elapsed)*late.weight))
 	}
 }
 
 func (r *record) work(now time.Time, elapsed time.Duration, late lateness, mayDemote bool) {
 	r.charge(elapsed, late)
-	if r.debt >= debtLimit && late.wait > 0 && mayDemote {
+	if r.debt >= debtLimit && late.weight > 0 && mayDemote {
 		r.demote(late.cause, now)
 	}
 }
@@ -132,7 +132,7 @@ func (r *record) recover(now time.Time, elapsed time.Duration, late lateness, do
 			r.setbacks++
 		}
 		r.debt, r.since = 0, now
-	case late.wait == 0 && r.debt == 0 && now.Sub(r.since) >= r.rest()+testLength:
+	case late.weight == 0 && r.debt == 0 && now.Sub(r.since) >= r.rest()+testLength:
 		r.cause, r.since = "", now
 	}
 }

@@ -27,7 +27,8 @@ const (
 // lateness is a wait that the node's peers do not have.
 type lateness struct {
 	cause string
-	wait  time.Duration
+	// weight is 1 for a severe wait. Each further kind of wait adds up to a half, since it makes the case surer.
+	weight float64
 }
 
 // reports is what the nodes that can be judged have lately said.
@@ -70,8 +71,8 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, leader model.
 }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration) {
-	worst := r.late[id]
-	r.late[id] = lateness{cmp.Or(worst.cause, cause), max(worst.wait, wait)}
+	known, weight := r.late[id], min(1, float64(wait)/float64(severe))
+	r.late[id] = lateness{cmp.Or(known.cause, cause), max(known.weight, weight) + min(known.weight, weight)/2}
 }
 
 func isLate(wait, usual, floor time.Duration) bool {
