@@ -36,8 +36,9 @@ type TaskRequest struct {
 	Node model.NodeID
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
-	// Archive is the id of the store's archive, or 0 if that cannot be used.
-	Archive uint64
+	// Archives is set if the store was given an archive, and Archive is its id if it can be used.
+	Archives bool
+	Archive  uint64
 	// Problem is why the store's last try failed.
 	Problem string
 }

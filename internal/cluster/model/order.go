@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 )
@@ -53,6 +54,18 @@ func (r *OrderRecord) Times(untimed Untimed) iter.Seq2[Seq, int64] {
 			}
 		}
 	}
+}
+
+// EndMicros is just above the time of the record's last op.
+func (r *OrderRecord) EndMicros(untimed Untimed) int64 {
+	if r.Micros == 0 {
+		return untimed.EndMicros(r.Last())
+	}
+	end := r.Micros + int64(r.Count)
+	for _, width := range r.Widths {
+		end += int64(width) - 1
+	}
+	return end
 }
 
 // timedRecord is an OrderRecord without its methods, and untimedRecord is one of Version1.
@@ -106,4 +119,12 @@ func (u Untimed) Micros(seq Seq) int64 {
 	default:
 		return u.End - before*u.Spacing
 	}
+}
+
+// EndMicros is above the time of every op of an event of Version1, or 0 before the upgrade.
+func (u Untimed) EndMicros(seq Seq) int64 {
+	if u.End == 0 {
+		return 0
+	}
+	return u.Micros(seq) + event.MaxOps
 }

@@ -9,6 +9,8 @@ type Segment struct {
 	After, Last Seq
 	// FirstTime and LastTime are log times.
 	FirstTime, LastTime time.Duration
+	// EndMicros is just above the time of its last op.
+	EndMicros int64
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores

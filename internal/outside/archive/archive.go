@@ -26,9 +26,19 @@ const (
 	checkStep     = 8 << 20
 )
 
+// Bucket is what a *bucket.Bucket does.
+type Bucket interface {
+	fmt.Stringer
+	Put(ctx context.Context, name string, data []byte) error
+	PutIfAbsent(ctx context.Context, name string, data []byte) error
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	Delete(ctx context.Context, name string) error
+	List(ctx context.Context, start string) iter.Seq2[bucket.Object, error]
+}
+
 // Archive is safe for concurrent use.
 type Archive struct {
-	Bucket  *bucket.Bucket
+	Bucket  Bucket
 	Cluster func() uint64
 }
 

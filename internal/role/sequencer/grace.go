@@ -12,6 +12,8 @@ func trimGrace(retention time.Duration) time.Duration { return min(retention/2, 
 
 // offered returns the bounds within which a new stream may start.
 func (l *orderLog) offered(held control.Bounds) control.Bounds {
-	held.Trimmed = min(max(held.Trimmed, l.expired.Load()), held.Head)
+	if expired := l.expired.Load(); expired != nil && expired.seq > held.Trimmed {
+		held.Trimmed, held.TrimmedMicros = min(expired.seq, held.Head), expired.micros
+	}
 	return held
 }

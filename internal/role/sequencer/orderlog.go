@@ -35,9 +35,9 @@ type orderLog struct {
 	o       *office
 	reader  *extent.Reader
 	chunks  *lru.Cache[model.Location, []model.OrderRecord]
-	oldest  atomic.Int64 // the log time of the oldest record
-	expired atomic.Int64 // the last seq that is older than the retention
-	sealAt  uint64       // until Summary.Records reaches this, there are too few to seal
+	oldest  atomic.Int64             // the log time of the oldest record
+	expired atomic.Pointer[logPoint] // after the last event that is older than the retention
+	sealAt  uint64                   // until Summary.Records reaches this, there are too few to seal
 }
 
 func newOrderLog(o *office) *orderLog {
@@ -98,39 +98,48 @@ func (l *orderLog) load(ctx context.Context, at model.Location) ([]model.OrderRe
 	return records, nil
 }
 
+// logPoint is the place just after an event.
+type logPoint struct {
+	seq    model.Seq
+	micros int64 // just above the time of its last op
+}
+
 // trim drops the records that have been expired for the grace period.
 func (l *orderLog) trim() error {
 	summary, retention := l.o.state.Summary(), l.o.retention()
-	cutoff := summary.Now - retention - maxTick
-	through, err := l.expiredThrough(summary.Bounds.Trimmed, cutoff-trimGrace(retention))
+	cutoff, bounds := summary.Now-retention-maxTick, &summary.Bounds
+	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Untimed)
 	if err == nil {
-		var expired model.Seq
-		expired, err = l.expiredThrough(max(through, l.expired.Load()), cutoff)
-		l.expired.Store(expired)
+		expired := through
+		if last := l.expired.Load(); last != nil && last.seq > through.seq {
+			expired = *last
+		}
+		expired, err = l.expiredThrough(expired, cutoff, bounds.Untimed)
+		l.expired.Store(&expired)
 	}
-	if through > summary.Bounds.Trimmed {
-		_, failed := l.o.commit(l.o.ctx, &state.Command{Tick: &state.Tick{Retention: retention, Trim: through}})
+	if through.seq > bounds.Trimmed {
+		_, failed := l.o.commit(l.o.ctx, &state.Command{Tick: &state.Tick{Retention: retention, Trim: through.seq, TrimMicros: through.micros}})
 		err = errors.Join(err, failed)
 	}
 	return err
 }
 
-func (l *orderLog) expiredThrough(through model.Seq, cutoff time.Duration) (model.Seq, error) {
+func (l *orderLog) expiredThrough(through logPoint, cutoff time.Duration, untimed model.Untimed) (logPoint, error) {
 	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
-		if _, segments := l.o.state.Segments(through, 1); len(segments) > 0 { // each expires whole
+		if _, segments := l.o.state.Segments(through.seq, 1); len(segments) > 0 { // each expires whole
 			if segments[0].LastTime > cutoff {
 				l.oldest.Store(int64(segments[0].FirstTime))
 				return through, nil
 			}
-			through = segments[0].Last
+			through = logPoint{segments[0].Last, segments[0].EndMicros}
 			continue
 		}
 		// A chunk that has expired is not read, so one that is lost cannot stop trimming for good.
-		if _, _, chunk, _ := l.o.state.Order(through, 1); chunk != nil && chunk.Time <= cutoff {
-			through = chunk.Last
+		if _, _, chunk, _ := l.o.state.Order(through.seq, 1); chunk != nil && chunk.Time <= cutoff {
+			through = logPoint{chunk.Last, cmp.Or(chunk.EndMicros, untimed.EndMicros(chunk.Last))}
 			continue
 		}
-		_, records, err := l.read(l.o.ctx, through, limit)
+		_, records, err := l.read(l.o.ctx, through.seq, limit)
 		if len(records) == 0 {
 			return through, err
 		}
@@ -139,7 +148,7 @@ func (l *orderLog) expiredThrough(through model.Seq, cutoff time.Duration) (mode
 				l.oldest.Store(int64(r.Time))
 				return through, nil
 			}
-			through = r.Last()
+			through = logPoint{r.Last(), r.EndMicros(untimed)}
 		}
 	}
 }
@@ -200,6 +209,6 @@ func (l *orderLog) store(records []model.OrderRecord) error {
 		return fmt.Errorf("seal order records: %w", err)
 	}
 	last := &records[len(records)-1]
-	_, err = l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
+	_, err = l.o.commit(l.o.ctx, &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, EndMicros: last.EndMicros(l.o.state.Summary().Bounds.Untimed), Location: at}})
 	return err
 }

@@ -14,11 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
-const (
-	defaultRewriteAfter = 30 * time.Second
-	// maxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
-	maxDrafts = 128
-)
+const defaultRewriteAfter = 30 * time.Second
 
 // tasks hands the upkeep of the window to the stores. The drafts are in the state, and the rest is found again by each leader.
 type tasks struct {
@@ -54,7 +50,7 @@ func (s *Service) handleTaskCalls() {
 func whenUpgraded(work string, next func(*office, context.Context, *control.TaskRequest) (control.Task, error)) func(*office, context.Context, *control.TaskRequest) (*control.Task, error) {
 	return func(o *office, ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
 		view := o.state.Summary().View
-		if n, _ := view.Node(r.Node); !view.Upgraded() || !n.Takes(model.Store) {
+		if _, member := view.Node(r.Node); !member || !view.Upgraded() {
 			return &control.Task{}, nil
 		}
 		o.tasks.noteProblem(problemKey{r.Node, work}, r.Problem)
@@ -96,12 +92,7 @@ func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (contr
 	if err := o.abandonDrafts(ctx, r.Node, false); err != nil {
 		return control.Task{}, err
 	}
-	summary := o.state.Summary()
-	after, until := upkeep.FirstGap(max(summary.Bounds.Rewritten, summary.Bounds.Trimmed), summary.Drafts)
-	if len(summary.Drafts) >= maxDrafts && until == upkeep.NoEnd {
-		return control.Task{}, nil
-	}
-	cut := upkeep.Cut{Segment: model.Segment{After: after, Last: after}, Until: until, Now: summary.Now, Span: o.rewriteAfter(), Room: r.FrameBytes}
+	cut := upkeep.NewCut(o.state.Summary(), o.rewriteAfter(), r.FrameBytes)
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := o.order.read(ctx, cut.Segment.Last, limit)
 		if err != nil {
@@ -109,7 +100,7 @@ func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (contr
 		}
 		more = cut.Add(records)
 	}
-	if cut.Segment.Last == after {
+	if cut.Segment.Last == cut.Segment.After {
 		return control.Task{}, nil
 	}
 	return o.beginDraft(ctx, state.Draft{Segment: cut.Segment, Writer: r.Node})
@@ -117,11 +108,8 @@ func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (contr
 
 // abandonDrafts gives up what a store has left unwritten.
 func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replacing bool) error {
-	for _, d := range o.state.Summary().Drafts {
-		if d.Writer != writer || d.Size > 0 || (d.Replaces != 0) != replacing {
-			continue
-		}
-		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: d.ID}}); err != nil {
+	for _, id := range upkeep.Unwritten(o.state.Summary().Drafts, writer, replacing) {
+		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
 			return err
 		}
 	}
@@ -154,11 +142,7 @@ func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (contr
 	if replace == nil {
 		return control.Task{Search: search, Redactions: target}, nil
 	}
-	if len(o.state.Summary().Drafts) >= maxDrafts+maxDrafts/4 {
-		return control.Task{}, nil
-	}
-	fresh := model.Segment{After: replace.After, Last: replace.Last, FirstTime: replace.FirstTime, LastTime: replace.LastTime}
-	return o.beginDraft(ctx, state.Draft{Segment: fresh, Writer: r.Node, Replaces: replace.ID})
+	return o.beginDraft(ctx, upkeep.Replacement(replace, r.Node))
 }
 
 func (o *office) nextArchiving(ctx context.Context, r *control.TaskRequest) (control.Task, error) {

@@ -10,8 +10,8 @@ import (
 )
 
 // Seek returns a position from which a reader misses no op dated at or after micros. At most
-// the first event that follows is older. Expired is set if micros is before the oldest
-// event kept, and older ones have expired. The cluster must be upgraded.
+// the first event that follows is older. Expired is set if such an op has expired.
+// The cluster must be upgraded.
 func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
 	// Every event above high is later than micros, and found is the last that is known not to be.
 	low, high, found := bounds.Trimmed, bounds.Head, model.Seq(0)
@@ -20,7 +20,7 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 		reply, err := a.order(ctx, control.OrderRequest{After: middle, Limit: 1})
 		switch {
 		case errors.Is(err, ErrTrimmed):
-			low, found = reply.Bounds.Trimmed, 0
+			bounds, low, found = reply.Bounds, reply.Bounds.Trimmed, 0
 		case err != nil:
 			return 0, false, err
 		case reply.Segment == nil:
@@ -43,7 +43,7 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 		}
 	}
 	if found <= bounds.Trimmed {
-		return low, low > 0, nil
+		return low, micros < bounds.TrimmedMicros, nil
 	}
 	return found - 1, false, nil
 }

@@ -105,14 +105,17 @@ type Tick struct {
 	Elapsed   time.Duration
 	Retention time.Duration
 	Trim      model.Seq
+	// TrimMicros is just above the time of the last op that is trimmed. It is 0 in Version1.
+	TrimMicros int64 `cbor:",omitempty"`
 }
 
 // Chunk is a run of order records that has been moved to the stores. Sealing one
 // closes the extents that were opened for it, which is all that the zero value does.
 type Chunk struct {
-	Last     model.Seq
-	Time     time.Duration // of its last record
-	Location model.Location
+	Last      model.Seq
+	Time      time.Duration // of its last record
+	EndMicros int64         `cbor:",omitempty"` // just above the time of its last op; 0 in Version1
+	Location  model.Location
 }
 
 func (m *Machine) execute(c *Command) (r Result) {

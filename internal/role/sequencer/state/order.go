@@ -76,16 +76,18 @@ func (m *Machine) date(width uint8) {
 // dateUntimed fixes the times of the events that were sequenced before the upgrade.
 func (m *Machine) dateUntimed() {
 	t := &m.totals
-	if t.Head == t.Trimmed {
-		return
+	if t.Head > t.Trimmed {
+		var retention time.Duration
+		for _, n := range m.nodes {
+			retention = max(retention, n.Retention)
+		}
+		t.NextMicros = m.at.UnixMicro()
+		spacing := max(min(t.Now, retention).Microseconds()/(t.Head-t.Trimmed), event.MaxOps)
+		t.Untimed = model.Untimed{After: t.Trimmed, Last: t.Head, End: t.NextMicros, Spacing: spacing}
 	}
-	var retention time.Duration
-	for _, n := range m.nodes {
-		retention = max(retention, n.Retention)
+	if t.Trimmed > 0 {
+		t.TrimmedMicros = cmp.Or(t.Untimed.EndMicros(t.Trimmed), m.at.UnixMicro())
 	}
-	t.NextMicros = m.at.UnixMicro()
-	spacing := max(min(t.Now, retention).Microseconds()/(t.Head-t.Trimmed), event.MaxOps)
-	t.Untimed = model.Untimed{After: t.Trimmed, Last: t.Head, End: t.NextMicros, Spacing: spacing}
 }
 
 // endRecord stores the record that has been growing. None outlives its command.
@@ -129,7 +131,7 @@ func (m *Machine) tick(t *Tick) {
 	m.expireFed(m.totals.Now - t.Elapsed)
 	if t.Trim > m.totals.Trimmed {
 		m.dropOrder(t.Trim)
-		m.totals.Trimmed = t.Trim
+		m.totals.Trimmed, m.totals.TrimmedMicros = t.Trim, max(m.totals.TrimmedMicros, t.TrimMicros)
 		m.trimSegments()
 	}
 	m.tendDrafts()

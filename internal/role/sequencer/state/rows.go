@@ -84,6 +84,7 @@ type totals struct {
 	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`
 	RedactedAt      time.Duration        `cbor:",omitempty"`
+	TrimmedMicros   int64                `cbor:",omitempty"`
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
 	Untimed         model.Untimed        `cbor:",omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`

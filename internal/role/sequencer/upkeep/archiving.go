@@ -18,6 +18,9 @@ const (
 type Archiving struct {
 	leases leases
 	inUse  bool // some store has an archive
+	// A store that has made a request has ended the upload before it.
+	requests    uint64
+	lastRequest map[model.NodeID]uint64
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
 	fullAfter        uint64 // a full sweep with a higher number is wanted
@@ -29,7 +32,11 @@ type Archiving struct {
 // Next returns a store's task, which may be empty. Expired objects are swept once in a period.
 func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
-	a.inUse = true
+	if a.lastRequest == nil {
+		a.lastRequest = map[model.NodeID]uint64{}
+	}
+	a.requests++
+	a.lastRequest[r.Node], a.inUse = a.requests, a.inUse || r.Archives
 	a.leases.release(r.Node, summary.View, now)
 	if r.Archive == 0 {
 		return task

@@ -11,8 +11,12 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// NoEnd is above every seq.
-const NoEnd model.Seq = math.MaxInt64
+const (
+	// NoEnd is above every seq.
+	NoEnd model.Seq = math.MaxInt64
+	// MaxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
+	MaxDrafts = 128
+)
 
 // State is what the decisions rest on. A *state.Machine is one.
 type State interface {
@@ -21,26 +25,50 @@ type State interface {
 	EachSegment(after model.Seq, visit func(*model.Segment) bool)
 }
 
-// FirstGap returns the first run of seqs above rewritten that no draft covers.
-func FirstGap(rewritten model.Seq, drafts []state.Draft) (after, until model.Seq) {
-	after = rewritten
+// Unwritten returns the drafts that a store was last given and did not write.
+func Unwritten(drafts []state.Draft, writer model.NodeID, replacing bool) (ids []model.ExtentID) {
 	for _, d := range drafts {
+		if d.Writer == writer && d.Size == 0 && (d.Replaces != 0) == replacing {
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
+
+// Replacement is the draft that writes a segment again.
+func Replacement(old *model.Segment, writer model.NodeID) state.Draft {
+	fresh := model.Segment{After: old.After, Last: old.Last, FirstTime: old.FirstTime, LastTime: old.LastTime, EndMicros: old.EndMicros}
+	return state.Draft{Segment: fresh, Writer: writer, Replaces: old.ID}
+}
+
+// Cut finds where the next segment ends.
+type Cut struct {
+	Segment model.Segment // empty at first, and for as long as no event is due
+
+	until     model.Seq
+	now, span time.Duration
+	room      int64 // in bytes of payloads
+	untimed   model.Untimed
+	payload   model.Location
+}
+
+// NewCut starts at the first seq that is in no segment and no draft. The segment
+// will span less than so much log time, and end once its payloads fill the room.
+func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
+	c := &Cut{until: NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed}
+	after := max(s.Bounds.Rewritten, s.Bounds.Trimmed)
+	for _, d := range s.Drafts {
 		if d.After > after {
-			return after, d.After
+			c.until = d.After
+			break
 		}
 		after = max(after, d.Last)
 	}
-	return after, NoEnd
-}
-
-// Cut finds where a segment ends.
-type Cut struct {
-	Segment   model.Segment // empty at first, and for as long as no event is due
-	Until     model.Seq
-	Now, Span time.Duration
-	Room      int64 // in bytes of payloads
-
-	payload model.Location
+	if c.until == NoEnd && len(s.Drafts) >= MaxDrafts {
+		c.until = after
+	}
+	c.Segment = model.Segment{After: after, Last: after}
+	return c
 }
 
 // Add takes the next order records, and reports whether the segment could take more.
@@ -51,15 +79,15 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 			s.FirstTime = r.Time
 		}
 		// The newest events stay for a third of the span, for edges that are a little behind.
-		due := c.Now-s.FirstTime >= c.Span+c.Span/3
-		if !due || r.Time-s.FirstTime >= c.Span || r.First > c.Until || (c.Room <= 0 && s.Last > s.After) {
+		due := c.now-s.FirstTime >= c.span+c.span/3
+		if !due || r.Time-s.FirstTime >= c.span || r.First > c.until || (c.room <= 0 && s.Last > s.After) {
 			return false
 		}
 		if r.Location != c.payload {
-			c.Room -= int64(r.Location.Length)
+			c.room -= int64(r.Location.Length)
 		}
-		c.Room -= int64(len(r.Inline))
-		s.Last, s.LastTime, c.payload = r.Last(), r.Time, r.Location
+		c.room -= int64(len(r.Inline))
+		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.untimed), r.Location
 	}
 	return len(records) > 0
 }

@@ -26,9 +26,9 @@ type Erasure struct {
 	leases       leases
 
 	// These are set once the state refers to none of the bytes.
-	swept     func() bool
-	afterPlan uint64
-	undeleted map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
+	afterPlan, afterRequest uint64
+	swept                   func() bool                       // nil until no upload of them can be under way
+	undeleted               map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
 }
 
 // Target is what the pass under way erases.
@@ -64,7 +64,7 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 		switch {
 		case !searched && e.leases.take(segment.ID, node, now):
 			search = append(search, *segment)
-		case searched && len(search) == 0 && !slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
+		case searched && len(search) == 0 && len(summary.Drafts) < 2*MaxDrafts && !slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
 			replace = new(*segment)
 		}
 		return replace == nil && len(search) < searchSegments
@@ -112,9 +112,9 @@ func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased u
 		if e.waiting != "" {
 			return 0
 		}
-		e.undeleted, e.afterPlan, e.swept = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.wantFullSweep()
+		e.undeleted, e.afterPlan, e.afterRequest = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.requests
 	}
-	e.waiting = e.stillOnDisk(s, summary, archiving.inUse)
+	e.waiting = e.stillOnDisk(s, summary, archiving)
 	if e.waiting != "" {
 		return 0
 	}
@@ -142,17 +142,25 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	return ""
 }
 
-func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving bool) string {
+func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving) string {
 	for _, n := range summary.View.Nodes {
-		if left, answered := e.undeleted[n.ID]; n.Roles.Has(model.Store) && (!answered || len(left) > 0) {
+		switch left, answered := e.undeleted[n.ID]; {
+		case !n.Roles.Has(model.Store):
+		case !answered || len(left) > 0:
 			return "waiting for the store " + n.Addr + " to delete its old copies"
+		case archiving.lastRequest[n.ID] <= e.afterRequest:
+			return "waiting for the store " + n.Addr + " to end its upload"
 		}
 	}
+	if e.swept == nil {
+		e.swept = archiving.wantFullSweep()
+	}
+	inUse := archiving.inUse
 	s.EachSegment(0, func(segment *model.Segment) bool {
-		archiving = archiving || segment.Archived
-		return !archiving
+		inUse = inUse || segment.Archived
+		return !inUse
 	})
-	if archiving && !e.swept() {
+	if inUse && !e.swept() {
 		return "waiting for old objects to be deleted from the archive"
 	}
 	return ""

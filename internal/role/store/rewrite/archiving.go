@@ -20,6 +20,9 @@ const (
 // archivingStep touches no object until the prefix is known to be this cluster's.
 func (r *Rewriter) archivingStep() step {
 	next := r.step(control.NextArchiving)
+	if r.Archive == nil {
+		return next // it gets no task, but shows that it uploads nothing
+	}
 	var id uint64
 	var claimed time.Time
 	return func(ctx context.Context, request *control.TaskRequest) (bool, error) {

@@ -56,18 +56,16 @@ func (r *Rewriter) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", r.step(control.NextRewrite)) })
 	workers.Go(func() { r.work(ctx, "erasing", r.step(control.NextErasure)) })
-	if r.Archive != nil {
-		workers.Go(func() { r.work(ctx, "archiving", r.archivingStep()) })
-	}
+	workers.Go(func() { r.work(ctx, "archiving", r.archivingStep()) })
 	workers.Wait()
 	return nil
 }
 
-// step asks for a task and does it. It reports whether there was one.
+// step is Do for one kind of task.
 type step func(context.Context, *control.TaskRequest) (busy bool, err error)
 
 func (r *Rewriter) work(ctx context.Context, name string, next step) {
-	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes}
+	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
 		if !r.Control.View().Upgraded() {
@@ -88,32 +86,35 @@ func (r *Rewriter) work(ctx context.Context, name string, next step) {
 }
 
 func (r *Rewriter) step(next rpc.Method[control.TaskRequest, control.Task]) step {
-	return func(ctx context.Context, request *control.TaskRequest) (bool, error) {
-		task, err := call(ctx, r, next, request)
-		outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
-		switch {
-		case err != nil:
-			return false, err
-		case task.Write != nil:
-			outcome.Written, err = r.write(ctx, *task.Write)
-		case len(task.Search) > 0:
-			outcome.Redactions = task.Redactions.Made
-			outcome.Searched, err = r.search(ctx, task)
-		case task.Upload != nil:
-			outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
-		case task.Sweep != nil:
-			outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep.Through)
-		default:
-			return false, nil
-		}
-		if err == nil {
-			_, err = call(ctx, r, control.FinishTask, outcome)
-		}
-		if task.Upload != nil && errors.Is(err, control.ErrTaskOver) { // the sweep for it may have gone by
-			err = r.Archive.Delete(ctx, task.Upload)
-		}
-		return true, err
+	return func(ctx context.Context, request *control.TaskRequest) (bool, error) { return r.Do(ctx, next, request) }
+}
+
+// Do asks for one task and does it. It reports whether there was one.
+func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, control.Task], request *control.TaskRequest) (busy bool, err error) {
+	task, err := call(ctx, r, next, request)
+	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
+	switch {
+	case err != nil:
+		return false, err
+	case task.Write != nil:
+		outcome.Written, err = r.write(ctx, *task.Write)
+	case len(task.Search) > 0:
+		outcome.Redactions = task.Redactions.Made
+		outcome.Searched, err = r.search(ctx, task)
+	case task.Upload != nil:
+		outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
+	case task.Sweep != nil:
+		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep.Through)
+	default:
+		return false, nil
 	}
+	if err == nil {
+		_, err = call(ctx, r, control.FinishTask, outcome)
+	}
+	if task.Upload != nil && errors.Is(err, control.ErrTaskOver) { // the sweep for it may have gone by
+		err = r.Archive.Delete(ctx, task.Upload)
+	}
+	return true, err
 }
 
 func call[Q, A any](ctx context.Context, r *Rewriter, method rpc.Method[Q, A], request *Q) (*A, error) {

@@ -1,0 +1,97 @@
+package window
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/outside/bucket"
+)
+
+var errRefused = errors.New("the bucket refuses")
+
+// memoryBucket refuses writes and listings now and then, and may spoil a new object.
+type memoryBucket struct {
+	world    *world
+	refusing bool
+	mu       sync.Mutex // for deletes, which run side by side
+	objects  map[string][]byte
+}
+
+// client is one store's way to the bucket, or a reader's if store is nil.
+type client struct {
+	*memoryBucket
+	store *store
+}
+
+func (w *world) archive() *archive.Archive { return w.archiveOf(nil) }
+
+func (w *world) archiveOf(s *store) *archive.Archive {
+	if w.bucket == nil {
+		return nil
+	}
+	return &archive.Archive{Bucket: client{w.bucket, s}, Cluster: func() uint64 { return 1 }}
+}
+
+func (b *memoryBucket) refuses() bool { return b.refusing && b.world.faulty }
+
+func (client) String() string { return "s3://memory/" }
+
+func (c client) Put(_ context.Context, name string, data []byte) error {
+	if err := c.store.interrupt("uploading"); err != nil || c.refuses() {
+		return errRefused
+	}
+	isNew := c.objects[name] == nil
+	c.objects[name] = bytes.Clone(data)
+	if isNew && c.world.chance(0.05) {
+		c.objects[name][c.world.random.IntN(len(data))]++
+	}
+	return c.store.interrupt("uploaded")
+}
+
+func (c client) PutIfAbsent(_ context.Context, name string, data []byte) error {
+	if c.objects[name] != nil {
+		return bucket.ErrExists
+	}
+	c.objects[name] = data
+	return nil
+}
+
+func (c client) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	data := c.objects[name]
+	if data == nil {
+		return nil, bucket.ErrNotFound
+	}
+	return bytes.Clone(data[offset:min(offset+length, int64(len(data)))]), nil
+}
+
+func (c client) Delete(_ context.Context, name string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refuses() {
+		return errRefused
+	}
+	delete(c.objects, name)
+	return nil
+}
+
+func (c client) List(_ context.Context, start string) iter.Seq2[bucket.Object, error] {
+	return func(yield func(bucket.Object, error) bool) {
+		names := slices.Sorted(maps.Keys(c.objects))
+		if err := c.store.interrupt("listing"); err != nil || c.refuses() {
+			yield(bucket.Object{}, errRefused)
+			return
+		}
+		for _, name := range names {
+			if strings.HasPrefix(name, start) && !yield(bucket.Object{Name: name}, nil) {
+				return
+			}
+		}
+	}
+}
