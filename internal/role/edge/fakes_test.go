@@ -221,6 +221,11 @@ func (l *fakeLog) trim(seq model.Seq) {
 		if record.Last() <= seq {
 			delete(l.payloads, record.Location)
 		}
+		for expired, micros := range record.Times(l.bounds.Untimed) {
+			if expired <= seq {
+				l.bounds.TrimmedMicros = micros + 1
+			}
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	pieceBytes = 1 << 20
 	// One read of the order log plans at most this many records, and pieces.
 	planRecords, planPieces = 2048, 128
+	// A reader that has yet to earn a window gets this many.
+	minPlanPieces = 4
 	// maxReadAhead is what a reader takes while a bucket answers twice, for an index and for a block.
 	maxReadAhead = 96 << 20
 	// The cache grows with its readers, up to its limit.
@@ -180,6 +182,7 @@ func (c *Cache) plan(r *reader, after model.Seq) *job {
 	if j := c.planning[after]; j != nil && r.join(j) {
 		return j
 	}
+	pieces := int(min(minPlanPieces+2*r.window/pieceBytes, planPieces))
 	c.planning[after] = c.start(r, func(ctx context.Context, j *job) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -195,7 +198,7 @@ func (c *Cache) plan(r *reader, after model.Seq) *job {
 			err = errOldLeader
 		}
 		if err == nil {
-			c.index.insert(plans[:min(len(plans), planPieces)], time.Now())
+			c.index.insert(plans[:min(len(plans), pieces)], time.Now())
 		}
 		j.end(nil, err)
 	})

@@ -1,0 +1,111 @@
+package history
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+)
+
+const (
+	head     = 1_000_000
+	readTime = 30 * time.Millisecond
+)
+
+// slowLog has one event to a piece, and takes readTime over each.
+type slowLog struct {
+	assemble.Stores
+	begun, running atomic.Int64
+}
+
+func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Location, _ model.Cover, _ rpc.Lane) ([][]byte, error) {
+	l.begun.Add(1)
+	l.running.Add(1)
+	defer l.running.Add(-1)
+	select {
+	case <-time.After(readTime):
+		return [][]byte{model.Payload(nil).Append(event.NewAccount("did:web:a.test", true, ""), time.Unix(1, 0))}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func newCache(t *testing.T) (*Cache, *slowLog) {
+	net := rpc.NewLone()
+	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
+		return &control.Pulse{Term: 1, Leading: true}, nil
+	})
+	control.ReadOrder.Handle(net, func(_ context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+		reply := &control.OrderReply{Bounds: control.Bounds{Head: head}}
+		for seq := r.After + 1; seq <= min(head, r.After+planPieces); seq++ {
+			reply.Records = append(reply.Records, model.OrderRecord{First: seq, Count: 1, Location: model.Location{Extent: model.ExtentID(seq), Length: pieceBytes}})
+		}
+		return reply, nil
+	})
+	leader, log := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} }), new(slowLog)
+	go leader.Run(t.Context())
+	c := New(assemble.New(leader, log, nil), 256<<20)
+	t.Cleanup(c.Close)
+	return c, log
+}
+
+// read takes so many pieces, and returns how long that took.
+func read(ctx context.Context, t *testing.T, c *Cache, after model.Seq, pieces int) time.Duration {
+	start := time.Now()
+	for range pieces {
+		b, err := c.Read(ctx, after, head, model.Selection{})
+		require.NoError(t, err)
+		require.Equal(t, after+1, b.Last)
+		after = b.Last
+		c.Fit(1)
+	}
+	return time.Since(start)
+}
+
+func TestReadingAheadHidesASlowSourceAndEndsWithItsReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, log := newCache(t)
+		ctx, hangUp := context.WithCancel(t.Context())
+		require.Equal(t, readTime, read(ctx, t, c, 0, 1))
+		require.EqualValues(t, 1, log.begun.Load(), "nothing may delay the first event")
+		require.Less(t, read(ctx, t, c, 1, 2000), 2*time.Second, "1 GB a second")
+		synctest.Wait()
+		require.Positive(t, log.running.Load())
+		hangUp()
+		synctest.Wait()
+		require.Zero(t, log.running.Load())
+		require.Less(t, read(t.Context(), t, c, 2001, 100), 20*readTime, "the next reader builds what was given up")
+	})
+}
+
+func TestClientsThatHangUpDoNotStarveALaggard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newCache(t)
+		alone := read(t.Context(), t, c, 0, 1000)
+
+		c, log := newCache(t)
+		var connections atomic.Int64
+		strangers, stop := context.WithCancel(t.Context())
+		defer stop()
+		for range 64 {
+			go func() {
+				for strangers.Err() == nil {
+					ctx, cancel := context.WithTimeout(strangers, readTime*2/3)
+					_, _ = c.Read(ctx, 5000+connections.Add(1)*7919%(head-10000), head, model.Selection{})
+					cancel()
+				}
+			}()
+		}
+		require.Less(t, read(t.Context(), t, c, 0, 1000), 3*alone)
+		require.LessOrEqual(t, log.begun.Load(), 1000+maxReadAhead/pieceBytes+connections.Load(), "a connection costs one piece")
+	})
+}
