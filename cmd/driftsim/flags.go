@@ -16,6 +16,7 @@ type scenarioFlags struct {
 	Duration *time.Duration `help:"Length of the load, in place of the scenario's."`
 	Backlog  *int           `help:"Commits that exist before the run, in place of the scenario's."`
 	Seed     *uint64        `help:"Seed, in place of the scenario's."`
+	LoadSeed *uint64        `help:"Seed of the load alone, which leaves the identities as they are."`
 	WorstP99 *time.Duration `name:"worst-p99" help:"Limit on the worst 10 s, in place of the scenario's."`
 	TLS      *bool          `name:"tls" negatable:"" help:"Whether to use TLS, in place of the scenario's choice."`
 }
@@ -33,6 +34,7 @@ func (f scenarioFlags) read() (*scenario.Scenario, error) {
 	override(&s.Load.Backlog, f.Backlog)
 	override(&s.Network.TLS, f.TLS)
 	override(&s.Expect.WorstP99, f.WorstP99)
+	override(&s.Load.Seed, f.LoadSeed)
 	override(&s.Seed, f.Seed)
 	return s, s.Validate()
 }
@@ -45,7 +47,7 @@ func override[T any](field, flag *T) {
 
 // args returns the arguments that make another process read the same scenario as s.
 func (f scenarioFlags) args(s *scenario.Scenario) []string {
-	args := []string{f.Scenario, fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--backlog=", s.Load.Backlog), fmt.Sprint("--tls=", s.Network.TLS)}
+	args := []string{f.Scenario, fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--load-seed=", s.Load.Seed), fmt.Sprint("--backlog=", s.Load.Backlog), fmt.Sprint("--tls=", s.Network.TLS)}
 	if len(s.Load.Phases) == 0 {
 		args = append(args, fmt.Sprint("--rate=", s.Load.Rate), fmt.Sprint("--duration=", s.Load.Duration))
 	}

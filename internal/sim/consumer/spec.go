@@ -23,9 +23,9 @@ type Spec struct {
 	Witness bool
 	// RecordsWitness is the one consumer that parses and keeps every message of the records feed.
 	RecordsWitness bool
-	// Number is its place in its group. With the scenario's Seed and Accounts, that decides which DIDs it asks for.
+	// Number is its place in its group. With the scenario's seeds and Accounts, that decides which DIDs it asks for.
 	Number, Accounts int
-	Seed             uint64
+	Seed, LoadSeed   uint64
 	// Events up to After are ignored, and the consumer ends at Until unless that is zero.
 	After, Until int64
 }
@@ -40,7 +40,7 @@ func Plan(s *scenario.Scenario) []Spec {
 		count, shards := max(1, group.Count), max(1, group.Shards)
 		for i := range count {
 			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards}
-			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed
+			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed, spec.LoadSeed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed, s.LoadSeed()
 			spec.Name = fmt.Sprintf("%s-%d", cmp.Or(group.Name, fmt.Sprint("group", g)), i)
 			if slices.ContainsFunc(groups[:g], func(earlier scenario.ConsumerGroup) bool { return group.Name != "" && earlier.Name == group.Name }) {
 				spec.Name += fmt.Sprint("-of-group", g)
@@ -62,7 +62,7 @@ func (s Spec) MustFinish() bool { return !s.NeverReads && s.ReadRate == 0 }
 func (s Spec) WantedDIDs() []string {
 	dids := make([]string, s.DIDs)
 	for i := range dids {
-		dids[i] = record.PLCDID(s.Seed, layout.Shuffle(s.Seed, uint64(s.Number+i*max(1, s.Count)), s.Accounts))
+		dids[i] = record.PLCDID(s.Seed, layout.Shuffle(s.LoadSeed, uint64(s.Number+i*max(1, s.Count)), s.Accounts))
 	}
 	return dids
 }

@@ -35,6 +35,8 @@ type Options struct {
 	PartCommand []string
 	// Data is where temporary folders go, and Logs is a folder that exists.
 	Data, Logs string
+	// Imported, if set, is a folder that keeps a lone relay's data as it was after its import of the directory.
+	Imported string
 	// Progress takes lines about the run while it goes on.
 	Progress io.Writer
 	// EndEarly, when closed, ends the load. The run is then judged as usual.
@@ -55,6 +57,7 @@ type run struct {
 	meter     *meter
 
 	delivered      atomic.Int64 // frames
+	restored       bool
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census

@@ -89,7 +89,7 @@ func (r *run) outages(consumers []*consumer.Record) []consumer.Span {
 func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Report {
 	stats := in.Ledger.Stats
 	result := &report.Report{
-		Scenario: r.Scenario.Name, Seed: r.Scenario.Seed, Setup: r.setup(),
+		Scenario: r.Scenario.Name, Seed: r.Scenario.Seed, LoadSeed: r.Scenario.LoadSeed(), Setup: r.setup(),
 		LagP99: check.Latency(stats.LagP99), LagMax: check.Latency(stats.LagMax),
 		Network: report.Network{
 			Connections: stats.Connections, Exports: stats.Exports, ExportBytes: stats.ExportBytes, Lookups: stats.Lookups, RepeatLookups: stats.Repeats,

@@ -2,12 +2,20 @@ package drive
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/worker"
 )
 
 const (
@@ -24,15 +32,64 @@ func (r *run) awaitImport(ctx context.Context) error {
 	if s.Expect.DuringImport || !s.Expect.KnownIdentities && !slices.Contains(s.Relay.Flags, "--directory-mirror") {
 		return nil
 	}
-	r.say("waiting for the relay to import the directory")
-	began, described := time.Now(), func(l look) int64 { return l.sent.Described }
-	if err := r.await(ctx, s.Expect.Settle, described, func(l look) bool { return described(l) >= int64(s.Network.Accounts) }); err != nil {
-		return err
+	if r.restored {
+		return r.awaitRest(ctx)
 	}
-	if err := r.awaitHealth(ctx); err != nil {
+	r.say("waiting for the relay to import the directory")
+	began := time.Now()
+	for described, moved := int64(0), began; described < int64(s.Network.Accounts); {
+		status, err := ask(ctx, r, r.parts[:1], func(part *worker.PartClient) (worker.PartStatus, error) { return part.Status(ctx) })
+		if err := errors.Join(err, pace.Sleep(ctx, lookEvery)); err != nil {
+			return err
+		}
+		if status[0].Stats.Described > described {
+			described, moved = status[0].Stats.Described, time.Now()
+		} else if time.Since(moved) > s.Expect.Settle {
+			return fmt.Errorf("the relay has stopped reading the directory after %d identities; start it with --directory-mirror and an empty folder", described)
+		}
+	}
+	if err := r.awaitRest(ctx); err != nil {
 		return err
 	}
 	r.say("the import took %.0f s", time.Since(began).Seconds())
+	if r.Imported == "" {
+		return nil
+	}
+	// The restart also makes this run like the later ones.
+	if err := r.cluster.SaveData(ctx, r.importedData()); err != nil {
+		return fmt.Errorf("keep the import: %w", err)
+	}
+	return r.awaitRest(ctx)
+}
+
+// importedData is named after all that decides the directory's content.
+func (r *run) importedData() string {
+	network := r.Scenario.Network
+	network.ReplayMemory, network.ReplayDisk = 0, 0
+	key := sha256.Sum256(fmt.Append(nil, r.Scenario.Seed, network, r.Scenario.Misbehaviour, r.Parts))
+	return filepath.Join(r.Imported, hex.EncodeToString(key[:8]))
+}
+
+// restoreImport gives the relay the data that an earlier run kept, if there is any.
+func (r *run) restoreImport(context.Context) error {
+	if r.Imported == "" {
+		return nil
+	}
+	if r.RelayBinary == "" || r.Listen == "" || len(r.Scenario.Relay.EachNode()) > 1 {
+		return errors.New("--imported needs --relay-bin, a relay of one node, and --listen, which keeps the hosts' names the same")
+	}
+	if _, err := os.Stat(r.importedData()); errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(r.Imported, 0o755)
+	}
+	r.say("relay: starting from the import in %s", r.importedData())
+	r.restored = true
+	return launch.RestoreData(r.Data, r.importedData())
+}
+
+func (r *run) awaitRest(ctx context.Context) error {
+	if err := r.awaitHealth(ctx); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(restLimit); time.Now().Before(deadline); {
 		before := r.cpuSoFar(ctx)
 		if err := pace.Sleep(ctx, restWindow); err != nil {

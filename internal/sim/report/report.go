@@ -9,6 +9,7 @@ import (
 type Report struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`
+	LoadSeed uint64 `json:"load_seed"`
 	// Setup says in words what ran where.
 	Setup string `json:"setup"`
 	check.Measures

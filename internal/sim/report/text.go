@@ -15,7 +15,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	r.writeTimeline(&text)
-	line("scenario: %s, seed %d: %s", r.Scenario, r.Seed, r.Setup)
+	line("scenario: %s, seed %d, load seed %d: %s", r.Scenario, r.Seed, r.LoadSeed, r.Setup)
 	line("events: %d delivered, %d commits, %d of them untimed, %d resyncs, %d verified by indigo", r.Events, r.Commits, r.Untimed, r.Resyncs, r.Verified)
 	n, c := r.Network, r.Consumers
 	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)

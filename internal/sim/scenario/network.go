@@ -70,6 +70,8 @@ func (n Network) validate() error {
 
 // Load says what the accounts write, and when. Rates and counts are for the whole network, however many parts it has.
 type Load struct {
+	// Seed, if set, draws who writes and their repositories. The identities still follow from the scenario's seed.
+	Seed uint64 `yaml:"seed"`
 	// Backlog is the number of commits that exist before the run starts. The first ones go one to each host.
 	Backlog int `yaml:"backlog"`
 	// Rate and Duration describe a load with one phase. Phases replaces them.

@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,9 @@ type Scenario struct {
 	Strangers    []Stranger     `yaml:"strangers"`
 	Run          `yaml:",inline"`
 }
+
+// LoadSeed returns the seed of the accounts' activity and repositories.
+func (s *Scenario) LoadSeed() uint64 { return cmp.Or(s.Load.Seed, s.Seed) }
 
 // ReadFile reads and checks the scenario at path.
 func ReadFile(path string) (*Scenario, error) {

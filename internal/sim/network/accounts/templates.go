@@ -29,13 +29,13 @@ func newTemplates(s *scenario.Scenario) templates {
 	padded := s.Load.FrameBytes > 0 || s.Load.RecordBytes > 0
 	if padded || len(s.Misbehaviour) > 0 {
 		t.whole = buildTemplates(wholeTemplates, s.Network.RepoRecords, func(i uint64, records int) mst.Tree {
-			return repo.NewTemplate(s.Seed+i, records, templateRecordBytes)
+			return repo.NewTemplate(s.LoadSeed()+i, records, templateRecordBytes)
 		})
 	}
 	if !padded {
 		count := min(maxThinTemplates, 1+s.Network.Accounts/accountsPerTemplate)
 		t.thin = buildTemplates(count, thinRecords, func(i uint64, records int) mst.Tree {
-			return repo.NewThinTemplate(s.Seed*maxThinTemplates+i, records)
+			return repo.NewThinTemplate(s.LoadSeed()*maxThinTemplates+i, records)
 		})
 	}
 	return t

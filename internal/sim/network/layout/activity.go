@@ -32,7 +32,7 @@ type Activity struct {
 
 // NewActivity returns the scenario's activity, or false if no account is free to write.
 func NewActivity(l Layout, s *scenario.Scenario, free func(account uint32) bool) (*Activity, bool) {
-	a := &Activity{layout: l, load: s.Load, seed: s.Seed, random: rand.New(rand.NewPCG(s.Seed, 1)), writers: l.Accounts(), free: free}
+	a := &Activity{layout: l, load: s.Load, seed: s.LoadSeed(), random: rand.New(rand.NewPCG(s.LoadSeed(), 1)), writers: l.Accounts(), free: free}
 	if s.Load.OneHost {
 		a.writers = l.Size(0)
 	}
@@ -106,5 +106,5 @@ func (a *Activity) Live() iter.Seq[Turn] {
 // Redacted returns the account of a scenario's redaction number i. It is among the busiest.
 func Redacted(s *scenario.Scenario, i int) uint32 {
 	const firstRank = 10
-	return Shuffle(s.Seed, uint64(firstRank+i), s.Network.Accounts)
+	return Shuffle(s.LoadSeed(), uint64(firstRank+i), s.Network.Accounts)
 }

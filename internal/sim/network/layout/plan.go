@@ -111,7 +111,7 @@ func (p *Plan) pickAccounts(s *scenario.Scenario, random *rand.Rand) error {
 			if rank--; rank < 0 {
 				return fmt.Errorf("misbehaviour %s: network.accounts is too small: each strike takes an account of its own on a healthy host", strike.Name())
 			}
-			strike.Account = Shuffle(s.Seed, uint64(rank), p.Accounts())
+			strike.Account = Shuffle(s.LoadSeed(), uint64(rank), p.Accounts())
 			strike.Host = p.Home(strike.Account)
 			_, struck := p.hosts[strike.Host]
 			usable = !struck && !p.IsWeb(strike.Account)
