@@ -21,10 +21,13 @@ test:
 bench: build
 	@$(SIMULATE) scenarios/bench.yaml
 
-# The headline benchmark, and a shorter one for tuning, with a new seed each time. For an older relay: RELAY=FILE FLAGS=--no-tls.
+# The headline benchmark, and a shorter one for tuning, with a new load each time. For an older relay: RELAY=FILE FLAGS=--no-tls.
+# The first run keeps the relay's import of the directory in IMPORTED, and later ones start from it.
 RELAY ?= bin/driftwood
+IMPORTED ?= $(RELAY).imported
+LISTEN ?= 127.77.0.1:4000
 bench-full bench-tune: build
-	@bin/driftsim run --relay-bin $(RELAY) --seed $$(date +%s) $(FLAGS) scenarios/$@.yaml
+	@bin/driftsim run --relay-bin $(RELAY) --imported $(IMPORTED) --listen $(LISTEN) --load-seed $$(date +%s) $(FLAGS) scenarios/$@.yaml
 
 # Real processes that fail under load. Every scenario runs, even after one has failed.
 faults: build shifted
