@@ -21,7 +21,7 @@ type spell struct{ start, end time.Duration }
 type nemesis struct {
 	world        *world
 	names, addrs int
-	plan         *plan
+	plan         *wish
 	slowApplies  float64 // their share
 	slowSpells   []spell // when they were
 	backups      map[model.NodeID]disks
@@ -31,10 +31,11 @@ type nemesis struct {
 	// Stores lose data once in a run: an open extent is not repaired until it is sealed.
 	storeLost bool
 	destroyed []model.NodeID
+	join      []string // if set, the list that every server starts with
 }
 
-// plan is the operator's wish for the group.
-type plan struct {
+// wish is the operator's plan for the group.
+type wish struct {
 	voters  []model.NodeID
 	reached bool
 	// fewest is the smallest that the group can be on the way.
@@ -52,7 +53,7 @@ func (w *world) members(ids []model.NodeID) (members []consensus.Member) {
 func (n *nemesis) begin(w *world, voters int) {
 	n.world, n.backups = w, map[model.NodeID]disks{}
 	w.network.cutUntil = map[[2]model.NodeID]time.Duration{}
-	n.plan = &plan{fewest: 1}
+	n.plan = &wish{fewest: 1}
 	for _, s := range w.servers[:voters] {
 		n.plan.voters = append(n.plan.voters, s.ID)
 	}
@@ -102,6 +103,7 @@ var faults = []fault{
 	{"new address", (*nemesis).move},
 	{"new voters", (*nemesis).changeVoters},
 	{"hand-over", (*nemesis).handOver},
+	{"moved copy", func(_ *nemesis, s *server) bool { return s.sequencer.moveCopy() }},
 	{"ingest restart", (*nemesis).restartIngest},
 }
 
@@ -158,6 +160,7 @@ func (n *nemesis) mayInterrupt(s *server) {
 func (n *nemesis) crashAll(*server) bool {
 	for _, s := range n.world.servers {
 		s.restartDelay, s.keepsUnsynced = n.world.between(0, 300*ms), false
+		s.mayBeOld = s.mayBeOld || n.world.chance(0.5)
 		s.crash()
 	}
 	return true
@@ -230,7 +233,7 @@ func (n *nemesis) rollBack(s *server) bool {
 	if n.storeLost {
 		old.store = s.disks.store
 	}
-	s.rolledBack = true
+	s.rolledBack, s.mayBeOld = true, true
 	s.disks, n.storeLost, n.amnesiac, n.owed = old, true, s, max(n.world.oracle.committed(), 1)
 	return true
 }
@@ -262,7 +265,7 @@ func (n *nemesis) destroy(s *server) bool {
 	fresh := w.newServer(s.Addr)
 	w.servers[slices.Index(w.servers, s)] = fresh
 	if i := slices.Index(n.plan.voters, s.ID); i >= 0 {
-		n.plan = &plan{voters: slices.Clone(n.plan.voters), fewest: len(n.plan.voters), replacing: true}
+		n.plan = &wish{voters: slices.Clone(n.plan.voters), fewest: len(n.plan.voters), replacing: true}
 		n.plan.voters[i] = fresh.ID
 	}
 	w.after(n.spell(), func() { fresh.start(false) })
@@ -281,7 +284,7 @@ func (n *nemesis) changeVoters(*server) bool {
 		return false
 	}
 	size := pick(n.world, []int{1, 2, 3, 3, 3, 4, 5, 5})
-	next := &plan{fewest: min(size, n.fewestVoters())}
+	next := &wish{fewest: min(size, n.fewestVoters())}
 	for _, i := range n.world.rand.Perm(serverCount)[:size] {
 		next.voters = append(next.voters, n.world.servers[i].ID)
 	}
@@ -300,8 +303,16 @@ func (n *nemesis) handOver(s *server) bool {
 
 func (n *nemesis) restartIngest(*server) bool { pick(n.world, n.world.readers).restart(); return true }
 
-// joinList is what an operator who keeps it current gives a server: the voters' addresses.
+// joinList is what an operator who keeps it current gives a server: the addresses of the voters, and of some spares.
 func (n *nemesis) joinList() (addrs []string) {
+	if n.join != nil {
+		return n.join
+	}
+	for _, s := range n.world.servers {
+		if n.world.chance(0.3) {
+			addrs = append(addrs, s.Addr)
+		}
+	}
 	for _, m := range n.world.oracle.voters {
 		if s := n.world.serverOf(m.ID); s != nil {
 			addrs = append(addrs, s.Addr)
@@ -321,11 +332,18 @@ func (w *world) heal() {
 	}
 }
 
-// rejoin restarts, with a current list, a waiting server whose list leads nowhere any more.
+// rejoin restarts, with a current list, a waiting server whose list leads nowhere
+// any more, or that waits for an address on it which is no longer in use.
 func (n *nemesis) rejoin() {
 	leadsOn := func(addr string) bool { return n.world.serverAt(addr) != nil }
 	for _, s := range n.world.servers {
-		if q := s.sequencer; q != nil && q.Core.Status().Recovering && len(q.seeds) > 0 && !slices.ContainsFunc(q.seeds, leadsOn) {
+		q := s.sequencer
+		if q == nil || !q.Core.Status().Recovering || len(q.seeds) == 0 {
+			continue
+		}
+		awaited := strings.Fields(strings.ReplaceAll(q.Core.Status().Waiting, ",", ""))
+		inVain := func(addr string) bool { return !leadsOn(addr) && slices.Contains(awaited, addr) }
+		if !slices.ContainsFunc(q.seeds, leadsOn) || slices.ContainsFunc(q.seeds, inVain) {
 			s.crash()
 		}
 	}

@@ -2,26 +2,79 @@ package dst
 
 import (
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	sequencers "driftwood.example/driftwood/internal/role/sequencer"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-const dutyInterval = 100 * ms
+const dutyInterval, beatInterval = 100 * ms, 100 * ms
 
 // toLeader runs serve on each server that believes it leads, if the message gets there.
 func (p *process) toLeader(serve func(*sequencer)) {
 	for _, s := range p.world.servers {
 		if s.up() && s.sequencer.Core.Leading() != 0 {
 			p.sendTo(s, func() {
-				if s.sequencer.Core.Leading() != 0 {
+				if s.sequencer.serves() {
 					serve(s.sequencer)
 				}
 			})
 		}
 	}
+}
+
+// serves reports whether the node leads, and has made the seq safe in this term.
+func (q *sequencer) serves() bool { return q.Core.Leading() != 0 && q.Core.Leading() == q.resumed }
+
+// resume makes the seq jump unless most voters vouch for their disks.
+func (q *sequencer) resume() {
+	term := q.Core.Leading()
+	if term == 0 || term == q.resuming {
+		return
+	}
+	q.resuming, q.storePlans = term, new(sequencers.StorePlans)
+	voters, sure := q.Core.Status().Voters, 0
+	for _, m := range voters {
+		if s := q.world.serverOf(m.ID); s != nil && !s.mayBeOld {
+			sure++
+		}
+	}
+	if sure > len(voters)/2 || q.world.sabotage.neverJump {
+		q.resumed = term
+		return
+	}
+	summary := q.machine.Summary()
+	q.world.oracle.tally["jump"]++
+	q.propose(state.Command{FirstSeq: plan.SafeSeq(summary.Bounds.Head, q.world.clock())}, func(state.Result) { q.resumed = term })
+}
+
+// beat is how a server, voter or not, learns of a leader and of the voters.
+func (q *sequencer) beat() {
+	q.toLeader(func(leader *sequencer) {
+		voters := leader.Core.Status().Voters
+		leader.reply(q.process, func() { q.server.mayBeOld, q.server.disks.lastVoters = false, voters })
+	})
+}
+
+func (q *sequencer) planStore(r *control.StoreReport, answer func(*control.StorePlan)) {
+	plans := q.storePlans
+	judge := func(state.Result) {
+		next, takenBack := plans.Answer(q.machine, r)
+		if len(takenBack) > 0 {
+			q.world.oracle.tally["copy taken back"]++
+			q.propose(state.Command{Place: takenBack}, nil)
+		}
+		answer(next)
+	}
+	if len(r.Whole)+len(r.Lost) > 0 {
+		q.propose(state.Command{Copies: &control.StoreReport{Node: r.Node, Whole: r.Whole, Lost: r.Lost}}, judge)
+		return
+	}
+	q.confirmed(func() { judge(state.Result{}) })
 }
 
 // call has a command applied. The answer may never come, or come twice.
@@ -57,8 +110,11 @@ func (q *sequencer) confirmed(read func()) {
 // doDuties is the least that a leader must do to keep the cluster going.
 func (q *sequencer) doDuties() {
 	term := q.Core.Leading()
-	if term == 0 {
+	if !q.serves() {
 		return
+	}
+	if q.world.now < faultTime && q.world.chance(0.2) {
+		q.propose(state.Command{Tick: &state.Tick{Retention: time.Hour}}, nil)
 	}
 	if !q.machine.Summary().View.Upgraded() {
 		q.propose(state.Command{Upgrade: model.NewestVersion}, nil)
@@ -66,9 +122,9 @@ func (q *sequencer) doDuties() {
 	q.admitNodes()
 	q.assignHosts()
 	q.placeCopies()
-	plan := q.world.nemesis.plan
-	if done, _ := q.Core.Reconfigure(term, q.world.members(plan.voters)); done {
-		q.confirmed(func() { plan.reached = true })
+	wish := q.world.nemesis.plan
+	if done, _ := q.Core.Reconfigure(term, q.world.members(wish.voters)); done {
+		q.confirmed(func() { wish.reached = true })
 	}
 }
 
@@ -115,6 +171,19 @@ func (q *sequencer) placeCopies() {
 	for _, e := range short {
 		q.propose(state.Command{Place: []state.Placement{{Extent: e.ID, Stores: q.chooseStores(e.Stores, nil)}}}, nil)
 	}
+}
+
+// moveCopy places a sealed extent on other stores, which leaves stray copies on the old ones.
+func (q *sequencer) moveCopy() bool {
+	whole, _ := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Whole) == model.Copies })
+	if len(whole) == 0 || !q.serves() {
+		return false
+	}
+	e := pick(q.world, whole)
+	q.after(0, func() {
+		q.propose(state.Command{Place: []state.Placement{{Extent: e.ID, Stores: q.chooseStores(nil, e.Stores)}}}, nil)
+	})
+	return true
 }
 
 // chooseStores adds to stores until there are enough, and takes those to avoid last.

@@ -3,6 +3,7 @@ package dst
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -11,8 +12,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
 
@@ -27,7 +30,8 @@ type oracle struct {
 	voters  []consensus.Member
 
 	stored    map[model.Location]*batch
-	feed      []slot // by seq - 1
+	feed      map[model.Seq]slot
+	lost      map[model.Seq]slot // served before the cluster went back
 	delivered map[commit]bool
 	complete  [hostCount]int64 // every commit of the host up to here is delivered
 
@@ -43,7 +47,7 @@ type slot struct {
 func newOracle() oracle {
 	return oracle{
 		leaders: map[uint64]*sequencer{}, stored: map[model.Location]*batch{},
-		delivered: map[commit]bool{}, tally: map[string]int{},
+		feed: map[model.Seq]slot{}, lost: map[model.Seq]slot{}, delivered: map[commit]bool{}, tally: map[string]int{},
 	}
 }
 
@@ -83,18 +87,17 @@ func (o *oracle) checkEntries(q *sequencer, entries []*pb.Entry) {
 func (o *oracle) checkOrder(q *sequencer) {
 	bounds, records, _, err := q.machine.Order(q.seen, math.MaxInt)
 	must(err)
+	must((&control.OrderReply{Bounds: bounds, Records: records}).Check(q.seen))
 	for _, r := range records {
-		if r.First != q.seen+1 {
+		if r.First <= q.seen {
 			failf("%d has a record for seq %d after seq %d", q.node, r.First, q.seen)
 		}
 		for i := range r.Count {
-			q.seen++
+			q.seen = r.First + model.Seq(i)
 			o.checkSeq(q, slot{r.Location, r.Skip + i})
 		}
 	}
-	if q.seen != bounds.Head {
-		failf("%d has records up to seq %d, and its head is %d", q.node, q.seen, bounds.Head)
-	}
+	must(bounds.CheckNext(q.seen, bounds.Head+1))
 	for i, h := range q.hosts() {
 		if h.Position.Cursor > o.complete[i] {
 			failf("cursor ahead: host %d is at %d, and its commit %d is not delivered", h.ID, h.Position.Cursor, o.complete[i]+1)
@@ -106,8 +109,11 @@ func (o *oracle) checkOrder(q *sequencer) {
 }
 
 func (o *oracle) checkSeq(q *sequencer, s slot) {
-	if q.seen <= model.Seq(len(o.feed)) {
-		if first := o.feed[q.seen-1]; first != s {
+	if first, served := o.lost[q.seen]; served && first != s {
+		failf("seq used twice: %d is %+v on %d, and was %+v", q.seen, s, q.node, first)
+	}
+	if first, served := o.feed[q.seen]; served {
+		if first != s {
 			failf("history split: seq %d is %+v on %d, and was %+v", q.seen, s, q.node, first)
 		}
 		return
@@ -120,9 +126,28 @@ func (o *oracle) checkSeq(q *sequencer, s slot) {
 	if previous := c.previous(); o.delivered[c] || previous.Seq > 0 && !o.delivered[previous] {
 		failf("broken chain: seq %d is %+v", q.seen, c)
 	}
-	o.feed, o.delivered[c] = append(o.feed, s), true
+	o.feed[q.seen] = s
+	o.deliver(c)
+}
+
+func (o *oracle) deliver(c commit) {
+	o.delivered[c] = true
 	for complete := &o.complete[c.Host-1]; o.delivered[commit{c.Host, *complete + 1}]; {
 		*complete++
+	}
+}
+
+// goBack forgets what followed a state, but for the seqs that were served.
+func (o *oracle) goBack(to *state.Summary) {
+	o.entries, o.leaders, o.term = o.entries[:to.Applied], map[uint64]*sequencer{}, 0
+	o.delivered, o.complete = map[commit]bool{}, [hostCount]int64{}
+	for seq, s := range o.feed {
+		if seq > to.Bounds.Head {
+			o.lost[seq] = s
+			delete(o.feed, seq)
+		} else {
+			o.deliver(o.stored[s.at].commits[s.index])
+		}
 	}
 }
 
@@ -198,15 +223,26 @@ func (w *world) audit() {
 			failf("the log of %d has grown to %d bytes", id, s.logBytes())
 		}
 	}
-	for i, s := range w.oracle.feed {
+	bounds := leader.machine.Summary().Bounds
+	for _, seq := range slices.Sorted(maps.Keys(w.oracle.lost)) {
+		_, kept := w.oracle.feed[seq]
+		if _, refused := bounds.Stranding(seq); !kept && !refused {
+			failf("silent skip: cursor %d was lost, and is not refused", seq)
+		}
+	}
+	for _, seq := range slices.Sorted(maps.Keys(w.oracle.feed)) {
+		s := w.oracle.feed[seq]
+		if _, refused := bounds.Stranding(seq); refused {
+			failf("cursor %d is real, and is refused", seq)
+		}
 		holders := leader.machine.StoresOf(s.at.Extent)
 		if len(holders) < model.Copies {
-			failf("seq %d is on the stores %d", i+1, holders)
+			failf("seq %d is on the stores %d", seq, holders)
 		}
 		for _, id := range holders {
 			record, err := w.serverOf(id).store.disk.Read(s.at.Extent, s.at.Offset, s.at.Length, disk.Cached)
 			if err != nil || !bytes.Equal(record[extent.HeaderSize:], w.oracle.stored[s.at].payload) {
-				failf("store %d does not have seq %d: %v", id, i+1, err)
+				failf("store %d does not have seq %d: %v", id, seq, err)
 			}
 		}
 	}

@@ -42,9 +42,9 @@ func TestSabotageIsCaught(t *testing.T) {
 
 // sabotage breaks the product from outside. The zero value breaks nothing.
 type sabotage struct {
-	logSkipsSync, storeSkipsSync bool
-	skipRecovery                 bool
-	anyOrder                     *renumbering
+	logSkipsSync, storeSkipsSync          bool
+	skipRecovery, neverJump, sparesForget bool
+	anyOrder                              *renumbering
 }
 
 func (s sabotage) logDisk(fs vfs.FS) vfs.FS   { return syncless(fs, s.logSkipsSync) }

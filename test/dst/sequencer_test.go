@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
+	sequencers "driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -27,6 +28,10 @@ type sequencer struct {
 	machine *state.Machine
 	seeds   []string
 
+	// resuming is the last term that it led, and resumed the last in which it served.
+	resuming, resumed uint64
+	storePlans        *sequencers.StorePlans
+
 	writes    []core.Change
 	tasks     []core.Task
 	writing   bool
@@ -42,22 +47,25 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	q := &sequencer{process: s.process, server: s, machine: machine, seeds: w.nemesis.joinList()}
 	s.sequencer = q
 	q.Replica, err = consensus.OpenReplica(consensus.ReplicaConfig{
-		Config: core.Config{Self: s.Member, Seeds: q.seeds, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
+		Config: core.Config{Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
 		FS:     s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
-		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap,
+		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap, ForceAlone: s.forceAlone,
 	})
 	must(err)
+	s.forceAlone = false
 	if w.sabotage.skipRecovery {
 		q.Core.SkipRecovery()
 	}
 	w.oracle.checkOrder(q)
 	q.every(core.TickInterval, q.Core.Tick)
 	q.every(dutyInterval, q.doDuties)
+	q.every(beatInterval, q.beat)
 	q.after(0, func() {})
 	return q
 }
 
 func (q *sequencer) settle() {
+	q.resume()
 	out := q.Core.Output()
 	q.world.oracle.checkLeader(q)
 	for _, e := range out.Send {

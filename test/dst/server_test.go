@@ -30,6 +30,8 @@ type server struct {
 	keepsUnsynced        bool
 	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
+	// mayBeOld is set from a start on a copy, or after a long stop, until a leader answers.
+	mayBeOld, forceAlone bool
 
 	process   *process
 	sequencer *sequencer
@@ -38,16 +40,26 @@ type server struct {
 
 // disks are kept apart because Pebble works in the background, and so must not
 // draw on the seed.
-type disks struct{ log, state, store *vfs.MemFS }
+type disks struct {
+	log, state, store *vfs.MemFS
+	lastVoters        []consensus.Member
+}
 
 func (w *world) newServer(addr string) *server {
 	return &server{
 		Member: consensus.Member{ID: w.newID(), Addr: addr}, world: w, process: &process{world: w, dead: true},
-		disks: disks{vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem()},
+		disks: disks{vfs.NewCrashableMem(), vfs.NewCrashableMem(), vfs.NewCrashableMem(), nil},
 	}
 }
 
 func (s *server) up() bool { return !s.process.dead }
+
+func (s *server) lastVoters() []consensus.Member {
+	if s.world.sabotage.sparesForget {
+		return nil
+	}
+	return s.disks.lastVoters
+}
 
 func (s *server) start(bootstrap bool) {
 	if s.up() || s.broken {
@@ -90,7 +102,7 @@ func (s *server) image() disks { return s.disks.clone() }
 
 func (d disks) clone() disks {
 	var synced vfs.CrashCloneCfg
-	return disks{d.log.CrashClone(synced), d.state.CrashClone(synced), d.store.CrashClone(synced)}
+	return disks{d.log.CrashClone(synced), d.state.CrashClone(synced), d.store.CrashClone(synced), d.lastVoters}
 }
 
 // powerCut is the panic that stops a server in the middle of its work.

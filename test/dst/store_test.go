@@ -8,7 +8,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
 	stores "driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
@@ -23,34 +22,42 @@ type store struct {
 	*process
 	server *server
 	disk   *disk.Disk
+	plan   *control.StorePlan
+	asked  int // counts the reports, to tell their answers apart
 }
 
 func startStore(s *server) *store {
 	d, err := disk.Open(s.faulty(s.world.sabotage.storeDisk(s.disks.store)), storeDir, 0)
 	must(err)
-	st := &store{process: s.process, server: s, disk: d}
+	st := &store{process: s.process, server: s, disk: d, plan: new(control.StorePlan)}
 	st.every(planInterval, st.askForPlan)
 	return st
 }
 
 func (st *store) askForPlan() {
 	must(st.disk.Measure())
+	report := stores.Review(st.node, st.plan, st.disk.Copies()).Report
+	report.Has = st.plan.Tag
+	st.asked++
+	asked := st.asked
 	st.toLeader(func(q *sequencer) {
-		q.confirmed(func() {
-			var plan control.StorePlan
-			plan.Extents, plan.Issued = q.machine.Extents(func(e *model.Extent) bool { return e.HeldBy(st.node) })
-			q.reply(st.process, func() { st.follow(&plan) })
+		q.planStore(&report, func(next *control.StorePlan) {
+			q.reply(st.process, func() {
+				if st.asked == asked {
+					st.asked++
+					st.follow(&report, next)
+				}
+			})
 		})
 	})
 }
 
-func (st *store) follow(plan *control.StorePlan) {
-	findings := stores.Review(st.node, plan, st.disk.Copies())
-	if report := findings.Report; len(report.Whole)+len(report.Lost) > 0 {
-		st.call(state.Command{Copies: &report}, func(state.Result) {})
-	}
-	for _, id := range findings.Report.Strays {
+func (st *store) follow(report *control.StoreReport, next *control.StorePlan) {
+	st.plan = next.Complete(st.plan)
+	findings := stores.Review(st.node, st.plan, st.disk.Copies())
+	for _, id := range stores.Released(report.Strays, findings.Report.Strays, st.plan.Keep) {
 		must(st.disk.Remove(id))
+		st.world.oracle.tally["released copy"]++
 	}
 	for _, e := range findings.Mend {
 		// A failure is tried again with the next plan.

@@ -22,7 +22,7 @@ func (o *office) resumeSeq(current bool) error {
 	summary := o.state.Summary()
 	next := max(summary.Bounds.Head+1, o.FirstSeq)
 	if !current {
-		next = plan.SafeSeq(next-1, summary.HeadAt, time.Now())
+		next = plan.SafeSeq(next-1, time.Now())
 	}
 	if next == summary.Bounds.Head+1 {
 		return nil

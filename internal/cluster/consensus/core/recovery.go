@@ -53,8 +53,9 @@ type Answer struct {
 type recovery struct {
 	phase   phase
 	answers map[model.NodeID]Answer
-	group   uint64          // the first that has counted this node in, while its log is empty
-	seeds   map[string]bool // the seed addresses and the voters that answers name, and whether each has answered
+	group   uint64                  // the first that has counted this node in, while its log is empty
+	seeds   map[string]bool         // the seed addresses and the voters that answers name, and whether each has answered
+	named   map[string]model.NodeID // those voters, by address
 	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
 	enoughAt int
 	fence    uint64
@@ -72,7 +73,7 @@ const (
 )
 
 func (c *Core) startRecovery() {
-	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}}
+	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}, named: map[string]model.NodeID{}}
 	for _, addr := range c.Seeds {
 		c.recovery.seeds[addr] = false
 	}
@@ -204,7 +205,7 @@ func (c *Core) noteSeed(answer Answer) {
 	seeds[answer.Probe.Via] = true
 	for _, voter := range without(answer.Voters, c.Self.ID) {
 		if _, known := seeds[voter.Addr]; !known {
-			seeds[voter.Addr] = false
+			seeds[voter.Addr], c.recovery.named[voter.Addr] = false, voter.ID
 		}
 	}
 }
@@ -309,7 +310,7 @@ func (c *Core) heardEnough() bool {
 
 func (c *Core) silentSeeds() (silent []string) {
 	for addr, answered := range c.recovery.seeds {
-		if !answered {
+		if !answered && !c.answered(c.recovery.named[addr]) { // a voter may have moved
 			silent = append(silent, addr)
 		}
 	}

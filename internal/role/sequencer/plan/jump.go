@@ -6,25 +6,20 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// blindJump stands in for the time since a state was written when the clock cannot tell it.
-const blindJump = 24 * time.Hour
+const (
+	// seqEpoch is the start of 2026, in Unix microseconds.
+	seqEpoch = 1_767_225_600_000_000
+	// seqStride divides seqEpoch, so that the Unix time, which restore jumps to, is a safe seq too.
+	seqStride = seqEpoch / 16
+)
 
-// undated is earlier than any state that does not say when it was written.
-var undated = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
-
-// SafeSeq is above every seq that can have followed from a state that had reached head
-// at headAt, in Unix microseconds or 0. It allows one for each microsecond since. So do
-// the jumps that were made since, and none passes the time itself, which restore jumps to.
-func SafeSeq(head model.Seq, headAt int64, now time.Time) model.Seq {
-	if headAt == 0 {
-		headAt = undated
+// SafeSeq is above every seq that can have followed from a state at head. It is the
+// microseconds since seqEpoch, which rise faster than any feed, and are the same for
+// every copy of the state. A head that is above them adds as many strides as it needs.
+func SafeSeq(head model.Seq, now time.Time) model.Seq {
+	next := now.UnixMicro() - seqEpoch
+	if next <= head {
+		next += ((head-next)/seqStride + 1) * seqStride
 	}
-	elapsed := now.UnixMicro() - headAt
-	if elapsed <= 0 {
-		return head + 1 + blindJump.Microseconds()
-	}
-	if head < now.UnixMicro() {
-		return min(head+1+elapsed, now.UnixMicro())
-	}
-	return head + 1 + elapsed
+	return next
 }
