@@ -44,6 +44,7 @@ type serveCommand struct {
 	MaxPerAddress     int      `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
 	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: a share of --memory, which grows while consumers are behind."`
 	ExpiredCursor     string   `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
+	Deflate           string   `group:"Public port" enum:"auto,always" default:"auto" help:"For clients that offer permessage-deflate: auto compresses where the link is the limit or the URL asks, always compresses for all."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
 
 	ClusterListen             string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
@@ -79,7 +80,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 func (c *serveCommand) config() (config node.Config, err error) {
 	config = node.Config{
 		Version: version, Data: c.Data, Log: c.logger(), Listen: c.Listen,
-		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", RepairAfter: c.RepairAfter,
+		MaxConsumers: c.MaxConsumers, MaxPerAddress: c.MaxPerAddress, ContinueExpired: c.ExpiredCursor == "continue", AlwaysDeflate: c.Deflate == "always", RepairAfter: c.RepairAfter,
 		DirectoryURLs: c.PlcURL, FeedURLs: c.PlcFeedURL, UnlimitedFeed: c.PlcUnlimited,
 		DirectoryLag: c.DirectoryLag, FlowInOutage: c.DirectoryOutage == "flow", MirrorDirectory: c.DirectoryMirror,
 		SweepInterval: c.SweepInterval, AllowPrivate: c.AllowPrivateHosts, PrivateTLS: c.PrivateHostsTLS, Retention: c.Retention, RewriteAfter: c.RewriteAfter, ArchiveURL: c.Archive, MaxDisk: int64(c.MaxDisk), FirstSeq: c.FirstSeq,

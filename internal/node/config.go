@@ -26,6 +26,7 @@ type Config struct {
 	MaxConsumers    int
 	MaxPerAddress   int
 	ContinueExpired bool
+	AlwaysDeflate   bool
 
 	// ClusterListen is empty for a node that runs alone.
 	ClusterListen   string

@@ -133,7 +133,7 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
-			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, TrustedProxies: n.TrustedProxies,
+			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, AlwaysDeflate: n.AlwaysDeflate, TrustedProxies: n.TrustedProxies,
 			CacheBytes: memory.Shares().Edge, SpareBytes: memory.Shares().EdgeSpare,
 		})
 	}

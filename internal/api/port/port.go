@@ -18,6 +18,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/gather"
 )
 
 const (
@@ -101,7 +102,7 @@ type listener struct {
 
 // conn keeps the methods of a TCP connection, which the edge writes through.
 type conn struct {
-	*net.TCPConn
+	gather.Conn
 	listener *listener
 	left     atomic.Bool // it is no longer a request
 	slot     atomic.Pointer[files.Slots]
@@ -117,7 +118,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{TCPConn: accepted.(*net.TCPConn), listener: l}
+	c := &conn{Conn: gather.Conn{TCPConn: accepted.(*net.TCPConn)}, listener: l}
 	for !l.enter(c) {
 		time.Sleep(time.Millisecond)
 	}

@@ -23,6 +23,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/gather"
 )
 
 const (
@@ -45,6 +46,17 @@ type setup struct {
 	secure bool
 }
 
+// gathering accepts connections as a node's port does.
+type gathering struct{ net.Listener }
+
+func (l gathering) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &gather.Conn{TCPConn: conn.(*net.TCPConn)}, nil
+}
+
 // startLone starts an edge on a log of its own.
 func startLone(tb testing.TB, adjust ...func(*setup)) *testEdge {
 	network := rpc.NewLone()
@@ -63,7 +75,7 @@ func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Networ
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
 	listener, err := congestion.Listen("127.0.0.1:0")
 	require.NoError(tb, err)
-	e.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: bothFeeds(e.Edge), ReadHeaderTimeout: deadline}}
+	e.server = &httptest.Server{Listener: gathering{listener}, Config: &http.Server{Handler: bothFeeds(e.Edge), ReadHeaderTimeout: deadline}}
 	if s.secure {
 		e.server.StartTLS()
 	} else {

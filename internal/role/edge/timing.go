@@ -76,6 +76,7 @@ const (
 // census sums up the consumers over one period.
 type census struct {
 	live, late, laggards, stalled int
+	inRing                        int             // the live ones that do not read history
 	delays                        []time.Duration // the worst of each prompt consumer
 }
 
@@ -98,6 +99,9 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
 	if near || recent {
 		c.live++
+		if !t.inHistory {
+			c.inRing++
+		}
 		if late {
 			c.late++
 		} else if delay > 0 {

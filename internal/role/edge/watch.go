@@ -115,7 +115,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 	}
 	seconds, children := now.Sub(w.balanced).Seconds(), int(w.children.Load())
 	load := pace.Load{
-		Live:        all.live + children,
+		Live:        all.inRing + children,
 		Laggards:    all.laggards,
 		Delay:       max(all.delay(), status.Behind),
 		FeedRate:    float64(max(0, status.Span.Appended-w.appended)) / seconds,

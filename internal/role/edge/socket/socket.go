@@ -8,11 +8,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"driftwood.example/driftwood/internal/system/gather"
 )
 
 const (
@@ -35,6 +38,8 @@ type Socket struct {
 	transport net.Conn        // conn, without TLS
 	kernel    syscall.RawConn // nil for a connection that has no socket
 	direct    syscall.RawConn // nil if bytes cannot go straight to the kernel
+	gatherer  gatherer        // nil unless it lies below TLS
+	gathered  bool            // it holds bytes
 	input     *bufio.Reader
 	stage     *[stageBytes]byte
 	staged    int
@@ -54,6 +59,7 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	s := &Socket{conn: conn, transport: conn, input: input}
 	if secure, ok := conn.(*tls.Conn); ok {
 		s.transport = secure.NetConn()
+		s.gatherer, _ = s.transport.(gatherer)
 	}
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
@@ -86,16 +92,22 @@ func (s *Socket) Widen(wide bool) {
 
 // Appetite is the most bytes worth offering at once.
 func (s *Socket) Appetite() int {
-	if s.direct == nil {
-		return stageBytes
+	switch {
+	case s.direct != nil:
+		return directBytes
+	case s.gatherer != nil:
+		return gather.Size
 	}
-	return directBytes
+	return stageBytes
 }
 
 // Offer takes as many bytes as it can without waiting. Flush must follow.
 func (s *Socket) Offer(buffers [][]byte) (n int, err error) {
 	if s.closing {
 		return 0, net.ErrClosed
+	}
+	if s.gatherer != nil && len(buffers) > 0 {
+		return s.offerEncrypted(buffers)
 	}
 	if s.direct == nil || len(buffers) == 0 {
 		for _, buffer := range buffers {
@@ -133,13 +145,22 @@ func (s *Socket) Stage(p []byte) int {
 
 // Flush waits until the staged bytes are written.
 func (s *Socket) Flush() error {
+	if s.gathered {
+		s.gathered = false
+		if err := s.await(s.gatherer.Send); err != nil {
+			return err
+		}
+	}
 	if s.stage == nil {
 		return nil
 	}
-	err := s.Write(s.stage[:s.staged])
+	defer s.dropStage()
+	return s.Write(s.stage[:s.staged])
+}
+
+func (s *Socket) dropStage() {
 	stages.Put(s.stage)
 	s.stage, s.staged = nil, 0
-	return err
 }
 
 // Write waits until p is written.
@@ -147,20 +168,30 @@ func (s *Socket) Write(p []byte) error {
 	if s.closing {
 		return net.ErrClosed
 	}
-	defer func() { _ = s.conn.SetWriteDeadline(time.Time{}) }() // fails only once closed
-	for len(p) > 0 {
-		start := time.Now()
-		_ = s.conn.SetWriteDeadline(start.Add(abandonAfter)) // likewise, and then so does the write
-		n, err := s.conn.Write(p[:min(len(p), stageBytes)])
-		waited := time.Since(start)
-		s.waits = Waits{Total: s.waits.Total + waited, Longest: max(s.waits.Longest, waited)}
+	for part := range slices.Chunk(p, stageBytes) {
+		err := s.await(func() error {
+			_, err := s.conn.Write(part)
+			return err
+		})
 		if err != nil {
-			s.Abort()
 			return err
 		}
-		p = p[n:]
 	}
 	return nil
+}
+
+// await times a write, and cuts the connection if it fails.
+func (s *Socket) await(write func() error) error {
+	start := time.Now()
+	_ = s.conn.SetWriteDeadline(start.Add(abandonAfter)) // fails only once closed, and then so does the write
+	err := write()
+	_ = s.conn.SetWriteDeadline(time.Time{})
+	waited := time.Since(start)
+	s.waits = Waits{Total: s.waits.Total + waited, Longest: max(s.waits.Longest, waited)}
+	if err != nil {
+		s.Abort()
+	}
+	return err
 }
 
 // TakeWaits returns the waits since it was last called. It needs the lock.

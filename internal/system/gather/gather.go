@@ -1,0 +1,54 @@
+// Package gather lets many TLS records go to the kernel in one write. By itself
+// crypto/tls makes a system call, and often a packet, for each 16 KiB.
+package gather
+
+import (
+	"net"
+	"sync"
+)
+
+// Size is the most plaintext that is worth gathering.
+const Size = 128 << 10
+
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, Size+Size/64)) }}
+
+// Conn lies below TLS. Outside Hold and Send it is a plain TCP connection.
+type Conn struct {
+	*net.TCPConn
+
+	mu   sync.Mutex // TLS also writes while it reads
+	held *[]byte
+}
+
+// Hold makes Write keep its bytes, and so never wait, until Send.
+func (c *Conn) Hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		c.held = buffers.Get().(*[]byte)
+	}
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.TCPConn.Write(p)
+	}
+	*c.held = append(*c.held, p...)
+	return len(p), nil
+}
+
+// Send waits until the bytes that were kept are written.
+func (c *Conn) Send() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return nil
+	}
+	_, err := c.TCPConn.Write(*c.held)
+	*c.held = (*c.held)[:0]
+	buffers.Put(c.held)
+	c.held = nil
+	return err
+}
