@@ -11,6 +11,7 @@ import (
 type Progress struct {
 	Uptime time.Duration
 	CPU    float64 // the share of its cores that is busy
+	Load   float64 // the same, over a few seconds
 	Intake float64 // bytes a second from hosts
 
 	Disk    time.Duration // for a sync

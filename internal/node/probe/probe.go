@@ -67,7 +67,8 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), CPU: p.cpu.Busy(), Disk: p.disk.Read(recent)}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.Read(recent)}
+	progress.CPU, progress.Load = p.cpu.Busy()
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: l.delay()})
 	}

@@ -6,7 +6,7 @@ const (
 	// fullIntake, in bytes a second, counts as a full machine: with its copies it fills two gigabits.
 	fullIntake = 80 << 20
 	// Machines below strained have room to spare, however unlike their loads.
-	strained = 0.5
+	strained = 0.6
 	// Loads within tolerance of the mean are noise.
 	tolerance = 0.05
 	// maxStep bounds one correction, and the capacities keep every node in use.
@@ -31,7 +31,7 @@ func (c Capacities) Of(id model.NodeID) float64 {
 func (c Capacities) Next(readers []model.NodeID, contacts map[model.NodeID]Contact) Capacities {
 	load := func(id model.NodeID) float64 {
 		progress := contacts[id].Vitals.Progress
-		return max(progress.CPU, progress.Intake/fullIntake)
+		return max(progress.Load, progress.Intake/fullIntake)
 	}
 	mean, busiest := 0.0, 0.0
 	for _, id := range readers {

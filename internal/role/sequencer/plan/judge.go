@@ -12,6 +12,9 @@ const (
 	// proportion, and the debt is paid off at a part of that speed, so that fits of lateness add up.
 	debtLimit = 700 * time.Millisecond
 	payBack   = 4
+	// Each demotion slows the next for a while, since trouble that follows the work is overload.
+	// The nodes of one fault are demoted within sameFault.
+	sameFault, unrestLasts = time.Second, 30 * time.Second
 	// startUp is how long a new process is not judged.
 	startUp = 2 * time.Second
 
@@ -40,6 +43,7 @@ type record struct {
 	cause    string // why the node is demoted, if it is
 	debt     time.Duration
 	setbacks int
+	demoted  time.Time
 	// since is when the rest began or, if the node is not demoted, when it was last away from its work.
 	since time.Time
 }
@@ -60,12 +64,21 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		}
 	}
 	late := findLate(view, contacts, leader, j.debt)
+	unrest := count(view.Nodes, func(n model.Node) bool {
+		ago := now.Sub(j.records[n.ID].demoted)
+		return !n.Down && ago > sameFault && ago < unrestLasts
+	})
+	for id, l := range late {
+		if j.records[id].cause == "" {
+			late[id] = lateness{l.cause, l.weight / float64(1+2*unrest)}
+		}
+	}
 	for _, n := range view.Nodes {
 		r := j.records[n.ID]
 		c, heard := contacts[n.ID]
 		switch {
 		case heard && c.Silence <= DownAfter && c.Vitals.Progress.Uptime <= startUp:
-			r.cause, r.debt, r.setbacks = "", 0, 0 // an operator who mends a machine restarts it
+			*r = record{since: r.since} // an operator who mends a machine restarts it
 		case leader == 0:
 			r.charge(elapsed, late[n.ID])
 			r.adopt(n.Degraded, now)
@@ -120,6 +133,7 @@ func (r *record) work(now time.Time, elapsed time.Duration, late lateness, mayDe
 }
 
 func (r *record) demote(cause string, now time.Time) {
+	r.demoted = now
 	forgiven := int(min(now.Sub(r.since)/forgiveAfter, 100))
 	r.cause, r.debt, r.setbacks, r.since = cause, 0, max(0, r.setbacks-forgiven)+1, now
 }

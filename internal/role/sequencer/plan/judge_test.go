@@ -173,7 +173,7 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 			}
 		},
 		"busy": func(c *court) {
-			c.slowLinks(2, 100*ms)
+			c.slowLinks(2, 500*ms)
 			c.afflict(2, func(p *control.Progress) { p.CPU, p.Batches, p.Feed = 0.95, time.Second, time.Second })
 		},
 		"reading a backlog": func(c *court) { c.afflict(2, func(p *control.Progress) { p.Intake, p.Batches = 100<<20, time.Second }) },
@@ -253,6 +253,15 @@ func TestAVerdictOutlastsTheLeaderButNotARestart(t *testing.T) {
 	c.until(t, 100*ms)
 }
 
+func TestEachDemotionMakesTheNextSlower(t *testing.T) {
+	c := newCourt(7, 1)
+	c.slowLinks(1, time.Second)
+	first := c.until(t, time.Second, 1)
+	c.run(2 * time.Second)
+	c.slowLinks(2, time.Second) // the trouble has followed the work
+	require.Greater(t, c.until(t, 3*time.Second, 1, 2), 2*first)
+}
+
 func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(3, time.Second)
@@ -285,7 +294,7 @@ func TestHostsFollowTheLoadThatMachinesHave(t *testing.T) {
 		}
 		contacts := map[model.NodeID]Contact{}
 		for i, busy := range cpu {
-			contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{CPU: busy}}}
+			contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{Load: busy}}}
 		}
 		if round == 0 {
 			require.Greater(t, cpu[0]-cpu[2], 0.3, "events alone leave the loads far apart")

@@ -18,8 +18,11 @@ const (
 	workFloor  = 200 * time.Millisecond
 	// severe is a wait that spoils the feed. If the usual one is, all are slow and none is late.
 	severe = 250 * time.Millisecond
-	// busyCPU marks a node whose waits may be of the cluster's own making.
+	// busyCPU marks a node whose waits may be of the cluster's own making. To demote it would only pass
+	// its load on. A bad link or disk keeps work from a node, which then stops being busy.
 	busyCPU = 0.75
+	// brokenLink is a delay that no load explains.
+	brokenLink = time.Second
 	// Reports older than this say nothing of the present.
 	staleAfter = 2 * time.Second
 )
@@ -63,7 +66,6 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, leader model.
 	r.compareLinks(leader, debt)
 	r.compare("its disk syncs slowly", func(p control.Progress) time.Duration { return p.Disk }, probeFloor, severe)
 	r.compare("it cannot reach the hosts", func(p control.Progress) time.Duration { return p.Outside }, workFloor, workFloor)
-	// A busy node's work is moved by other means, and a demotion would only overload the rest.
 	const never = time.Hour
 	r.compare("its hosts' events are sequenced late", func(p control.Progress) time.Duration { return p.Batches }, workFloor, never)
 	r.compare("it gets the feed late", func(p control.Progress) time.Duration { return p.Feed }, workFloor, never)
@@ -119,6 +121,16 @@ func (l links) usual() time.Duration {
 	return delays[(len(delays)-1)/4]
 }
 
+func (r reports) linkFloor(suspect, peer model.NodeID) time.Duration {
+	switch {
+	case r.progress[suspect].CPU > busyCPU:
+		return brokenLink
+	case r.busy[suspect] || r.busy[peer]:
+		return severe
+	}
+	return probeFloor
+}
+
 // compareLinks blames few nodes for many late links: first the one with the largest share of them,
 // whose links then count against nobody else. One late link alone says nothing of either end.
 func (r reports) compareLinks(leader model.NodeID, debt func(model.NodeID) time.Duration) {
@@ -137,7 +149,7 @@ func (r reports) compareLinks(leader model.NodeID, debt func(model.NodeID) time.
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
 		for peer, delay := range peers {
-			if isLate(delay, usual, severe) || !r.busy[id] && !r.busy[peer] && isLate(delay, usual, probeFloor) {
+			if isLate(delay, usual, r.linkFloor(id, peer)) {
 				late.note(id, peer, delay)
 			}
 		}
@@ -162,8 +174,8 @@ func (r reports) compareLinks(leader model.NodeID, debt func(model.NodeID) time.
 		})
 		delays := slices.Sorted(maps.Values(late[worst]))
 		r.blame(worst, "its links to other nodes are slow", delays[(len(delays)-1)/2])
-		for peer := range late[worst] {
-			delete(late[peer], worst)
+		for _, peers := range late {
+			delete(peers, worst)
 		}
 		delete(late, worst)
 	}
