@@ -207,7 +207,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	if n.store != nil {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
-		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored}
+		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room}
 	}
 	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, n.mayBeOld.Load()
 	beat.Vitals.Progress = n.probes.Progress()

@@ -42,6 +42,7 @@ type Node struct {
 	net       *rpc.Network
 	control   *control.Client
 	directory *directory.Client
+	outbound  *outbound.Client
 	archive   *archive.Archive // nil without --archive
 	metrics   *prometheus.Registry
 	api       *api.Server
@@ -114,6 +115,7 @@ func (n *Node) listen() (err error) {
 func (n *Node) openRoles() (err error) {
 	agent := "driftwood/" + n.Version + " (atproto-relay)"
 	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
+	n.outbound = out
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
 	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe")})
 	n.directory, err = directory.New(directory.Config{
@@ -171,6 +173,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, HoldInOutage: !n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
+		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {

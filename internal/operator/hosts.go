@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strconv"
 
+	"github.com/dustin/go-humanize"
+
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 )
@@ -19,6 +21,7 @@ type hostCommands struct {
 	Ban    hostsBan    `cmd:"" help:"Stop reading hosts."`
 	Unban  hostsUnban  `cmd:"" help:"Read banned hosts again, from where they stopped."`
 	Redact hostsRedact `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
+	Remove hostsRemove `cmd:"" help:"Stop reading and listing hosts, until they are added again."`
 	Limit  hostsLimit  `cmd:"" help:"Slow a host down. No event is dropped."`
 }
 
@@ -43,9 +46,9 @@ func (c *hostsList) Run(ctx context.Context) error {
 		hosts, more = append(hosts, page.Hosts...), page.Cursor != ""
 		query.Set("cursor", page.Cursor)
 	}
-	heading := row("HOST", "STATUS", "ACCOUNTS", "TO CHECK", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
+	heading := row("HOST", "STATUS", "ACCOUNTS", "TO CHECK", "STORED", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
 	return c.show(hosts, table(hosts, "no hosts", heading, func(h wire.Host) []string {
-		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Marked), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
+		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Marked), humanize.Bytes(uint64(h.Stored)), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
 	})...)
 }
 
@@ -58,6 +61,12 @@ type hostsAdd struct{ someHosts }
 
 func (c *hostsAdd) Run(ctx context.Context) error {
 	return c.changeEach(ctx, c.Hosts, "crawling", inBody("/admin/pds/requestCrawl", "hostname"))
+}
+
+type hostsRemove struct{ someHosts }
+
+func (c *hostsRemove) Run(ctx context.Context) error {
+	return c.changeEach(ctx, c.Hosts, "removed", inQuery("/admin/hosts/remove", "host"))
 }
 
 type hostsBan struct{ someHosts }

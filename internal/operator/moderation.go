@@ -116,7 +116,7 @@ func (c *accountsTakedowns) Run(ctx context.Context) error {
 
 type crawlCommands struct {
 	Open   crawlOpen   `cmd:"" help:"Let anyone add a host with requestCrawl."`
-	Close  crawlClose  `cmd:"" help:"Refuse new hosts at requestCrawl. Known hosts, and those that accounts move to, are still read."`
+	Close  crawlClose  `cmd:"" help:"Refuse new hosts, also those that accounts move to. Known hosts are still read."`
 	Status crawlStatus `cmd:"" help:"Print whether requestCrawl is open."`
 }
 

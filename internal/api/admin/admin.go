@@ -61,6 +61,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/hosts":         web.Handler(a.hosts),
 		"POST /admin/hosts/import": web.Handler(a.importHosts),
 		"POST /admin/repo/redact":  web.Handler(a.redact),
+		"POST /admin/hosts/remove": a.moderate(a.readHostRemoval, false),
 		"GET /admin/explain":       web.Handler(a.explain),
 		"GET /admin/consumers":     gathered(a.Survey.Consumers),
 		"GET /admin/repairs":       gathered(a.Survey.Repairs),

@@ -41,12 +41,20 @@ func (a *API) hosts(r *http.Request) (any, error) {
 	return list, nil
 }
 
+func (a *API) readHostRemoval(r *http.Request) (control.Moderation, error) {
+	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
+	if view := a.Control.View(); err == nil && !view.Upgraded() {
+		err = web.Errorf(http.StatusConflict, "Unsafe", "hosts can be removed once every node has been upgraded")
+	}
+	return control.Moderation{Action: control.RemoveHost, Subject: host}, err
+}
+
 func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	reader, _ := view.Node(h.Node)
 	refusal := h.Report.LastRefusal
 	host := wire.Host{
 		Hostname: h.Name, Status: string(h.Status), Added: h.Added.UTC(), Node: reader.Addr, Seq: max(h.Position.Cursor, 0),
-		Accounts: h.Accounts, Marked: h.Marked, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
+		Accounts: h.Accounts, Marked: h.Marked, Stored: h.Report.Stored, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
 		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}

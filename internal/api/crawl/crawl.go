@@ -59,7 +59,7 @@ func New(config Config) *Desk {
 		operators: &coalescer{control: config.Control, byOperator: true},
 		inFlight:  semaphore.NewWeighted(maxInFlight),
 		requests:  limit{web.NewBuckets[netip.Prefix](2, 100), rate.NewLimiter(200, 1000)},
-		newHosts:  limit{web.NewBuckets[netip.Prefix](rate.Every(time.Minute), 20), rate.NewLimiter(1, 200)},
+		newHosts:  limit{web.NewBuckets[netip.Prefix](rate.Every(time.Minute), 20), rate.NewLimiter(control.NewHostRate, control.NewHostBurst)},
 		perHost:   web.NewBuckets[string](rate.Every(10*time.Second), 10),
 	}
 }

@@ -11,6 +11,7 @@ type Host struct {
 	Seq      int64     `json:"seq"`
 	Accounts int64     `json:"accounts"`
 	Marked   int64     `json:"marked"`
+	Stored   int64     `json:"stored"` // about how many bytes its events take
 
 	AccountLimit int64   `json:"accountLimit,omitempty"`
 	RateLimit    float64 `json:"rateLimit,omitempty"`

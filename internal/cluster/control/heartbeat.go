@@ -34,6 +34,8 @@ type Vitals struct {
 	MayBeOld bool
 
 	DiskFree, DiskTotal, Stored int64
+	// Room is what the store may still write.
+	Room int64 `cbor:",omitempty"`
 	Audience
 	Progress Progress
 	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.
@@ -73,6 +75,10 @@ type Pulse struct {
 	TestRate float64 `cbor:",omitempty"`
 	// NoHosts is set while no host is connected.
 	NoHosts bool
+	// HostDiskLimit is the most that a host may have stored and still be read; 0 means no limit.
+	HostDiskLimit int64 `cbor:",omitempty"`
+	// DiskWarning names the hosts that use the most, while room runs short.
+	DiskWarning string `cbor:",omitempty"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -16,6 +16,9 @@ var (
 	ErrUnsafe = rpc.NewError("refused as unsafe")
 )
 
+// Hosts that no operator asked for are added at NewHostRate a second, after a burst.
+const NewHostRate, NewHostBurst = 1, 200
+
 // MaxPage is the most items in a page. A Limit outside 1 to MaxPage means MaxPage.
 const MaxPage = 1000
 
@@ -122,6 +125,7 @@ const (
 	BanDomain
 	LimitHost
 	CloseCrawl
+	RemoveHost
 )
 
 // Policy holds the decisions that concern no one host or account.

@@ -60,8 +60,9 @@ type Host struct {
 	Banned   bool // by name, or by a ban on its domain
 	Limits   Limits
 	Accounts int64
-	Marked   int64  // accounts that await a check
-	Load     uint64 // recent events, decayed
+	Marked   int64   // accounts that await a check
+	Load     uint64  // recent events, decayed
+	DiskUse  DiskUse `cbor:",omitzero"`
 }
 
 // BusiestFirst orders hosts by load, and then by size.
@@ -91,6 +92,9 @@ type HostReport struct {
 	Problem     string // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal
+	// Stored is about how many bytes its events take. With too many it is delayed while room is short.
+	Stored        int64 `cbor:",omitempty"`
+	OverDiskShare bool  `cbor:",omitempty"`
 	// LastDoubt is the last commit that its account's identity spoke against. It waits for the directory before it is refused.
 	LastDoubt Refusal
 }

@@ -48,6 +48,7 @@ func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Since: time.Now()}
+	h.stored.Store(assigned.DiskUse.Left(time.Now(), s.retention()))
 	h.update(assigned)
 	return h
 }
@@ -67,6 +68,9 @@ func (h *host) update(assigned model.Host) {
 
 // awaitRoom returns when the host's limits allow another frame to be read.
 func (h *host) awaitRoom(ctx context.Context) error {
+	if err := h.awaitDiskShare(ctx); err != nil {
+		return err
+	}
 	if limiter := h.limiter.Load(); limiter != nil && !limiter.Allow() {
 		h.status.holdBack()
 		if err := limiter.Wait(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,13 +22,14 @@ import (
 // session is everything that is dropped when the sequencer ends one.
 type session struct {
 	*Ingest
-	id      model.Session
-	hosts   hostSet
-	loop    *loop
-	budget  *budget
-	backlog *backlog
-	dialers *dialers
-	readers sync.WaitGroup
+	id        model.Session
+	hosts     hostSet
+	loop      *loop
+	budget    *budget
+	backlog   *backlog
+	dialers   *dialers
+	diskLimit atomic.Int64 // on a host's stored bytes; 0 for none
+	readers   sync.WaitGroup
 }
 
 func newSession(in *Ingest, id model.Session) *session {
@@ -45,7 +47,7 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		writer.Run, s.loop.run, submitter.pack, submitter.run,
-		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders,
+		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -44,7 +44,7 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	r.directory.do(func() { r.directory.down = false })
 	r.eventually(func() bool { return r.pulse().DirectoryProblem == "" })
 	require.Equal(t, model.WrongHost, <-r.send())
-	call(r, control.GetHost, newHost)
+	r.eventually(func() bool { _, err := try(r, control.GetHost, newHost); return err == nil })
 }
 
 func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {

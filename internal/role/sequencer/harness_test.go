@@ -55,6 +55,9 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 	r := &rig{t: t, config: config, directory: newFakeDirectory(t), storeDisk: vfs.NewMem()}
 	r.config.Self = model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Retention: time.Hour}
 	r.config.Dir, r.config.Log, r.config.RepairAfter = "sequencer", quiet, time.Hour
+	if r.config.DescribeHost == nil {
+		r.config.DescribeHost = func(context.Context, string) error { return nil }
+	}
 	r.config.Founders = []model.Node{r.config.Self}
 	r.config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if r.diskFull.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpCreate) {

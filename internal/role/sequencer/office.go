@@ -31,6 +31,7 @@ type office struct {
 	noHosts      atomic.Bool
 	recentStatus recentStatus
 	tasks        tasks
+	diskShares   diskShares
 	storePlans   StorePlans
 	grant        atomic.Pointer[grant]
 }
@@ -62,6 +63,10 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
 		{repairInterval, o.watchCopies()},
+		{admitInterval, o.admitHosts(&duties)},
+		{expireInterval, o.expireDeadHosts},
+		{roomInterval, o.limitHosts},
+		{tickInterval, o.recordDiskUse},
 		{creditInterval, grantCredit},
 		{time.Second, o.watchConnected()},
 		{awaitInterval, o.watchAwaited},

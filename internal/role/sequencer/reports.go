@@ -47,7 +47,7 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 		return control.HostBanned
 	case int(h.ID) >= len(r.byID) || !r.byID[h.ID].Connected:
 		return control.HostOffline
-	case h.Throttled() || (h.Rate() > 0 && r.byID[h.ID].Paused):
+	case h.Throttled() || r.byID[h.ID].OverDiskShare || (h.Rate() > 0 && r.byID[h.ID].Paused):
 		return control.HostThrottled
 	case r.byID[h.ID].Unreadable() && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
 		return control.HostOffline

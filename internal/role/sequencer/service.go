@@ -49,6 +49,9 @@ type Config struct {
 	HoldInOutage bool
 	// MirrorDirectory stores every identity in the directory, not only those in use.
 	MirrorDirectory bool
+	// DescribeHost checks that a host which an account has moved to answers as one. AllowPrivate lifts the limit on how many are added.
+	DescribeHost func(ctx context.Context, host string) error
+	AllowPrivate bool
 	// RepairAfter is how long a node may be down before its copies and its vote go to others.
 	RepairAfter time.Duration
 	// RewriteAfter is how old events are when they are rewritten into segments; 0 means the default.
@@ -139,6 +142,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 	}
 	if o := s.office.Load(); o != nil && o.ctx.Err() == nil {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
+		o.diskShares.tell(&pulse)
 		grant := o.grant.Load()
 		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
 		pulse.TestRate = o.judge.testRate(beat.Node.ID)

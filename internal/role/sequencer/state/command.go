@@ -31,6 +31,7 @@ type Command struct {
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
 	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
 	Crawl        *control.Crawl       `cbor:",omitempty"`
+	Hosts        *HostChanges         `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
 	Import       *control.Import      `cbor:",omitempty"`
 	Segment      *SegmentChange       `cbor:",omitempty"`
@@ -169,6 +170,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Added, r.Err = m.crawl(c.Crawl)
 	case c.Import != nil:
 		r.Added = m.importSettings(c.Import)
+	case c.Hosts != nil:
+		m.changeHosts(c.Hosts)
 	case c.Moderate != nil:
 		r.Err = m.moderate(c.Moderate)
 	}

@@ -32,26 +32,23 @@ func (m *Machine) assigned(node model.NodeID, id model.HostID, assignment uint32
 }
 
 func (m *Machine) indexHost(h *hostRow) {
-	m.hosts, m.byName[h.Name] = append(m.hosts, h), h
-}
-
-func (m *Machine) addHost(name string, cursor int64) *hostRow {
-	h := &hostRow{hostSettings: hostSettings{
-		ID: model.HostID(len(m.hosts) + 1), Name: name, Added: m.at.UTC(), DomainBanned: m.domainBanned(name),
-	}}
-	h.Position.Cursor = cursor
-	m.indexHost(h)
-	m.dirty.progress[h] = true
-	m.changeHost(h)
-	return h
+	m.hosts = append(m.hosts, h)
+	if m.census.add(h, +1); h.Admission != vacant {
+		m.byName[h.Name] = h
+	}
 }
 
 // discoverHost returns the host that an account has moved to, or nil if there is no room for it.
 func (m *Machine) discoverHost(name string) *hostRow {
-	if h := m.byName[name]; h != nil || len(m.hosts) >= MaxOpenHosts {
+	switch h := m.byName[name]; {
+	case h != nil && (h.Admission != removed || m.census.count[candidate] >= MaxCandidates):
 		return h
+	case m.upgraded() && m.census.count[candidate] < MaxCandidates:
+		return m.enrol(name, 0, candidate)
+	case !m.upgraded() && len(m.hosts) < MaxOpenHosts:
+		return m.enrol(name, 0, admitted)
 	}
-	return m.addHost(name, 0)
+	return nil
 }
 
 func (m *Machine) changeHost(h *hostRow) {
@@ -71,9 +68,9 @@ func (m *Machine) admissible(name string, byOperator bool) error {
 	switch {
 	case (h != nil && h.banned()) || m.domainBanned(name):
 		return fmt.Errorf("%s: %w", name, control.ErrHostBanned)
-	case h != nil || byOperator:
+	case m.admittedHost(name) != nil || byOperator:
 		return nil
-	case m.policy.CrawlClosed || len(m.hosts) >= MaxOpenHosts:
+	case m.policy.CrawlClosed || m.census.count[admitted] >= MaxOpenHosts:
 		return control.ErrCrawlClosed
 	}
 	return nil
@@ -86,8 +83,8 @@ func (m *Machine) crawl(c *control.Crawl) (added int, refusal error) {
 			if refusal == nil {
 				refusal = err
 			}
-		} else if h := m.byName[name]; h == nil {
-			m.addHost(name, c.Cursor)
+		} else if h := m.admittedHost(name); h == nil {
+			m.enrol(name, c.Cursor, admitted)
 			added++
 		} else if c.Cursor != model.Live { // a list that is imported again is no sign that its hosts are back
 			h.Crawls++
@@ -99,7 +96,7 @@ func (m *Machine) crawl(c *control.Crawl) (added int, refusal error) {
 
 func (m *Machine) assign(assignments []Assignment) {
 	for _, a := range assignments {
-		if h := m.host(a.Host); h != nil && !h.banned() {
+		if h := m.host(a.Host); h != nil && !h.banned() && h.Admission == admitted {
 			m.setReader(h, a.Node)
 		}
 	}
@@ -161,6 +158,6 @@ func (h *hostRow) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
 		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
-		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now),
+		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse,
 	}
 }

@@ -15,10 +15,10 @@ func (m *Machine) importSettings(c *control.Import) (added int) {
 		m.takeDown(did, true)
 	}
 	for _, imported := range c.Hosts {
-		h := m.byName[imported.Name]
+		h := m.admittedHost(imported.Name)
 		isNew := h == nil
 		if isNew {
-			h = m.addHost(imported.Name, imported.Cursor)
+			h = m.enrol(imported.Name, imported.Cursor, admitted)
 		}
 		before := h.hostSettings
 		h.Banned = h.Banned || imported.Banned

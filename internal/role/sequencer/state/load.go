@@ -23,6 +23,7 @@ func (m *Machine) load() error {
 	}
 	m.totals, m.policy, m.hosts, m.tail = totals{}, policy{}, nil, nil
 	m.segments = nil
+	m.census = hostCensus{}
 	m.preloading.end()
 	if err := m.cache.Reset(); err != nil {
 		return err

@@ -39,6 +39,7 @@ type Machine struct {
 	extents  map[model.ExtentID]*extentRow
 	hosts    []*hostRow      // by ID - 1
 	segments []model.Segment // by seq
+	census   hostCensus
 	byName   map[string]*hostRow
 	news     hostNews
 	tail     []model.OrderRecord // the newest records, for live readers

@@ -18,14 +18,18 @@ func (m *Machine) moderate(mod *control.Moderation) error {
 		m.banDomain(mod.Subject, !mod.Undo)
 	case control.BanHost, control.LimitHost:
 		return m.moderateHost(mod)
+	case control.RemoveHost:
+		if m.upgraded() {
+			return m.removeForOperator(mod.Subject)
+		}
 	}
 	return nil
 }
 
 func (m *Machine) moderateHost(mod *control.Moderation) error {
-	h := m.byName[mod.Subject]
+	h := m.admittedHost(mod.Subject)
 	if h == nil && mod.Action == control.BanHost && !mod.Undo {
-		h = m.addHost(mod.Subject, 0)
+		h = m.enrol(mod.Subject, 0, admitted)
 	}
 	if h == nil {
 		return fmt.Errorf("host %s: %w", mod.Subject, control.ErrNotFound)

@@ -87,7 +87,7 @@ func justAfter(key string) []byte { return append([]byte(key), 0) }
 func (m *Machine) Host(name string) (model.Host, bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if h := m.byName[name]; h != nil {
+	if h := m.admittedHost(name); h != nil {
 		return h.export(m.totals.Now), true
 	}
 	return model.Host{}, false
@@ -99,10 +99,14 @@ const hostsPerLock = 2048
 // EachHost visits the hosts with ids above after, until visit returns false.
 // Visit must be quick, and must not call the machine.
 func (m *Machine) EachHost(after model.HostID, visit func(model.Host) bool) {
+	m.eachHost(admitted, after, visit)
+}
+
+func (m *Machine) eachHost(kind admission, after model.HostID, visit func(model.Host) bool) {
 	for next, more := int(after), true; more; {
 		m.mu.RLock()
 		for range hostsPerLock {
-			if more = next < len(m.hosts) && visit(m.hosts[next].export(m.totals.Now)); !more {
+			if more = next < len(m.hosts) && (m.hosts[next].Admission != kind || visit(m.hosts[next].export(m.totals.Now))); !more {
 				break
 			}
 			next++

@@ -136,6 +136,8 @@ type hostSettings struct {
 	Banned       bool
 	DomainBanned bool
 	Limits       model.Limits
+	Admission    admission     `cbor:",omitempty"`
+	DiskUse      model.DiskUse `cbor:",omitzero"`
 }
 
 // hostProgress changes with the host's events.

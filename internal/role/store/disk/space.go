@@ -20,6 +20,7 @@ const (
 // Usage is how much room a store takes and has.
 type Usage struct {
 	DiskFree, DiskTotal, Stored int64
+	Room                        int64 // what may still be written
 	Full                        bool
 }
 
@@ -90,6 +91,7 @@ func (d *Disk) Usage() Usage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	usage := d.space.Usage
+	usage.Room = max(d.space.room(), 0)
 	if limit := d.space.limit; limit > 0 {
 		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
 	}

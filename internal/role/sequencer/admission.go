@@ -1,0 +1,139 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/files"
+)
+
+const (
+	admitInterval  = 200 * time.Millisecond
+	expireInterval = time.Minute
+	describeTime   = 8 * time.Second
+	firstRetry     = time.Second
+	longestRetry   = time.Hour
+
+	// keptCandidates is how many wait for another try, and candidateLife for how long.
+	keptCandidates = state.MaxCandidates / 10
+	candidateLife  = 7 * 24 * time.Hour
+	// deadHostLife is how long a host with no account and no event may go without a connection.
+	deadHostLife = 24 * time.Hour
+)
+
+// admitter puts the hosts that accounts have moved to through the checks of a request to crawl.
+type admitter struct {
+	*office
+	newHosts *rate.Limiter
+	running  chan struct{}
+
+	mu    sync.Mutex
+	tries map[string]*attempt
+}
+
+type attempt struct {
+	running bool
+	wait    time.Duration
+	next    time.Time
+}
+
+// admitHosts returns a duty, whose checks are added to calls.
+func (o *office) admitHosts(calls *sync.WaitGroup) func() error {
+	a := &admitter{office: o, newHosts: rate.NewLimiter(control.NewHostRate, control.NewHostBurst), running: make(chan struct{}, max(files.Shares().Calls/4, 1))}
+	if o.AllowPrivate {
+		a.newHosts.SetLimit(rate.Inf)
+	}
+	return func() error {
+		candidates := o.state.Candidates()
+		slices.SortFunc(candidates, func(a, b model.Host) int { return b.Added.Compare(a.Added) })
+		due, expired := a.sort(candidates, time.Now())
+		for _, name := range due {
+			calls.Go(func() { a.check(name) })
+		}
+		return o.expire(expired)
+	}
+}
+
+// sort takes candidates newest first, so that a real move does not wait behind an earlier flood.
+func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, expired []model.Host) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	tries := make(map[string]*attempt, len(candidates))
+	for i, h := range candidates {
+		try := a.tries[h.Name]
+		if try == nil {
+			try = new(attempt)
+		}
+		tries[h.Name] = try
+		switch {
+		case h.Accounts == 0, now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= state.MaxCandidates/2:
+			expired = append(expired, h)
+		case !try.running && !now.Before(try.next) && len(a.running) < cap(a.running):
+			a.running <- struct{}{}
+			try.running, due = true, append(due, h.Name)
+		}
+	}
+	a.tries = tries
+	return due, expired
+}
+
+func (a *admitter) check(name string) {
+	ctx, cancel := context.WithTimeout(a.ctx, describeTime)
+	defer cancel()
+	if a.state.Admissible(name) == nil && a.DescribeHost(ctx, name) == nil && a.newHosts.Allow() {
+		_, _ = a.commit(a.ctx, &state.Command{Crawl: &control.Crawl{Names: []string{name}}}) // or else it is tried again
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if <-a.running; a.tries[name] != nil {
+		wait := min(max(3*a.tries[name].wait, firstRetry), longestRetry)
+		*a.tries[name] = attempt{wait: wait, next: time.Now().Add(wait)}
+	}
+}
+
+// expireDeadHosts forgets those that have no account, and have never answered.
+func (o *office) expireDeadHosts() error {
+	var dead []model.Host
+	o.state.EachHost(0, func(h model.Host) bool {
+		if isDead(h, o.reports.get(h.ID), time.Now()) {
+			dead = append(dead, h)
+		}
+		return true
+	})
+	return o.expire(dead)
+}
+
+func isDead(h model.Host, report model.HostReport, now time.Time) bool {
+	unused := h.Accounts == 0 && h.Claimed == model.StreamPosition{} && h.Limits == model.Limits{} && !h.Banned
+	return unused && report.Host != 0 && !report.Connected && min(now.Sub(report.Since), now.Sub(h.Added)) > deadHostLife
+}
+
+// expire takes a page of hosts at most, and leaves the rest for the next time.
+func (o *office) expire(hosts []model.Host) error {
+	if len(hosts) == 0 || !o.state.Summary().View.Upgraded() {
+		return nil
+	}
+	var changes state.HostChanges
+	for room := control.MaxPage; room > 0 && len(hosts) > 0; hosts = hosts[1:] {
+		expiry := state.HostExpiry{Name: hosts[0].Name}
+		if hosts[0].Accounts > 0 {
+			accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: hosts[0].ID, Limit: room})
+			if err != nil {
+				return err
+			}
+			for _, account := range accounts {
+				expiry.DIDs = append(expiry.DIDs, account.DID)
+			}
+		}
+		changes.Expire, room = append(changes.Expire, expiry), room-max(1, len(expiry.DIDs))
+	}
+	_, err := o.commit(o.ctx, &state.Command{Hosts: &changes})
+	return err
+}

@@ -1,0 +1,63 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+func TestAHostThatIsMovedToIsAddedOnceItAnswers(t *testing.T) {
+	var asked atomic.Int64
+	var answers atomic.Bool
+	r := newRig(t, Config{DescribeHost: func(context.Context, string) error {
+		defer asked.Add(1)
+		if !answers.Load() {
+			return errors.New("no such host")
+		}
+		return nil
+	}})
+	require.Equal(t, model.Sequenced, <-r.send())
+	moved := state.IdentityChange{DID: alice.DID, Identity: model.Identity{Host: newHost, Key: alice.Key}}
+	_, err := r.office.Load().commit(t.Context(), &state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{moved}}})
+	require.NoError(t, err)
+	r.eventually(func() bool { return asked.Load() > 0 })
+	_, err = try(r, control.GetHost, newHost)
+	require.ErrorIs(t, err, control.ErrNotFound)
+
+	answers.Store(true)
+	r.eventually(func() bool {
+		host, err := try(r, control.GetHost, newHost)
+		return err == nil && host.Node != 0 && host.Accounts == 1
+	})
+}
+
+func TestOnlyAHostWithNothingToLoseIsDead(t *testing.T) {
+	now := time.Now()
+	long := now.Add(-deadHostLife - time.Minute)
+	offline := model.HostReport{Host: 1, Since: long}
+	require.True(t, isDead(model.Host{Added: long}, offline, now))
+	for _, h := range []model.Host{{Added: now}, {Accounts: 1}, {Banned: true}, {Claimed: model.StreamPosition{Cursor: 1}}, {Limits: model.Limits{Accounts: 5}}} {
+		require.False(t, isDead(h, offline, now), h)
+	}
+	for _, report := range []model.HostReport{{}, {Host: 1, Since: now}, {Host: 1, Since: long, Connected: true}} {
+		require.False(t, isDead(model.Host{Added: long}, report, now), report)
+	}
+}
+
+func TestAHostsUseOfTheDiskOutlastsARestart(t *testing.T) {
+	r := newRig(t, Config{})
+	id := call(r, control.GetHost, oldHost).ID
+	call(r, control.ReportHosts, []model.HostReport{{Host: id, Stored: 5e9}})
+	r.eventually(func() bool { return call(r, control.GetHost, oldHost).DiskUse.Bytes == 5e9 })
+	r.restart()
+	use := call(r, control.GetHost, oldHost).DiskUse
+	require.InEpsilon(t, 5e9/2.718, use.Left(use.At.Add(time.Hour), time.Hour), 0.01)
+}
