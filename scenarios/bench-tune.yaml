@@ -5,6 +5,7 @@ load: {backlog: 800000, rate: 6000, duration: 5s}
 relay:
   nodes: [{cores: 8}]
   flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
 # One TLS connection carries about 200,000 frames a second, so two share the feed.
 consumers: [{name: shard, count: 2, shards: 2}]
 expect: {known_identities: true, replays: 0}

@@ -7,6 +7,7 @@ load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
   flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 4, cores: 4, roles: [ingest, store, sequencer]}
     - {count: 1, cores: 4, roles: [ingest, store]}

@@ -6,6 +6,7 @@ network: {hosts: 1000, accounts: 1000000, tls: true}
 load: {rate: 6000, duration: 2m}
 relay:
   flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {cores: 4}
 machines: {network: 1, consumers: 2}

@@ -6,6 +6,7 @@ load: {backlog: 30000, rate: 6000, duration: 1h}
 relay:
   retention: 10m
   flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4}
 machines: {network: 4, consumers: 2, cores: 8}

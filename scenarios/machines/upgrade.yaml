@@ -4,6 +4,7 @@ network: {hosts: 30000, accounts: 15000000, largest_host: 200000}
 load: {backlog: 30000, rate: 6000, duration: 5m}
 relay:
   flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4}
 machines: {network: 4, consumers: 1}
