@@ -51,6 +51,7 @@ func TestMain(m *testing.M) {
 func (w *world) startOld(count int) (nodes []*harness.Node) {
 	for range count {
 		n := harness.NewNode(w.t, w.directory.URL)
+		n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=1s") // the first release ignores it
 		n.Program, nodes = oldProgram, append(nodes, n)
 	}
 	if count > 1 {
@@ -120,4 +121,14 @@ func requireUpgraded(t *testing.T, n *harness.Node) {
 	require.ErrorContains(t, err, "has format 2")
 	n.Start(t)
 	harness.AwaitHealth(t, n)
+}
+
+// awaitRewrite waits until all that the feed has held so far is in segments.
+func (w *world) awaitRewrite(n *harness.Node) {
+	harness.Await(w.t, func() error {
+		if window := status(w.t, n).Window; window.Rewritten < w.seen.Last().Seq {
+			return fmt.Errorf("seq %d is not rewritten: %+v", w.seen.Last().Seq, window)
+		}
+		return nil
+	})
 }

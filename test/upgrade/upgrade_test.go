@@ -26,7 +26,9 @@ func TestLoneNode(t *testing.T) {
 	w.flow(n)
 	requireUpgraded(t, n)
 	w.moderate(n, "upgraded")
+	w.awaitRewrite(n) // parked commits must outlast their extent's other events
 	w.requireStateLives(n)
+	w.awaitRewrite(n)
 	n.Kill()
 	n.Start(t)
 	w.flow(n)
@@ -75,6 +77,7 @@ func TestClusterUnderLoad(t *testing.T) {
 	requireUpgraded(t, spare)
 	w.moderate(spare, "upgraded")
 	stopLoad()
+	w.awaitRewrite(spare)
 	w.requireStateLives(all...)
 	for i := 1; i < len(w.seen); i++ {
 		require.Equal(t, w.seen[i-1].Seq+1, w.seen[i].Seq, "a rolling upgrade makes no jump")
@@ -86,6 +89,7 @@ func TestClusterUnderLoad(t *testing.T) {
 	late.AwaitOutput(t, "run a newer driftwood")
 	require.Len(t, status(t, spare).Nodes, len(all))
 
+	w.awaitRewrite(spare)
 	for _, n := range all {
 		n.Kill()
 	}
