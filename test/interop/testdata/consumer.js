@@ -5,12 +5,16 @@ import { IdResolver } from '@atproto/identity'
 import { Firehose } from '@atproto/sync'
 
 const [relayUrl, plcUrl] = process.argv.slice(2)
+let cursor = 0
 
 await new Firehose({
   service: relayUrl.replace(/^http/, 'ws'),
   idResolver: new IdResolver({ plcUrl, fetch }), // its own fetch refuses loopback
   unauthenticatedHandles: true,
-  getCursor: () => 0,
-  handleEvent: ({ seq, event, uri, did }) => console.log(`accepted ${seq} ${event} ${uri ?? did}`),
+  getCursor: () => cursor,
+  handleEvent: ({ seq, event, uri, did }) => {
+    cursor = seq
+    console.log(`accepted ${seq} ${event} ${uri ?? did}`)
+  },
   onError: (error) => console.log(`error ${inspect(error, { depth: 1 })}`),
 }).start()
