@@ -44,7 +44,7 @@ strangers: build
 	done; \
 	if [ -n "$$failed" ]; then echo "failed:$$failed"; exit 1; fi
 
-# The reference PDS, directory and consumer, against one node and three. It needs Node.js 22 and SeaweedFS.
+# The reference PDS, directory and consumer, and Jetstream's clients, against one node and three. It needs Node.js 22, Chromium and SeaweedFS.
 interop:
 	@test/interop/install.sh
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket

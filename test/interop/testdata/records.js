@@ -14,5 +14,7 @@ if (client === 'skyware') {
   jetstream.on('error', () => {}) // it reconnects by itself
   jetstream.start()
 } else {
-  for await (const event of new JetstreamSubscription({ url, cursor, wantedCollections })) print(event)
+  // Its schema wants a handle in each identity event, which Jetstream leaves out too where the host did.
+  const onError = ({ issues: [{ path }] }) => path.map(({ key }) => key).join('.') === 'identity.handle' && print(path[0].input)
+  for await (const event of new JetstreamSubscription({ url, cursor, wantedCollections, onError })) print(event)
 }
