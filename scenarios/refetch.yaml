@@ -1,10 +1,9 @@
 # An account with a 2 GB repository skips commits and keeps writing.
 name: refetch
 network: {hosts: 2000, accounts: 200000}
-# The small backlog holds the load back until the relay has imported the directory.
 load: {backlog: 2000, rate: 6000, duration: 90s}
 relay:
-  flags: [--directory-mirror]
+  flags: [--directory-mirror, --plc-unlimited]
 misbehaviour:
   - {kind: huge_repo, size: 2GB, rate: 2, at: 20s, for: 60s}
 expect: {worst_p99: 250ms, settle: 3m, resyncs: 1, memory_growth: 256MB}

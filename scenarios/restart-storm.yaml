@@ -10,6 +10,6 @@ load:
     - {rate: 6000, duration: 60s}
 relay:
   nodes: [{count: 3}, {roles: [ingest]}]
-  flags: [--directory-mirror]
+  flags: [--directory-mirror, --plc-unlimited]
 faults: [{kind: kill, target: all, at: 10s, for: 23s}]
 expect: {connect_within: 10s, caught_up_p99: 2s, known_identities: true, memory: 2500MB}

@@ -28,7 +28,7 @@ type Batch struct {
 	Progress []HostProgress
 	// Age is how long before it was sent its newest event reached the relay. The leader takes it out.
 	Age time.Duration `cbor:",omitempty"`
-	// Disputed lists claims that the leader refuses, since only the directory could say whose they are.
+	// Disputed lists claims that must not be sequenced yet, since only the directory could say whose they are.
 	Disputed []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`

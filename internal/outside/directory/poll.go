@@ -157,6 +157,9 @@ func (f *follower) polled(after place, page []entry, err error, now time.Time) {
 	case f.trailing():
 		f.failed(errTrailing, now)
 	default:
+		if s.failures > 0 && !s.lacksStream.Load() {
+			f.redial = now // the stream is probably back too
+		}
 		s.failures = 0
 		f.cover(f.poll.began)
 		if l := f.link; l != nil && l.socket != nil && f.poll.began.After(l.opened) {

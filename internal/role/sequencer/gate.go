@@ -21,8 +21,9 @@ const (
 
 // gate gives the fence its clock and its feed, and holds callers until it admits them.
 type gate struct {
-	o    *office
-	feed *directory.Feed
+	o     *office
+	feed  *directory.Feed
+	flows bool
 
 	mu      sync.Mutex
 	fence   *fence.Fence
@@ -30,7 +31,8 @@ type gate struct {
 }
 
 func newGate(o *office) *gate {
-	g := &gate{o: o, fence: fence.New(fence.Policy{Lag: o.DirectoryLag, Flow: !o.HoldInOutage}), changed: make(chan struct{})}
+	policy := fence.Policy{Lag: o.DirectoryLag, Flow: !o.HoldInOutage}
+	g := &gate{o: o, flows: policy.Flow, fence: fence.New(policy), changed: make(chan struct{})}
 	g.feed = o.identities.follow(func(status directory.Status) {
 		g.update(func() { g.fence.Observe(status, time.Now()) })
 	})
@@ -77,11 +79,11 @@ func (g *gate) pass(ctx context.Context, arrived time.Time) error {
 	}
 }
 
-// refused lists the claims of an admitted batch that the fence refuses.
-func (g *gate) refused(claims model.Claims, arrived time.Time) []int {
+// disputed lists the claims of an admitted batch that nothing vouches for.
+func (g *gate) disputed(claims model.Claims, arrived time.Time) []int {
 	return read(g, func(f *fence.Fence) (indexes []int) {
 		for i := 0; f.Flowing() && i < len(claims); i++ {
-			if claims[i].Kind != model.ClaimRefusal && f.Refuses(claims[i].DID, arrived) {
+			if claims[i].Kind != model.ClaimRefusal && f.Doubts(claims[i].DID, arrived) {
 				indexes = append(indexes, i)
 			}
 		}

@@ -107,8 +107,10 @@ func (ids *identities) ask(did string) (model.Identity, error) {
 	return identity, err
 }
 
+// worthStoring counts a confirmation too, if commits may be parked for want of one.
 func worthStoring(stored *model.Account, answer model.Identity) bool {
-	return answer != model.Unusable && (stored.Identity != answer || answer.Exists() && freshness(stored) < model.IdentityLifetime/2)
+	confirms := answer.Exists() && (stored.Parked > 0 || freshness(stored) < model.IdentityLifetime/2)
+	return answer != model.Unusable && (stored.Identity != answer || confirms)
 }
 
 // freshness is how much longer a followed identity may be used. One dated in the future
@@ -145,8 +147,14 @@ func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control
 // confirm hears the directory before a finding, which can put an event on the feed. If the
 // identity has changed, the state sees that the finding no longer holds.
 func (o *office) confirm(ctx context.Context, f *model.Finding) error {
-	if err := o.fence.pass(ctx, time.Now()); err != nil || o.fence.trust(f.Basis.DID) != fence.LookUp {
+	if err := o.fence.pass(ctx, time.Now()); err != nil {
 		return err
+	}
+	if o.fence.trust(f.Basis.DID) != fence.LookUp {
+		if o.fence.flows && f.Basis.Parked > 0 && o.fence.current() {
+			_, _ = o.lookup(ctx, &f.Basis.DID) // an answer releases commits that a dispute has parked
+		}
+		return nil
 	}
 	identity, err := o.lookup(ctx, &f.Basis.DID)
 	// A document often vanishes with its account, and the last host named may still say so.

@@ -79,7 +79,7 @@ func (o *office) admit(ctx context.Context, next *arrival) error {
 	o.metrics.fenceWait.Observe(now.Sub(next.received).Seconds())
 	o.identities.awaited.note(next.batch.Claims, now)
 	if o.state.Summary().View.Upgraded() {
-		next.batch.Disputed = o.fence.refused(next.batch.Claims, next.at)
+		next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	}
 	return nil
 }

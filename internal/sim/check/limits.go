@@ -26,6 +26,9 @@ func (h *history) judgeLimits(m Measures) {
 	if expect.KnownIdentities {
 		h.judgeLookups()
 	}
+	if over := h.Ledger.Stats.OverLimit; over > 0 {
+		h.findings.Add(Bounds, "the directory turned %d requests for /export away for passing its limit", over)
+	}
 	h.judgeMemory()
 }
 

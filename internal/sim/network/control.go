@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/network/plc"
@@ -45,6 +46,10 @@ func (n *Network) servePublish(w http.ResponseWriter, r *http.Request) {
 // publish returns once the directory, in whichever part, has published the identity.
 func (n *Network) publish(ctx context.Context, id plc.Identity) error {
 	id.TLS = n.scenario.Network.TLS
+	if strings.HasPrefix(id.DID, "did:web:") {
+		n.store.PublishWeb(id)
+		return nil
+	}
 	if n.directory != nil {
 		return n.directory.Publish(ctx, id)
 	}

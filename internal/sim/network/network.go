@@ -116,12 +116,16 @@ func (n *Network) build(ctx context.Context) error {
 	n.store = accounts.NewStore(n.scenario, plan, names, n.opts.Part, n.frames)
 	n.shape, n.directoryTroubled = n.store.Shape(), plan.DirectoryTroubled()
 	if n.opts.Part == 0 {
-		n.directory = plc.New(n.store.Shared.Ring, plan.Accounts(), n.store.Genesis)
+		n.directory = plc.New(n.store.Shared.Ring, plan.Accounts(), plc.Habits{
+			NoStream: n.scenario.Network.DirectoryFeed == "polls", NoExport: n.scenario.Network.DirectoryFeed == "none",
+			Unlimited: n.scenario.Relay.Has("--plc-unlimited") || n.scenario.Relay.Has("--directory-mirror"),
+		}, n.store.Genesis)
 	}
 	n.stage = &trouble.Stage{
 		Store: n.store, Shape: n.shape, Length: n.scenario.Load.Length(),
 		Directory: n.directory, DirectoryTroubled: n.directoryTroubled, DirectoryUnreachable: plan.DirectoryUnreachable(),
-		Publish: n.publish, RequestCrawl: n.opts.RequestCrawl,
+		MovesUnseen: plan.MovesUnseen(n.scenario.Relay.Has("--directory-outage=flow")),
+		Publish:     n.publish, RequestCrawl: n.opts.RequestCrawl,
 	}
 	n.stage.Prepare()
 	n.silentFrom = n.planRedactions()
@@ -189,6 +193,7 @@ func (n *Network) Stats() record.Stats {
 	stats.LagP99, stats.LagMax = n.lag.quantile(0.99), n.lag.quantile(1)
 	if n.directory != nil {
 		stats.Lookups, stats.Repeats = n.directory.Totals()
+		stats.OverLimit = n.directory.OverLimit()
 	}
 	return stats
 }

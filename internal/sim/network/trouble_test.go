@@ -46,7 +46,7 @@ type sentCommit struct {
 func playEverything(t *testing.T) *aftermath {
 	yaml := "network: {hosts: 40, accounts: 400, repo_records: 100}\nload: {rate: 100, duration: 1s}\nmisbehaviour:\n"
 	for _, kind := range slices.Sorted(maps.Keys(scenario.Variants)) {
-		if kind != "directory" && kind != "greed" && kind != "deaf" {
+		if kind != "directory" && kind != "web" && kind != "greed" && kind != "deaf" {
 			yaml += fmt.Sprintf("- {kind: %s, count: %d, for: 200ms, records: 250, size: 2MB}\n", kind, len(scenario.Variants[kind]))
 		}
 	}

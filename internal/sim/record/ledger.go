@@ -129,6 +129,8 @@ type Stats struct {
 	Lookups, Repeats int64
 	// Described counts the first identities that the directory has handed out, in any way.
 	Described int64
+	// OverLimit counts the requests for /export that its limit turned away.
+	OverLimit int64
 	// LagP99 and LagMax say how long after its scheduled moment the generator had an event ready to send.
 	LagP99, LagMax time.Duration
 }
@@ -145,6 +147,7 @@ func (s *Stats) Add(o Stats) {
 	s.ExportBytes += o.ExportBytes
 	s.Lookups += o.Lookups
 	s.Described += o.Described
+	s.OverLimit += o.OverLimit
 	s.Repeats += o.Repeats
 	s.LagP99 = max(s.LagP99, o.LagP99)
 	s.LagMax = max(s.LagMax, o.LagMax)

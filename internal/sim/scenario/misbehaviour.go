@@ -35,7 +35,8 @@ type Misbehaviour struct {
 var Variants = map[string][]string{
 	"migrate":   {"announced", "account_first", "early", "same_key", "unannounced", "unannounced_same_key", "old_host_writes", "move_back", "at_rest"},
 	"identity":  {"rotate", "rotate_unannounced", "tombstone", "signup"},
-	"directory": {"slow", "lagging", "rate_limit", "down"},
+	"directory": {"slow", "lagging", "rate_limit", "down", "stream_down", "stalled"},
+	"web":       {"site_missing", "site_html", "move"},
 	"chain":     {"gap", "rewind", "out_of_order", "lost_last_commit", "sync"},
 	"status":    {"deactivate", "lost_activation", "write_while_inactive"},
 	"export":    {"missing_blocks", "trickle", "break_off", "rate_limit"},

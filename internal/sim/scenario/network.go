@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -41,6 +42,8 @@ type Network struct {
 	P256Share float64 `yaml:"p256_share"`
 	// WebAccounts is how many accounts use did:web. Each needs its own host, in a part named localhost or 127.0.0.1.
 	WebAccounts int `yaml:"web_accounts"`
+	// DirectoryFeed is what the directory serves of its changes: "stream" and polls, only "polls", or "none".
+	DirectoryFeed string `yaml:"directory_feed"`
 	// RepoRecords is the typical number of records in a repository that misbehaves, and in every one if records are padded.
 	RepoRecords int `yaml:"repo_records"`
 	// ReplayMemory and ReplayDisk bound, for each part, the frames that its hosts keep for replay.
@@ -49,7 +52,7 @@ type Network struct {
 }
 
 func defaultNetwork() Network {
-	return Network{Hosts: 100, Accounts: 10_000, P256Share: 0.02, RepoRecords: 2000, ReplayMemory: 256 << 20, ReplayDisk: 8 << 30}
+	return Network{DirectoryFeed: "stream", Hosts: 100, Accounts: 10_000, P256Share: 0.02, RepoRecords: 2000, ReplayMemory: 256 << 20, ReplayDisk: 8 << 30}
 }
 
 func (n Network) validate() error {
@@ -61,6 +64,9 @@ func (n Network) validate() error {
 		within("network.repo_records", n.RepoRecords, 1, 100_000),
 		within("network.replay_memory", n.ReplayMemory, 16<<20, 1<<40),
 		within("network.replay_disk", n.ReplayDisk, 0, 1<<46),
+	}
+	if !slices.Contains([]string{"stream", "polls", "none"}, n.DirectoryFeed) {
+		errs = append(errs, fmt.Errorf("network.directory_feed is %q; it must be stream, polls or none", n.DirectoryFeed))
 	}
 	if n.LargestHost != 0 && n.Hosts > 0 {
 		errs = append(errs, within("network.largest_host", n.LargestHost, (n.Accounts+n.Hosts-1)/n.Hosts, MaxAccounts))

@@ -160,9 +160,9 @@ func (f *Fence) LookedUp(did string) {
 	}
 }
 
-// Refuses reports whether an admitted event was already on its way when its account was disputed,
+// Doubts reports whether an admitted event was already on its way when its account was disputed,
 // so that nothing vouches for its host.
-func (f *Fence) Refuses(did string, arrived time.Time) bool {
+func (f *Fence) Doubts(did string, arrived time.Time) bool {
 	d, disputed := f.disputes[did]
 	return disputed && !d.lookedUp && f.Flowing() && !f.feed.Covered.After(f.Needs(arrived))
 }

@@ -36,7 +36,7 @@ func (m *Machine) applyBatch(b *model.Batch) (model.Receipt, error) {
 		}
 		var verdict model.Verdict
 		if _, disputed := slices.BinarySearch(b.Disputed, i); disputed {
-			verdict = m.refuseDisputed(n.ID, *c)
+			verdict = m.judgeDisputed(n.ID, *c, at)
 		} else {
 			verdict = m.judge(n.ID, c, at)
 		}

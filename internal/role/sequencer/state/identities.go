@@ -48,6 +48,9 @@ func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64) {
 	if a.TakenDown {
 		m.announce(a)
 	}
+	if m.upgraded() && !a.status().Inactive {
+		m.releaseParked(a)
+	}
 }
 
 // date gives an imported identity the time of the import's end, and hides it until then.
@@ -61,11 +64,24 @@ func (i Import) date(a *model.Account) {
 	}
 }
 
-// refuseDisputed marks the account, so that it is resynced if the host was the right one after all.
-func (m *Machine) refuseDisputed(from model.NodeID, c model.Claim) model.Verdict {
-	c.Kind, c.Reason = model.ClaimRefusal, "another host spoke for the account while the directory was unreachable"
-	if verdict := m.judge(from, &c, spot{}); verdict != model.Noted {
-		return verdict
+// judgeDisputed parks a commit until the directory has confirmed the account's identity. Any other
+// event is refused, and the account's check makes up for it if the host was the right one.
+func (m *Machine) judgeDisputed(from model.NodeID, c model.Claim, at spot) model.Verdict {
+	const trouble = "another host spoke for the account while the directory was unreachable"
+	if c.Kind != model.ClaimCommit {
+		c.Kind, c.Reason = model.ClaimRefusal, trouble
+		if verdict := m.judge(from, &c, at); verdict != model.Noted {
+			return verdict
+		}
+		return model.WrongHost
 	}
-	return model.WrongHost
+	h, a := m.assigned(from, c.Host, c.Assignment), m.account(c.DID)
+	if h == nil || a.Identity != (model.Identity{Host: h.Name, Key: c.Key}) || a.TakenDown || c.Head.Rev <= a.Head.Rev {
+		return m.judge(from, &c, at) // which sequences none of these
+	}
+	m.noteClaimed(h, &c)
+	m.moveHome(a, h)
+	m.park(a, &c, at)
+	m.mark(a, trouble)
+	return model.Parked
 }

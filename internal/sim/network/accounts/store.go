@@ -65,6 +65,8 @@ type Store struct {
 	guests  map[uint32][]uint32
 	faults  []record.Fault
 	cutoffs []record.Cutoff
+	// sites holds what a host serves in place of its first did:web document, by host.
+	sites sync.Map
 }
 
 // NewStore returns the untouched accounts of a part.
@@ -153,7 +155,7 @@ func (s *Store) snapshot(host, account uint32) (pds.Account, bool) {
 func (s *Store) Find(host uint32, did string) (pds.Account, bool) {
 	number, isPLC := record.PLCAccount(did)
 	if !isPLC {
-		number = s.Plan.First(host)
+		number = s.webAccount(did)
 	}
 	account, ok := s.snapshot(host, number)
 	return account, ok && account.Repo.DID == did
@@ -178,14 +180,6 @@ func (s *Store) List(host uint32, position, limit int) (page []pds.Account, next
 		}
 	}
 	return page, 0
-}
-
-// WebDocument implements pds.Accounts.
-func (s *Store) WebDocument(host uint32) any {
-	if account := s.Plan.First(host); s.Plan.IsWeb(account) {
-		return s.firstIdentity(account).Document(s.Shared.Ring)
-	}
-	return nil
 }
 
 // AddFault records a misbehaviour.

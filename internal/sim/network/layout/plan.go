@@ -101,13 +101,22 @@ func (p *Plan) pickAccounts(s *scenario.Scenario, random *rand.Rand) error {
 		}
 	}
 	// The quietest accounts go first, so that the load keeps its shape.
-	rank := p.Accounts()
+	rank, webHost := p.Accounts(), uint32(p.Hosts())
 	for i := range p.Strikes {
 		strike := &p.Strikes[i]
 		if strike.Target != Account && strike.Target != AccountAndPeer {
 			continue
 		}
-		for usable := false; !usable; {
+		for usable := strike.Kind != "web"; !usable; {
+			if webHost == p.firstWebHost {
+				return fmt.Errorf("misbehaviour %s: network.web_accounts is too small: each strike takes one of its own on a healthy host", strike.Name())
+			}
+			webHost--
+			strike.Account, strike.Host = p.First(webHost), webHost
+			_, struck := p.hosts[webHost]
+			usable = !struck
+		}
+		for usable := strike.Kind == "web"; !usable; {
 			if rank--; rank < 0 {
 				return fmt.Errorf("misbehaviour %s: network.accounts is too small: each strike takes an account of its own on a healthy host", strike.Name())
 			}
@@ -152,13 +161,37 @@ func (p *Plan) Unborn(account uint32) bool { return p.accounts[account].Variant 
 // DirectoryTroubled reports whether a lookup may be slow or fail at a time from the start of the load.
 // The margin covers the relay's wait before it tries again.
 func (p *Plan) DirectoryTroubled() func(time.Duration) bool {
-	return p.directoryStruck(10*time.Second, func(s Strike) bool { return s.Variant != "lagging" })
+	return p.directoryStruck(10*time.Second, func(s Strike) bool {
+		return s.Variant == "slow" || s.Variant == "rate_limit" || s.Variant == "down"
+	})
 }
 
-// DirectoryUnreachable reports whether a relay may have had to go on without the change feed at a time from the start of the load.
+// DirectoryUnreachable reports whether a relay may have been without the change feed at a time from the start of the load.
 func (p *Plan) DirectoryUnreachable() func(time.Duration) bool {
+	down, stalled := p.directoryDown(), p.stallUnnoticed()
+	return func(at time.Duration) bool { return down(at) || stalled(at) }
+}
+
+// MovesUnseen reports whether a relay may have gone on relaying meanwhile.
+func (p *Plan) MovesUnseen(flowsInOutage bool) func(time.Duration) bool {
+	if flowsInOutage {
+		return p.DirectoryUnreachable()
+	}
+	return p.stallUnnoticed()
+}
+
+func (p *Plan) directoryDown() func(time.Duration) bool {
 	const tooSlow = 500 * time.Millisecond
 	return p.directoryStruck(2*time.Second, func(s Strike) bool { return s.Variant == "down" || s.Variant == "slow" && s.Delay >= tooSlow })
+}
+
+// stallUnnoticed allows for the gap between a relay's checks of the stream. It assumes that identities change all the time.
+func (p *Plan) stallUnnoticed() func(time.Duration) bool {
+	const unnoticed = 2500 * time.Millisecond
+	strikes := slices.DeleteFunc(slices.Clone(p.Strikes), func(s Strike) bool { return s.Name() != "directory/stalled" })
+	return func(at time.Duration) bool {
+		return slices.ContainsFunc(strikes, func(s Strike) bool { return at >= s.At && at <= s.At+unnoticed })
+	}
 }
 
 // directoryStruck begins each strike early by an event's way to the relay.

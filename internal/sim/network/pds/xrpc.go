@@ -48,10 +48,13 @@ func (h *Host) describeServer(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *Host) webDocument(w http.ResponseWriter, r *http.Request) {
-	if document := h.shared.Accounts.WebDocument(h.index); document != nil {
-		writeJSON(w, http.StatusOK, document)
-	} else {
+	switch document := h.shared.Accounts.WebDocument(h.index).(type) {
+	case nil:
 		http.NotFound(w, r)
+	case string: // a page
+		_, _ = w.Write([]byte(document))
+	default:
+		writeJSON(w, http.StatusOK, document)
 	}
 }
 

@@ -28,6 +28,10 @@ type Trouble struct {
 	Limit *rate.Limiter
 	// Down turns every request away with a 503, and ends the streams.
 	Down bool
+	// StreamDown does that to the stream alone.
+	StreamDown bool
+	// Stalled streams answer pings, but send nothing.
+	Stalled bool
 }
 
 type change struct {
@@ -41,6 +45,7 @@ type Directory struct {
 	ring     *keys.Ring
 	accounts uint64
 	genesis  func(account uint32) (Identity, bool)
+	habits   Habits
 	mux      *http.ServeMux
 
 	mu      sync.Mutex
@@ -51,16 +56,23 @@ type Directory struct {
 	lookups map[uint32]uint32
 	// answered counts all lookups, and repeats those of an account that was asked about before.
 	answered, repeats int64
+
+	exports   map[string][]time.Time // recent requests, by address
+	overLimit int64
 }
 
 // New returns a directory of accounts numbered from zero. Genesis fails for one that starts without a did:plc.
-func New(ring *keys.Ring, accounts int, genesis func(account uint32) (Identity, bool)) *Directory {
+func New(ring *keys.Ring, accounts int, habits Habits, genesis func(account uint32) (Identity, bool)) *Directory {
 	d := &Directory{
-		ring: ring, accounts: uint64(accounts), genesis: genesis, mux: http.NewServeMux(),
-		changed: map[uint32]Identity{}, lookups: map[uint32]uint32{},
+		ring: ring, accounts: uint64(accounts), genesis: genesis, habits: habits, mux: http.NewServeMux(),
+		changed: map[uint32]Identity{}, lookups: map[uint32]uint32{}, exports: map[string][]time.Time{},
 	}
-	d.mux.HandleFunc("GET /export", d.export)
-	d.mux.HandleFunc("GET /export/stream", d.stream)
+	if !habits.NoExport {
+		d.mux.HandleFunc("GET /export", d.export)
+	}
+	if !habits.NoExport && !habits.NoStream {
+		d.mux.HandleFunc("GET /export/stream", d.stream)
+	}
 	d.mux.HandleFunc("GET /_health", func(http.ResponseWriter, *http.Request) {})
 	d.mux.HandleFunc("GET /{did}", d.resolve)
 	return d
@@ -80,15 +92,22 @@ func (d *Directory) currentTrouble() Trouble {
 	return d.trouble
 }
 
-// Publish changes an identity. Once it returns nil, every lookup, poll and pong reflects the change.
+// Publish changes an identity, first for lookups and then on the feed. Once it returns nil, every
+// lookup and poll reflects the change, and so does every pong of a stream that has not stalled.
 func (d *Directory) Publish(ctx context.Context, id Identity) error {
 	if err := pace.Sleep(ctx, d.currentTrouble().Lag); err != nil {
 		return err
 	}
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.changes = append(d.changes, change{id, time.Now()})
 	d.changed[id.Key.Account] = id
+	d.mu.Unlock()
+	accepted := time.Now()
+	if err := pace.Sleep(ctx, publishDelay(id)); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.changes = append(d.changes, change{id, accepted})
 	d.wakers.Wake()
 	return nil
 }
@@ -119,7 +138,7 @@ func (d *Directory) Lookups() map[uint32]uint32 {
 func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	trouble := d.currentTrouble()
 	switch {
-	case trouble.Down:
+	case trouble.Down, trouble.StreamDown && r.URL.Path == "/export/stream":
 		http.Error(w, "the directory is down", http.StatusServiceUnavailable)
 	case trouble.Limit != nil && !trouble.Limit.Allow():
 		w.Header().Set("Retry-After", "1")
@@ -137,6 +156,9 @@ func (d *Directory) resolve(w http.ResponseWriter, r *http.Request) {
 	if id, ok := d.lookUp(r.PathValue("did")); ok {
 		body = id.Document(d.ring)
 	} else {
+		if id.DID != "" {
+			body = map[string]string{"message": "DID not available: " + id.DID}
+		}
 		w.WriteHeader(http.StatusNotFound)
 	}
 	_ = json.NewEncoder(w).Encode(body) // It fails only if the client has left.

@@ -3,7 +3,6 @@ package plc
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,7 +12,6 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/sim/network/socket"
-	"driftwood.example/driftwood/internal/sim/pace"
 )
 
 const (
@@ -57,6 +55,9 @@ func (d *Directory) page(after uint64, count int) (lines [][]byte, last uint64) 
 }
 
 func (d *Directory) export(w http.ResponseWriter, r *http.Request) {
+	if !d.admitExport(w, r) {
+		return
+	}
 	after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 63)
 	if err != nil {
 		http.Error(w, "after must be a seq: this directory does not serve the older export by time", http.StatusBadRequest)
@@ -96,8 +97,10 @@ func (d *Directory) stream(w http.ResponseWriter, r *http.Request) {
 			batch.Add(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "FutureCursor"))
 			return socket.End
 		}
-		if d.currentTrouble().Down {
+		if trouble := d.currentTrouble(); trouble.Down || trouble.StreamDown {
 			return socket.End
+		} else if trouble.Stalled {
+			return socket.Continue
 		}
 		var lines [][]byte
 		lines, cursor = d.page(cursor, maxPage)
@@ -106,6 +109,5 @@ func (d *Directory) stream(w http.ResponseWriter, r *http.Request) {
 		}
 		return socket.Continue
 	}
-	slow := func(ctx context.Context) { _ = pace.Sleep(ctx, d.currentTrouble().Slow) } // The stream sees the context end too.
-	socket.Stream{Fill: fill, Wake: wake, Fenced: true, BeforePong: slow}.Serve(w, r)
+	socket.Stream{Fill: fill, Wake: wake, Fenced: true, PingDelay: func() time.Duration { return d.currentTrouble().Slow }}.Serve(w, r)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 )
@@ -57,8 +58,8 @@ type Stream struct {
 	Fenced bool
 	// Deaf sends no pongs.
 	Deaf bool
-	// BeforePong, if set, runs after a ping arrives.
-	BeforePong func(context.Context)
+	// PingDelay, if set, is how long each ping takes to arrive. Pings do not wait for each other.
+	PingDelay func() time.Duration
 }
 
 // Serve upgrades the request and streams until the client leaves, the stream ends or the request's context does.
@@ -85,10 +86,28 @@ func (s Stream) Serve(w http.ResponseWriter, r *http.Request) {
 		}
 		readPings(ctx, buffered.Reader, pings)
 	}()
-	if s.write(ctx, conn, pings) == Hang {
+	if s.write(ctx, conn, s.delayed(ctx, pings)) == Hang {
 		for range pings {
 		}
 	}
+}
+
+func (s Stream) delayed(ctx context.Context, pings <-chan []byte) <-chan []byte {
+	if s.PingDelay == nil {
+		return pings
+	}
+	late := make(chan []byte, cap(pings))
+	go func() {
+		for ping := range pings {
+			time.AfterFunc(s.PingDelay(), func() {
+				select {
+				case late <- ping:
+				case <-ctx.Done():
+				}
+			})
+		}
+	}()
+	return late
 }
 
 func readPings(ctx context.Context, r io.Reader, pings chan<- []byte) {
@@ -142,9 +161,6 @@ func (s Stream) write(ctx context.Context, conn io.Writer, pings <-chan []byte) 
 		select {
 		case <-s.Wake:
 		case ping = <-pings:
-			if s.BeforePong != nil {
-				s.BeforePong(ctx)
-			}
 		case <-ctx.Done():
 			return End
 		}

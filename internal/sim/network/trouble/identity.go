@@ -43,7 +43,7 @@ func (a *actor) publish(host string, last mst.TID) (wait func()) {
 	go func() {
 		defer close(done)
 		err = a.stage.Publish(a.ctx, plc.Identity{DID: r.DID, Key: r.Key, Host: host})
-		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro(), Blind: a.afterChange() == record.May})
+		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro(), Blind: a.stage.DirectoryUnreachable(time.Since(a.start))})
 	}()
 	select {
 	case <-done:
@@ -57,9 +57,9 @@ func (a *actor) publish(host string, last mst.TID) (wait func()) {
 
 func (a *actor) hostName() string { return a.stage.Store.Names[a.Host] }
 
-// afterChange is the verdict on an event that a published change forbids. A relay cut off from the directory cannot know.
+// afterChange is the verdict on an event that a published change forbids. A relay that goes on without the change feed cannot know.
 func (a *actor) afterChange() record.Verdict {
-	if a.stage.DirectoryUnreachable(time.Since(a.start)) {
+	if a.stage.MovesUnseen(time.Since(a.start)) {
 		return record.May
 	}
 	return record.WrongHost
@@ -174,9 +174,11 @@ func signUp(a *actor) {
 }
 
 var directoryScripts = map[string]script{
-	"directory/slow":    troubleDirectory(func(a *actor, t *plc.Trouble, on bool) { t.Slow = when(on, cmp.Or(a.Delay, 2*beat)) }),
-	"directory/lagging": troubleDirectory(func(a *actor, t *plc.Trouble, on bool) { t.Lag = when(on, cmp.Or(a.Delay, time.Second)) }),
-	"directory/down":    troubleDirectory(func(_ *actor, t *plc.Trouble, on bool) { t.Down = on }),
+	"directory/slow":        troubleDirectory(func(a *actor, t *plc.Trouble, on bool) { t.Slow = when(on, cmp.Or(a.Delay, 2*beat)) }),
+	"directory/lagging":     troubleDirectory(func(a *actor, t *plc.Trouble, on bool) { t.Lag = when(on, cmp.Or(a.Delay, time.Second)) }),
+	"directory/down":        troubleDirectory(func(_ *actor, t *plc.Trouble, on bool) { t.Down = on }),
+	"directory/stream_down": troubleDirectory(func(_ *actor, t *plc.Trouble, on bool) { t.StreamDown = on }),
+	"directory/stalled":     troubleDirectory(func(_ *actor, t *plc.Trouble, on bool) { t.Stalled = on }),
 	"directory/rate_limit": troubleDirectory(func(a *actor, t *plc.Trouble, on bool) {
 		t.Limit = when(on, rate.NewLimiter(rate.Limit(cmp.Or(a.Rate, steadyRate)), 1))
 	}),

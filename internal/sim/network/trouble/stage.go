@@ -33,7 +33,7 @@ type script struct {
 
 var scripts = func() map[string]script {
 	all := map[string]script{}
-	for _, group := range []map[string]script{identityScripts, directoryScripts, chainScripts, habitScripts, softwareScripts, hostScripts, volumeScripts, greedScripts} {
+	for _, group := range []map[string]script{identityScripts, directoryScripts, webScripts, chainScripts, habitScripts, softwareScripts, hostScripts, volumeScripts, greedScripts} {
 		maps.Copy(all, group)
 	}
 	return all
@@ -54,8 +54,10 @@ type Stage struct {
 	// Directory is nil in all parts but the first.
 	Directory                               *plc.Directory
 	DirectoryTroubled, DirectoryUnreachable func(time.Duration) bool
-	Publish                                 func(context.Context, plc.Identity) error
-	RequestCrawl                            func(ctx context.Context, host string) error
+	// MovesUnseen reports whether a correct relay may go on relaying an old host.
+	MovesUnseen  func(time.Duration) bool
+	Publish      func(context.Context, plc.Identity) error
+	RequestCrawl func(ctx context.Context, host string) error
 }
 
 func (s *Stage) owns(strike layout.Strike) bool {
