@@ -89,6 +89,26 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	}, deadline, poll)
 }
 
+func TestAChildIsSentProofsOnlyWhileAReaderNeedsThem(t *testing.T) {
+	t.Parallel()
+	child := startTree(t, 13, deadline)[12]
+	records := child.feed.Join(0, model.Selection{Detail: model.WithoutProofs})
+	defer records.Close()
+	awaitDetail := func(want model.Detail) {
+		require.Eventually(t, func() (got bool) {
+			child.log.add(1, 5, 100)
+			records.Scan(child.feed.Check(time.Now()).Span.Last-1, func(b *block.Block) bool { got = b.Detail == want; return false })
+			return got
+		}, deadline, poll)
+	}
+	awaitDetail(model.WithoutProofs)
+	require.Zero(t, child.stores.reads.Load())
+
+	whole := child.connect(t, "cursor=0", 0)
+	awaitDetail(model.WithProofs)
+	whole.expectAll()
+}
+
 func TestEdgesThatServeOneShardEachReadTheFeedOnceBetweenThem(t *testing.T) {
 	t.Parallel()
 	const shards = 8

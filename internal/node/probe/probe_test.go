@@ -1,0 +1,67 @@
+package probe
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
+	for _, size := range []int{1, 2, 3, 5, 6, 100} {
+		view, probed := &model.View{ClusterVersion: model.NewestVersion}, map[model.NodeID]int{}
+		for id := range model.NodeID(size) {
+			view.Nodes = append(view.Nodes, model.Node{ID: id + 1})
+		}
+		for _, n := range view.Nodes {
+			for _, peer := range neighbours(n.ID, view) {
+				require.NotEqual(t, n.ID, peer.ID)
+				probed[peer.ID]++
+			}
+		}
+		for _, n := range view.Nodes {
+			require.Equal(t, min(size-1, 4), probed[n.ID])
+		}
+	}
+}
+
+func TestProbesCarryATestLoadAndShowABrokenLink(t *testing.T) {
+	var nets [2]*rpc.Network
+	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion}
+	for i := range nets {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		nets[i], err = rpc.New(listener, listener.Addr().String(), "a secret for tests")
+		require.NoError(t, err)
+		t.Cleanup(nets[i].Close)
+		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: nets[i].Addr(), Roles: model.Store})
+	}
+	control.Beat.Handle(nets[0], func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
+		return &control.Pulse{Leading: true, View: view, TestRate: 1e6}, nil
+	})
+	var carried atomic.Int64
+	echo.Handle(nets[1], func(_ context.Context, request *padding) (*padding, error) {
+		carried.Store(int64(len(request.Bytes)))
+		return request, nil
+	})
+	client := control.NewClient(nets[0], []string{nets[0].Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
+	probes := New(Config{Self: view.Nodes[0], Net: nets[0], Control: client, File: filepath.Join(t.TempDir(), "probe")})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { client.Run(t.Context()) })
+	tasks.Go(func() { _ = probes.Run(t.Context()) })
+
+	const deadline, poll = 30 * time.Second, 5 * time.Millisecond
+	require.Eventually(t, func() bool { return carried.Load() == 25_000 && probes.Progress().Disk > 0 }, deadline, poll)
+	nets[1].Close()
+	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay > 3*linkInterval }, deadline, poll)
+}
