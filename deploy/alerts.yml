@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "{{ $value }} accounts await a check. driftwood resyncs shows what holds them up."
 
+      - alert: DriftwoodWindowUpkeepFails
+        expr: max by (job) (driftwood_cluster_window_problems) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The log cannot be rewritten, archived or erased, so the stores fill faster. driftwood cluster status says why.
+
       - alert: DriftwoodBadClock
         expr: max by (job) (driftwood_cluster_nodes_bad_clock) > 0
         for: 5m

@@ -22,6 +22,7 @@ type clusterCommands struct {
 	Status       clusterStatus `cmd:"" help:"Show the nodes, the log and its copies."`
 	Drain        clusterDrain  `cmd:"" help:"Move a node's hosts, copies and vote to the others."`
 	Remove       clusterRemove `cmd:"" help:"Drain a node, dead or alive, and then drop it for good."`
+	SkipLost     skipLost      `cmd:"" help:"Let the rewriting of the log go on past events that no store has."`
 	SkipRecovery skipRecovery  `cmd:"" help:"Let a restarted voter vote without hearing from a dead one."`
 }
 

@@ -91,19 +91,3 @@ func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
 		}
 	}
 }
-
-// windowSummary is the rows of `cluster status` that concern segments.
-func windowSummary(w wire.Window) [][]string {
-	segments := fmt.Sprintf("%s, with %s events in %s; the last %s are not rewritten yet", count(w.Segments), count(w.Events), size(w.Bytes), span(w.WaitingSeconds))
-	rows := [][]string{{"Segments", segments}}
-	if w.Archived > 0 {
-		rows = append(rows, row("Archive", fmt.Sprintf("%s in %s segments; %s more wait on the stores", size(w.ArchivedBytes), count(w.Archived), count(w.Segments-w.Archived))))
-	}
-	if w.Erased < w.Redactions {
-		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
-	}
-	for _, problem := range w.Problems {
-		rows = append(rows, row("Problem", problem))
-	}
-	return rows
-}

@@ -198,3 +198,27 @@ func TestArchiveThroughAnOutageAndARedaction(t *testing.T) {
 	require.True(t, bucketHolds(t, server, innocent))
 	requireRedacted(t, nodes[0], history, culprit.DID)
 }
+
+func TestLostEventsStopRewritingUntilTheyAreGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.startRelay(1)[0]
+	lost := w.flow(n)
+	_, err := n.Try(t, "cluster", "skip-lost", "--yes")
+	require.ErrorContains(t, err, "no store reports")
+	n.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "extents")))
+	n.Env = append(n.Env, quickRewrite)
+	n.Start(t)
+	w.post()
+	for _, a := range w.authors {
+		n.AwaitCursor(t, a.host.URL, a.host.Sent().Last().Seq)
+	}
+	require.Zero(t, awaitWindow(t, n, hasProblem("cannot rewrite")).Window.Segments)
+
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	awaitWindow(t, n, allRewritten)
+	harness.AwaitHealth(t, n)
+	harness.Subscribe(t, n.URL, 0).AwaitRefusal(t, "cannot read the log")
+	harness.Subscribe(t, n.URL, lost.Last().Seq).Await(t, "the later events", func(h harness.History) bool { return len(h) == len(w.authors) })
+}

@@ -55,6 +55,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/cluster/health":         web.Handler(a.health),
 		"POST /admin/cluster/init":          change(a.initCluster),
 		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
+		"POST /admin/cluster/skip-lost":     change(a.skipLost),
 		"POST /admin/cluster/drain":         web.Handler(a.drain),
 		"POST /admin/cluster/remove":        change(a.remove),
 

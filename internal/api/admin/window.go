@@ -34,6 +34,12 @@ func (a *API) redact(r *http.Request) (any, error) {
 	return wire.Redacted{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
 }
 
+func (a *API) skipLost(r *http.Request) error {
+	_, err := web.Ask(r.Context(), a.Control, control.SkipLost, control.None{})
+	a.record(r, "the lost events", err)
+	return err
+}
+
 func describeWindow(s *control.ClusterStatus) wire.Window {
 	w := &s.Window
 	return wire.Window{

@@ -74,6 +74,9 @@ type Outcome struct {
 	Swept      *Sweep
 }
 
+// SkipLost lets rewriting go on past events that no store can give. It gives ErrUnsafe unless rewriting is failing.
+var SkipLost = rpc.Method[None, None]{Name: "sequencer.SkipLost"}
+
 // Calls that concern redaction.
 var (
 	// Redact takes accounts down and redacts their events. It returns once every replay that begins later shows that.

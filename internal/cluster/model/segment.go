@@ -14,6 +14,8 @@ type Segment struct {
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
+	// SkipsLost is set in a draft that may be written without the events that no store can give.
+	SkipsLost bool `cbor:",omitempty"`
 	// Contents is zero until the file is written.
 	Contents
 }
@@ -23,6 +25,20 @@ type Contents struct {
 	Size, IndexSize         uint32
 	Events                  uint32
 	FirstMicros, LastMicros int64
+	// Lost lists the events that no store had, and that an operator gave up. A reader that reaches them fails.
+	Lost []SeqRange `cbor:",omitempty"`
+}
+
+// SeqRange is the seqs above After, up to Last.
+type SeqRange struct{ After, Last Seq }
+
+// NoteLost adds events that follow all that were added before.
+func (c *Contents) NoteLost(lost SeqRange) {
+	if n := len(c.Lost); n > 0 && c.Lost[n-1].Last == lost.After {
+		c.Lost[n-1].Last = lost.Last
+		return
+	}
+	c.Lost = append(c.Lost, lost)
 }
 
 // Redaction replaces the events of some accounts, up to a seq, by notices of their takedown.

@@ -26,19 +26,22 @@ type tasks struct {
 	problems  map[problemKey]string
 }
 
+const rewriting = "rewrite"
+
 type problemKey struct {
 	node model.NodeID
 	work string
 }
 
 func (s *Service) handleTaskCalls() {
-	serve(s, control.NextRewrite, whenUpgraded("rewrite", (*office).nextRewrite))
+	serve(s, control.NextRewrite, whenUpgraded(rewriting, (*office).nextRewrite))
 	serve(s, control.NextErasure, whenUpgraded("erase", (*office).nextErasure))
 	serve(s, control.NextArchiving, whenUpgraded("archive", (*office).nextArchiving))
 	serve(s, control.FinishTask, (*office).finishTask)
 	serve(s, control.Garbage, current(func(o *office, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
 	}))
+	serve(s, control.SkipLost, (*office).skipLost)
 	serve(s, control.Redact, (*office).redact)
 	serve(s, control.ListRedactions, func(o *office, _ context.Context, after *uint64) (*[]model.Redaction, error) {
 		page, err := o.state.Redactions(*after)
@@ -129,20 +132,18 @@ func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, e
 	return control.Task{Write: &result.Segment}, ctx.Err()
 }
 
-func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	o.tasks.drafting.Lock()
-	defer o.tasks.drafting.Unlock()
-	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
-		return control.Task{}, err
-	}
+func (o *office) skipLost(ctx context.Context, _ *control.None) (*control.None, error) {
+	failing := false
 	o.tasks.mu.Lock()
-	replace, search := o.tasks.erasure.Next(o.state, r.Node, time.Now())
-	target := o.tasks.erasure.Target()
-	o.tasks.mu.Unlock()
-	if replace == nil {
-		return control.Task{Search: search, Redactions: target}, nil
+	for key, problem := range o.tasks.problems {
+		failing = failing || (key.work == rewriting && problem != "")
 	}
-	return o.beginDraft(ctx, upkeep.Replacement(replace, r.Node))
+	o.tasks.mu.Unlock()
+	if !failing {
+		return nil, fmt.Errorf("%w: no store reports that it cannot rewrite the log", control.ErrUnsafe)
+	}
+	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{SkipLost: true}})
+	return &control.None{}, err
 }
 
 func (o *office) nextArchiving(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
@@ -167,71 +168,6 @@ func (o *office) finishTask(ctx context.Context, outcome *control.Outcome) (*con
 	o.tasks.erasure.Searched(outcome.Redactions, outcome.Searched)
 	o.tasks.archiving.Swept(outcome.Swept)
 	return &control.None{}, nil
-}
-
-// watchErasure records when the bytes of redacted events have left every disk.
-func (o *office) watchErasure() error {
-	o.tasks.mu.Lock()
-	erased := o.tasks.erasure.Step(o.state, &o.tasks.archiving, o.storePlans.sent.Load())
-	o.tasks.mu.Unlock()
-	if erased == 0 {
-		return nil
-	}
-	_, err := o.commit(o.ctx, &state.Command{Erased: erased})
-	if err == nil {
-		o.Log.Info("redacted events have left every store and the archive", "redactions", erased)
-	}
-	return err
-}
-
-// noteDropped tells the erasure which dropped extents a store still has.
-func (o *office) noteDropped(r *control.StoreReport) {
-	dropped := slices.DeleteFunc(slices.Clone(r.Strays), func(id model.ExtentID) bool {
-		_, live := o.state.Extent(id)
-		return live
-	})
-	o.tasks.mu.Lock()
-	defer o.tasks.mu.Unlock()
-	o.tasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
-}
-
-func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
-	if !o.state.Summary().View.Upgraded() {
-		return nil, control.ErrNotUpgraded
-	}
-	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
-	if r.Host != "" {
-		var err error
-		if redaction.DIDs, err = o.banAndList(ctx, r.Host, r.After); err != nil {
-			return nil, err
-		}
-	}
-	if len(redaction.DIDs) == control.MaxPage {
-		reply.Next = redaction.DIDs[control.MaxPage-1]
-	}
-	if reply.Accounts = len(redaction.DIDs); reply.Accounts > 0 {
-		if _, err := o.commit(ctx, &state.Command{Redact: redaction}); err != nil {
-			return nil, err
-		}
-	}
-	reply.Number = o.state.Summary().Bounds.Redactions.Made
-	return reply, nil
-}
-
-// banAndList returns a page of a host's accounts. The ban keeps it from adding events or accounts behind the page.
-func (o *office) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
-	host, known := o.state.Host(name)
-	if !known {
-		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
-	}
-	if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
-		return nil, err
-	}
-	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
-	for i := range accounts {
-		dids = append(dids, accounts[i].DID)
-	}
-	return dids, err
 }
 
 func (o *office) windowStatus(summary *state.Summary) (status control.WindowStatus) {

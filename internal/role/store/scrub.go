@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	scrubRate = 16 << 20 // bytes a second
+	minScrubRate = 16 << 20 // bytes a second
+	// scrubPass is the longest that a pass may take. A new copy waits for the next, and so is read within a day.
+	scrubPass = 12 * time.Hour
 	scrubStep = 1 << 20
 	// scrubMinCharge accounts for the seek that even a tiny read costs.
 	scrubMinCharge = 64 << 10
@@ -26,13 +28,14 @@ const (
 // scrub reads every whole copy from the disk, over and over. The disk notes any
 // damage, and the next review acts on it.
 func (s *Store) scrub(ctx context.Context) {
-	limiter := rate.NewLimiter(scrubRate, scrubStep)
+	limiter := rate.NewLimiter(minScrubRate, scrubStep)
 	for rest := minScrubRest; ; {
 		// Listing before the rest spares the newest extents, which edges read from the page cache.
 		extents := s.chores.toScrub()
 		if !wait.Sleep(ctx, rest) {
 			return
 		}
+		limiter.SetLimit(scrubRate(extents))
 		start := time.Now()
 		// In a fixed order, a store that restarts often would never reach the last ones.
 		rand.Shuffle(len(extents), func(i, j int) { extents[i], extents[j] = extents[j], extents[i] })
@@ -41,6 +44,14 @@ func (s *Store) scrub(ctx context.Context) {
 		}
 		rest = min(max(scrubRestFactor*time.Since(start), minScrubRest), maxScrubRest)
 	}
+}
+
+func scrubRate(extents []model.Extent) rate.Limit {
+	var total int64
+	for _, e := range extents {
+		total += int64(e.Length) + scrubMinCharge
+	}
+	return rate.Limit(max(minScrubRate, float64(total)/scrubPass.Seconds()))
 }
 
 func (s *Store) scrubCopy(ctx context.Context, e model.Extent, limiter *rate.Limiter) {

@@ -3,6 +3,7 @@ package window
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -140,7 +141,7 @@ func (s *store) work() {
 	w := s.world
 	s.busy = true
 	defer func() { s.busy = false }()
-	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep}
+	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Log: slog.Default()}
 	request := &control.TaskRequest{Node: s.id, FrameBytes: 1000}
 	next := []rpc.Method[control.TaskRequest, control.Task]{control.NextRewrite, control.NextErasure, control.NextArchiving}[w.random.IntN(3)]
 	if next == control.NextArchiving && w.bucket != nil {

@@ -2,7 +2,6 @@ package assemble
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,10 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/archive"
 )
 
-const (
-	walkRecords, walkBytes = 2048, 4 << 20
-	buildTimeout           = 10 * time.Second
-)
+const buildTimeout = 10 * time.Second
 
 // ErrTrimmed means that the next events have expired.
 var ErrTrimmed = rpc.NewError("the events have expired")
@@ -65,47 +61,12 @@ func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*c
 
 // each visits a plan's events that are in the cover, in order, with their redactions made.
 func (a *Assembler) each(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane, visit func(segment.Event) error) error {
-	redactAndVisit := visit
-	if plan.redacted != nil {
-		redactAndVisit = func(ev segment.Event) error {
-			if err := plan.redacted.apply(&ev); err != nil {
-				return err
-			}
-			return visit(ev)
-		}
-	}
 	if plan.Segment != nil {
-		return a.eachInSegment(ctx, plan, selection, redactAndVisit)
+		return a.eachInSegment(ctx, plan, selection, plan.redacted.before(visit))
 	}
 	payloads, err := a.readPayloads(ctx, plan, selection.Cover, lane)
 	if err != nil {
 		return err
 	}
-	return eachInRecords(plan, payloads, selection.Cover, redactAndVisit)
-}
-
-// Walk visits those events of a draft that have not expired, with at least its redactions made.
-func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, visit func(segment.Event) error) error {
-	for after := draft.After; after < draft.Last; {
-		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, walkBytes)
-		switch {
-		case errors.Is(err, ErrTrimmed):
-			after = bounds.Trimmed
-			continue
-		case err != nil:
-			return err
-		case len(plans) == 0 || bounds.Redactions.Made < draft.Redactions:
-			return errors.New("the leader that answered has been replaced")
-		}
-		for _, plan := range plans {
-			if plan.After >= draft.Last {
-				break
-			}
-			if err := a.each(ctx, plan.Until(draft.Last), model.Selection{}, rpc.Bulk, visit); err != nil {
-				return err
-			}
-			after = plan.Last
-		}
-	}
-	return nil
+	return eachInRecords(plan, payloads, selection.Cover, plan.redacted.before(visit))
 }

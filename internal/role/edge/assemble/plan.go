@@ -5,6 +5,8 @@ package assemble
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sort"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -59,7 +61,10 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 		if err != nil {
 			return nil, reply.Bounds, err
 		}
-		plans = splitSegment(request.After, reply, index)
+		plans, err = untilLost(splitSegment(request.After, reply, index), request.After, s)
+		if err != nil {
+			return nil, reply.Bounds, err
+		}
 	}
 	var redacted *redactedSet
 	if r := reply.Bounds.Redactions; request.After < r.Through || r.Erased == r.Made {
@@ -102,6 +107,30 @@ func splitSegment(after model.Seq, reply *control.OrderReply, index *segment.Ind
 		after = b.Last
 	}
 	return plans
+}
+
+// LostError means that the next events are lost for good.
+type LostError struct{ model.SeqRange }
+
+func (e LostError) Error() string {
+	return fmt.Sprintf("the events after seq %d, up to %d, were lost from every store", e.After, e.Last)
+}
+
+// untilLost ends a segment's plans where it first lacks an event above after.
+func untilLost(plans []Plan, after model.Seq, s *model.Segment) ([]Plan, error) {
+	i := slices.IndexFunc(s.Lost, func(lost model.SeqRange) bool { return lost.Last > after })
+	if i < 0 {
+		return plans, nil
+	}
+	lost := s.Lost[i]
+	if lost.After <= after {
+		return nil, LostError{model.SeqRange{After: after, Last: lost.Last}}
+	}
+	plans = slices.DeleteFunc(plans, func(p Plan) bool { return p.After >= lost.After })
+	for i := range plans {
+		plans[i] = plans[i].Until(lost.After)
+	}
+	return plans, nil
 }
 
 // Stretch is how many times longer a stretch of the log a cover can take on for

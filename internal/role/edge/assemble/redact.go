@@ -84,10 +84,23 @@ func (s *redactedSet) hasKey(key uint32) bool {
 	return s.keys[key]
 }
 
+// before returns a visit that makes the redactions first.
+func (s *redactedSet) before(visit func(segment.Event) error) func(segment.Event) error {
+	if s == nil {
+		return visit
+	}
+	return func(ev segment.Event) error {
+		if err := s.apply(&ev); err != nil {
+			return err
+		}
+		return visit(ev)
+	}
+}
+
 // apply replaces a redacted event by a notice of the takedown. The notice depends
 // only on the event's account and time, so that it is the same wherever it is made.
 func (s *redactedSet) apply(ev *segment.Event) error {
-	if s == nil || !s.hasKey(ev.ShardKey) {
+	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}
 	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), ev.After))

@@ -126,7 +126,7 @@ func (c *Cache) Read(ctx context.Context, after, until model.Seq, selection mode
 		case j.block != nil && c.Current(j.block):
 			return j.block, nil
 		case j.err == nil:
-		case errors.Is(j.err, assemble.ErrTrimmed) || time.Since(start) > patience:
+		case errors.Is(j.err, assemble.ErrTrimmed) || errors.As(j.err, new(assemble.LostError)) || time.Since(start) > patience:
 			return nil, j.err
 		default:
 			wait.Sleep(ctx, retryPause)

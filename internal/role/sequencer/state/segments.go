@@ -32,6 +32,8 @@ type SegmentChange struct {
 	Begin   *Draft         `cbor:",omitempty"`
 	Written *model.Segment `cbor:",omitempty"`
 	Abandon model.ExtentID `cbor:",omitempty"`
+	// SkipLost lets the events so far be rewritten without those that no store can give.
+	SkipLost bool `cbor:",omitempty"`
 	// Archive alone names the archive. With Uploaded, it is where that segment now is.
 	Archive  uint64         `cbor:",omitempty"`
 	Uploaded *model.Segment `cbor:",omitempty"`
@@ -49,6 +51,9 @@ func (m *Machine) changeSegment(c *SegmentChange) (model.Segment, error) {
 	case c.Abandon != 0:
 		m.abandonDraft(c.Abandon)
 		return model.Segment{}, nil
+	case c.SkipLost:
+		m.totals.SkipLostThrough = m.totals.Head
+		return model.Segment{}, nil
 	case c.Uploaded != nil:
 		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive)
 	}
@@ -58,6 +63,7 @@ func (m *Machine) changeSegment(c *SegmentChange) (model.Segment, error) {
 func (m *Machine) beginDraft(d Draft) model.Segment {
 	m.totals.LastExtent++
 	d.ID, d.Redactions, d.Begun = m.totals.LastExtent, m.totals.Redactions.Made, m.totals.Now
+	d.SkipsLost = d.Replaces == 0 && d.After < m.totals.SkipLostThrough
 	e := &extentRow{Extent: model.Extent{ID: d.ID, Stores: d.Stores}, Segment: true}
 	m.extents[e.ID] = e
 	m.changeExtent(e)

@@ -34,10 +34,16 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segme
 		return pace.yield(ctx, ev)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("seqs %d to %d: %w", draft.After+1, draft.Last, err)
+		return nil, fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
 	}
-	if draft.Events == 0 {
+	switch {
+	case draft.Events == 0 && len(draft.Lost) == 0:
 		return nil, control.ErrTaskOver
+	case draft.Events == 0:
+		draft.FirstMicros, draft.LastMicros = draft.EndMicros-1, draft.EndMicros-1
+	}
+	if len(draft.Lost) > 0 {
+		r.Log.Error("a segment is written without events that are lost", "seqs", draft.Lost)
 	}
 	file := writer.Finish()
 	err = segment.Walk(file, func(ev segment.Event) error {

@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
+)
+
+func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
+	if !o.state.Summary().View.Upgraded() {
+		return nil, control.ErrNotUpgraded
+	}
+	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
+	if r.Host != "" {
+		var err error
+		if redaction.DIDs, err = o.banAndList(ctx, r.Host, r.After); err != nil {
+			return nil, err
+		}
+	}
+	if len(redaction.DIDs) == control.MaxPage {
+		reply.Next = redaction.DIDs[control.MaxPage-1]
+	}
+	if reply.Accounts = len(redaction.DIDs); reply.Accounts > 0 {
+		if _, err := o.commit(ctx, &state.Command{Redact: redaction}); err != nil {
+			return nil, err
+		}
+	}
+	reply.Number = o.state.Summary().Bounds.Redactions.Made
+	return reply, nil
+}
+
+// banAndList returns a page of a host's accounts. The ban keeps it from adding events or accounts behind the page.
+func (o *office) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
+	host, known := o.state.Host(name)
+	if !known {
+		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
+	}
+	if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
+		return nil, err
+	}
+	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
+	for i := range accounts {
+		dids = append(dids, accounts[i].DID)
+	}
+	return dids, err
+}
+
+func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
+	o.tasks.drafting.Lock()
+	defer o.tasks.drafting.Unlock()
+	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
+		return control.Task{}, err
+	}
+	o.tasks.mu.Lock()
+	replace, search := o.tasks.erasure.Next(o.state, r.Node, time.Now())
+	target := o.tasks.erasure.Target()
+	o.tasks.mu.Unlock()
+	if replace == nil {
+		return control.Task{Search: search, Redactions: target}, nil
+	}
+	return o.beginDraft(ctx, upkeep.Replacement(replace, r.Node))
+}
+
+// watchErasure records when the bytes of redacted events have left every disk.
+func (o *office) watchErasure() error {
+	o.tasks.mu.Lock()
+	erased := o.tasks.erasure.Step(o.state, &o.tasks.archiving, o.storePlans.sent.Load())
+	o.tasks.mu.Unlock()
+	if erased == 0 {
+		return nil
+	}
+	_, err := o.commit(o.ctx, &state.Command{Erased: erased})
+	if err == nil {
+		o.Log.Info("redacted events have left every store and the archive", "redactions", erased)
+	}
+	return err
+}
+
+// noteDropped tells the erasure which dropped extents a store still has.
+func (o *office) noteDropped(r *control.StoreReport) {
+	dropped := slices.DeleteFunc(slices.Clone(r.Strays), func(id model.ExtentID) bool {
+		_, live := o.state.Extent(id)
+		return live
+	})
+	o.tasks.mu.Lock()
+	defer o.tasks.mu.Unlock()
+	o.tasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
+}
