@@ -98,6 +98,7 @@ func (w *world) fill(n *harness.Node, records int) {
 	}
 	w.flow(n)
 	harness.Subscribe(w.t, n.URL, 0).AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
+	harness.Subscribe(w.t, n.URL, 0).AwaitHead(w.t, w.banned.DID, w.banned.Head.Commit.String())
 	n.Do(w.t, "accounts", "takedown", w.banned.DID)
 
 	w.mute.Store(true)
