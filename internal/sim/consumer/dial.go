@@ -72,9 +72,10 @@ func address(edge string, spec Spec, cursor int64) string {
 	if spec.Shard.Of > 1 {
 		query.Set("shard", fmt.Sprintf("%d/%d", spec.Shard.Index, spec.Shard.Of))
 	}
-	if spec.Compress == scenario.Zstd {
+	switch spec.Compress {
+	case scenario.Zstd:
 		query.Set("compress", "true")
-	} else if spec.Compress == scenario.Deflate {
+	case scenario.Deflate:
 		query.Set("compress", "deflate")
 	}
 	path := "/xrpc/com.atproto.sync.subscribeRepos?"

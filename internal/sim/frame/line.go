@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/bluesky-social/indigo/atproto/atdata"
 	"github.com/bluesky-social/indigo/atproto/syntax"
@@ -18,35 +17,45 @@ import (
 // TakenDown is the status of an account that was taken down or redacted.
 const TakenDown = "takendown"
 
-// ReadLineHeader reads the first fields of a message of the records feed. It searches for their names, since hundreds of
+// ReadLineHeader reads the first fields of a message of the records feed. It takes them in the relay's order, since hundreds of
 // consumers cannot afford to parse JSON. Their bytes are compared with those of the one that does, in ReadLine.
 func ReadLineHeader(line []byte) (Header, error) {
 	h := Header{Body: line}
-	_, kind, _ := bytes.Cut(line, []byte(`"kind":"`))
-	head := line[:len(line)-len(kind)]
-	kind, _, _ = bytes.Cut(kind, []byte(`"`))
-	switch string(kind) {
-	case "error", "info":
-		var notice struct{ Error, Info struct{ Name string } }
-		err := json.Unmarshal(line, &notice)
-		return Header{Error: notice.Error.Name, Info: notice.Info.Name}, err
-	case "progress":
-		h.Info = Progress
-	default:
-		h.Kind = kindNamed(kind)
+	// An underscore is rare, so a search for it is quick.
+	_, rest, _ := bytes.Cut(line, []byte(`_us":`))
+	h.Time, rest = numberBefore(rest, `,"cursor":`)
+	h.Seq, rest = numberBefore(rest, `,"kind":"`)
+	if h.Time <= 0 || h.Seq <= 0 {
+		return readNotice(line)
 	}
-	h.Time, h.Seq = numberAfter(head, `"time_us":`), numberAfter(head, `"cursor":`)
-	if h.Time <= 0 || h.Seq <= 0 || h.Kind == 0 && h.Info == "" {
-		return h, fmt.Errorf("a message does not begin with time_us, cursor and a known kind: %.100q", line)
+	kind, _, _ := bytes.Cut(rest, []byte(`"`))
+	h.Kind = kindNamed(kind)
+	if string(kind) == "progress" {
+		h.Info = Progress
+	} else if h.Kind == 0 {
+		return h, fmt.Errorf("a message has the unknown kind %.40q", kind)
 	}
 	return h, nil
 }
 
-func numberAfter(text []byte, name string) int64 {
-	_, rest, _ := bytes.Cut(text, []byte(name))
-	digits, _, _ := bytes.Cut(rest, []byte(","))
-	number, _ := strconv.ParseInt(string(digits), 10, 64) // the caller refuses zero
-	return number
+// numberBefore returns the number that text begins with and all that follows next, or zero if next does not follow.
+func numberBefore(text []byte, next string) (number int64, rest []byte) {
+	for len(text) > 0 && text[0] >= '0' && text[0] <= '9' {
+		number, text = 10*number+int64(text[0]-'0'), text[1:]
+	}
+	rest, follows := bytes.CutPrefix(text, []byte(next))
+	if !follows {
+		return 0, nil
+	}
+	return number, rest
+}
+
+func readNotice(line []byte) (Header, error) {
+	var notice struct{ Error, Info struct{ Name string } }
+	if err := json.Unmarshal(line, &notice); err != nil || notice.Error.Name+notice.Info.Name == "" {
+		return Header{}, fmt.Errorf("a message is no notice, and does not begin with time_us, cursor and kind: %.100q", line)
+	}
+	return Header{Error: notice.Error.Name, Info: notice.Info.Name}, nil
 }
 
 // Line is what the checker keeps of a message of the records feed.

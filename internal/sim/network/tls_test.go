@@ -1,6 +1,7 @@
 package network_test
 
 import (
+	"crypto/tls"
 	"net/http"
 	"testing"
 
@@ -26,7 +27,7 @@ func TestHostsAndTheDirectorySpeakTLSThatOnlyTheSimulatorsRootVerifies(t *testin
 		assert.Equal(t, http.StatusOK, response.StatusCode)
 		assert.Len(t, response.TLS.VerifiedChains[0], 3)
 
-		_, err = (&http.Client{Transport: &http.Transport{}}).Get(url)
-		assert.ErrorContains(t, err, "unknown authority")
 	}
+	_, err = tls.Dial("tcp", n.Hosts()[0], nil)
+	assert.ErrorContains(t, err, "unknown authority")
 }
