@@ -5,7 +5,7 @@ network: {hosts: 1000, accounts: 15000000, tls: true, replay_memory: 7GiB, repla
 load: {backlog: 1200000, rate: 6000, duration: 10s}
 relay:
   nodes: [{cores: 8}]
-  flags: [--directory-mirror, --plc-unlimited]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
 # One TLS connection carries about 200,000 frames a second, so two share the feed.
 consumers: [{name: shard, count: 2, shards: 2}]

@@ -172,7 +172,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
-		DirectoryLag: n.DirectoryLag, HoldInOutage: !n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
+		DirectoryLag: n.DirectoryLag, FlowInOutage: n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
 	})

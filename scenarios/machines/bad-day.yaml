@@ -6,7 +6,7 @@ network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
-  flags: [--directory-mirror, --plc-unlimited, --directory-outage=flow]
+  flags: [--directory-mirror, --directory-outage=flow]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 4, cores: 4, roles: [ingest, store, sequencer]}

@@ -4,7 +4,7 @@ name: crowd-mixed
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 2m}
 relay:
-  flags: [--directory-mirror, --plc-unlimited]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4, roles: [ingest, store, sequencer]}

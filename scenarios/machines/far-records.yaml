@@ -5,7 +5,7 @@ name: far-records
 network: {hosts: 1000, accounts: 1000000, tls: true}
 load: {rate: 6000, duration: 2m}
 relay:
-  flags: [--directory-mirror, --plc-unlimited]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {cores: 4}

@@ -3,7 +3,7 @@ name: hour-backlog
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_disk: 18GiB}
 load: {backlog: 21600000, rate: 6000, duration: 20s}
 relay:
-  flags: [--directory-mirror, --plc-unlimited]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4, roles: [ingest, store, sequencer]}

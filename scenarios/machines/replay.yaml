@@ -4,7 +4,7 @@ name: replay
 network: {hosts: 1000, accounts: 1000000, tls: true}
 load: {phases: [{rate: 25000, duration: 2m}, {rate: 100, duration: 1m}]}
 relay:
-  flags: [--directory-mirror, --plc-unlimited]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {cores: 8}

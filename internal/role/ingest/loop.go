@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -62,6 +63,7 @@ func newLoop(in *Ingest, verifiers, buffered int) *loop {
 }
 
 func (l *loop) run(ctx context.Context) error {
+	l.core.LimitCache(memory.Shares().Identities)
 	defer l.helpers.Wait()
 	defer close(l.checks)
 	for range l.verifiers {
@@ -84,7 +86,7 @@ func (l *loop) run(ctx context.Context) error {
 			apply(time.Now())
 		case <-ticker.C:
 			pulse, _ := l.config.Control.Pulse()
-			l.core.SetFollowed(!pulse.Unfollowed && pulse.DirectoryProblem == "")
+			l.core.SetFollowed(!pulse.Unfollowed)
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))

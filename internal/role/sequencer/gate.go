@@ -21,9 +21,8 @@ const (
 
 // gate gives the fence its clock and its feed, and holds callers until it admits them.
 type gate struct {
-	o     *office
-	feed  *directory.Feed
-	flows bool
+	o    *office
+	feed *directory.Feed
 
 	mu      sync.Mutex
 	fence   *fence.Fence
@@ -31,8 +30,8 @@ type gate struct {
 }
 
 func newGate(o *office) *gate {
-	policy := fence.Policy{Lag: o.DirectoryLag, Flow: !o.HoldInOutage}
-	g := &gate{o: o, flows: policy.Flow, fence: fence.New(policy), changed: make(chan struct{})}
+	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage}
+	g := &gate{o: o, fence: fence.New(policy), changed: make(chan struct{})}
 	g.feed = o.identities.follow(func(status directory.Status) {
 		g.update(func() { g.fence.Observe(status, time.Now()) })
 	})

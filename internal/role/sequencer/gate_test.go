@@ -12,7 +12,7 @@ import (
 )
 
 func TestMoveIsOrderedAheadOfALaterBatch(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	for range 5 {
 		r.directory.publish(alice, oldHost)
 		require.Equal(t, model.Sequenced, <-r.send())
@@ -22,7 +22,7 @@ func TestMoveIsOrderedAheadOfALaterBatch(t *testing.T) {
 }
 
 func TestMoveDuringAStopIsLearntBeforeAnythingIsRelayed(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.stop()
 	r.directory.publish(alice, newHost)
@@ -31,7 +31,7 @@ func TestMoveDuringAStopIsLearntBeforeAnythingIsRelayed(t *testing.T) {
 }
 
 func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: false})
+	r := newRig(t, Config{FlowInOutage: true})
 	r.readFeed()
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
@@ -48,7 +48,7 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 }
 
 func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {
-	r := newRigWith(t, Config{HoldInOutage: false}, func(d *fakeDirectory) { d.publish(alice, oldHost) })
+	r := newRigWith(t, Config{FlowInOutage: true}, func(d *fakeDirectory) { d.publish(alice, oldHost) })
 	r.readFeed()
 	r.directory.do(func() { r.directory.down = true })
 	verdict := r.send()
@@ -56,6 +56,7 @@ func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {
 	require.Equal(t, model.WrongHost, <-verdict)
 	require.NotZero(t, r.account(alice).Mark)
 	require.Zero(t, r.stored(alice).Fresh)
+	require.True(t, r.pulse().Unfollowed)
 
 	r.directory.do(func() { r.directory.down = false })
 	r.eventually(func() bool { return r.stored(alice).Fresh > 0 })
@@ -63,7 +64,7 @@ func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {
 }
 
 func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
 	verdict := r.send()
@@ -74,14 +75,14 @@ func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
 }
 
 func TestDirectoryLagAcceptsAnEarlierRoundTrip(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true, DirectoryLag: time.Hour})
+	r := newRig(t, Config{DirectoryLag: time.Hour})
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.directory.do(func() { r.directory.down = true })
 	require.Equal(t, model.Sequenced, <-r.send())
 }
 
 func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.directory.cache(bob, oldHost)
 	r.directory.do(func() {
 		r.directory.beforeAnswer = sync.OnceFunc(func() {
@@ -94,7 +95,7 @@ func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
 }
 
 func TestCachedLookupDoesNotUndoAMoveUnderAnyLeader(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.directory.publish(alice, newHost)
 	r.directory.cache(alice, oldHost)
 	r.eventually(func() bool { return r.hostOfAlice() == newHost })

@@ -52,7 +52,7 @@ func TestCachedLookupDoesNotHideAnUnknownAccountsMove(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, Config{HoldInOutage: true})
+			r := newRig(t, Config{})
 			r.readFeed()
 			r.directory.moveBehindACache()
 			r.readFeed()
@@ -64,13 +64,13 @@ func TestCachedLookupDoesNotHideAnUnknownAccountsMove(t *testing.T) {
 }
 
 func TestCachedLookupDoesNotHideAMoveFromBeforeTheFirstStart(t *testing.T) {
-	r := newRigWith(t, Config{HoldInOutage: true}, (*fakeDirectory).moveBehindACache)
+	r := newRigWith(t, Config{}, (*fakeDirectory).moveBehindACache)
 	r.readFeed()
 	r.requireBobAt(newHost)
 }
 
 func TestMoveIsNotSkippedIfTheFeedIsDownAtTheFirstStart(t *testing.T) {
-	r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.feedDown = true })
+	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.feedDown = true })
 	r.stop()
 	r.directory.publish(alice, newHost)
 	r.directory.do(func() { r.directory.feedDown = false })
@@ -80,7 +80,7 @@ func TestMoveIsNotSkippedIfTheFeedIsDownAtTheFirstStart(t *testing.T) {
 }
 
 func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
@@ -94,7 +94,7 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 }
 
 func TestLookupsCountAgainOnceCachesHaveExpired(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
@@ -111,7 +111,7 @@ func (r *rig) account(a *atptest.Account) model.Account {
 }
 
 func TestOnlyATombstoneIsAnnouncedAsDeleted(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.directory.do(func() { delete(r.directory.documents, alice.DID) })
 	require.Equal(t, model.Unusable, call(r, control.Lookup, alice.DID))
@@ -131,7 +131,7 @@ func TestOnlyATombstoneIsAnnouncedAsDeleted(t *testing.T) {
 }
 
 func TestATombstoneThatWasUndoneDuringAStopIsNotAnnounced(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.stop()
 	r.directory.tombstone(alice)
@@ -142,9 +142,10 @@ func TestATombstoneThatWasUndoneDuringAStopIsNotAnnounced(t *testing.T) {
 }
 
 func TestWithNoFeedNoStoredIdentityServes(t *testing.T) {
-	r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.noFeed = true })
+	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.noFeed = true })
 	require.Equal(t, model.Sequenced, <-r.send())
 	require.Zero(t, r.stored(alice).Fresh)
+	require.True(t, r.pulse().Unfollowed)
 	require.Empty(t, r.pulse().DirectoryProblem)
 
 	finding := model.Finding{Kind: model.StatusDiffers, Basis: r.account(alice), Status: model.Status{Inactive: true}}
@@ -153,7 +154,7 @@ func TestWithNoFeedNoStoredIdentityServes(t *testing.T) {
 }
 
 func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
-	r := newRig(t, Config{HoldInOutage: true})
+	r := newRig(t, Config{})
 	r.directory.cache(bob, oldHost)
 	var requests atomic.Int32
 	release := make(chan struct{})
@@ -177,7 +178,7 @@ func TestRefusedAccountIsCheckedOnceTheDirectoryNamesItsHost(t *testing.T) {
 		before string
 	}{"a new DID": {}, "a move": {before: newHost}, "a new DID with no feed": {noFeed: true}} {
 		t.Run(name, func(t *testing.T) {
-			r := newRigWith(t, Config{HoldInOutage: true}, func(d *fakeDirectory) { d.publish(alice, oldHost); d.noFeed = test.noFeed })
+			r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.publish(alice, oldHost); d.noFeed = test.noFeed })
 			if test.before != "" {
 				r.directory.publish(bob, test.before)
 				r.requireBobAt(test.before)

@@ -151,7 +151,7 @@ func (o *office) confirm(ctx context.Context, f *model.Finding) error {
 		return err
 	}
 	if o.fence.trust(f.Basis.DID) != fence.LookUp {
-		if o.fence.flows && f.Basis.Parked > 0 && o.fence.current() {
+		if o.FlowInOutage && f.Basis.Parked > 0 && o.fence.current() {
 			_, _ = o.lookup(ctx, &f.Basis.DID) // an answer releases commits that a dispute has parked
 		}
 		return nil

@@ -45,8 +45,8 @@ type Config struct {
 
 	// DirectoryLag is how old a round trip to the directory may be and still fence a batch.
 	DirectoryLag time.Duration
-	// HoldInOutage stops the feed while the directory cannot be reached.
-	HoldInOutage bool
+	// FlowInOutage relays known accounts while the directory cannot be reached.
+	FlowInOutage bool
 	// MirrorDirectory stores every identity in the directory, not only those in use.
 	MirrorDirectory bool
 	// DescribeHost checks that a host which an account has moved to answers as one. AllowPrivate lifts the limit on how many are added.
@@ -148,6 +148,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 		pulse.TestRate = o.judge.testRate(beat.Node.ID)
 		pulse.NoHosts = o.noHosts.Load()
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
+		pulse.Unfollowed = !o.fence.current()
 	}
 	return pulse
 }

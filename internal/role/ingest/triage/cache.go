@@ -8,8 +8,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// generationSize keeps each of the cache's two maps under about 30 MB.
-const generationSize = 400_000
+const (
+	// generationSize is the most entries in each of the cache's two maps.
+	generationSize = 400_000
+	entryBytes     = 80
+)
+
+// LimitCache keeps the cache of identities within about so many bytes.
+func (c *Core) LimitCache(bytes int64) { c.cache.limit = int(min(generationSize, bytes/2/entryBytes)) }
 
 // identity is a model.Identity with no pointers. The zero value does not exist.
 type identity struct {

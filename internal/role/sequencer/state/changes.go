@@ -14,19 +14,19 @@ const changePeriod = time.Minute
 
 func periodOf(now time.Duration) uint64 { return uint64(now / changePeriod) }
 
-func changeKey(period uint64, did string) []byte { return append(fedTable.byNumber(period), did...) }
+func changeKey(period uint64, did string) []byte { return append(changeTable.byNumber(period), did...) }
 
 func (m *Machine) noteChange(change *IdentityChange) {
 	key, row := changeKey(periodOf(m.totals.Now), change.DID), codec.Marshal(&change.Identity)
 	m.write.Blind.Set(key, row)
 	m.unflushed.Lock()
 	defer m.unflushed.Unlock()
-	m.unflushed.fed[string(key)] = row
+	m.unflushed.changes[string(key)] = row
 }
 
-func (m *Machine) expireFed(before time.Duration) {
+func (m *Machine) expireChanges(before time.Duration) {
 	if period := periodOf(m.totals.Now); period > periodOf(before) {
-		m.write.Blind.DeleteRange(fedTable.key(), fedTable.byNumber(period-1))
+		m.write.Blind.DeleteRange(changeTable.key(), changeTable.byNumber(period-1))
 	}
 }
 
@@ -36,7 +36,7 @@ func (m *Machine) RecentChange(did string) (identity *model.Identity, err error)
 	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
 		key := changeKey(period-age, did)
 		m.unflushed.RLock()
-		row := m.unflushed.fed[string(key)]
+		row := m.unflushed.changes[string(key)]
 		m.unflushed.RUnlock()
 		if row != nil {
 			err = codec.Unmarshal(row, &identity)

@@ -30,8 +30,8 @@ type dirtyRows struct {
 // unflushed holds rows that the store lacks, for those who read without the machine's lock.
 type unflushed struct {
 	sync.RWMutex
-	rows map[string][]byte // accounts by DID, which the cache may have let go; changed only under the machine's lock as well
-	fed  map[string][]byte // by key
+	rows    map[string][]byte // accounts by DID, which the cache may have let go; changed only under the machine's lock as well
+	changes map[string][]byte // by key
 }
 
 func (u *unflushed) get(did string) []byte {
@@ -61,7 +61,7 @@ func (m *Machine) endWrite() error {
 	m.unflushed.Lock()
 	defer m.unflushed.Unlock()
 	m.unflushed.rows = make(map[string][]byte, len(m.unflushed.rows))
-	clear(m.unflushed.fed)
+	clear(m.unflushed.changes)
 	return nil
 }
 

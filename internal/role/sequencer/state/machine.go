@@ -69,7 +69,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 		return nil, errors.Join(err, cache.Close())
 	}
 	m := &Machine{db: db, cache: cache, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), verdicts: map[model.Verdict]uint64{}}
-	m.unflushed.rows, m.unflushed.fed = map[string][]byte{}, map[string][]byte{}
+	m.unflushed.rows, m.unflushed.changes = map[string][]byte{}, map[string][]byte{}
 	m.dirty = dirtyRows{
 		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
 		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},

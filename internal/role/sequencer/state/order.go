@@ -128,7 +128,7 @@ func (m *Machine) sealOrder(chunk *Chunk) error {
 
 func (m *Machine) tick(t *Tick) {
 	m.totals.Now += t.Elapsed
-	m.expireFed(m.totals.Now - t.Elapsed)
+	m.expireChanges(m.totals.Now - t.Elapsed)
 	if t.Trim > m.totals.Trimmed {
 		m.dropOrder(t.Trim)
 		m.totals.Trimmed, m.totals.TrimmedMicros = t.Trim, max(m.totals.TrimmedMicros, t.TrimMicros)

@@ -20,7 +20,7 @@ func (a *account) pack(p *codec.Packer) {
 	p.Text(&a.Identity.Host)
 	p.Fixed(a.Identity.Key[:])
 	codec.Number(p, &a.Resolved)
-	codec.Number(p, &a.Fed)
+	codec.Number(p, new(int64)) // a place that no release has used
 	codec.Number(p, &a.Home)
 	a.Head.Pack(p)
 	a.LastCommit.pack(p)

@@ -16,7 +16,7 @@ const (
 	accountTable   table = 'a' // DID: account
 	progressTable  table = 'c' // host id: hostProgress
 	extentTable    table = 'e' // extent id: extentRow
-	fedTable       table = 'f' // period, DID: model.Identity
+	changeTable    table = 'f' // period, DID: model.Identity
 	totalsTable    table = 'g' // totals
 	hostTable      table = 'h' // host id: hostSettings
 	homeTable      table = 'i' // host id, DID: nothing
@@ -157,7 +157,6 @@ type hostProgress struct {
 type account struct {
 	Identity model.Identity
 	Resolved int64 // Unix seconds
-	Fed      int64 // when the change feed last stated Identity; only in rows from before fedTable
 	// Home is the host that counts the account, and under which it is marked;
 	// 0 until that host has spoken for it.
 	Home   model.HostID
