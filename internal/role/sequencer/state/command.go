@@ -151,7 +151,6 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Tick != nil:
 		m.tick(c.Tick)
 		m.trimJumps()
-		m.dateHead()
 	case c.SealOrder != nil:
 		r.Err = m.sealOrder(c.SealOrder)
 	case c.FirstSeq != 0:

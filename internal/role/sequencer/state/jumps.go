@@ -23,19 +23,11 @@ func (m *Machine) jump(next model.Seq) {
 		jump.After, earlier = earlier[n-1].After, earlier[:n-1]
 	}
 	t.Head, t.Jumps = next-1, append(slices.Clip(earlier), jump)
-	m.dateHead()
 	if m.upgraded() {
 		// An open session may have gone on in a part of the log that is lost.
 		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 			m.endSession(m.nodes[id])
 		}
-	}
-}
-
-// dateHead notes that the head was no higher than this at the time of the command.
-func (m *Machine) dateHead() {
-	if m.upgraded() {
-		m.totals.HeadAt = m.at.UnixMicro()
 	}
 }
 

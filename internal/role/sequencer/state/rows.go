@@ -89,7 +89,6 @@ type totals struct {
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
 	Untimed         model.Untimed        `cbor:",omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`
-	HeadAt          int64                `cbor:",omitempty"` // about when Head was current, in Unix microseconds
 	UpgradedAfter   model.Seq            `cbor:",omitempty"` // the head at the move to version 2
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 }

@@ -16,7 +16,6 @@ type Summary struct {
 	Applied         uint64
 	Now             time.Duration // log time
 	Bounds          control.Bounds
-	HeadAt          int64 // about when Bounds.Head was current, in Unix microseconds; 0 if unknown
 	SealedThrough   model.Seq
 	Drafts          []Draft
 	Archive         uint64
@@ -44,7 +43,7 @@ func (m *Machine) publish() {
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
 		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
-		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed, HeadAt: t.HeadAt,
+		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),
 	}
