@@ -22,7 +22,7 @@ type Lister struct {
 // NewLister serves a host with no accounts until the test ends.
 func NewLister(t *testing.T) *Lister {
 	l := &Lister{Host: newHost(), whole: newHost()}
-	l.Host.listen(t, http.HandlerFunc(l.route))
+	l.listen(t, http.HandlerFunc(l.route))
 	return l
 }
 

@@ -20,6 +20,8 @@ const (
 	maxRounds = 12
 	// exportPatience is how long downloads may fail before a signed head is enough.
 	exportPatience = 2 * time.Minute
+	// So are this many held commits. Live events wait while edges read the batches that those lie in.
+	crowded = 1024
 )
 
 var errCrowded = errors.New("the account's held commits cannot wait for the export")
@@ -88,10 +90,10 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	return finding, err
 }
 
-// watchParked ends a fetch before the account's oldest held commits have to make room.
+// watchParked ends a fetch for which too many commits wait.
 func (j *job) watchParked(ctx context.Context, cancel context.CancelCauseFunc) {
 	for wait.Sleep(ctx, time.Second) {
-		if account, err := j.account(ctx, j.did); err == nil && account.Parked >= model.MaxParked/2 {
+		if account, err := j.account(ctx, j.did); err == nil && account.Parked >= crowded {
 			cancel(errCrowded)
 		}
 	}

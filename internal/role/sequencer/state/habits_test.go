@@ -51,8 +51,8 @@ func TestFirstParkedStartsARun(t *testing.T) {
 
 func TestAHostsTimeHoldsNoNewEventBack(t *testing.T) {
 	r := newRig(t)
-	at := func(c model.Claim, seconds time.Duration, epoch uint32) model.Claim {
-		c.Time, c.Epoch = start.Add(seconds*time.Second).UnixMicro(), epoch
+	at := func(c model.Claim, seconds int, epoch uint32) model.Claim {
+		c.Time, c.Epoch = start.Add(time.Duration(seconds)*time.Second).UnixMicro(), epoch
 		return c
 	}
 	identity := func() model.Claim { return r.claim(model.ClaimIdentity, alice) }

@@ -1,0 +1,28 @@
+# Finding what a stream leaves out
+
+## Problem
+
+A host that omitted a quiet account's last commit was "in step" for ever. The relay listed 10 of a host's 60 accounts, since the others
+never wrote. A host that ran empty for 20 s left its accounts deleted. All three need the host's list, which was read only after a reset.
+
+## Choices
+
+- **When.** A stored time for each host would cost 30,000 entries an hour, and a timer would start again with every restart or move. Each host's
+  moment is a hash of its name within the interval, which needs no state. Only "swept once" is stored.
+- **No probe unless needed.** The comparison after a reset first opens a second connection to find the end of the stream. For 30,000 hosts an hour that is
+  waste: differences are read again after 2 s, and only those that remain call for the probe.
+- **One read of each account.** Finding unlisted accounts walks the host's index, which doubles the leader's reads. That walk runs only if the
+  host's count of accounts is above the number seen in its list.
+- **Learning is apart from comparing.** At 200 lookups a second a large host takes hours, which must not delay its next comparison.
+- **A listed head is only shown.** It has no root and no signature. Stored as the head, it would make the account's first commit fail to chain,
+  and a listed status could hold commits back. So it has its own field, which no rule of the feed reads.
+- **An empty host.** Its word is allowed to delete, but consumers purge, so a list with none of our accounts must last five minutes.
+  A deletion that the stream never announced brings the next sweeps forward.
+
+## What went wrong
+
+The first learner looked up a whole page as it had been when read. In `real-hosts`, 4,810 of 14,810 lookups were repeats, mostly of accounts that had
+written meanwhile. It now reads each hundred again just before it asks. The first limits counted pages alone, which let a node with a mirrored
+directory put 50,000 accounts a second into the log. They now count accounts too.
+
+The limits come from arithmetic: 15 M accounts an hour are 4,200 a second. No run has had that many.
