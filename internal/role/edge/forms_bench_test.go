@@ -2,11 +2,19 @@ package edge
 
 import (
 	"bufio"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -52,4 +60,36 @@ func BenchmarkReplayOfEachForm(b *testing.B) {
 			b.ReportMetric(float64((cpuTime(b)-before).Nanoseconds())/float64(b.N), "CPU-ns/event")
 		})
 	}
+}
+
+// BenchmarkWantedDIDs has 1,000 consumers of 10,000 DIDs each, and sequences 30 events every 5 ms. Of
+// those, 20 are wanted by one consumer each, as they would be among 15 million accounts.
+func BenchmarkWantedDIDs(b *testing.B) {
+	const consumers, step = 1000, 5 * time.Millisecond
+	w := startWorld(b, func(s *setup) { s.SpareBytes = 1 << 30 })
+	var frames [][]byte
+	heap := heapInUse()
+	for i := range consumers {
+		account := atptest.NewAccount(fmt.Sprint("followed", i))
+		frames = append(frames, account.Post().Frame(1))
+		if i%2 == 0 {
+			frames = append(frames, w.accounts[0].Post().Frame(1))
+		}
+		l := w.listen(b, "/subscribe?"+url.Values{"wantedDids": manyDIDs(filter.MaxDIDs, account.DID)}.Encode(), "")
+		go func() { _, _ = io.Copy(io.Discard, l.input) }()
+	}
+	heap = heapInUse() - heap
+	var payloads []model.Payload
+	for batch := range slices.Chunk(frames, 30) {
+		payloads = append(payloads, payloadOf(b, batch...))
+	}
+	before, due := cpuTime(b), time.Now()
+	for i := 0; b.Loop(); i++ {
+		due = due.Add(step)
+		time.Sleep(time.Until(due))
+		w.log.sequence(payloads[i%len(payloads)], 0, 30)
+	}
+	b.ReportMetric((cpuTime(b)-before).Seconds()/b.Elapsed().Seconds(), "cores")
+	b.ReportMetric(testutil.ToFloat64(w.metrics.events)/b.Elapsed().Seconds(), "matches/s")
+	b.ReportMetric(float64(heap>>20), "MiB")
 }
