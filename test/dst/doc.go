@@ -1,8 +1,8 @@
 // Package dst holds only tests: a seeded, deterministic simulation of a cluster.
 //
-// It runs the real consensus core and log, the sequencer's state machine, the
+// It runs the real consensus core and log, the sequencer's state machine and fence, the
 // writer's placement of extents and the stores' files, in one goroutine, over
-// simulated messages, clocks and disks. Hosts, ingest and the leader's duties are
+// simulated messages, clocks and disks. Hosts, the directory, ingest and the leader's duties are
 // small stand-ins. A failure prints its seed, which repeats it exactly:
 //
 //	go test ./test/dst -run Seeds -first 17 -seeds 1 -events

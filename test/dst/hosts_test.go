@@ -28,7 +28,12 @@ type commit struct {
 // sent is how many commits each host has sent so far.
 func (w *world) sent() int64 { return min(int64(w.now/commitInterval), commitsPerHost) }
 
-func (c commit) did() string { return fmt.Sprintf("did:plc:%d-%d", c.Host, c.Seq%accountsPerHost) }
+func (c commit) did() string {
+	if c.Seq < 0 {
+		return movedDID(-c.Seq)
+	}
+	return fmt.Sprintf("did:plc:%d-%d", c.Host, c.Seq%accountsPerHost)
+}
 
 func (c commit) previous() commit { return commit{c.Host, max(c.Seq-accountsPerHost, 0)} }
 
@@ -40,7 +45,7 @@ func (c commit) head() model.Head {
 func (c commit) claim(assignment uint32) model.Claim {
 	previous := c.previous().head()
 	return model.Claim{
-		Kind: model.ClaimCommit, DID: c.did(), Host: c.Host, Assignment: assignment, HostSeq: c.Seq,
+		Kind: model.ClaimCommit, DID: c.did(), Host: c.Host, Assignment: assignment, HostSeq: max(c.Seq, -c.Seq),
 		Key: signingKey, Head: c.head(), Since: previous.Rev, PrevData: previous.Root,
 	}
 }

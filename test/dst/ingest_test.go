@@ -48,6 +48,7 @@ type batch struct {
 	commits []commit
 	payload []byte
 	stored  bool
+	read    time.Time
 }
 
 func (b *batch) at(id model.ExtentID, offset uint32) model.Location {
@@ -94,7 +95,7 @@ func (in *ingest) read() {
 	if len(in.pending) >= maxPending {
 		return
 	}
-	b := &batch{Batch: model.Batch{Node: in.node, Session: in.session, Number: in.batches + 1}}
+	b := &batch{Batch: model.Batch{Node: in.node, Session: in.session, Number: in.batches + 1}, read: in.world.clock()}
 	for i := range in.hosts {
 		h := &in.hosts[i]
 		end := min(in.world.sent(), h.Position.Cursor+maxRead)
@@ -104,6 +105,9 @@ func (in *ingest) read() {
 		for ; h.Position.Cursor < end; h.Position.Cursor++ {
 			c := commit{h.ID, h.Position.Cursor + 1}
 			b.commits, b.Claims = append(b.commits, c), append(b.Claims, c.claim(h.Assignment))
+			if late := (commit{h.ID, -c.Seq}); h.ID == oldHost && c.Seq%moveEvery == 0 {
+				b.commits, b.Claims = append(b.commits, late), append(b.Claims, late.claim(h.Assignment))
+			}
 		}
 		b.Progress = append(b.Progress, model.HostProgress{Host: h.ID, Assignment: h.Assignment, Position: h.Position})
 	}
@@ -161,10 +165,15 @@ func (in *ingest) askForExtent(avoid []model.NodeID) {
 }
 
 func (in *ingest) submit(b *batch) {
-	in.call(state.Command{Batch: &b.Batch}, func(r state.Result) {
+	receipt := func(r state.Result) {
 		if in.accepted(r) {
 			in.pending = slices.DeleteFunc(in.pending, func(other *batch) bool { return other == b })
 		}
+	}
+	in.toLeader(func(q *sequencer) {
+		q.admit(b.read, func() {
+			q.propose(state.Command{Batch: &b.Batch}, func(r state.Result) { q.reply(in.process, func() { receipt(r) }) })
+		})
 	})
 }
 

@@ -123,6 +123,9 @@ func (o *oracle) checkSeq(q *sequencer, s slot) {
 		failf("seq %d points at %+v, where nothing was stored", q.seen, s.at)
 	}
 	c := b.commits[s.index]
+	if c.Seq < 0 {
+		failf("old host relayed: seq %d is for %s", q.seen, c.did())
+	}
 	if previous := c.previous(); o.delivered[c] || previous.Seq > 0 && !o.delivered[previous] {
 		failf("broken chain: seq %d is %+v", q.seen, c)
 	}

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -25,6 +26,7 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"log without fsync", func() sabotage { return sabotage{logSkipsSync: true} }, "history split|log is damaged"},
 		{"store without fsync", func() sabotage { return sabotage{storeSkipsSync: true} }, "copies are missing|does not have seq"},
 		{"no check of batch order", func() sabotage { return sabotage{anyOrder: newRenumbering()} }, "cursor ahead|needless resync"},
+		{"flow in an outage", func() sabotage { return sabotage{fence: fence.Policy{Flow: true}} }, "old host relayed"},
 		{"no recovery", func() sabotage { return sabotage{skipRecovery: true} }, "history split"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -45,6 +47,7 @@ type sabotage struct {
 	logSkipsSync, storeSkipsSync          bool
 	skipRecovery, neverJump, sparesForget bool
 	anyOrder                              *renumbering
+	fence                                 fence.Policy
 }
 
 func (s sabotage) logDisk(fs vfs.FS) vfs.FS   { return syncless(fs, s.logSkipsSync) }

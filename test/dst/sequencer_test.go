@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	sequencers "driftwood.example/driftwood/internal/role/sequencer"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -31,6 +32,7 @@ type sequencer struct {
 	// resuming is the last term that it led, and resumed the last in which it served.
 	resuming, resumed uint64
 	storePlans        *sequencers.StorePlans
+	gate              *gate
 
 	writes    []core.Change
 	tasks     []core.Task
@@ -60,6 +62,7 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	q.every(core.TickInterval, q.Core.Tick)
 	q.every(dutyInterval, q.doDuties)
 	q.every(beatInterval, q.beat)
+	q.every(fence.TickInterval, q.tickFence)
 	q.after(0, func() {})
 	return q
 }

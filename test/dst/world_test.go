@@ -31,6 +31,8 @@ type world struct {
 	network network
 	nemesis nemesis
 	oracle  oracle
+
+	directoryDownUntil time.Duration
 }
 
 // violation is the panic of a broken promise.
@@ -49,6 +51,7 @@ func simulate(seed uint64, s sabotage, trace io.Writer) (*world, error) {
 	return play(seed, s, trace, func(w *world) {
 		w.build(pick(w, []int{3, 3, 5}))
 		w.nemesis.drawFaults()
+		w.cutDirectory()
 		w.runUntil(faultTime)
 		w.heal()
 		w.awaitRest()
