@@ -46,6 +46,8 @@ func subscribe(conn net.Conn, cursor int64) {
 func (g *Group) playClients(ctx context.Context) error {
 	subnet := rand.IntN(250)
 	return g.each(ctx, func(ctx context.Context, index int) error {
+		// Thousands of dials at one instant would stall the load and the consumers, which share this process.
+		_ = pace.Sleep(ctx, time.Duration(index)*100*time.Microsecond)
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: loopback(subnet, index)}}
 		for ctx.Err() == nil {
 			conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(g.Relay.URL, "http://"))
