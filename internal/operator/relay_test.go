@@ -87,6 +87,12 @@ func TestOperatingAClusterFromAnyNode(t *testing.T) {
 	n.Do(t, "domains", "unban", bob.host.Name)
 	feed.AwaitHead(t, bob.DID, bob.Head.Commit.String())
 
+	n.Do(t, "hosts", "remove", bob.host.Name)
+	require.NotContains(t, other.Do(t, "hosts", "list"), bob.host.Name)
+	bob.post(t)
+	n.Do(t, "hosts", "add", bob.host.Name)
+	feed.AwaitHead(t, bob.DID, bob.Head.Commit.String())
+
 	newcomer := &comatproto.SyncRequestCrawl_Input{Hostname: harness.NewHost(t).Name}
 	n.Do(t, "crawl", "close")
 	require.Equal(t, "closed\n", other.Do(t, "crawl", "status"))
