@@ -41,14 +41,14 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
-	case pulse.DiskWarning != "":
-		warning = pulse.DiskWarning
-	case n.ingest != nil:
-		warning = n.ingest.Warning()
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
 	case pulse.NoHosts:
 		warning = "no host is connected, so no event comes in"
+	case pulse.DiskWarning != "":
+		warning = pulse.DiskWarning
+	case n.ingest != nil:
+		warning = n.ingest.Warning()
 	}
 	if n.store != nil {
 		err = n.store.Health()
