@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: A store is full. Add stores or disk, or lower --retention.
 
+      - alert: DriftwoodNodeDegraded
+        expr: max by (job) (driftwood_cluster_nodes_degraded) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A node lags behind its peers, who do its work. driftwood cluster status names it and the cause.
+
       - alert: DriftwoodDiskFailing
         expr: max by (job) (driftwood_cluster_nodes_failing) > 0
         for: 1m
