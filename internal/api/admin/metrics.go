@@ -61,15 +61,17 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	for _, state := range hostStatuses {
 		gauge("cluster_hosts", "Hosts, by status.", float64(status.Hosts[state]), prometheus.Labels{"status": string(state)})
 	}
-	var down, full, failing, badClock float64
+	var down, full, failing, badClock, degraded float64
 	for _, n := range status.Nodes {
 		down, full = down+oneIf(n.Down), full+oneIf(n.Full)
 		failing, badClock = failing+oneIf(n.Failing), badClock+oneIf(n.BadClock)
+		degraded += oneIf(n.Degraded != "" && !n.Down)
 	}
 	gauge("cluster_nodes", "Members of the cluster.", float64(len(c.Nodes)), nil)
 	gauge("cluster_nodes_down", "Members that have not been heard from lately.", down, nil)
 	gauge("cluster_nodes_full", "Members whose store takes no more data.", full, nil)
 	gauge("cluster_nodes_failing", "Members whose disk has not completed a write for long.", failing, nil)
+	gauge("cluster_nodes_degraded", "Members that lag behind their peers.", degraded, nil)
 	gauge("cluster_nodes_bad_clock", "Members whose clock disagrees with their peers'.", badClock, nil)
 }
 
