@@ -85,7 +85,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The directory does not answer, so new accounts wait and moves go unseen.
+          summary: The directory does not answer, so the feed waits or, with flow, moves go unseen.
 
       - alert: DriftwoodSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(driftwood_ingest_latency_seconds_bucket[5m]))) > 2
