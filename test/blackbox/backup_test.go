@@ -148,7 +148,8 @@ func TestABackupFromBeforeTheClusterGrewWaitsForTheVoters(t *testing.T) {
 	spare.Start(t)
 	a.Start(t)
 	harness.Await(t, func() error {
-		return expectText(a.Health(t.Context()), c.ClusterAddr, d.ClusterAddr)
+		_, err := a.Try(t, "cluster", "status")
+		return expectText(err, c.ClusterAddr, d.ClusterAddr)
 	})
 	c.Start(t)
 	d.Start(t)
