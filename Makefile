@@ -48,6 +48,7 @@ strangers: build
 interop:
 	@test/interop/install.sh
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
+	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
 # From the first release, which it builds from git history, to this tree.
 upgrade:

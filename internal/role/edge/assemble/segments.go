@@ -21,6 +21,12 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 	switch {
 	case !s.Archived:
 		data, err = a.stores.ReadPaged(ctx, stores, s.ID, offset, length)
+		if err != nil && a.archive != nil { // it may have moved there since, also unknown to a restored state
+			moved, absent := a.archive.Read(ctx, s, offset, length)
+			if absent == nil {
+				return moved, nil
+			}
+		}
 	case a.archive != nil:
 		data, err = a.archive.Read(ctx, s, offset, length)
 	default:
