@@ -29,7 +29,7 @@ type commandLine struct {
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	_, err := fmt.Printf("driftwood %s (%s, %s/%s, k256 by %s)\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH, sig.Backend)
+	_, err := fmt.Printf("driftwood %s (%s, %s/%s, signatures by %s)\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH, sig.Backend())
 	return err
 }
 

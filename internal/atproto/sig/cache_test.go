@@ -19,8 +19,8 @@ func TestOnlyRepeatedValidSignaturesCacheAKey(t *testing.T) {
 	signature, err := private.HashAndSign(nil)
 	require.NoError(t, err)
 
-	verifier := NewVerifier()
-	cache := verifier.caches[maphash.Comparable(verifier.seed, key)%cacheShards]
+	verifier := &Verifier{scalar: newScalarVerifier()}
+	cache := verifier.scalar.caches[maphash.Comparable(verifier.scalar.seed, key)%cacheShards]
 	for uses := 1; uses <= keepAfter; uses++ {
 		for range 3 {
 			require.ErrorIs(t, verifier.Verify(key, [32]byte{}, signature), ErrInvalid)

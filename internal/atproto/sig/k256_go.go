@@ -4,8 +4,7 @@ package sig
 
 import "driftwood.example/driftwood/internal/atproto/sig/k256"
 
-// Backend names the code that checks k256 signatures in this build.
-const Backend = "go"
+const scalarBackend = "Go"
 
 // keepAfter is the use of a key from which a larger table pays.
 const keepAfter = 2

@@ -26,8 +26,7 @@ import "C"
 
 import "driftwood.example/driftwood/internal/atproto/sig/k256"
 
-// Backend names the code that checks k256 signatures in this build, but for those of busy keys.
-const Backend = "libsecp256k1"
+const scalarBackend = "libsecp256k1"
 
 // The library asks for this before its static context is used.
 func init() { C.secp256k1_selftest() }

@@ -1,0 +1,8 @@
+//go:build !amd64 || purego
+
+package lanes
+
+var (
+	supported                      bool
+	k256Arithmetic, p256Arithmetic arithmetic
+)
