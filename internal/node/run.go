@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/port"
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -57,7 +58,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// Stages stop in this order: each needs the ones after it.
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
 	front.start(n.serveHTTP)
-	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr)
+	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
 	if err := n.awaitCluster(ctx); err != nil {
 		fail(err)
 	} else if ctx.Err() == nil {

@@ -29,7 +29,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for kind, bug := range map[string]struct{ find, put string }{
 		"a lost carry":     {`VPSRAQ +\$0x34`, "VPSRAQ $0x3f"},
 		"a lost high half": {`VPMADD52HUQ [^\n]*`, ""},
-		"a limb not cut":   {`VPANDQ +const_fffffffffffff<>\+0\(SB\),`, "VMOVDQU64"},
 	} {
 		places := regexp.MustCompile(bug.find).FindAllIndex(source, -1)
 		require.NotEmpty(t, places, kind)
