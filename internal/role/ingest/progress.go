@@ -66,7 +66,7 @@ func (g *gauges) look(elapsed time.Duration) (probe bool) {
 func (g *gauges) reached() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.reach.Reached()
+	g.reach.Reached(time.Now())
 }
 
 // probeOutside tries a host too, so that an outage of the directory counts against nobody.

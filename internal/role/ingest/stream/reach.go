@@ -10,7 +10,9 @@ const (
 
 	// Probes go to other people's servers, so they are rare.
 	probeEvery, busyProbeEvery = 5 * time.Second, time.Second
-	usualLooks                 = 16
+	// freshFor is how long a success shows that a peer which fails is alone in that.
+	freshFor   = time.Second
+	usualLooks = 16
 	// A link that has lost one direction still brings a trickle, until each socket's window is full.
 	trickle    = 1.0 / 4
 	busyFrames = 16 // in a look
@@ -21,6 +23,7 @@ type Reach struct {
 	usual     float64   // frames in a look
 	quiet     time.Time // since when there have been far fewer
 	unreached time.Time // since when a probe is owed an answer
+	reached   time.Time // by a frame or a probe
 	probed    time.Time
 	gap       time.Duration
 }
@@ -34,7 +37,8 @@ func (r *Reach) Look(now time.Time, frames int64) (probe bool) {
 		r.gap = min(r.gap, busyProbeEvery)
 		fallthrough
 	case flowing:
-		r.quiet, r.unreached = time.Time{}, time.Time{}
+		r.quiet = time.Time{}
+		r.Reached(now)
 	case r.quiet.IsZero():
 		r.quiet = now
 	case now.Sub(r.probed) >= r.gap:
@@ -48,12 +52,15 @@ func (r *Reach) Look(now time.Time, frames int64) (probe bool) {
 }
 
 // Reached reports that a probe has succeeded.
-func (r *Reach) Reached() { r.unreached = time.Time{} }
+func (r *Reach) Reached(now time.Time) { r.reached, r.unreached = now, time.Time{} }
 
-// Wait is how long neither frames nor a probe have come through. It is never 0, which would mean unmeasured.
+// Wait is how long neither frames nor a probe have come through, or 0 if nothing has been tried lately.
 func (r *Reach) Wait(now time.Time) time.Duration {
-	if r.unreached.IsZero() {
+	switch {
+	case !r.unreached.IsZero():
+		return now.Sub(r.unreached)
+	case now.Sub(r.reached) < freshFor:
 		return time.Microsecond
 	}
-	return now.Sub(r.unreached) + time.Microsecond
+	return 0
 }

@@ -15,7 +15,7 @@ func TestReachTimesSilenceOnlyWhileProbesFail(t *testing.T) {
 			now = now.Add(LookInterval)
 			if reach.Look(now, frames) {
 				if probes++; reachable {
-					reach.Reached()
+					reach.Reached(now)
 				}
 			}
 		}
@@ -29,6 +29,7 @@ func TestReachTimesSilenceOnlyWhileProbesFail(t *testing.T) {
 
 	require.Equal(t, 12, look(600, 0, true))
 	require.Less(t, reach.Wait(now), time.Millisecond, "the hosts are only quiet")
+	require.Zero(t, reach.Wait(now.Add(2*time.Second)), "an old success says nothing of the present")
 	look(100, 0, false)
 	look(1, 1, false)
 	require.Less(t, reach.Wait(now), time.Millisecond, "a frame overrules the probes")
