@@ -32,7 +32,7 @@ const (
 // usage is the kernel's account of a connection.
 type usage struct {
 	busy, sendLimited, windowLimited time.Duration // ever
-	roundTrip                        time.Duration
+	roundTrip, shortestTrip          time.Duration
 	window, unsent                   int
 }
 

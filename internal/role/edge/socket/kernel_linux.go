@@ -26,6 +26,6 @@ func usageOf(fd uintptr) usage {
 	return usage{
 		busy: time.Duration(info.Busy_time) * micros, sendLimited: time.Duration(info.Sndbuf_limited) * micros,
 		windowLimited: time.Duration(info.Rwnd_limited) * micros, roundTrip: time.Duration(info.Rtt) * micros,
-		window: int(info.Snd_wnd), unsent: int(info.Notsent_bytes),
+		shortestTrip: time.Duration(info.Min_rtt) * micros, window: int(info.Snd_wnd), unsent: int(info.Notsent_bytes),
 	}
 }

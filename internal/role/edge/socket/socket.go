@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/gather"
 )
 
@@ -64,7 +65,12 @@ func New(conn net.Conn, input *bufio.Reader) *Socket {
 	if kernel, ok := s.transport.(syscall.Conn); ok {
 		if raw, err := kernel.SyscallConn(); err == nil {
 			s.kernel = raw
-			_ = raw.Control(func(fd uintptr) { limitUnsent(fd, unsentBytes) })
+			var handshake usage
+			_ = raw.Control(func(fd uintptr) {
+				limitUnsent(fd, unsentBytes)
+				handshake = usageOf(fd)
+			})
+			congestion.Suit(raw, handshake.shortestTrip)
 			if s.transport == conn {
 				s.direct = raw
 			}
