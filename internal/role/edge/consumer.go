@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
@@ -46,18 +47,18 @@ type consumer struct {
 	updated chan struct{}
 
 	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
-	reader   *feed.Reader
-	messages render.Stream
-	blocks   []*block.Block
-	batch    block.Batch
-	pings    <-chan time.Time
-	link     link
-	part     int   // with position, a block.Position
-	micros   int64 // of the last message sent or passed over
-	told     int64 // the mark that the consumer knows of
-	toldAt   time.Time
-	prepared model.Seq // the end of the block beyond which rendering was last started
-	informed bool      // that its start is not the log's first event
+	reader    *feed.Reader
+	messages  render.Stream
+	blocks    []*block.Block
+	batch     block.Batch
+	pings     <-chan time.Time
+	deflating pace.DeflateSwitch
+	part      int   // with position, a block.Position
+	micros    int64 // of the last message sent or passed over
+	told      int64 // the mark that the consumer knows of
+	toldAt    time.Time
+	prepared  model.Seq // the end of the block beyond which rendering was last started
+	informed  bool      // that its start is not the log's first event
 
 	started       atomic.Bool
 	shown         atomic.Pointer[shown]

@@ -7,7 +7,6 @@ import (
 	"github.com/gobwas/httphead"
 	"github.com/gobwas/ws/wsflate"
 
-	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
@@ -21,25 +20,19 @@ const (
 	declineDeflate
 )
 
-// link is what a consumer knows of its connection's need for compression.
-type link struct {
-	pace.DeflateSwitch
-	checked time.Time
-}
-
 // chooseCompression turns permessage-deflate on or off between two writes.
 func (c *consumer) chooseCompression(behind bool) {
 	if c.deflate != deflateIfNeeded || c.edge.config.AlwaysDeflate || c.form.Compression == render.Uncompressed {
 		return
 	}
 	now := time.Now()
-	if behind && now.Sub(c.link.checked) >= pace.DeflateCheck {
-		c.link.checked = now
+	if behind && c.deflating.Due(now) {
 		limit := c.socket.Bottleneck(now)
-		c.link.Observe(now, limit == socket.Network || limit == socket.SendBuffer, limit == socket.Reader || limit == socket.ReceiveBuffer)
+		link, reader := limit == socket.Network || limit == socket.SendBuffer, limit == socket.Reader || limit == socket.ReceiveBuffer
+		c.deflating.Observe(now, time.Duration(c.logTime.Load()), link, reader)
 	}
 	form := c.form
-	if !c.link.On(now) {
+	if !c.deflating.On(now) {
 		form.Compression = render.Uncompressed
 	}
 	if form != c.messages.Form {

@@ -61,7 +61,7 @@ func (s *Socket) Bottleneck(now time.Time) Bottleneck {
 func judge(from, to usage) Bottleneck {
 	busy, send, window := to.busy-from.busy, to.sendLimited-from.sendLimited, to.windowLimited-from.windowLimited
 	switch {
-	case 4*max(send, window) <= busy && to.unsent >= openWindow && to.roundTrip >= farAway:
+	case 4*max(send, window) <= busy && to.unsent > 0 && to.roundTrip >= farAway:
 		return Network
 	case 4*max(send, window) <= busy:
 		return None
