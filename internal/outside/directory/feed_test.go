@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -316,5 +317,24 @@ func TestFeedThatWentBackIsFoundByTime(t *testing.T) {
 		r := follow(t, client, cursor)
 		r.awaitStream(t, feed)
 		r.requireOps(t, 4940, 4990)
+	})
+}
+
+func TestASlowLogIsNoSilenceOfTheDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true, roundTrip: 50 * time.Millisecond}
+		var unanswered atomic.Pointer[time.Time]
+		f := start(t, feed).Follow(t.Context(), "", func(Update) { time.Sleep(5 * time.Second) }, func(s Status) { unanswered.Store(&s.Unanswered) })
+		for step := range 3000 {
+			if step == 1000 {
+				feed.change(func() { feed.ops++ })
+			}
+			f.Want(time.Now())
+			time.Sleep(10 * time.Millisecond)
+			if since := *unanswered.Load(); !since.IsZero() {
+				require.Less(t, time.Since(since), pongPatience)
+			}
+		}
+		require.Equal(t, 1, feed.count(&feed.streams))
 	})
 }

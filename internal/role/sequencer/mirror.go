@@ -6,18 +6,20 @@ import (
 
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// importInterval is the pause after an import has failed.
-	importInterval = 2 * time.Second
-	pagesInFlight  = 4
+	importInterval = 100 * time.Millisecond
+	// importRetry is the pause after an import has failed.
+	importRetry   = 2 * time.Second
+	pagesInFlight = 4
 )
 
 // importDirectory stores every identity in the directory, beside the relay's other work.
 func (o *office) importDirectory() error {
 	summary := o.state.Summary()
-	if !o.MirrorDirectory || summary.Import.Done != 0 || !summary.View.Upgraded() {
+	if !o.MirrorDirectory || summary.Import.Done != 0 || !summary.View.Upgraded() || !o.fence.current() {
 		return nil
 	}
 	var inFlight []proposal
@@ -35,6 +37,7 @@ func (o *office) importDirectory() error {
 		return err
 	})
 	if err != nil {
+		wait.Sleep(o.ctx, importRetry)
 		return fmt.Errorf("import the directory: %w", err)
 	}
 	if _, err := o.commit(o.ctx, &state.Command{Identities: &state.Identities{Import: &state.Import{Done: time.Now().Unix()}}}); err != nil {
