@@ -183,7 +183,7 @@ func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, 
 
 // prepare has other cores render the blocks that are large enough to be worth it.
 func (c *consumer) prepare(blocks []*block.Block) {
-	const worthwhile = 64 << 10
+	const worthwhile = 32 << 10
 	for _, b := range blocks {
 		if len(b.Data) >= worthwhile && !c.messages.Prepare(b) {
 			return

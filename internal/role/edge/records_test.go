@@ -72,7 +72,7 @@ func TestAConsumerResumesAtAnyRecord(t *testing.T) {
 	}
 	head := w.log.head()
 	var live []*listener
-	for _, cursor := range []any{"", head + 1, int64(testTimes.End) + 1e9} {
+	for _, cursor := range []any{"", head + 1, testTimes.End + 1e9} {
 		live = append(live, w.listen(t, fmt.Sprint("/subscribe?cursor=", cursor), ""))
 	}
 	w.bustle(t, 1)
