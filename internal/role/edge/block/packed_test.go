@@ -13,10 +13,10 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 )
 
-func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
-	whole := &Block{After: 1 << 33, Omitted: 7}
+// sampleBlock also returns its frames without proofs.
+func sampleBlock(t testing.TB) (whole *Block, lean [][]byte) {
+	whole = &Block{After: 1 << 33, Omitted: 7}
 	var data bytes.Buffer
-	var lean [][]byte
 	for i, frame := range atptest.SampleFrames(t) {
 		ev, err := event.Parse(frame)
 		require.NoError(t, err)
@@ -29,7 +29,11 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 		lean = append(lean, bytes.Join([][]byte{stored.Before, seq, new(event.Parts).AppendWithoutProof(nil, stored.Before, stored.After)}, nil))
 	}
 	whole.Data = data.Bytes()
+	return whole, lean
+}
 
+func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
+	whole, lean := sampleBlock(t)
 	packed, err := whole.Pack()
 	require.NoError(t, err)
 	require.Less(t, len(packed.Records)+len(packed.Proofs), len(whole.Data)*6/10)
@@ -45,5 +49,26 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	require.Equal(t, len(whole.Data)+whole.Omitted, len(records.Data)+records.Omitted)
 	for i := range lean {
 		require.Equal(t, lean[i], records.Frame(i))
+	}
+}
+
+func BenchmarkPackedBlock(b *testing.B) {
+	whole, _ := sampleBlock(b)
+	packed, err := whole.Pack()
+	require.NoError(b, err)
+	for name, step := range map[string]func() error{
+		"pack":           func() error { _, err := whole.Pack(); return err },
+		"unpack":         func() error { _, err := packed.Unpack(); return err },
+		"unpack records": func() error { _, err := packed.Only(model.WithoutProofs).Unpack(); return err },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, step())
+			}
+			count := float64(len(whole.Events))
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N)/count, "µs/event")
+			b.ReportMetric(float64(len(packed.Records))/count, "record-B/event")
+			b.ReportMetric(float64(len(packed.Proofs))/count, "proof-B/event")
+		})
 	}
 }
