@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,15 +39,16 @@ func (p *Probes) fill(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	var took time.Duration
 	for size := 0; size < maxFileSize && ctx.Err() == nil; {
-		pause, bytes := p.next(diskInterval, 1)
+		pause, bytes := p.next(diskInterval, took, 1)
 		p.disk.Start()
-		written, err := file.Write(make([]byte, max(bytes, minAppend)))
+		written, err := file.Write(make([]byte, min(max(bytes, minAppend), maxFileSize)))
 		if err := errors.Join(err, file.SyncData()); err != nil {
 			return err
 		}
-		size += written
-		wait.Sleep(ctx, pause-p.disk.Stop())
+		size, took = size+written, p.disk.Stop()
+		wait.Sleep(ctx, pause-took)
 	}
 	return nil
 }

@@ -78,14 +78,16 @@ func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 func (p *Probes) probeLink(ctx context.Context, l *link) {
 	const unknown = time.Hour
 	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
-	for ctx.Err() == nil {
-		pause, bytes := p.next(linkInterval, min(max(len(p.config.Control.View().Nodes)-1, 1), 2*reach))
+	for last := time.Duration(0); ctx.Err() == nil; {
+		// An echo goes one way and then the other, so half the bytes take the time that the work's would.
+		links := min(max(len(p.config.Control.View().Nodes)-1, 1), 2*reach)
+		pause, bytes := p.next(linkInterval, last, 2*links)
 		l.trip.Start()
 		took, retried := p.roundTrip(ctx, l, &padding{make([]byte, bytes)})
 		if time.Since(since) > bestPeriod {
 			bests, since = [2]time.Duration{bests[1], unknown}, time.Now()
 		}
-		bests[1] = min(bests[1], took)
+		bests[1], last = min(bests[1], took), took
 		l.best.Store(int64(min(bests[0], bests[1])))
 		if l.trip.Stop(); retried {
 			l.trip.Reset() // the outage is over, and was reported while it lasted

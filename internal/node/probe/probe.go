@@ -75,11 +75,12 @@ func (p *Probes) Progress() control.Progress {
 	return progress
 }
 
-// next returns the pause and the size of a probe that is one of so many side by side.
-func (p *Probes) next(interval time.Duration, of int) (time.Duration, int) {
-	pulse, recent := p.config.Control.Pulse()
-	if pulse.TestRate == 0 || !recent {
+// next returns the pause and the size of a probe that is one of so many side by side. Under test it carries all
+// that fell due while the last one took its time, so on a link or disk that cannot keep up each takes longer.
+func (p *Probes) next(interval, last time.Duration, of int) (time.Duration, int) {
+	pulse, heard := p.config.Control.Pulse()
+	if pulse.TestRate == 0 || !heard {
 		return interval, 0
 	}
-	return testInterval, int(pulse.TestRate*testInterval.Seconds()) / of
+	return testInterval, int(pulse.TestRate*min(max(last, testInterval), recent).Seconds()) / of
 }

@@ -34,7 +34,7 @@ func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
 	}
 }
 
-func TestProbesCarryATestLoadAndShowABrokenLink(t *testing.T) {
+func TestProbesCarryATestLoadAndShowANarrowOrBrokenLink(t *testing.T) {
 	var nets [2]*rpc.Network
 	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion}
 	for i := range nets {
@@ -49,8 +49,12 @@ func TestProbesCarryATestLoadAndShowABrokenLink(t *testing.T) {
 		return &control.Pulse{Leading: true, View: view, TestRate: 1e6}, nil
 	})
 	var carried atomic.Int64
+	var narrow atomic.Bool
 	echo.Handle(nets[1], func(_ context.Context, request *padding) (*padding, error) {
 		carried.Store(int64(len(request.Bytes)))
+		if narrow.Load() { // a quarter of the rate
+			time.Sleep(time.Duration(len(request.Bytes)) * 8 * time.Microsecond)
+		}
 		return request, nil
 	})
 	client := control.NewClient(nets[0], []string{nets[0].Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
@@ -61,7 +65,11 @@ func TestProbesCarryATestLoadAndShowABrokenLink(t *testing.T) {
 	tasks.Go(func() { _ = probes.Run(t.Context()) })
 
 	const deadline, poll = 30 * time.Second, 5 * time.Millisecond
-	require.Eventually(t, func() bool { return carried.Load() == 25_000 && probes.Progress().Disk > 0 }, deadline, poll)
+	require.Eventually(t, func() bool { return carried.Load() == 12_500 && probes.Progress().Disk > 0 }, deadline, poll)
+	narrow.Store(true)
+	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay > 3*linkInterval }, deadline, poll)
+	narrow.Store(false)
+	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay < linkInterval }, deadline, poll)
 	nets[1].Close()
 	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay > 3*linkInterval }, deadline, poll)
 }
