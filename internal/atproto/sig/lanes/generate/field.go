@@ -98,15 +98,14 @@ func (f field) reduce(wide [2 * limbs]limb) number {
 	inverse := new(big.Int).ModInverse(big.NewInt(lowest), big.NewInt(1<<limbBits)).Int64()
 	for i := range limbs {
 		// The low half of m * lowest is the limb's own low 52 bits, so taking it away leaves the carry.
-		m, carry := modulo{wide[i]}.factor(), f.above(wide[i], limbBits)
+		m := modulo{wide[i]}.factor()
+		f.carry(wide[i], &wide[i+1])
 		if lowest != 1 {
 			low, high := f.zero(), f.zero()
 			f.addLow(&low, m, f.constant(inverse))
 			m = low
 			f.addHigh(&high, m, f.constant(lowest))
-			wide[i+1] = f.sub(f.add(wide[i+1], carry), high)
-		} else {
-			wide[i+1] = f.add(wide[i+1], carry)
+			wide[i+1] = f.sub(wide[i+1], high)
 		}
 		for j := 1; j < limbs; j++ {
 			if f.prime[j] != 0 {
@@ -115,6 +114,13 @@ func (f field) reduce(wide [2 * limbs]limb) number {
 		}
 	}
 	return number(wide[limbs:])
+}
+
+// carry adds to the next limb what lies above a limb's 52 bits, if anything can.
+func (f field) carry(from limb, next *limb) {
+	if !from.within(0, limbMask) {
+		*next = f.add(*next, f.above(from, limbBits))
+	}
 }
 
 func (f field) sum(a, b number) number {
@@ -155,7 +161,7 @@ func (f field) write(to element, n number, mask ...operand.Op) {
 		n = f.lift(f.fold(n))
 	}
 	for i := range limbs - 1 {
-		n[i+1] = f.add(n[i+1], f.above(n[i], limbBits))
+		f.carry(n[i], &n[i+1])
 		n[i] = f.below(n[i], limbBits)
 	}
 	f.store(to, n, mask...)
