@@ -27,7 +27,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for kind, bug := range map[string]struct{ find, put string }{
-		"a lost carry":     {`VPSRAQ +\$0x34`, "VPSRAQ $0x3f"},
+		"a lost carry":     {`VPSRAQ +\$0x34`, "VPSRLQ $0x40"},
 		"a lost high half": {`VPMADD52HUQ [^\n]*`, ""},
 	} {
 		places := regexp.MustCompile(bug.find).FindAllIndex(source, -1)
