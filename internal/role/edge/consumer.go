@@ -184,8 +184,10 @@ func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, 
 // prepare has other cores render the blocks that are large enough to be worth it.
 func (c *consumer) prepare(blocks []*block.Block) {
 	const worthwhile = 32 << 10
+	room := c.edge.renderings.Ahead(int(c.edge.offHead.Load()))
 	for _, b := range blocks {
-		if len(b.Data) >= worthwhile && !c.messages.Prepare(b) {
+		room -= len(b.Data)
+		if room < 0 || (len(b.Data) >= worthwhile && !c.messages.Prepare(b)) {
 			return
 		}
 	}

@@ -111,6 +111,7 @@ func (c *Cache) render(source *block.Block, form Form, untimed model.Untimed) (*
 		return nil, err
 	}
 	r := compress(&plain.Block, form)
+	plain.passed.Store(true)
 	r.subjects, r.collections = plain.subjects, plain.collections
 	return r, nil
 }
@@ -126,9 +127,22 @@ func (c *Cache) keep(e *entry) {
 	c.order.PushBack(e)
 	c.size += e.result.size()
 	for c.size > c.limit && c.order.Len() > 1 {
-		c.drop(c.order.Front())
+		c.drop(c.leastNeeded())
 	}
 }
+
+// leastNeeded prefers what has been read, so that a fast replay does not push out the block that a slow one is in.
+func (c *Cache) leastNeeded() *list.Element {
+	for element := c.order.Front(); element != nil; element = element.Next() {
+		if element.Value.(*entry).result.passed.Load() {
+			return element
+		}
+	}
+	return c.order.Front()
+}
+
+// Ahead is how many bytes of blocks each of so many readers may have rendered ahead of it.
+func (c *Cache) Ahead(readers int) int { return int(c.limit) / (3 * max(readers, 1)) }
 
 func (c *Cache) drop(element *list.Element) {
 	e := c.order.Remove(element).(*entry)

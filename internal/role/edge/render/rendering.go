@@ -37,7 +37,8 @@ func (f Form) String() string {
 // commit's seq may have none or several. It does not refer to its source.
 type rendering struct {
 	block.Block
-	id uint64
+	id     uint64
+	passed atomic.Bool // by a consumer
 
 	// Only records have these.
 	subjects    []subject // of each message

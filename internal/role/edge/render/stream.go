@@ -76,7 +76,7 @@ func (s *Stream) add(batch *block.Batch, source *block.Block) (room bool, err er
 		}
 		if slices.Contains(s.followed, r.id) || s.startsWith(r, batch.Position()) {
 			s.following = append(s.following, r.id)
-			return batch.Add(&r.Block, nil), nil
+			return r.addTo(batch, nil), nil
 		}
 		form.Compression = Uncompressed // until the next block: the consumer lacks this one's context
 	}
@@ -88,9 +88,17 @@ func (s *Stream) add(batch *block.Batch, source *block.Block) (room bool, err er
 		return false, err
 	}
 	if form.Records {
-		return batch.Add(&r.Block, s.recordTest(r)), nil
+		return r.addTo(batch, s.recordTest(r)), nil
 	}
-	return batch.Add(&r.Block, s.frameTest(source)), nil
+	return r.addTo(batch, s.frameTest(source)), nil
+}
+
+func (r *rendering) addTo(batch *block.Batch, wanted func(int) bool) (room bool) {
+	room = batch.Add(&r.Block, wanted)
+	if room && !r.passed.Load() {
+		r.passed.Store(true)
+	}
+	return room
 }
 
 // mayWant looks at shard keys alone, so that a block without a wanted account is never rendered.
