@@ -27,3 +27,31 @@ The window was kept as ingest wrote it: 5.3 KB an event on three stores, refused
 - Each new reader planned 128 pieces. With 64 clients hanging up in a loop, the test of that took 13 s of CPU time instead of 0.3 s.
 - The stray-copy protocol stays. A cluster at version 1 needs it, and a restored state does not know the drops that came after it.
 
+## Figures
+
+All are from one shared machine with a load average of 14 to 52, on four of its cores, which also ran the simulator, the client and the bucket. The build is within a few commits of e74f466, and the simulator's frames averaged 5,519 bytes.
+
+| What | Result |
+|---|---|
+| 390,798 events at 6,000/s on a lone node | 925 MB of segments, 2,367 bytes an event. The real sample takes 2,903 |
+| All that the node wrote to its disk in that run | 3.36 GB, of which 2.16 GB were frames. So rewriting adds about 40% |
+| Live p99 in 5 s windows of that run | 12 to 41 ms before rewriting began, with one of 180 ms; 10 to 21 ms during it |
+| One replay of 380,000 events from the disk, after a restart and with the files out of the page cache, three runs | Whole frames: 153, 144 and 144 k/s. Records: 345, 276 and 317 k/s. First event within 12 ms |
+| The same from an in-memory S3 server that adds 30 ms to each request | Whole frames: 163, 149 and 134 k/s. Records: 354, 268 and 265 k/s. First event within 70 ms |
+| A drain of 200,000 commits, alternately without rewriting and with `--rewrite-after 1s` | 35.5, 36.9 and 38.9 k/s against 40.0, 32.9 and 36.1 k/s |
+| p99 at 6,000/s after that drain, while its backlog is or is not being rewritten | 20, 20 and 19 ms against 26, 22 and 16 ms |
+| CPU time of rewriting, on five nodes, less their idle rate | About 30 µs an event |
+| Repair of one of those five stores, 173 MB | Under 0.9 s after `--repair-after`, to all three stores that lacked any of it |
+| Erasing an account that was in 14 of 17 archived segments, on one store | 53 s |
+
+The whole feed misses 200,000 events/s here. A third of its 18 µs an event is system calls, a quarter is copying, and a sixth is SHA-256.
+
+`go test ./internal/role/sequencer/upkeep -run - -bench Window -benchtime 1x` gives the leader's side, with 15,000 events to a segment:
+
+| Events | Start | Heap | Find a segment | Trim one | Plan a redaction's whole search |
+|---|---|---|---|---|---|
+| 15 million, on stores | 7 ms | 0.9 MB | 0.13 µs | 21 µs | 0.3 ms |
+| 1.5 billion, on stores | 363 ms | 72 MB | 0.42 µs | 18 µs | 62 ms |
+| 1.5 billion, archived | 203 ms | 15 MB | 0.55 µs | 12 µs | 44 ms |
+
+So start-up, memory and the search are not flat. They grow with the number of segments, and are small at a full window. The search itself reads 4 bytes an event, or 6 GB, which was not run at that size.

@@ -50,7 +50,7 @@ func (c *hostsRedact) Run(ctx context.Context) error {
 
 func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.Redact) error {
 	if !f.Yes {
-		return errors.New("add --yes to go ahead. " + redactionRisk)
+		return fmt.Errorf("add --yes to go ahead. %s", redactionRisk)
 	}
 	var last uint64
 	for _, request := range requests {

@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -20,7 +19,7 @@ func (*skipLost) Help() string { return skipLostRisk }
 
 func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New("add --yes to go ahead. " + skipLostRisk)
+		return fmt.Errorf("add --yes to go ahead. %s", skipLostRisk)
 	}
 	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, new(wire.Done)); err != nil {
 		return err

@@ -120,7 +120,8 @@ func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replaci
 }
 
 func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
-	d.Stores = o.stores().NewExtent(d.Writer, nil, collect(o.state.Catalog().Open()))
+	// A segment stays for days, so room counts, and not who is busy with extents now.
+	d.Stores = o.stores().NewExtent(d.Writer, nil, nil)
 	if !slices.Contains(d.Stores, d.Writer) {
 		return control.Task{}, nil
 	}
