@@ -17,7 +17,9 @@ const (
 // Archiving chooses uploads and sweeps. The zero value is a new leader's.
 type Archiving struct {
 	leases leases
-	inUse  bool // some store has an archive
+	// Uploads go round from the last one handed out, so that one which cannot be done holds up no other.
+	handedOut model.Seq
+	inUse     bool // some store has an archive
 	// A store that has made a request has ended the upload before it.
 	requests    uint64
 	lastRequest map[model.NodeID]uint64
@@ -49,12 +51,17 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	if task.Sweep != nil {
 		return task
 	}
-	s.EachSegment(0, func(segment *model.Segment) bool {
-		if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
-			task.Upload = new(*segment)
+	for _, after := range []model.Seq{a.handedOut, 0} {
+		s.EachSegment(after, func(segment *model.Segment) bool {
+			if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
+				task.Upload, a.handedOut = new(*segment), segment.Last
+			}
+			return task.Upload == nil
+		})
+		if task.Upload != nil {
+			break
 		}
-		return task.Upload == nil
-	})
+	}
 	return task
 }
 

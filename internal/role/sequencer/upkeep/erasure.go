@@ -22,6 +22,7 @@ type Erasure struct {
 	waiting string
 
 	cleanThrough model.Seq
+	handedOut    model.Seq               // tasks go round from here, so that a segment which cannot be read holds up no other
 	matches      map[model.ExtentID]bool // of the segments that were searched
 	leases       leases
 
@@ -37,10 +38,10 @@ func (e *Erasure) Target() model.Redactions { return e.target }
 // Waiting says what that pass waits for, or "".
 func (e *Erasure) Waiting() string { return e.waiting }
 
-// eachSuspect visits the segments that may hold redacted events.
-func (e *Erasure) eachSuspect(s State, visit func(segment *model.Segment, searched bool) bool) {
-	clean := true
-	s.EachSegment(e.cleanThrough, func(segment *model.Segment) bool {
+// eachSuspect visits the segments above after that may hold redacted events.
+func (e *Erasure) eachSuspect(s State, after model.Seq, visit func(segment *model.Segment, searched bool) bool) {
+	clean := after <= e.cleanThrough
+	s.EachSegment(max(after, e.cleanThrough), func(segment *model.Segment) bool {
 		matches, searched := e.matches[segment.ID]
 		switch {
 		case segment.After >= e.target.Through:
@@ -60,15 +61,22 @@ func (e *Erasure) eachSuspect(s State, visit func(segment *model.Segment, search
 func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *model.Segment, search []model.Segment) {
 	summary := s.Summary()
 	e.leases.release(node, summary.View, now)
-	e.eachSuspect(s, func(segment *model.Segment, searched bool) bool {
+	choose := func(segment *model.Segment, searched bool) bool {
 		switch {
 		case !searched && e.leases.take(segment.ID, node, now):
-			search = append(search, *segment)
-		case searched && len(search) == 0 && len(summary.Drafts) < 2*MaxDrafts && !slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
-			replace = new(*segment)
+			search, e.handedOut = append(search, *segment), segment.Last
+		case !searched || slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
+		case len(search) > 0:
+			return false
+		case len(summary.Drafts) < 2*MaxDrafts:
+			replace, e.handedOut = new(*segment), segment.Last
 		}
 		return replace == nil && len(search) < searchSegments
-	})
+	}
+	e.eachSuspect(s, e.handedOut, choose)
+	if replace == nil && len(search) == 0 {
+		e.eachSuspect(s, 0, choose)
+	}
 	return replace, search
 }
 
@@ -123,7 +131,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased u
 
 func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	unsearched, matching := 0, 0
-	e.eachSuspect(s, func(_ *model.Segment, searched bool) bool {
+	e.eachSuspect(s, 0, func(_ *model.Segment, searched bool) bool {
 		if searched {
 			matching++
 		} else {

@@ -1,0 +1,95 @@
+package upkeep
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const segmentEvents, archiveID = 15_000, 1
+
+var storeIDs = []model.NodeID{1, 2, 3}
+
+type window struct {
+	*state.Machine
+	tb  testing.TB
+	dir string
+}
+
+func (w *window) open() {
+	var err error
+	w.Machine, err = state.Open(vfs.Default, w.dir, slog.New(slog.DiscardHandler))
+	require.NoError(w.tb, err)
+}
+
+func (w *window) apply(c state.Command) state.Result {
+	require.NoError(w.tb, w.Apply([]consensus.Entry{{Index: w.Applied() + 1, Data: c.Encode(), Local: &c}}))
+	require.NoError(w.tb, c.Result.Err)
+	return c.Result
+}
+
+// fill takes segments through their whole lives. Only their files are missing.
+func (w *window) fill(events model.Seq, archived bool) {
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	for _, id := range storeIDs {
+		w.apply(state.Command{SetNodes: []model.Node{{ID: id, Roles: model.Store}}})
+	}
+	w.apply(state.Command{FirstSeq: events + 1})
+	w.apply(state.Command{Segment: &state.SegmentChange{Archive: archiveID}})
+	for after := model.Seq(0); after < events; after += segmentEvents {
+		s := w.apply(state.Command{Segment: &state.SegmentChange{Begin: &state.Draft{
+			Segment: model.Segment{After: after, Last: after + segmentEvents}, Writer: storeIDs[0], Stores: storeIDs,
+		}}}).Segment
+		s.Size, s.Events = 2900*segmentEvents, segmentEvents
+		w.apply(state.Command{Segment: &state.SegmentChange{Written: &s}})
+		for _, id := range storeIDs[1:] {
+			w.apply(state.Command{Copies: &control.StoreReport{Node: id, Whole: []model.ExtentID{s.ID}}})
+		}
+		if archived {
+			w.apply(state.Command{Segment: &state.SegmentChange{Uploaded: &s, Archive: archiveID}})
+		}
+	}
+	require.Equal(w.tb, events, w.Summary().Bounds.Rewritten)
+}
+
+func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.fill(3*segmentEvents, false)
+	now := time.Unix(1.8e9, 0)
+
+	// No task is ever finished, as if each had failed.
+	var archiving Archiving
+	uploads := map[model.Seq]bool{}
+	for range 8 {
+		if task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, time.Hour, now); task.Upload != nil {
+			uploads[task.Upload.Last] = true
+		}
+	}
+	require.Len(t, uploads, 3)
+
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	require.Zero(t, erasure.Step(w, &archiving, 0))
+	_, search := erasure.Next(w, 1, now)
+	require.Len(t, search, 3)
+	erasure.Searched(1, map[model.ExtentID]bool{search[1].ID: true, search[2].ID: true})
+	replacements := map[model.Seq]bool{}
+	for range 3 {
+		if replace, _ := erasure.Next(w, 1, now); replace != nil {
+			replacements[replace.Last] = true
+		}
+	}
+	require.Len(t, replacements, 2)
+	require.Zero(t, erasure.Step(w, &archiving, 0))
+	require.Equal(t, "1 segments to search, 2 to write again", erasure.Waiting())
+}
