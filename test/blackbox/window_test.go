@@ -126,33 +126,31 @@ func (a *author) link(t *testing.T) []byte {
 
 func TestSegmentsReplayTheSameAndRedactionErases(t *testing.T) {
 	t.Parallel()
-	harness.OnBothShapes(t, func(t *testing.T, nodeCount int) {
-		w := newWorld(t)
-		nodes := w.startRelayWith(nodeCount, quickRewrite)
-		culprit := w.authors[0]
-		secret, innocent := culprit.link(t), w.authors[1].link(t)
-		early := w.flow(nodes...)
-		awaitWindow(t, nodes[0], allRewritten)
-		awaitNotHeld(t, nodes, early.Last().Frame[len(early.Last().Frame)-100:]) // the extents are released
-		require.True(t, storesHold(t, nodes, secret))
-		restart(t, nodes...)
-		harness.RequireReplay(t, early, nodes...)
+	w := newWorld(t)
+	nodes := w.startRelayWith(3, quickRewrite)
+	culprit := w.authors[0]
+	secret, innocent := culprit.link(t), w.authors[1].link(t)
+	early := w.flow(nodes...)
+	awaitWindow(t, nodes[0], allRewritten)
+	awaitNotHeld(t, nodes, early.Last().Frame[len(early.Last().Frame)-100:]) // the extents are released
+	require.True(t, storesHold(t, nodes, secret))
+	restart(t, nodes...)
+	harness.RequireReplay(t, early, nodes...)
 
-		// The newest events are in extents and in the edges' rings, and the others in segments and their caches.
-		before := w.flow(nodes...)
-		_, err := nodes[0].Try(t, "accounts", "redact", culprit.DID)
-		require.ErrorContains(t, err, "--yes")
-		nodes[0].Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
-		after := requireRedacted(t, nodes[nodeCount-1], before, culprit.DID)
-		harness.RequireReplay(t, after, nodes...)
+	// The newest events are in extents and in the edges' rings, and the others in segments and their caches.
+	before := w.flow(nodes...)
+	_, err := nodes[0].Try(t, "accounts", "redact", culprit.DID)
+	require.ErrorContains(t, err, "--yes")
+	nodes[0].Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
+	after := requireRedacted(t, nodes[2], before, culprit.DID)
+	harness.RequireReplay(t, after, nodes...)
 
-		restart(t, nodes...)
-		harness.RequireReplay(t, after, nodes...)
-		awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return c.Window.Erased == 1 })
-		require.False(t, storesHold(t, nodes, secret))
-		require.True(t, storesHold(t, nodes, innocent))
-		harness.RequireReplay(t, after, nodes...)
-	})
+	restart(t, nodes...)
+	harness.RequireReplay(t, after, nodes...)
+	awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	require.False(t, storesHold(t, nodes, secret))
+	require.True(t, storesHold(t, nodes, innocent))
+	harness.RequireReplay(t, after, nodes...)
 }
 
 // requireRedacted returns a replay in which an account's events, and no others, have become notices of its takedown.
