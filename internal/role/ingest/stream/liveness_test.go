@@ -50,9 +50,9 @@ func TestAHostThatStopsAnsweringIsCutOnce(t *testing.T) {
 func TestEvictionsInARowCostMore(t *testing.T) {
 	var p Penalty
 	now := time.Now()
-	for _, want := range []time.Duration{1, 2, 4, 8, 16, 32, 64, 128, 128} {
-		require.Equal(t, want*time.Second, p.Next(now, 0.5))
-		now = now.Add(want * time.Second)
+	for _, want := range []int{1, 2, 4, 8, 16, 32, 64, 128, 128} {
+		require.Equal(t, time.Duration(want)*time.Second, p.Next(now, 0.5))
+		now = now.Add(time.Duration(want) * time.Second)
 	}
 	require.Equal(t, time.Second, p.Next(now.Add(time.Hour), 0.5))
 }
