@@ -1,0 +1,65 @@
+# Strangers
+
+## The problem
+
+Eight inputs that anyone can send stopped a node or took unbounded memory, disk or files. In each, a shared budget was first come, first served, or something lay outside every budget.
+
+## Memory
+
+| Option | Outcome |
+|---|---|
+| Reserve a frame's announced length | The old way. 27 hosts that announce 5 MB hold the budget for nothing |
+| Let a host hold only a fraction of what is free | Not built. Hosts that come one after another and never let go still shrink the free part geometrically |
+| A slow lane with reservations for hosts that were evicted | Not built. One false eviction would queue an honest host behind thousands for hours |
+| Charge as bytes arrive, leave headroom by size, evict the largest lasting holders, and double their wait | Chosen |
+
+A holding counts only if it lasted a whole sweep of 50 ms, so a large frame that passes through is safe. Among equals the newest is evicted, so that slow honest frames can finish.
+A frame of up to 8 KiB touches no counter of the pool but one load. A larger one is copied once for each fourfold growth.
+
+Two guesses were wrong.
+
+- That the largest holder is the guilty one. With 3,000 unfinished messages nearly all were stuck at the same small size as the healthy hosts' frames, and about 30 healthy connections were cut: 2,291 and 4,582 ms. Hosts that have delivered an event now come first. The same change capped the simulated strangers' send buffers, which had taken 63 GB through the shared cores, so the gain to 46 ms belongs to both.
+- That a host's window can be large from the start. 130 hosts with a dead `did:web` filled the live budget before their first lookup failed: 254 ms. With 64 KiB until the first stored event it is 17 ms, again with the smaller send buffers.
+
+Delivering one event is cheap, so a stranger can earn the preference. It loses it at each eviction, while its wait doubles. No scenario plays that.
+
+## Disk
+
+A limit on each host's rate, from free room over retention, needs no memory of use. But it is the same for all, so after a flood it strikes the honest hosts too. It was not built.
+Instead each host's use is estimated with one decaying number, kept in the sequencer's state, and compared with what is free once that is under a fifth.
+The first limit, all that is free, failed: ten equal floods left an eleventh of a 1 GB disk, the rewrite into segments found it full, and the feed stopped. A quarter of what is free passes the same scenario.
+
+A ban frees nothing, since the stored events have seqs. The remedy is that the disk never fills.
+
+## Pings
+
+A missing pong counts only against a host that has given one, which the first ping after connecting shows. In `scenarios/no-pongs.yaml`, 200 hosts, of which 100 answer none, had 200 connections in 40 s.
+
+## Hosts found through moves
+
+The state machine cannot ask a host anything. So a move makes a row that is neither read nor listed, under which the account is marked as before, and the leader admits it with an ordinary crawl command.
+Ids are dense, so a row is used again only if no event of its host was ever judged: no account can then remember the id.
+
+## Figures
+
+`make strangers`, and the same with a tenth of the strangers. One node with `--memory 1GiB` shared 4 cores with the simulator, on a machine of 32 cores with a load average of 14 to 62.
+The load was 1,000 commits/s of 5.5 KB; 2,000 for the hang-ups; and 200 of 72 KB for slow frames and unfinished messages. Each figure is the healthy hosts' worst 10 s p99 in ms, and then the peak resident MB, from one run at c43de3c (* at d0a169e).
+
+| Scenario | Small | | Large | |
+|---|---|---|---|---|
+| `slow-frames` | 27 and 150 hosts | 12, 461 | 270 and 1,500 | 54, 586 |
+| `dead-web` | 13 | 16, 587 | 130 | 17, 698* |
+| `unfinished-messages` | 300 | 54, 480 | 3,000 | 57, 670 |
+| `unfinished-frames` | | | 8,000 | 122, 714 |
+| `repeats` | 1 host, 10 MB/s | 17, 432 | 10, 100 MB/s | 14, 407 |
+| `large-records` | 1 host, 100 MB/s | 27, 578 | 10, 100 MB/s in all | 47, 644* |
+| `no-body` | 2,000 | 24, 302 | 15,000 | 38, 475* |
+| `too-many-hosts` | 3,000 | 28, 379 | 15,000 | 341, 229 and 190; 714 |
+| `hang-ups` | 64 | 55, 663 | 640 | 235, 702* |
+| `invented-hosts` | 3,000 | 17, 438 | 30,000 | 23, 478 |
+| `expired-cursor` | 1 | 36, 324 | 10 | 11, 344* |
+
+The first of the three large `too-many-hosts` runs missed the 250 ms. Its worst seconds came before the strangers began, and the cause was not found.
+An earlier large `no-body` run gave 344 ms, when all 15,000 clients dialled at one instant from the consumer's own process. They now start over 1.5 s.
+
+Under `no-body` with 1,024 files the port takes about 400 connections a second, so a new client waits behind the flood in the kernel's queue. Consumers that are connected are not touched.
