@@ -26,6 +26,7 @@ type office struct {
 	barriers  []barrier
 	serial    uint64
 	inherited uint64 // the commit index when the membership last changed
+	handing   int    // ticks spent waiting for a successor to catch up
 	// recentCommits holds the commit index of two moments, the older first.
 	recentCommits [2]uint64
 }
@@ -162,6 +163,7 @@ func (c *Core) tickOffice() {
 	}
 	switch {
 	case c.raft.BasicStatus().LeadTransferee != raft.None:
+		c.hurrySuccessor()
 	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
 		c.Log.Warn("the log's disk has stalled; handing over leadership")
 		c.transfer(c.membership.Voters)
@@ -170,6 +172,18 @@ func (c *Core) tickOffice() {
 		c.raiseTerm(o.term + 1)
 	case o.closed && c.state.Commit == c.last.Index:
 		c.renewTerm()
+	}
+}
+
+// hurryTicks is far more than a successor needs to catch up over a sound link.
+const hurryTicks = 4
+
+// hurrySuccessor has the successor stand with the log that it has. It wins if that is
+// as long as most voters', and what it lacks is then not committed.
+func (c *Core) hurrySuccessor() {
+	if c.office.handing++; c.office.handing%hurryTicks == 0 && c.now < c.election.restUntil {
+		to := c.raft.BasicStatus().LeadTransferee
+		c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(to), Term: new(c.office.term)})
 	}
 }
 

@@ -152,6 +152,13 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHoldsEveryoneUpIsDemotedSooner(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(1, time.Second)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Progress.Batches = time.Second }
+	c.until(t, 500*ms, 1)
+}
+
 func TestAMildDelayTakesLonger(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(1, 65*ms)

@@ -67,10 +67,16 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, leader model.
 	r.compare("its disk syncs slowly", func(p control.Progress) time.Duration { return p.Disk }, probeFloor, severe)
 	r.compare("it cannot reach the hosts", func(p control.Progress) time.Duration { return p.Outside }, workFloor, workFloor)
 	const never = time.Hour
-	r.compare("its hosts' events are sequenced late", func(p control.Progress) time.Duration { return p.Batches }, workFloor, never)
+	r.compare("its hosts' events are sequenced late", batches, workFloor, never)
 	r.compare("it gets the feed late", func(p control.Progress) time.Duration { return p.Feed }, workFloor, never)
+	// All batches wait for the leader, so none stands out. That counts against a leader that is late itself.
+	if usual := r.usual(batches); usual > workFloor && r.late[leader].weight > 0 {
+		r.blame(leader, "", usual)
+	}
 	return r.late
 }
+
+func batches(p control.Progress) time.Duration { return p.Batches }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration) {
 	known, weight := r.late[id], min(1, float64(wait)/float64(severe))
@@ -81,8 +87,8 @@ func isLate(wait, usual, floor time.Duration) bool {
 	return usual < severe && wait > floor+peerFactor*usual
 }
 
-// compare blames the nodes that wait much longer than the median one.
-func (r reports) compare(cause string, gauge func(control.Progress) time.Duration, floor, busyFloor time.Duration) {
+// usual is the median of the nodes that have measured a wait.
+func (r reports) usual(gauge func(control.Progress) time.Duration) time.Duration {
 	var waits []time.Duration
 	for _, p := range r.progress {
 		if wait := gauge(p); wait > 0 {
@@ -90,10 +96,15 @@ func (r reports) compare(cause string, gauge func(control.Progress) time.Duratio
 		}
 	}
 	if len(waits) == 0 {
-		return
+		return 0
 	}
 	slices.Sort(waits)
-	usual := waits[(len(waits)-1)/2]
+	return waits[(len(waits)-1)/2]
+}
+
+// compare blames the nodes that wait much longer than is usual.
+func (r reports) compare(cause string, gauge func(control.Progress) time.Duration, floor, busyFloor time.Duration) {
+	usual := r.usual(gauge)
 	for id, p := range r.progress {
 		if wait := gauge(p); isLate(wait, usual, busyFloor) || !r.busy[id] && isLate(wait, usual, floor) {
 			r.blame(id, cause, wait)
