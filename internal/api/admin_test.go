@@ -7,7 +7,6 @@ import (
 	"os"
 	"regexp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,7 +123,7 @@ func TestReferenceRelaysLists(t *testing.T) {
 }
 
 func leadStores(r *rig, rooms ...int64) {
-	status := control.ClusterStatus{Kept: 10 * time.Second, Bytes: 10, UnderReplicated: 4}
+	status := control.ClusterStatus{LiveRate: control.LiveRate{Events: 1, Bytes: 1}, Window: control.WindowStatus{Events: 1, Bytes: 1}, UnderReplicated: 4}
 	for _, room := range rooms {
 		status.Nodes = append(status.Nodes, control.NodeStatus{
 			Node: model.Node{Roles: model.Store, Down: room < 0}, Vitals: control.Vitals{Stored: 10, DiskFree: room - 10},

@@ -147,6 +147,8 @@ func summary(c wire.Cluster) [][]string {
 	retention := fmt.Sprintf("%s kept of %s", span(c.KeptSeconds), span(c.RetentionSeconds))
 	if c.FitSeconds > 0 {
 		retention += fmt.Sprintf("; the disks fit %s at this rate", span(c.FitSeconds))
+	} else if c.BufferSeconds > 0 {
+		retention += fmt.Sprintf("; the disks have room for %s without the bucket", span(c.BufferSeconds))
 	}
 	var hosts []string
 	for _, status := range slices.Sorted(maps.Keys(c.Hosts)) {
@@ -159,7 +161,7 @@ func summary(c wire.Cluster) [][]string {
 		{"Retention", retention},
 		{"Copies", fmt.Sprintf("%d; %s extents have too few, and %s have none on a live store", c.Copies, count(c.UnderReplicated), count(c.Unavailable))},
 		{"Hosts", cmp.Or(strings.Join(hosts, ", "), "none: add one with `driftwood hosts add HOST`")},
-		{"Accounts", fmt.Sprintf("%s, of which %s await a check", count(c.Accounts), count(c.Marked))},
+		{"Accounts", fmt.Sprintf("%s, of which %s await a check and %s are held over a limit", count(c.Accounts), count(c.Marked), count(c.Held))},
 		{"Directory", cmp.Or(c.DirectoryProblem, "followed")},
 	}
 }

@@ -12,7 +12,7 @@ type Commands struct {
 	Domains   domainCommands   `cmd:"" help:"Ban every host under a domain."`
 	Accounts  accountCommands  `cmd:"" help:"Take accounts down, and restore them."`
 	Crawl     crawlCommands    `cmd:"" help:"Open or close requestCrawl to new hosts."`
-	Consumers consumersCommand `cmd:"" help:"List the feed's consumers on all nodes, with their lag."`
+	Consumers consumerCommands `cmd:"" help:"List, disconnect and ban the feed's consumers."`
 	Resyncs   resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
 	Explain   explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
 	Tail      tailCommand      `cmd:"" help:"Print the feed, one line an event."`

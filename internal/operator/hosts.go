@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -15,25 +14,31 @@ import (
 )
 
 type hostCommands struct {
-	List   hostsList   `cmd:"" help:"List hosts, oldest first."`
-	Add    hostsAdd    `cmd:"" help:"Read new hosts from their oldest event, or redial known ones."`
-	Import hostsImport `cmd:"" help:"Add the hosts in a file or at another relay, and read them from their newest event."`
-	Ban    hostsBan    `cmd:"" help:"Stop reading hosts."`
-	Unban  hostsUnban  `cmd:"" help:"Read banned hosts again, from where they stopped."`
-	Redact hostsRedact `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
-	Remove hostsRemove `cmd:"" help:"Stop reading and listing hosts, until they are added again."`
-	Limit  hostsLimit  `cmd:"" help:"Slow a host down. No event is dropped."`
+	List        hostsList        `cmd:"" help:"List hosts, oldest first."`
+	Add         hostsAdd         `cmd:"" help:"Read new hosts from their oldest event, or redial known ones."`
+	Import      hostsImport      `cmd:"" help:"Add the hosts in a file or at another relay, and read them from their newest event."`
+	Ban         hostsBan         `cmd:"" help:"Stop reading hosts."`
+	Unban       hostsUnban       `cmd:"" help:"Read banned hosts again, from where they stopped."`
+	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
+	Remove      hostsRemove      `cmd:"" help:"Stop reading and listing hosts, until they are added again."`
+	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`
+	Limits      hostsLimits      `cmd:"" help:"List the limits that are set."`
+	Top         hostsTop         `cmd:"" help:"Show the hosts that lead in new accounts, events and bytes."`
+	Takedown    hostsTakedown    `cmd:"" help:"Ban a host, drop its backlog, and take all its accounts down."`
+	Restore     hostsRestore     `cmd:"" help:"Restore the accounts that went down with a host, and lift its ban."`
+	DropBacklog hostsDropBacklog `cmd:"" help:"Read a host from its newest event."`
 }
 
 type hostsList struct {
 	connection
 	Search  string `env:"-" placeholder:"TEXT" help:"Only hosts with this in their name."`
 	Status  string `env:"-" help:"Only hosts that are active, idle, offline, throttled or banned."`
+	Refused string `env:"-" placeholder:"REASON" help:"Only hosts with such a refusal in the last hour, as the metrics name it."`
 	Busiest uint16 `env:"-" placeholder:"N" help:"Only the N busiest, up to 1000."`
 }
 
 func (c *hostsList) Run(ctx context.Context) error {
-	query := url.Values{"search": {c.Search}, "status": {c.Status}, "limit": {strconv.Itoa(cmp.Or(int(c.Busiest), control.MaxPage))}}
+	query := url.Values{"search": {c.Search}, "status": {c.Status}, "refused": {c.Refused}, "limit": {strconv.Itoa(cmp.Or(int(c.Busiest), control.MaxPage))}}
 	if c.Busiest > 0 {
 		query.Set("order", "busiest")
 	}
@@ -46,9 +51,9 @@ func (c *hostsList) Run(ctx context.Context) error {
 		hosts, more = append(hosts, page.Hosts...), page.Cursor != ""
 		query.Set("cursor", page.Cursor)
 	}
-	heading := row("HOST", "STATUS", "ACCOUNTS", "TO CHECK", "STORED", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
+	heading := row("HOST", "STATUS", "ACCOUNTS", "HELD", "TO CHECK", "STORED", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
 	return c.show(hosts, table(hosts, "no hosts", heading, func(h wire.Host) []string {
-		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Marked), humanize.Bytes(uint64(h.Stored)), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
+		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Held), count(h.Marked), humanize.Bytes(uint64(h.Stored)), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
 	})...)
 }
 
@@ -86,20 +91,4 @@ func (c *hostsUnban) Run(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-type hostsLimit struct {
-	connection
-	Host     string   `arg:"" help:"A host, such as pds.example.com."`
-	Rate     *float64 `env:"-" placeholder:"N" help:"Read at most N events a second. 0 lifts the limit."`
-	Accounts *int64   `env:"-" placeholder:"N" help:"Read 10 events a second while the host has over N accounts. 0 lifts the limit."`
-}
-
-func (c *hostsLimit) Run(ctx context.Context) error {
-	if c.Rate == nil && c.Accounts == nil {
-		return errors.New("give --rate, --accounts or both")
-	}
-	return c.changeEach(ctx, []string{c.Host}, "changed the limits of", func(host string) (string, any) {
-		return "/admin/pds/changeLimits", wire.Limits{Host: host, PerSecond: c.Rate, Accounts: c.Accounts}
-	})
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"net/url"
 	"strings"
 
@@ -10,9 +9,9 @@ import (
 )
 
 // showGathered prints a list that all nodes add to.
-func showGathered[T any](ctx context.Context, c *connection, path, whenEmpty string, heading []string, cells func(T) []string) error {
+func showGathered[T any](ctx context.Context, c *connection, path string, query url.Values, whenEmpty string, heading []string, cells func(T) []string) error {
 	var all wire.Gathered[T]
-	if err := c.get(ctx, path, nil, &all); err != nil {
+	if err := c.get(ctx, path, query, &all); err != nil {
 		return err
 	}
 	if len(all.Silent) > 0 {
@@ -21,20 +20,11 @@ func showGathered[T any](ctx context.Context, c *connection, path, whenEmpty str
 	return c.show(all.Items, table(all.Items, whenEmpty, heading, cells)...)
 }
 
-type consumersCommand struct{ connection }
-
-func (c *consumersCommand) Run(ctx context.Context) error {
-	heading := row("ADDRESS", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "FORM", "CLIENT", "PROBLEM")
-	return showGathered(ctx, &c.connection, "/admin/consumers", "no consumers", heading, func(r wire.Consumer) []string {
-		return row(r.Address, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.Form, r.UserAgent, r.Problem)
-	})
-}
-
 type resyncsCommand struct{ connection }
 
 func (c *resyncsCommand) Run(ctx context.Context) error {
 	heading := row("ACCOUNT", "HOST", "STAGE", "FETCHED", "NEXT TRY", "LAST ERROR")
-	return showGathered(ctx, &c.connection, "/admin/repairs", "no account is being checked or resynced", heading, func(r wire.Repair) []string {
+	return showGathered(ctx, &c.connection, "/admin/repairs", nil, "no account is being checked or resynced", heading, func(r wire.Repair) []string {
 		return row(r.DID, r.Host, r.Stage, size(r.Fetched), when(r.NextTry), r.LastError)
 	})
 }

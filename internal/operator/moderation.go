@@ -66,10 +66,11 @@ func (c *domainsUnban) Run(ctx context.Context) error {
 }
 
 type accountCommands struct {
-	Takedown  accountsTakedown  `cmd:"" help:"Announce accounts as taken down, and relay no more of their commits."`
-	Restore   accountsRestore   `cmd:"" help:"Reverse takedowns, and resync the accounts that missed commits."`
-	Redact    accountsRedact    `cmd:"" help:"Take accounts down, and erase their events from the window."`
-	Takedowns accountsTakedowns `cmd:"" help:"List the accounts that are taken down."`
+	Takedown   accountsTakedown   `cmd:"" help:"Announce accounts as taken down, and relay no more of their commits."`
+	Restore    accountsRestore    `cmd:"" help:"Reverse takedowns, and resync the accounts that missed commits."`
+	Redact     accountsRedact     `cmd:"" help:"Take accounts down, and erase their events from the window."`
+	Takedowns  accountsTakedowns  `cmd:"" help:"List the accounts that are taken down."`
+	Redactions accountsRedactions `cmd:"" help:"List the redactions, oldest first."`
 }
 
 type someAccounts struct {

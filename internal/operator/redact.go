@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -90,4 +91,20 @@ func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
 			return errors.Join(err, errors.New("the erasure goes on without this command, and `driftwood cluster status` shows its progress"))
 		}
 	}
+}
+
+type accountsRedactions struct{ connection }
+
+func (c *accountsRedactions) Run(ctx context.Context) error {
+	all := []wire.Redaction{}
+	for cursor := "0"; cursor != ""; {
+		var page wire.Redactions
+		if err := c.get(ctx, "/admin/repo/redactions", url.Values{"cursor": {cursor}}, &page); err != nil {
+			return err
+		}
+		all, cursor = append(all, page.Redactions...), page.Cursor
+	}
+	return c.show(all, table(all, "no redactions", row("SUBJECT", "ACCOUNTS", "WHEN"), func(r wire.Redaction) []string {
+		return row(r.Subject, count(r.Accounts), when(r.At))
+	})...)
 }

@@ -1,28 +1,29 @@
 package admin
 
 import (
-	"context"
 	"math"
 	"net/http"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/api/wire"
 )
 
-func gathered[T any](gather func(ctx context.Context, limit int) wire.Gathered[T]) web.Handler {
-	return func(r *http.Request) (any, error) {
-		limit, err := web.Number(r, "limit", math.MaxInt32, 1, math.MaxInt32)
-		if err != nil {
-			return nil, err
-		}
-		return gather(r.Context(), limit), nil
+// pageSize reads a limit on a list that is whole by default.
+func pageSize(r *http.Request) (int, error) {
+	return web.Number(r, "limit", math.MaxInt32, 1, math.MaxInt32)
+}
+
+func (a *API) repairs(r *http.Request) (any, error) {
+	limit, err := pageSize(r)
+	if err != nil {
+		return nil, err
 	}
+	return a.Survey.Repairs(r.Context(), limit), nil
 }
 
 func (a *API) everyConsumer(r *http.Request) (any, error) {
-	return a.Survey.Consumers(r.Context(), math.MaxInt32).Items, nil
+	return a.Survey.Consumers(r.Context(), "", math.MaxInt32).Items, nil
 }
 
 func (a *API) activity(r *http.Request) (any, error) {

@@ -53,6 +53,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 	for pattern, handler := range map[string]http.Handler{
 		"GET /admin/cluster":                web.Handler(a.cluster),
 		"GET /admin/cluster/health":         web.Handler(a.health),
+		"GET /admin/cluster/reach":          web.Handler(a.reach),
 		"POST /admin/cluster/init":          change(a.initCluster),
 		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
 		"POST /admin/cluster/skip-lost":     change(a.skipLost),
@@ -64,9 +65,19 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"POST /admin/repo/redact":  web.Handler(a.redact),
 		"POST /admin/hosts/remove": a.moderate(a.readHostRemoval, false),
 		"GET /admin/explain":       web.Handler(a.explain),
-		"GET /admin/consumers":     gathered(a.Survey.Consumers),
-		"GET /admin/repairs":       gathered(a.Survey.Repairs),
+		"GET /admin/consumers":     web.Handler(a.consumers),
+		"GET /admin/repairs":       web.Handler(a.repairs),
 		"GET /admin/activity":      web.Handler(a.activity),
+
+		"GET /admin/hosts/limits":          web.Handler(a.limits),
+		"POST /admin/hosts/takedown":       a.takeDownHost(false),
+		"POST /admin/hosts/restore":        a.takeDownHost(true),
+		"POST /admin/hosts/drop-backlog":   a.moderate(a.readBacklogDrop, false),
+		"GET /admin/repo/redactions":       web.Handler(a.redactions),
+		"POST /admin/consumers/disconnect": web.Handler(a.disconnect),
+		"POST /admin/consumers/ban":        a.moderate(a.readConsumerBan, false),
+		"POST /admin/consumers/unban":      a.moderate(a.readConsumerBan, true),
+		"GET /admin/consumers/bans":        web.Handler(a.consumerBans),
 
 		// The reference relay's routes, in its shapes.
 		"GET /admin/pds/list":              web.Handler(a.everyHost),

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +33,16 @@ func (a *API) cluster(r *http.Request) (any, error) {
 	cluster := describeCluster(status)
 	cluster.Version = int(max(a.Control.View().ClusterVersion, model.Version1))
 	return cluster, nil
+}
+
+// reach needs no leader.
+func (a *API) reach(r *http.Request) (any, error) {
+	reach := wire.Reach{Nodes: []wire.Node{}, Silent: a.Survey.Silent(r.Context()), LeaderlessSeconds: a.Survey.Leaderless().Seconds()}
+	for _, n := range a.Control.View().Nodes {
+		n.Down = slices.Contains(reach.Silent, n.Addr)
+		reach.Nodes = append(reach.Nodes, describeNode(control.NodeStatus{Node: n}))
+	}
+	return reach, nil
 }
 
 func (a *API) drain(r *http.Request) (any, error) {
@@ -81,7 +92,7 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 		Term: s.Term, SyncCopies: s.SyncCopies, Head: s.Bounds.Head, Trimmed: s.Bounds.Trimmed,
 		RetentionSeconds: s.Retention.Seconds(), KeptSeconds: s.Kept.Seconds(),
 		Bytes: s.Bytes, Extents: s.Extents, UnderReplicated: s.UnderReplicated, Unavailable: s.Unavailable, Window: describeWindow(s),
-		Hosts: map[string]int{}, Accounts: s.Accounts, Marked: s.Marked,
+		Hosts: map[string]int{}, Accounts: s.Accounts, Marked: s.Marked, Held: s.Held, Leaders: describeLeaders(s.Leaders),
 		BacklogRate: s.BacklogRate, DirectoryProblem: s.DirectoryProblem,
 	}
 	for status, n := range s.Hosts {
@@ -98,29 +109,12 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 		c.Nodes = append(c.Nodes, describeNode(n))
 	}
 	c.Copies = min(len(room), model.Copies)
-	if s.Bytes > 0 && s.Window.Archived == 0 {
-		c.FitSeconds = c.KeptSeconds * float64(capacity(room, c.Copies)) / float64(s.Bytes)
+	if fit := fitSeconds(capacity(room, c.Copies), s); s.Window.Archived > 0 {
+		c.BufferSeconds = fit
+	} else {
+		c.FitSeconds = fit
 	}
 	return c
-}
-
-// capacity is how many bytes fit on the stores if each byte needs copies on different ones.
-func capacity(room []int64, copies int) int64 {
-	if copies == 0 {
-		return 0
-	}
-	var total int64
-	largest := 0
-	for i, size := range room {
-		if total += size; size > room[largest] {
-			largest = i
-		}
-	}
-	if even := total / int64(copies); room[largest] <= even {
-		return even
-	}
-	// The largest store holds one copy of everything, and still has room to spare.
-	return capacity(append(room[:largest:largest], room[largest+1:]...), copies-1)
 }
 
 func describeNode(n control.NodeStatus) wire.Node {

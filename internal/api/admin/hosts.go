@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ func (a *API) hosts(r *http.Request) (any, error) {
 		query.Search = name
 	}
 	query.Status, query.Busiest = control.HostStatus(given.Get("status")), given.Get("order") == "busiest"
+	query.RefusedFor = given.Get("refused")
 	if query.Status != "" && !slices.Contains(hostStatuses, query.Status) {
 		return nil, web.Invalid("status must be one of %v", hostStatuses)
 	}
@@ -51,10 +53,10 @@ func (a *API) readHostRemoval(r *http.Request) (control.Moderation, error) {
 
 func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	reader, _ := view.Node(h.Node)
-	refusal := h.Report.LastRefusal
+	refusal := h.LastRefusal()
 	host := wire.Host{
 		Hostname: h.Name, Status: string(h.Status), Added: h.Added.UTC(), Node: reader.Addr, Seq: max(h.Position.Cursor, 0),
-		Accounts: h.Accounts, Marked: h.Marked, Stored: h.Report.Stored, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
+		Accounts: h.Accounts, Marked: h.Marked, Held: h.Held, Stored: h.Report.Stored, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
 		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}
@@ -83,22 +85,33 @@ type referenceRate struct{ Max, Window float64 }
 
 func (a *API) everyHost(r *http.Request) (any, error) {
 	hosts := []referenceHost{}
-	for query := (control.HostQuery{}); ; {
-		page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
+	err := a.eachHost(r.Context(), control.HostQuery{}, func(h *control.HostInfo) bool {
+		hosts = append(hosts, referenceHost{
+			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(a.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
+			Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
+			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: h.Limits.Accounts,
+			PerSecondEventRate: referenceRate{cmp.Or(h.Limits.EventsPerSecond, -1), 1},
+			PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
+		})
+		return true
+	})
+	return hosts, err
+}
+
+// eachHost visits the hosts that a query finds, until visit returns false.
+func (a *API) eachHost(ctx context.Context, query control.HostQuery, visit func(*control.HostInfo) bool) error {
+	for {
+		page, err := web.Ask(ctx, a.Control, control.ListHosts, query)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, h := range page.Hosts {
-			hosts = append(hosts, referenceHost{
-				ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(a.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
-				Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
-				RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: h.Limits.Accounts,
-				PerSecondEventRate: referenceRate{cmp.Or(h.Rate(), -1), 1},
-				PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
-			})
+		for i := range page.Hosts {
+			if !visit(&page.Hosts[i]) {
+				return nil
+			}
 		}
 		if query.After = page.Next; page.Next == 0 {
-			return hosts, nil
+			return nil
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
@@ -57,6 +58,12 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_redactions_unerased", "Redactions whose bytes are still being erased.", float64(c.Window.Redactions-c.Window.Erased), nil)
 	gauge("cluster_accounts", "Accounts on all hosts.", float64(c.Accounts), nil)
 	gauge("cluster_accounts_marked", "Accounts that await a check against their host.", float64(c.Marked), nil)
+	gauge("cluster_accounts_held", "Accounts that are over their host's limit.", float64(c.Held), nil)
+	for name, ranking := range map[string]wire.Ranking{"new_accounts": c.Leaders.NewAccounts, "events": c.Leaders.Events, "bytes": c.Leaders.Bytes} {
+		for _, leader := range ranking.Hosts {
+			gauge("cluster_host_"+name, "In the last five minutes, for the ten hosts that have the most.", float64(leader.Count), prometheus.Labels{"host": leader.Host})
+		}
+	}
 	gauge("cluster_directory_problem", "1 while the directory's change feed is not being followed.", oneIf(c.DirectoryProblem != ""), nil)
 	for _, state := range hostStatuses {
 		gauge("cluster_hosts", "Hosts, by status.", float64(status.Hosts[state]), prometheus.Labels{"status": string(state)})

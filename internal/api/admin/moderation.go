@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -57,18 +58,37 @@ func (a *API) domain(text string) (string, error) {
 	return web.Host(strings.TrimLeft(text, " *."), a.AllowPrivate)
 }
 
-func (a *API) readLimits(r *http.Request) (control.Moderation, error) {
-	body, err := web.Body[wire.Limits](r)
-	switch {
-	case err != nil:
-	case body.Accounts == nil && body.PerSecond == nil:
-		err = web.Invalid("give repo_limit, per_second or both")
-	case body.Accounts != nil && *body.Accounts < 0, body.PerSecond != nil && *body.PerSecond < 0:
-		err = web.Invalid("a limit cannot be negative; 0 lifts it")
-	default:
-		body.Host, err = web.Host(body.Host, a.AllowPrivate)
+// needUpgrade refuses what a node of the first release would ignore.
+func (a *API) needUpgrade() error {
+	if view := a.Control.View(); !view.Upgraded() {
+		return refused(control.ErrNotUpgraded)
 	}
-	return control.Moderation{Action: control.LimitHost, Subject: body.Host, Accounts: body.Accounts, EventsPerSecond: body.PerSecond}, err
+	return nil
+}
+
+func (a *API) takeDownHost(undo bool) web.Handler {
+	return func(r *http.Request) (any, error) {
+		body, err := web.Body[wire.HostTakedown](r)
+		if err == nil {
+			body.Host, err = web.Host(body.Host, a.AllowPrivate)
+		}
+		if err = cmp.Or(err, a.needUpgrade()); err != nil {
+			return nil, err
+		}
+		done, err := web.Ask(r.Context(), a.Control, control.TakeDownHost, control.HostTakedown{Host: body.Host, After: body.Cursor, Undo: undo})
+		if err != nil {
+			return nil, err
+		}
+		if body.Cursor == "" {
+			a.record(r, body.Host, nil)
+		}
+		return wire.TakenDown{Accounts: done.Accounts, Cursor: done.Next}, nil
+	}
+}
+
+func (a *API) readBacklogDrop(r *http.Request) (control.Moderation, error) {
+	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
+	return control.Moderation{Action: control.DropBacklog, Subject: host}, cmp.Or(err, a.needUpgrade())
 }
 
 func readCrawling(r *http.Request) (control.Moderation, error) {

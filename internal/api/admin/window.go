@@ -2,7 +2,9 @@ package admin
 
 import (
 	"cmp"
+	"math"
 	"net/http"
+	"strconv"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
@@ -23,8 +25,8 @@ func (a *API) redact(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !a.Control.View().Upgraded() {
-		return nil, refused(control.ErrNotUpgraded)
+	if err := a.needUpgrade(); err != nil {
+		return nil, err
 	}
 	done, err := web.Ask(r.Context(), a.Control, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
 	a.record(r, cmp.Or(body.DID, body.Host), err)
@@ -32,6 +34,23 @@ func (a *API) redact(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return wire.Redacted{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
+}
+
+func (a *API) redactions(r *http.Request) (any, error) {
+	after, err := web.Number(r, "cursor", 0, 0, math.MaxInt32)
+	list := wire.Redactions{Redactions: []wire.Redaction{}}
+	if err != nil || a.needUpgrade() != nil {
+		return list, err
+	}
+	page, err := web.Ask(r.Context(), a.Control, control.ListRedactions, uint64(after))
+	if err != nil {
+		return nil, err
+	}
+	for _, made := range *page {
+		list.Redactions = append(list.Redactions, wire.Redaction{Number: made.Number, At: made.At, Subject: cmp.Or(made.Host, made.DIDs[0]), Accounts: len(made.DIDs)})
+		list.Cursor = strconv.FormatUint(made.Number, 10)
+	}
+	return list, nil
 }
 
 func (a *API) skipLost(r *http.Request) error {

@@ -24,7 +24,7 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 	f.add(a.Parked > 0, "Held back", "%d valid commits up to rev %s, which wait for the ones before them", a.Parked, a.ParkedRev)
 	f.add(a.Trouble != "", "Last trouble", "%s (%s)", a.Trouble, e.when(a.TroubleAt))
 	if e.Host != nil {
-		refusal := e.Host.Report.LastRefusal
+		refusal := e.Host.LastRefusal()
 		f.add(refusal.DID == a.DID, "Last refused", "%s (%s)", refusal.Reason, e.when(refusal.At))
 	}
 	if r := e.Repair; r != nil {
@@ -43,6 +43,8 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}
 	case !a.Identity.Exists():
 		return e.judgeHomeless(a)
+	case a.Held:
+		return verdict{false, "The account is held, because it turned up when " + a.Identity.Host + " had its limit of accounts.", liftLimit(a.Identity.Host)}
 	case !host.flowing:
 		return verdict{false, "The account waits for its host. " + host.state, host.next}
 	case a.Refused:

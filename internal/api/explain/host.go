@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
@@ -17,7 +16,7 @@ func Host(e Evidence) wire.Explanation {
 	var f facts
 	if h := e.Host; h != nil {
 		reader, read := e.View.Node(h.Node)
-		refusal := h.Report.LastRefusal
+		refusal := h.LastRefusal()
 		f.add(true, "Status", "%s", h.Status)
 		f.add(true, "Added", "%s", e.when(h.Added))
 		f.add(read, "Read by", "%s", reader.Addr)
@@ -27,6 +26,7 @@ func Host(e Evidence) wire.Explanation {
 		f.add(h.Position.Epoch > 0, "Stream resets", "%d", h.Position.Epoch)
 		f.add(true, "Accounts", "%s, of which %s await a check", humanize.Comma(h.Accounts), humanize.Comma(h.Marked))
 		f.add(h.Limits.Accounts > 0, "Account limit", "%s", humanize.Comma(h.Limits.Accounts))
+		f.add(h.Held > 0, "Held accounts", "%s", humanize.Comma(h.Held))
 		f.add(h.Limits.EventsPerSecond > 0, "Rate limit", "%g events a second", h.Limits.EventsPerSecond)
 		f.add(h.Report.Connected && h.Report.Problem != "", "Last problem", "%s", h.Report.Problem)
 		f.add(refusal.Reason != "", "Last refused", "%s (%s, %s)", refusal.Reason, cmp.Or(refusal.DID, "no account"), e.when(refusal.At))
@@ -84,16 +84,20 @@ func (e Evidence) judgeConnected() verdict {
 	case h.Report.Unreadable():
 		return verdict{false, name + " is connected, but its last frame could not be read: " + h.Report.LastRefusal.Reason + ".",
 			"Such frames are passed over. Its owner can see the reason in this relay's getHostStatus."}
-	case h.Throttled():
-		return verdict{true, fmt.Sprintf("%s has more accounts than its limit, so at most %d events a second are read.", name, model.ThrottledRate),
-			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --accounts 0`."}
-	case h.Report.Paused && h.Rate() > 0:
-		return verdict{true, fmt.Sprintf("%s sends more than its limit of %g events a second.", name, h.Rate()),
+	case h.Report.Paused && h.Limits.EventsPerSecond > 0:
+		return verdict{true, fmt.Sprintf("%s sends more than its limit of %g events a second.", name, h.Limits.EventsPerSecond),
 			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --rate 0`."}
 	case h.Report.Paused:
 		return verdict{true, name + " is paused, because too many of its events wait for the directory or for a seq.", "Reading goes on as those clear."}
+	case h.Held > 0:
+		return verdict{true, fmt.Sprintf("%s has its limit of accounts, so %s newer ones are held.", name, humanize.Comma(h.Held)),
+			"The others' events are relayed as they arrive. " + liftLimit(name)}
 	case h.Report.Behind:
 		return verdict{true, name + " is connected, and its backlog is draining.", "Its events come late, in order, until the relay has caught up."}
 	}
 	return verdict{true, name + " is connected and up to date.", "Its events are relayed as they arrive."}
+}
+
+func liftLimit(host string) string {
+	return "Held accounts are resynced once there is room: `driftwood hosts limit " + host + " --accounts 0` lifts the limit."
 }

@@ -20,6 +20,9 @@ const (
 func (s *Survey) Run(ctx context.Context) {
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
 		s.history.add(s.sample())
+		if _, recent := s.config.Control.Pulse(); recent {
+			s.led.Store(new(time.Now()))
+		}
 	}
 }
 

@@ -6,8 +6,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"net/netip"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,11 +27,17 @@ import (
 const answerTime = time.Second
 
 var (
-	askConsumers = rpc.Method[int, wire.Gathered[wire.Consumer]]{Name: "survey.Consumers", Lane: rpc.Bulk}
-	askRepairs   = rpc.Method[int, wire.Gathered[wire.Repair]]{Name: "survey.Repairs", Lane: rpc.Bulk}
-	askRepair    = rpc.Method[account, []wire.Repair]{Name: "survey.Repair", Lane: rpc.Bulk}
-	askHistory   = rpc.Method[period, []span]{Name: "survey.History", Lane: rpc.Bulk}
+	askConsumers  = rpc.Method[int, wire.Gathered[wire.Consumer]]{Name: "survey.Consumers", Lane: rpc.Bulk}
+	askRepairs    = rpc.Method[int, wire.Gathered[wire.Repair]]{Name: "survey.Repairs", Lane: rpc.Bulk}
+	askRepair     = rpc.Method[account, []wire.Repair]{Name: "survey.Repair", Lane: rpc.Bulk}
+	askHistory    = rpc.Method[period, []span]{Name: "survey.History", Lane: rpc.Bulk}
+	askDisconnect = rpc.Method[disconnection, int]{Name: "survey.Disconnect"}
 )
+
+type disconnection struct {
+	Addresses netip.Prefix
+	ID        uint64
+}
 
 type account struct {
 	Host model.HostID
@@ -47,14 +57,19 @@ type Config struct {
 type Survey struct {
 	config  Config
 	history history
+	led     atomic.Pointer[time.Time] // when a leader was last heard, or the node started
 }
 
 // New returns a Survey that answers other nodes at once.
 func New(config Config) *Survey {
 	s := &Survey{config: config}
+	s.led.Store(new(time.Now()))
 	askHistory.Handle(config.Net, func(_ context.Context, p *period) (*[]span, error) { return new(s.history.spans(*p)), nil })
 	if config.Edge != nil {
 		askConsumers.Handle(config.Net, s.ownConsumers)
+		askDisconnect.Handle(config.Net, func(_ context.Context, d *disconnection) (*int, error) {
+			return new(config.Edge.Disconnect(d.Addresses, d.ID)), nil
+		})
 	}
 	if config.Repair != nil {
 		askRepairs.Handle(config.Net, s.ownRepairs)
@@ -63,15 +78,56 @@ func New(config Config) *Survey {
 	return s
 }
 
-// Consumers lists up to limit consumers, those furthest behind first.
-func (s *Survey) Consumers(ctx context.Context, limit int) wire.Gathered[wire.Consumer] {
-	parts, silent := askAll(ctx, s, model.Edge, askConsumers, limit)
-	return join(parts, silent, limit, furthestBehind)
+// Consumers lists up to limit of the consumers whose address, client, node or form holds a text, those furthest behind first.
+func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list wire.Consumers) {
+	parts, silent := askAll(ctx, s, working(model.Edge), askConsumers, math.MaxInt32)
+	matching, search := []wire.Consumer{}, strings.ToLower(strings.TrimSpace(search))
+	for _, part := range parts {
+		list.Connected += len(part.Items)
+		for _, c := range part.Items {
+			if c.LagSeconds >= wire.BehindAfter {
+				list.Behind++
+			}
+			if strings.Contains(strings.ToLower(c.Address+" "+c.UserAgent+" "+c.Node+" "+c.Form), search) {
+				matching = append(matching, c)
+			}
+		}
+	}
+	list.Gathered = *first(matching, limit, furthestBehind)
+	list.Silent = silent
+	return list
+}
+
+// Disconnect closes the consumers at some addresses on every edge, or one of them on one node.
+func (s *Survey) Disconnect(ctx context.Context, addresses netip.Prefix, node string, id uint64) (done wire.Disconnected) {
+	chosen := func(n model.Node) (wanted, up bool) {
+		return n.Roles.Has(model.Edge) && (node == "" || node == n.Addr), true
+	}
+	counts, silent := askAll(ctx, s, chosen, askDisconnect, disconnection{addresses, id})
+	for _, count := range counts {
+		done.Consumers += count
+	}
+	done.Silent = silent
+	return done
+}
+
+// Silent names the members that do not answer this node now, whatever the last leader thought of them.
+func (s *Survey) Silent(ctx context.Context) []string {
+	_, silent := askAll(ctx, s, func(model.Node) (wanted, up bool) { return true, true }, askHistory, period{From: math.MaxInt64, Step: 1})
+	return silent
+}
+
+// Leaderless is how long this node has not heard from a leader, to within a sample.
+func (s *Survey) Leaderless() time.Duration {
+	if _, recent := s.config.Control.Pulse(); recent {
+		return 0
+	}
+	return time.Since(*s.led.Load())
 }
 
 // Repairs lists up to limit repairs, those under way first.
 func (s *Survey) Repairs(ctx context.Context, limit int) wire.Gathered[wire.Repair] {
-	parts, silent := askAll(ctx, s, model.Ingest, askRepairs, limit)
+	parts, silent := askAll(ctx, s, working(model.Ingest), askRepairs, limit)
 	return join(parts, silent, limit, soonestDue)
 }
 
@@ -90,21 +146,31 @@ func (s *Survey) Repair(ctx context.Context, host model.Host, did string) *wire.
 // Activity describes the last window of time, up to MaxWindow.
 func (s *Survey) Activity(ctx context.Context, window time.Duration) wire.Activity {
 	p := periodEnding(time.Now(), window)
-	parts, silent := askAll(ctx, s, model.AllRoles, askHistory, p)
+	parts, silent := askAll(ctx, s, working(model.AllRoles), askHistory, p)
 	activity := merge(parts)
 	activity.StepSeconds, activity.Silent = p.Step, silent
 	return activity
 }
 
-// askAll calls every node that is up and has one of the roles.
-func askAll[Q, A any](ctx context.Context, s *Survey, roles model.Roles, method rpc.Method[Q, A], request Q) (answers []A, silent []string) {
+// choice tells whether a node's answer is wanted, and whether it is worth a call.
+type choice func(model.Node) (wanted, up bool)
+
+func working(roles model.Roles) choice {
+	return func(n model.Node) (wanted, up bool) { return n.Roles.Has(roles), !n.Down }
+}
+
+// askAll calls the chosen nodes side by side.
+func askAll[Q, A any](ctx context.Context, s *Survey, choose choice, method rpc.Method[Q, A], request Q) (answers []A, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(s.config.Control.View().Nodes), func(n model.Node) bool { return !n.Roles.Has(roles) })
+	nodes := slices.DeleteFunc(slices.Clone(s.config.Control.View().Nodes), func(n model.Node) bool {
+		wanted, _ := choose(n)
+		return !wanted
+	})
 	replies := make([]*A, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
-		if !node.Down {
+		if _, up := choose(node); up {
 			calls.Go(func() {
 				if reply, err := method.Call(ctx, s.config.Net, node.Addr, &request); err == nil {
 					replies[i] = reply

@@ -13,8 +13,10 @@ type Cluster struct {
 	Trimmed          int64   `json:"trimmed"`
 	RetentionSeconds float64 `json:"retentionSeconds"`
 	KeptSeconds      float64 `json:"keptSeconds"`
-	// FitSeconds is how much of the feed the disks would hold at its mean rate; 0 if unknown.
-	FitSeconds      float64 `json:"fitSeconds"`
+	// FitSeconds is how much of the feed the disks would hold at its live rate; 0 if that is unknown, or if a bucket holds the window.
+	FitSeconds float64 `json:"fitSeconds"`
+	// BufferSeconds is then how long an outage of the bucket the stores have room for.
+	BufferSeconds   float64 `json:"bufferSeconds,omitempty"`
 	Bytes           int64   `json:"bytes"` // of one copy
 	Extents         int     `json:"extents"`
 	UnderReplicated int     `json:"underReplicated"`
@@ -24,6 +26,8 @@ type Cluster struct {
 	Hosts            map[string]int `json:"hosts"` // by status
 	Accounts         int64          `json:"accounts"`
 	Marked           int64          `json:"marked"`
+	Held             int64          `json:"held"`
+	Leaders          Leaders        `json:"leaders"`
 	BacklogRate      float64        `json:"backlogRate"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
 }

@@ -11,6 +11,7 @@ type Host struct {
 	Seq      int64     `json:"seq"`
 	Accounts int64     `json:"accounts"`
 	Marked   int64     `json:"marked"`
+	Held     int64     `json:"held"`   // accounts over the limit
 	Stored   int64     `json:"stored"` // about how many bytes its events take
 
 	AccountLimit int64   `json:"accountLimit,omitempty"`
@@ -63,11 +64,13 @@ type Imported struct {
 	Invalid []string `json:"invalid"` // the reason for each name that was refused
 }
 
-// Limits changes a host's limits. Nil leaves one as it is, and 0 lifts it.
+// Limits is a rule for a host, for *.DOMAIN, or for * as the default. Nil leaves a limit as it is, and 0 lifts it.
 type Limits struct {
 	Host      string   `json:"host"`
 	Accounts  *int64   `json:"repo_limit,omitempty"`
 	PerSecond *float64 `json:"per_second,omitempty"`
+	// Clear removes the rule, so that wider ones apply.
+	Clear bool `json:"clear,omitempty"`
 }
 
 // Takedowns is a page of accounts that are taken down.

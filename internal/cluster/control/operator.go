@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/netip"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -86,6 +87,9 @@ type HostQuery struct {
 	Search  string
 	Status  HostStatus
 	Busiest bool
+	// Limited asks for hosts with limits of their own, and RefusedFor for those that lately had a refusal with that label.
+	Limited    bool   `cbor:",omitempty"`
+	RefusedFor string `cbor:",omitempty"`
 }
 
 // HostPage has a Next of 0 on the last page.
@@ -111,7 +115,7 @@ type Moderation struct {
 	Action  Action
 	Subject string // a DID, a host or a domain
 	Undo    bool
-	// For LimitHost. Nil leaves a limit as it is, and 0 lifts it.
+	// For LimitHost and LimitDomain. Nil leaves a limit as it is, and 0 lifts it. Undo leaves both to wider rules.
 	EventsPerSecond *float64
 	Accounts        *int64
 }
@@ -126,12 +130,19 @@ const (
 	LimitHost
 	CloseCrawl
 	RemoveHost
+	// LimitDomain sets the default if its Subject is empty.
+	LimitDomain
+	DropBacklog
+	// BanConsumer takes a range of addresses, such as 192.0.2.0/24.
+	BanConsumer
 )
 
 // Policy holds the decisions that concern no one host or account.
 type Policy struct {
-	CrawlClosed   bool
-	BannedDomains []string
+	CrawlClosed     bool
+	BannedDomains   []string
+	Limits          []model.DomainLimits // narrowest first
+	BannedConsumers []netip.Prefix
 }
 
 // NodeChange starts something on a node, or with Undo stops it.
@@ -155,7 +166,9 @@ type ClusterStatus struct {
 	Extents, UnderReplicated, Unavailable int
 	Bytes                                 int64
 	Hosts                                 map[HostStatus]int
-	Accounts, Marked                      int64
+	Leaders                               Leaders
+	LiveRate                              LiveRate
+	Accounts, Marked, Held                int64
 	BacklogRate                           float64
 	Window                                WindowStatus
 	DirectoryProblem                      string

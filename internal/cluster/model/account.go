@@ -38,6 +38,8 @@ type Account struct {
 	HostStatus Status
 	StatusSeq  Seq
 	TakenDown  bool
+	// Held is set while the account is beyond its host's limit.
+	Held bool `cbor:",omitempty"`
 	// Rewound is set while the host's head is older than ours.
 	Rewound bool
 	// Refused is set from a refused event of its own host's until the next accepted commit.
@@ -76,6 +78,8 @@ func (a *Account) Status() Status {
 		return Status{Inactive: true, Reason: "takendown"}
 	case a.Identity.Deleted():
 		return Status{Inactive: true, Reason: "deleted"}
+	case a.Held:
+		return Status{Inactive: true, Reason: "throttled"}
 	case a.Listed.Rev != 0 && a.StatusSeq == 0:
 		return a.Listed.Status
 	case a.Rewound && !a.HostStatus.Inactive:

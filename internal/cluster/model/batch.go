@@ -107,6 +107,7 @@ const (
 	WrongKey        Verdict = "wrong_key"
 	StaleAssignment Verdict = "stale_assignment"
 	TakenDown       Verdict = "taken_down"
+	OverLimit       Verdict = "over_account_limit"
 	// Noted is the verdict on a ClaimRefusal.
 	Noted Verdict = "noted"
 )

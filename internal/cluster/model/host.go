@@ -28,15 +28,6 @@ func (p StreamPosition) Covers(other StreamPosition) bool {
 	return other.Epoch == p.Epoch && other.Cursor <= p.Cursor
 }
 
-// Limits slow a host down. They never drop its events. Zero means no limit.
-type Limits struct {
-	EventsPerSecond float64
-	Accounts        int64 // a host with more is read at ThrottledRate
-}
-
-// ThrottledRate is the events a second read from a host over its account limit.
-const ThrottledRate = 10
-
 // Host is a server of accounts.
 type Host struct {
 	ID    HostID
@@ -56,13 +47,17 @@ type Host struct {
 	// Swept says that the list has been compared at least once.
 	Swept bool
 	// Crawls counts requests to crawl the host. A new one ends a wait to redial.
-	Crawls   uint32
-	Banned   bool // by name, or by a ban on its domain
-	Limits   Limits
-	Accounts int64
-	Marked   int64   // accounts that await a check
-	Load     uint64  // recent events, decayed
-	DiskUse  DiskUse `cbor:",omitzero"`
+	Crawls uint32
+	Banned bool // by name, or by a ban on its domain
+	// Limits are those in force, and OwnLimits those that were set for this very host.
+	Limits    Limits
+	OwnLimits Limits `cbor:",omitzero"`
+	Accounts  int64
+	Held      int64   `cbor:",omitempty"` // of those, the ones over the limit
+	Marked    int64   // accounts that await a check
+	Load      uint64  // recent events, decayed
+	DiskUse   DiskUse `cbor:",omitzero"`
+	Refused   Refusal `cbor:",omitzero"` // the last that was stored
 }
 
 // BusiestFirst orders hosts by load, and then by size.
@@ -70,15 +65,12 @@ func BusiestFirst(a, b Host) int {
 	return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.Accounts, a.Accounts))
 }
 
-// Throttled reports whether the host is over its account limit.
-func (h Host) Throttled() bool { return h.Limits.Accounts > 0 && h.Accounts > h.Limits.Accounts }
-
-// Rate is the most events a second to read from the host, or 0 for no limit.
-func (h Host) Rate() float64 {
-	if rate := h.Limits.EventsPerSecond; !h.Throttled() || (rate > 0 && rate < ThrottledRate) {
-		return rate
+// Releasable is how many of the host's held accounts its limit has room for.
+func (h Host) Releasable() int64 {
+	if h.Limits.Accounts == 0 {
+		return h.Held
 	}
-	return ThrottledRate
+	return max(0, min(h.Held, h.Limits.Accounts-(h.Accounts-h.Held)))
 }
 
 // HostReport is what the node that reads a host knows of it. It is not stored.
@@ -97,6 +89,9 @@ type HostReport struct {
 	OverDiskShare bool  `cbor:",omitempty"`
 	// LastDoubt is the last commit that its account's identity spoke against. It waits for the directory before it is refused.
 	LastDoubt Refusal
+	// Sent is since the last report, and RefusedFor has the labels of its refusals, with spaces between.
+	Sent       Traffic `cbor:",omitzero"`
+	RefusedFor string  `cbor:",omitempty"`
 }
 
 // Unreadable reports that the host's last frame was no event.

@@ -4,6 +4,7 @@ package model
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -87,7 +88,8 @@ type View struct {
 	Nodes      []Node // sorted by ID
 	SyncCopies int    // how many stores must sync a batch before it is claimed
 	// ClusterVersion is 0 until the node has heard from a sequencer that states one.
-	ClusterVersion ClusterVersion
+	ClusterVersion  ClusterVersion
+	BannedConsumers []netip.Prefix `cbor:",omitempty"`
 }
 
 // Node finds a member.

@@ -42,6 +42,8 @@ type consumer struct {
 	// end stops the stream. It is set before started.
 	end context.CancelCauseFunc
 
+	checkedView uint64 // for bans; only the watcher uses it
+
 	// options is the newest filter, and updated signals a new one.
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}

@@ -86,6 +86,9 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		edge: e, subscription: asked.subscription, since: time.Now(), address: ClientAddress(r, e.config.TrustedProxies),
 		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
 	}
+	if banned(e.config.Control.View(), c.address) {
+		return refusedAsBanned
+	}
 	c.options.Store(asked.filter)
 	if refused := e.roster.admit(c); refused != nil {
 		return refused

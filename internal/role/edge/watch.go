@@ -91,6 +91,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 	var all census
 	var behind []*consumer
 	consumers, needed := w.roster.streaming(), status.Span.Last
+	w.enforceBans(consumers)
 	for _, c := range consumers {
 		at := time.Duration(c.logTime.Load())
 		standing := all.count(&c.timing, at > 0 && (status.Span.Time-at).Abs() < notLiveAfter, now)

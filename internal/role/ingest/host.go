@@ -22,6 +22,7 @@ type host struct {
 	added      time.Time
 	stop       context.CancelFunc
 	status     status
+	traffic    traffic
 
 	limiter  atomic.Pointer[rate.Limiter] // nil if there is no limit
 	inFlight atomic.Int64                 // bytes
@@ -54,7 +55,7 @@ func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 }
 
 func (h *host) update(assigned model.Host) {
-	switch limit, old := rate.Limit(assigned.Rate()), h.limiter.Load(); {
+	switch limit, old := rate.Limit(assigned.Limits.EventsPerSecond), h.limiter.Load(); {
 	case limit <= 0:
 		h.limiter.Store(nil)
 	case old == nil || old.Limit() != limit:
@@ -138,6 +139,7 @@ func (h *host) Doubted(doubt model.Refusal) { h.status.doubt(doubt) }
 
 func (h *host) Refused(did, label, reason string) {
 	h.session.metrics.refusals.WithLabelValues(label).Inc()
+	h.traffic.refuse(label)
 	h.status.refuse(model.Refusal{At: time.Now(), DID: did, Reason: reason})
 	h.session.hostLog.refusal(h.name, did, reason)
 }

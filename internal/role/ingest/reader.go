@@ -235,6 +235,7 @@ func (r *reader) next(ctx context.Context, conn *outbound.Stream, grow outbound.
 		err = r.accept(it, ev, err)
 	}
 	it.Position = r.tracker.Position()
+	r.traffic.read(len(frame), it.Late)
 	r.session.gauges.hear(r.name, len(frame))
 	r.status.frame(it.Position, it.Event != nil, it.Late, it.Read)
 	if it.Event == nil && it.Position == r.passed {

@@ -111,7 +111,7 @@ func (o *office) expireDeadHosts() error {
 }
 
 func isDead(h model.Host, report model.HostReport, now time.Time) bool {
-	unused := h.Accounts == 0 && h.Claimed == model.StreamPosition{} && h.Limits == model.Limits{} && !h.Banned
+	unused := h.Accounts == 0 && h.Claimed == model.StreamPosition{} && h.OwnLimits == model.Limits{} && !h.Banned
 	return unused && report.Host != 0 && !report.Connected && min(now.Sub(report.Since), now.Sub(h.Added)) > deadHostLife
 }
 
@@ -128,9 +128,7 @@ func (o *office) expire(hosts []model.Host) error {
 			if err != nil {
 				return err
 			}
-			for _, account := range accounts {
-				expiry.DIDs = append(expiry.DIDs, account.DID)
-			}
+			expiry.DIDs = didsOf(accounts)
 		}
 		changes.Expire, room = append(changes.Expire, expiry), room-max(1, len(expiry.DIDs))
 	}

@@ -44,7 +44,7 @@ func TestOnlyAHostWithNothingToLoseIsDead(t *testing.T) {
 	long := now.Add(-deadHostLife - time.Minute)
 	offline := model.HostReport{Host: 1, Since: long}
 	require.True(t, isDead(model.Host{Added: long}, offline, now))
-	for _, h := range []model.Host{{Added: now}, {Accounts: 1}, {Banned: true}, {Claimed: model.StreamPosition{Cursor: 1}}, {Limits: model.Limits{Accounts: 5}}} {
+	for _, h := range []model.Host{{Added: now}, {Accounts: 1}, {Banned: true}, {Claimed: model.StreamPosition{Cursor: 1}}, {OwnLimits: model.Limits{Accounts: 5}}} {
 		require.False(t, isDead(h, offline, now), h)
 	}
 	for _, report := range []model.HostReport{{}, {Host: 1, Since: now}, {Host: 1, Since: long, Connected: true}} {

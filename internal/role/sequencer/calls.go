@@ -41,6 +41,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Admissible, (*office).admissible)
 	serve(s, control.CrawlHosts, (*office).crawl)
 	serve(s, control.ImportSettings, (*office).importSettings)
+	serve(s, control.TakeDownHost, (*office).takeDownHost)
 	serve(s, control.GetHost, current((*office).getHost))
 	serve(s, control.ListHosts, current((*office).listHosts))
 	serve(s, control.ListAccounts, current((*office).listAccounts))

@@ -48,6 +48,8 @@ func (o *office) listHosts(_ context.Context, q *control.HostQuery) (*control.Ho
 		switch {
 		case !strings.Contains(h.Name, q.Search), q.Status != "" && o.reports.status(&h) != q.Status:
 			return true
+		case q.Limited && h.OwnLimits == model.Limits{}, q.RefusedFor != "" && !o.reports.latelyRefused(h.ID, q.RefusedFor):
+			return true
 		case least != nil && model.BusiestFirst(h, *least) >= 0:
 			return true
 		case !q.Busiest && len(page.Hosts) == limit:

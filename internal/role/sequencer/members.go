@@ -45,11 +45,14 @@ func (o *office) countStatus() *control.ClusterStatus {
 		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
 	}
 	status.Window = o.windowStatus(summary)
+	if recent := o.traffic.Load(); recent != nil {
+		status.Leaders, status.LiveRate = recent.leaders, recent.rate
+	}
 	hosts := map[model.NodeID]int{}
 	o.state.EachHost(0, func(h model.Host) bool {
 		hosts[h.Node]++
 		status.Hosts[o.reports.status(&h)]++
-		status.Accounts, status.Marked = status.Accounts+h.Accounts, status.Marked+h.Marked
+		status.Accounts, status.Marked, status.Held = status.Accounts+h.Accounts, status.Marked+h.Marked, status.Held+h.Held
 		return true
 	})
 	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)

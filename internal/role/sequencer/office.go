@@ -33,6 +33,7 @@ type office struct {
 	tasks        tasks
 	diskShares   diskShares
 	storePlans   StorePlans
+	traffic      atomic.Pointer[recentTraffic]
 	grant        atomic.Pointer[grant]
 }
 
@@ -67,6 +68,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{expireInterval, o.expireDeadHosts},
 		{roomInterval, o.limitHosts},
 		{tickInterval, o.recordDiskUse},
+		{tickInterval, o.watchTraffic()},
+		{tickInterval, o.reviewHosts()},
 		{creditInterval, grantCredit},
 		{time.Second, o.watchConnected()},
 		{awaitInterval, o.watchAwaited},

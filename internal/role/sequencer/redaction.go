@@ -45,10 +45,7 @@ func (o *office) banAndList(ctx context.Context, name, after string) (dids []str
 		return nil, err
 	}
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
-	for i := range accounts {
-		dids = append(dids, accounts[i].DID)
-	}
-	return dids, err
+	return didsOf(accounts), err
 }
 
 func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {

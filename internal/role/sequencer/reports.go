@@ -1,11 +1,13 @@
 package sequencer
 
 import (
+	"strings"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
 
 const idleAfter = time.Hour
@@ -14,12 +16,47 @@ const idleAfter = time.Hour
 type hostReports struct {
 	mu   sync.RWMutex
 	byID []model.HostReport // ids are dense, so a walk over all hosts reads memory in order
+	// sent is the traffic since takeTraffic, and refusedAt the last time of each sort of refusal.
+	sent      traffic.ByHost
+	refusedAt map[hostRefusal]time.Time
+}
+
+type hostRefusal struct {
+	host  model.HostID
+	label string
+}
+
+func (r *hostReports) takeTraffic() traffic.ByHost {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sent := r.sent
+	if r.sent = nil; sent == nil {
+		return traffic.ByHost{}
+	}
+	return sent
+}
+
+func (r *hostReports) latelyRefused(id model.HostID, label string) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	at, ever := r.refusedAt[hostRefusal{id, label}]
+	return ever && time.Since(at) < control.RefusalMemory
 }
 
 func (r *hostReports) put(reports []model.HostReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.sent == nil {
+		r.sent = traffic.ByHost{}
+	}
+	if r.refusedAt == nil {
+		r.refusedAt = map[hostRefusal]time.Time{}
+	}
 	for _, report := range reports {
+		r.sent.Add(report.Host, report.Sent, +1)
+		for label := range strings.FieldsSeq(report.RefusedFor) {
+			r.refusedAt[hostRefusal{report.Host, label}] = time.Now()
+		}
 		if missing := int(report.Host) + 1 - len(r.byID); missing > 0 {
 			r.byID = append(r.byID, make([]model.HostReport, missing)...)
 		}
@@ -47,7 +84,7 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 		return control.HostBanned
 	case int(h.ID) >= len(r.byID) || !r.byID[h.ID].Connected:
 		return control.HostOffline
-	case h.Throttled() || r.byID[h.ID].OverDiskShare || (h.Rate() > 0 && r.byID[h.ID].Paused):
+	case h.Held > 0 || r.byID[h.ID].OverDiskShare || (h.Limits.EventsPerSecond > 0 && r.byID[h.ID].Paused):
 		return control.HostThrottled
 	case r.byID[h.ID].Unreadable() && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
 		return control.HostOffline

@@ -38,7 +38,7 @@ func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Rewound: a.Rewound, Refused: a.Refused,
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
 }
@@ -52,7 +52,7 @@ func unixOrZero(seconds int64) time.Time {
 
 func (m *Machine) setHead(a open, head model.Head) {
 	m.change(a)
-	a.Head, a.Rewound, a.Refused, a.Listed = head, false, false, model.Listed{}
+	a.Head, a.Rewound, a.Refused, a.Skipped, a.Listed = head, false, false, false, model.Listed{}
 	if a.ParkedRev <= head.Rev {
 		a.ParkedRev = 0
 	}
@@ -69,7 +69,7 @@ func (m *Machine) mark(a open, trouble string) {
 	switch {
 	case a.Home == 0:
 		return
-	case a.TakenDown:
+	case a.TakenDown || a.Held:
 		a.Missed = true
 		return
 	case a.Mark == 0:
@@ -99,6 +99,7 @@ func (m *Machine) moveHome(a open, h *hostRow) {
 	if old != nil {
 		m.dropParked(a)
 		m.unmark(a)
+		m.setHeld(a, false)
 		if !a.Uncounted {
 			m.countAccounts(old, -1)
 		}
@@ -107,6 +108,7 @@ func (m *Machine) moveHome(a open, h *hostRow) {
 	m.change(a).Home, a.Uncounted = 0, false
 	if h != nil {
 		a.Home = h.ID
+		m.setHeld(a, h.full() && !a.relayed() && m.upgraded())
 		m.countAccounts(h, +1)
 		m.write.Blind.Set(homeKey(h.ID, a.did), nil)
 	}
@@ -124,7 +126,7 @@ func (m *Machine) followMove(a open) {
 	if a.relayed() {
 		m.announce(a)
 	}
-	if h != nil && (a.hasHead() || a.HostStatus.Inactive || wasMarked) {
+	if h != nil && (a.hasHead() || a.HostStatus.Inactive || a.Skipped || wasMarked) {
 		m.mark(a, model.MovedTo+h.Name)
 	}
 }
@@ -152,6 +154,9 @@ func (m *Machine) resume(a open) {
 
 func (m *Machine) takeDown(did string, down bool) {
 	a := m.account(did)
+	if a.WithHost {
+		m.change(a).WithHost = false
+	}
 	if a.TakenDown == down {
 		return
 	}
@@ -181,7 +186,7 @@ func (m *Machine) suspect(s *control.Suspicion) {
 
 func (m *Machine) conclude(f *model.Finding) model.Account {
 	a, basis := m.account(f.Basis.DID), &f.Basis
-	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown {
+	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
 		return a.export(a.did)
 	}
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark

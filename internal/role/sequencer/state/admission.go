@@ -44,8 +44,16 @@ func (c *hostCensus) add(h *hostRow, delta int) {
 
 // HostChanges are the leader's upkeep of the host table.
 type HostChanges struct {
-	Stored []HostStored `cbor:",omitempty"`
-	Expire []HostExpiry `cbor:",omitempty"`
+	Stored  []HostStored  `cbor:",omitempty"`
+	Expire  []HostExpiry  `cbor:",omitempty"`
+	Refused []HostRefused `cbor:",omitempty"`
+	Release []string      `cbor:",omitempty"` // held accounts
+}
+
+// HostRefused is a host's last refusal.
+type HostRefused struct {
+	Host    model.HostID
+	Refusal model.Refusal
 }
 
 // HostStored is how much a host has on the stores.
@@ -66,6 +74,12 @@ func (m *Machine) changeHosts(changes *HostChanges) {
 			h.DiskUse, m.dirty.settings[h] = model.DiskUse{Bytes: stored.Bytes, At: m.at.UTC()}, true
 		}
 	}
+	for _, refused := range changes.Refused {
+		if h := m.host(refused.Host); h != nil {
+			h.Refused, m.dirty.settings[h] = refused.Refusal, true
+		}
+	}
+	m.release(changes.Release)
 	for _, expiry := range changes.Expire {
 		if h := m.byName[expiry.Name]; h != nil {
 			m.expire(h, expiry.DIDs)
@@ -115,6 +129,7 @@ func (m *Machine) enrol(name string, cursor int64, as admission) *hostRow {
 		m.indexHost(h)
 	}
 	h.Name, h.Added, h.DomainBanned = name, m.at.UTC(), m.domainBanned(name)
+	m.inheritLimits(h)
 	if m.byName[name] = h; h.silent() {
 		h.Position.Cursor, m.dirty.progress[h] = cursor, true
 	}

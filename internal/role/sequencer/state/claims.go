@@ -77,7 +77,13 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 		}
 		return model.WrongHost
 	}
+	if a.Home != h.ID {
+		m.arrivals[h.ID]++
+	}
 	m.moveHome(a, h)
+	if a.Held {
+		return m.judgeHeld(a, c)
+	}
 	switch c.Kind {
 	case model.ClaimCommit, model.ClaimSync:
 		return m.judgeCommit(a, c, at)
@@ -122,7 +128,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 // chains reports whether a claim with a higher rev may follow the head. A #sync
 // always may, since it announces the break, and so may an account's first commit.
 func (m *Machine) chains(a open, c *model.Claim) bool {
-	return c.Kind == model.ClaimSync || !a.hasHead() || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
+	return c.Kind == model.ClaimSync || (!a.hasHead() && !a.Skipped) || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
 }
 
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.upgraded() }

@@ -33,6 +33,7 @@ type Command struct {
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Hosts        *HostChanges         `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
+	TakeDown     *HostTakedown        `cbor:",omitempty"`
 	Import       *control.Import      `cbor:",omitempty"`
 	Segment      *SegmentChange       `cbor:",omitempty"`
 	Redact       *model.Redaction     `cbor:",omitempty"`
@@ -169,6 +170,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Added, r.Err = m.crawl(c.Crawl)
 	case c.Import != nil:
 		r.Added = m.importSettings(c.Import)
+	case c.TakeDown != nil:
+		r.Added = m.takeDownWithHost(c.TakeDown)
 	case c.Hosts != nil:
 		m.changeHosts(c.Hosts)
 	case c.Moderate != nil:
@@ -179,6 +182,11 @@ func (m *Machine) execute(c *Command) (r Result) {
 
 // eachDID names the accounts that the command will read, so that they can be fetched ahead.
 func (c *Command) eachDID(visit func(string)) {
+	visitAll := func(dids []string) {
+		for _, did := range dids {
+			visit(did)
+		}
+	}
 	switch {
 	case c.Batch != nil:
 		for i := range c.Batch.Claims {
@@ -189,16 +197,18 @@ func (c *Command) eachDID(visit func(string)) {
 			visit(c.Identities.Changes[i].DID)
 		}
 	case c.Redact != nil:
-		for _, did := range c.Redact.DIDs {
-			visit(did)
-		}
+		visitAll(c.Redact.DIDs)
 	case c.Listing != nil:
 		for i := range c.Listing.Accounts {
 			visit(c.Listing.Accounts[i].DID)
 		}
 	case c.Suspect != nil:
-		for _, did := range c.Suspect.DIDs {
-			visit(did)
-		}
+		visitAll(c.Suspect.DIDs)
+	case c.TakeDown != nil:
+		visitAll(c.TakeDown.DIDs)
+	case c.Import != nil:
+		visitAll(c.Import.Takedowns)
+	case c.Hosts != nil:
+		visitAll(c.Hosts.Release)
 	}
 }

@@ -33,6 +33,7 @@ func (m *Machine) assigned(node model.NodeID, id model.HostID, assignment uint32
 
 func (m *Machine) indexHost(h *hostRow) {
 	m.hosts = append(m.hosts, h)
+	m.inheritLimits(h)
 	if m.census.add(h, +1); h.Admission != vacant {
 		m.byName[h.Name] = h
 	}
@@ -139,9 +140,6 @@ func (m *Machine) countMarked(h *hostRow, delta int64) {
 }
 
 func (m *Machine) countAccounts(h *hostRow, delta int64) {
-	if limit := h.Limits.Accounts; limit > 0 && (h.Accounts > limit) != (h.Accounts+delta > limit) {
-		m.changeHost(h)
-	}
 	h.Accounts, m.dirty.progress[h] = h.Accounts+delta, true
 }
 
@@ -157,7 +155,7 @@ func (h *hostRow) load(now time.Duration) uint64 {
 func (h *hostRow) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.Limits,
-		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.limits(), OwnLimits: h.Limits,
+		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Held: h.Held, Refused: h.Refused,
 	}
 }

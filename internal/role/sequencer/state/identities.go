@@ -81,6 +81,9 @@ func (m *Machine) judgeDisputed(from model.NodeID, c model.Claim, at spot) model
 	}
 	m.noteClaimed(h, &c)
 	m.moveHome(a, h)
+	if a.Held {
+		return m.judgeHeld(a, &c)
+	}
 	m.park(a, &c, at)
 	m.mark(a, trouble)
 	return model.Parked

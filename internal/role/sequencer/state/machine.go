@@ -45,6 +45,7 @@ type Machine struct {
 	tail     []model.OrderRecord // the newest records, for live readers
 	records  uint64              // made by this process
 	verdicts map[model.Verdict]uint64
+	arrivals map[model.HostID]int64
 
 	write      *kv.Write // nil if the store is up to date
 	writeBytes int
@@ -69,6 +70,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 		return nil, errors.Join(err, cache.Close())
 	}
 	m := &Machine{db: db, cache: cache, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), verdicts: map[model.Verdict]uint64{}}
+	m.arrivals = map[model.HostID]int64{}
 	m.unflushed.rows, m.unflushed.changes = map[string][]byte{}, map[string][]byte{}
 	m.dirty = dirtyRows{
 		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},

@@ -18,10 +18,19 @@ func (m *Machine) moderate(mod *control.Moderation) error {
 		m.banDomain(mod.Subject, !mod.Undo)
 	case control.BanHost, control.LimitHost:
 		return m.moderateHost(mod)
+	}
+	if !m.upgraded() {
+		return nil
+	}
+	switch mod.Action {
 	case control.RemoveHost:
-		if m.upgraded() {
-			return m.removeForOperator(mod.Subject)
-		}
+		return m.removeForOperator(mod.Subject)
+	case control.LimitDomain:
+		return m.limitDomain(mod)
+	case control.DropBacklog:
+		return m.dropBacklog(mod.Subject)
+	case control.BanConsumer:
+		return m.banConsumer(mod.Subject, !mod.Undo)
 	}
 	return nil
 }
@@ -37,11 +46,8 @@ func (m *Machine) moderateHost(mod *control.Moderation) error {
 	if mod.Action == control.BanHost {
 		h.Banned = !mod.Undo
 	}
-	if mod.EventsPerSecond != nil {
-		h.Limits.EventsPerSecond = *mod.EventsPerSecond
-	}
-	if mod.Accounts != nil {
-		h.Limits.Accounts = *mod.Accounts
+	if mod.Action == control.LimitHost {
+		h.Limits = m.changedLimits(h.Limits, mod)
 	}
 	m.enforceBan(h)
 	return nil

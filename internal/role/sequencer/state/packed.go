@@ -29,7 +29,7 @@ func (a *account) pack(p *codec.Packer) {
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
 	listed := a.Listed.Rev != 0
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed)
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.Skipped, &a.WithHost)
 	if listed {
 		codec.Number(p, &a.Listed.Rev)
 		p.Fixed(a.Listed.Commit[:])

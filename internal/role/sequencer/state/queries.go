@@ -93,6 +93,16 @@ func (m *Machine) Host(name string) (model.Host, bool) {
 	return model.Host{}, false
 }
 
+// HostName is empty for a host that is no longer one of this relay's.
+func (m *Machine) HostName(id model.HostID) string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if h := m.host(id); h != nil && h.Admission == admitted {
+		return h.Name
+	}
+	return ""
+}
+
 // hostsPerLock keeps a walk over all hosts from holding up Apply.
 const hostsPerLock = 2048
 
@@ -140,5 +150,5 @@ func (m *Machine) Admissible(name string) error {
 func (m *Machine) Policy() control.Policy {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return control.Policy{CrawlClosed: m.policy.CrawlClosed, BannedDomains: m.policy.BannedDomains}
+	return control.Policy{CrawlClosed: m.policy.CrawlClosed, BannedDomains: m.policy.BannedDomains, Limits: m.policy.Limits, BannedConsumers: m.policy.BannedConsumers}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -20,6 +21,7 @@ const (
 	totalsTable    table = 'g' // totals
 	hostTable      table = 'h' // host id: hostSettings
 	homeTable      table = 'i' // host id, DID: nothing
+	heldTable      table = 'l' // host id, DID: nothing
 	markTable      table = 'm' // host id, DID: nothing
 	nodeTable      table = 'n' // node id: nodeRow
 	orderTable     table = 'o' // last seq: model.OrderRecord
@@ -95,9 +97,11 @@ type totals struct {
 
 // policy is what operators have decided.
 type policy struct {
-	CrawlClosed   bool
-	BannedDomains []string // sorted
-	Removed       []model.NodeID
+	CrawlClosed     bool
+	BannedDomains   []string // sorted
+	Removed         []model.NodeID
+	Limits          []model.DomainLimits `cbor:",omitempty"` // narrowest first
+	BannedConsumers []netip.Prefix       `cbor:",omitempty"` // sorted
 }
 
 type nodeRow struct {
@@ -121,6 +125,7 @@ type extentRow struct {
 type hostRow struct {
 	hostSettings
 	hostProgress
+	inherited model.Limits // follows from the policy
 }
 
 // hostSettings change seldom, and the host's ingest node is told when they do.
@@ -138,6 +143,8 @@ type hostSettings struct {
 	Limits       model.Limits
 	Admission    admission     `cbor:",omitempty"`
 	DiskUse      model.DiskUse `cbor:",omitzero"`
+	Held         int64         `cbor:",omitempty"`
+	Refused      model.Refusal `cbor:",omitzero"`
 }
 
 // hostProgress changes with the host's events.
@@ -171,6 +178,9 @@ type account struct {
 	Missed                 bool // commits may have gone by while it was inactive
 	Refused                bool // its host's last commit was
 	Uncounted              bool // it is deleted, and left out of Home's count
+	Held                   bool // it turned up while Home had its limit of accounts
+	Skipped                bool // its first commits were dropped, so its chain starts with a #sync
+	WithHost               bool // it was taken down with its whole host
 	Mark                   uint64
 	Parked                 uint32
 	ParkedRev              tid.TID

@@ -50,7 +50,7 @@ func (m *Machine) publish() {
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View
 	} else {
-		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies, ClusterVersion: m.clusterVersion()}
+		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies, ClusterVersion: m.clusterVersion(), BannedConsumers: m.policy.BannedConsumers}
 		for _, n := range m.nodes {
 			s.View.Nodes = append(s.View.Nodes, n.Node)
 		}

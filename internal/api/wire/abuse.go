@@ -1,0 +1,85 @@
+package wire
+
+import "time"
+
+// Leaders are the hosts that sent the most in the last Seconds.
+type Leaders struct {
+	Seconds     float64 `json:"seconds"`
+	NewAccounts Ranking `json:"newAccounts"`
+	Events      Ranking `json:"events"`
+	Bytes       Ranking `json:"bytes"`
+}
+
+// Ranking has up to ten hosts, largest first. Total is of all hosts.
+type Ranking struct {
+	Hosts []Leader `json:"hosts"`
+	Total int64    `json:"total"`
+}
+
+// Leader is a host and its count.
+type Leader struct {
+	Host  string `json:"host"`
+	Count int64  `json:"count"`
+}
+
+// HostTakedown names a host, and the Cursor of the last answer.
+type HostTakedown struct {
+	Host   string `json:"host"`
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// TakenDown counts the accounts that changed. It has a Cursor if the host has more.
+type TakenDown struct {
+	Accounts int    `json:"accounts"`
+	Cursor   string `json:"cursor,omitempty"`
+}
+
+// ConsumerChange names consumers by an address or a range. Node and ID narrow a disconnection to one.
+type ConsumerChange struct {
+	Address string `json:"address"`
+	Node    string `json:"node,omitempty"`
+	ID      uint64 `json:"id,omitempty"`
+}
+
+// Disconnected counts the consumers that were closed.
+type Disconnected struct {
+	Consumers int      `json:"consumers"`
+	Silent    []string `json:"silent"`
+}
+
+// ConsumerBans lists the banned addresses and ranges.
+type ConsumerBans struct {
+	Addresses []string `json:"addresses"`
+}
+
+// Consumers is the consumers that match a search. Connected and Behind count all, whether they match or not.
+type Consumers struct {
+	Gathered[Consumer]
+	Connected int `json:"connected"`
+	Behind    int `json:"behind"`
+}
+
+// BehindAfter is the lag, in seconds, from which a consumer counts as behind.
+const BehindAfter = 1
+
+// Redactions is a page of redactions, oldest first.
+type Redactions struct {
+	Redactions []Redaction `json:"redactions"`
+	Cursor     string      `json:"cursor,omitempty"`
+}
+
+// Redaction is of one account, or of a page of a host's.
+type Redaction struct {
+	Number   uint64    `json:"number"`
+	At       time.Time `json:"at"`
+	Subject  string    `json:"subject"`
+	Accounts int       `json:"accounts"`
+}
+
+// Reach is what one node can tell of the cluster without a leader.
+type Reach struct {
+	Nodes  []Node   `json:"nodes"` // as it last knew them
+	Silent []string `json:"silent"`
+	// LeaderlessSeconds is how long it has not heard from a leader.
+	LeaderlessSeconds float64 `json:"leaderlessSeconds"`
+}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// TakeDownHost bans a host, drops its backlog, and takes a page of its accounts down.
+var TakeDownHost = rpc.Method[HostTakedown, TakenDown]{Name: "sequencer.TakeDownHost"}
+
+// HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.
+type HostTakedown struct {
+	Host, After string
+	Undo        bool
+}
+
+// TakenDown counts the accounts that changed. Next is empty after the last page.
+type TakenDown struct {
+	Accounts int
+	Next     string
+}
+
+// The policy's lists are bounded, since each is stored and sent whole.
+const MaxDomainLimits, MaxConsumerBans = 500, 1000
+
+// TrafficWindow is the period that Leaders describes, and RefusalMemory how long a host is found by a reason for refusal.
+const TrafficWindow, RefusalMemory = 5 * time.Minute, time.Hour
+
+// Leaders are the ten hosts that sent the most of each kind, largest first.
+type Leaders struct {
+	NewAccounts, Events, Bytes []Leader
+	Total                      model.Traffic
+}
+
+// Leader is a host and its count.
+type Leader struct {
+	Host  string
+	Count int64
+}
+
+// LiveRate is the mean traffic each second, with backlogs left out. It is zero until it is known.
+type LiveRate struct{ Events, Bytes float64 }
+
+// LastRefusal is the newer of the reader's and the stored one.
+func (h *HostInfo) LastRefusal() model.Refusal {
+	if h.Refused.At.After(h.Report.LastRefusal.At) {
+		return h.Refused
+	}
+	return h.Report.LastRefusal
+}

@@ -1,0 +1,75 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"driftwood.example/driftwood/internal/api/wire"
+)
+
+type consumerCommands struct {
+	List       consumersList       `cmd:"" default:"withargs" help:"List the feed's consumers on all nodes, with their lag."`
+	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
+	Ban        consumersBan        `cmd:"" help:"Close and refuse the connections from some addresses, on every node."`
+	Unban      consumersUnban      `cmd:"" help:"Lift bans."`
+	Bans       consumersBans       `cmd:"" help:"List the banned addresses."`
+}
+
+type consumersList struct {
+	connection
+	Search string `env:"-" placeholder:"TEXT" help:"Only consumers with this in their address, client, node or form."`
+}
+
+func (c *consumersList) Run(ctx context.Context) error {
+	heading := row("ADDRESS", "NODE", "CONNECTED", "CURSOR", "BEHIND", "LAG", "SENT", "SHARD", "FORM", "CLIENT", "PROBLEM")
+	return showGathered(ctx, &c.connection, "/admin/consumers", url.Values{"search": {c.Search}}, "no consumers", heading, func(r wire.Consumer) []string {
+		return row(r.Address, r.Node, when(r.ConnectedAt), fmt.Sprint(r.Cursor), count(r.LagEvents), span(r.LagSeconds), size(r.Bytes), r.Shard, r.Form, r.UserAgent, r.Problem)
+	})
+}
+
+type someAddresses struct {
+	connection
+	Addresses []string `arg:"" name:"address" help:"An IP address, or a range such as 192.0.2.0/24."`
+}
+
+type consumersDisconnect struct{ someAddresses }
+
+func (c *consumersDisconnect) Run(ctx context.Context) error {
+	for _, address := range c.Addresses {
+		var done wire.Disconnected
+		if err := c.post(ctx, "/admin/consumers/disconnect", wire.ConsumerChange{Address: address}, &done); err != nil {
+			return err
+		}
+		if len(done.Silent) > 0 {
+			c.warn("no answer from %s", strings.Join(done.Silent, ", "))
+		}
+		if err := c.show(done, row(fmt.Sprintf("disconnected %s consumers at %s", count(done.Consumers), address))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type consumersBan struct{ someAddresses }
+
+func (c *consumersBan) Run(ctx context.Context) error {
+	return c.changeEach(ctx, c.Addresses, "banned", inBody("/admin/consumers/ban", "address"))
+}
+
+type consumersUnban struct{ someAddresses }
+
+func (c *consumersUnban) Run(ctx context.Context) error {
+	return c.changeEach(ctx, c.Addresses, "unbanned", inBody("/admin/consumers/unban", "address"))
+}
+
+type consumersBans struct{ connection }
+
+func (c *consumersBans) Run(ctx context.Context) error {
+	var bans wire.ConsumerBans
+	if err := c.get(ctx, "/admin/consumers/bans", nil, &bans); err != nil {
+		return err
+	}
+	return c.list(bans.Addresses)
+}

@@ -1,0 +1,126 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/traffic"
+)
+
+const (
+	// refusalInterval is how often the last refusal of one host is stored.
+	refusalInterval = 30 * time.Second
+	maxWarned       = 4096
+)
+
+// recentTraffic is never modified.
+type recentTraffic struct {
+	leaders control.Leaders
+	rate    control.LiveRate
+}
+
+// watchTraffic ranks the hosts, and warns of each flood once a window.
+func (o *office) watchTraffic() func() error {
+	window, last := traffic.NewWindow(), time.Now()
+	warned, _ := simplelru.NewLRU[[2]string, time.Time](maxWarned, nil) // fails only for a size below 1
+	o.state.TakeArrivals()                                              // those came under earlier leaders
+	return func() error {
+		recent, now := o.reports.takeTraffic(), time.Now()
+		for id, count := range o.state.TakeArrivals() {
+			recent.Add(id, model.Traffic{NewAccounts: count}, +1)
+		}
+		window.Add(recent, now.Sub(last))
+		last = now
+		leaders := window.Leaders(o.state.HostName)
+		o.traffic.Store(&recentTraffic{leaders, window.LiveRate()})
+		for _, flood := range traffic.Floods(leaders) {
+			key := [2]string{flood.Host, flood.Of}
+			if at, _ := warned.Get(key); now.Sub(at) > control.TrafficWindow {
+				warned.Add(key, now)
+				o.Log.Warn("a host sends unusually many "+flood.Of, "host", flood.Host, "count", flood.Count, "within", control.TrafficWindow)
+			}
+		}
+		return nil
+	}
+}
+
+// reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.
+func (o *office) reviewHosts() func() error {
+	holding := map[model.HostID]bool{}
+	return func() error {
+		var changes state.HostChanges
+		var releases []control.AccountsOfHost
+		var full []model.Host
+		room, now, wasHolding := int64(control.MaxPage), time.Now(), holding
+		holding = map[model.HostID]bool{}
+		o.state.EachHost(0, func(h model.Host) bool {
+			if h.Held > 0 {
+				if holding[h.ID] = true; !wasHolding[h.ID] && h.Releasable() == 0 {
+					full = append(full, h)
+				}
+			}
+			if count := min(h.Releasable(), room); count > 0 {
+				releases, room = append(releases, control.AccountsOfHost{Host: h.ID, Limit: int(count)}), room-count
+			}
+			refusal := o.reports.get(h.ID).LastRefusal
+			if refusal.At.After(h.Refused.At) && now.Sub(h.Refused.At) > refusalInterval && len(changes.Refused) < control.MaxPage {
+				refusal.At = refusal.At.UTC().Round(0)
+				changes.Refused = append(changes.Refused, state.HostRefused{Host: h.ID, Refusal: refusal})
+			}
+			return true
+		})
+		for _, h := range full[:min(len(full), namedHosts)] {
+			o.Log.Warn("a host is over its limit of accounts, so its new ones are held", "host", h.Name, "limit", h.Limits.Accounts)
+		}
+		for _, release := range releases {
+			accounts, err := o.state.Held(&release)
+			if err != nil {
+				return err
+			}
+			changes.Release = append(changes.Release, didsOf(accounts)...)
+		}
+		if len(changes.Release)+len(changes.Refused) == 0 || !o.state.Summary().View.Upgraded() {
+			return nil
+		}
+		_, err := o.commit(o.ctx, &state.Command{Hosts: &changes})
+		return err
+	}
+}
+
+func didsOf(accounts []model.Account) (dids []string) {
+	for i := range accounts {
+		dids = append(dids, accounts[i].DID)
+	}
+	return dids
+}
+
+func (o *office) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
+	if !o.state.Summary().View.Upgraded() {
+		return nil, control.ErrNotUpgraded
+	}
+	dids, err := o.banAndList(ctx, r.Host, r.After)
+	if err != nil {
+		return nil, err
+	}
+	if r.After == "" && !r.Undo {
+		if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: r.Host}}); err != nil {
+			return nil, err
+		}
+	}
+	result, err := o.commit(ctx, &state.Command{TakeDown: &state.HostTakedown{DIDs: dids, Undo: r.Undo}})
+	if err != nil {
+		return nil, err
+	}
+	reply := &control.TakenDown{Accounts: result.Added}
+	if len(dids) == control.MaxPage {
+		reply.Next = dids[len(dids)-1]
+	} else if r.Undo {
+		_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: r.Host, Undo: true}})
+	}
+	return reply, err
+}
