@@ -4,7 +4,7 @@ The figures are from 4 cores of a 32-core EPYC VM whose other cores were busy (l
 
 ## The problem
 
-Nine tenths of the bytes sent to a consumer were proofs that it did not check, and every consumer got every event.
+Three quarters of the bytes sent to a consumer were proofs that it did not check, and every consumer got every event.
 The other forms cost far more to make than to copy, so they must be made once for each edge.
 
 | Form | Bytes | One replay under TLS | CPU for each event, reader included |
@@ -21,7 +21,7 @@ frames replayed at 12,000/s and deflated records at 54,000/s. In a whole relay a
 
 ## Where renderings live
 
-On the block, they would die with it, but the ring would hold up to twice what it counts, for two minutes after the last reader had passed.
+On the block, they would die with it, but the ring would hold up to twice what it counts, long after the last reader had passed.
 They are in a cache of their own, keyed by a weak pointer to the block, and last two seconds beyond their use: 19 MB in that run.
 A key of seqs was rejected, because blocks of different shards, or from before a redaction, can cover the same seqs.
 
