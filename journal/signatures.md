@@ -4,6 +4,7 @@ All figures: a shared 32-core Xeon VM, Go 1.26. The first two tables were taken 
 The later ones ran beside other jobs (load average 14 to 25), so compare only within a table.
 
 Checking in groups came later, and changed the kept key's table and the release build: see [single-machine.md](single-machine.md).
+All of this is now the scalar path: see [vector-signatures.md](vector-signatures.md).
 
 ## The problem
 
