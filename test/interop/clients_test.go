@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,7 +47,9 @@ func startBrowser(t *testing.T, query url.Values) *harness.Process {
 		args = append(args, "--no-sandbox")
 	}
 	// Its helpers may write to the folder for a moment after it has been killed.
-	t.Cleanup(func() { harness.Await(t, func() error { return os.RemoveAll(profile) }) })
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool { return os.RemoveAll(profile) == nil }, harness.Patience, 100*time.Millisecond)
+	})
 	cmd := exec.Command(cmp.Or(os.Getenv("CHROMIUM"), "chromium"), append(args, site.URL+"/?"+query.Encode())...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+profile)
 	return harness.StartProcess(t, "browser", cmd)
