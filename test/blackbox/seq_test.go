@@ -31,3 +31,17 @@ func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 		require.Equal(t, step.next, history[len(before)].Seq)
 	}
 }
+
+func TestOnlyAPredecessorsCursorMayContinueAcrossAJump(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.startRelay(1, "--first-seq", "5000000000")[0]
+	w.flow(n)
+	n.Stop(t)
+	n.Start(t, "--first-seq", "7000000000", "--expired-cursor", "continue")
+	w.flow(n)
+
+	require.Regexp(t, `(?s)OutdatedCursor.*\b5000000000\b`, n.Do(t, "tail", "--cursor", "4999999000", "-n", "1"))
+	_, err := n.Try(t, "tail", "--cursor", "6999999000", "-n", "1")
+	require.ErrorContains(t, err, "from events that this one has lost")
+}

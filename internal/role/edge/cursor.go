@@ -51,10 +51,15 @@ func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
 func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	after, expired, err := c.locate(ctx, bounds)
 	jump, stranded := bounds.Stranding(after)
+	stranded = stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq)
+	// A seq below the first that this relay ever gave is a predecessor's, and no event of its own was undone.
+	if stranded && jump.After == 0 && c.edge.config.ContinueExpired {
+		stranded, expired = false, true
+	}
 	switch {
 	case err != nil:
 		return err
-	case stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq):
+	case stranded:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d", c.cursor.value, jump.After, jump.Next)}
 	case after > bounds.Head:
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor.value, bounds.Head)}
