@@ -16,10 +16,29 @@ func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
 	return b.Jumps[i], true
 }
 
+// PastJumps moves a position over the jumps that come next.
+func (b *Bounds) PastJumps(after model.Seq) model.Seq {
+	for _, j := range b.Jumps {
+		if j.After <= after {
+			after = max(after, j.Next-1)
+		}
+	}
+	return after
+}
+
+// BeforeJumps moves a position back out of any jumps.
+func (b *Bounds) BeforeJumps(seq model.Seq) model.Seq {
+	for _, j := range slices.Backward(b.Jumps) {
+		if seq < j.Next {
+			seq = min(seq, j.After)
+		}
+	}
+	return seq
+}
+
 // CheckNext fails if a reader would miss events by going from after to next.
 func (b *Bounds) CheckNext(after, next model.Seq) error {
-	covers := func(j model.Jump) bool { return j.After <= max(after, b.Unrecorded) && next <= j.Next }
-	if next <= max(after, b.Unrecorded)+1 || slices.ContainsFunc(b.Jumps, covers) {
+	if next <= b.PastJumps(max(after, b.Unrecorded))+1 {
 		return nil
 	}
 	return fmt.Errorf("the order of seqs %d to %d is missing, and the seq did not jump there", after+1, next-1)

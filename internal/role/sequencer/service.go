@@ -135,12 +135,14 @@ func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }
 
 // Beat takes a heartbeat.
 func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
+	// The office comes first, so that the bounds of a leader's first pulse have the jump with which it began.
+	o := s.office.Load()
 	summary := s.state.Summary()
 	pulse := control.Pulse{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
 	if !pulse.Removed {
 		s.contacts.record(beat)
 	}
-	if o := s.office.Load(); o != nil && o.ctx.Err() == nil {
+	if o != nil && o.ctx.Err() == nil {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
 		o.diskShares.tell(&pulse)
 		grant := o.grant.Load()

@@ -18,15 +18,24 @@ func (m *Machine) jump(next model.Seq) {
 	if next <= t.Head+1 {
 		return
 	}
-	jump, earlier := model.Jump{After: t.Head, Next: next}, t.Jumps
-	if n := len(earlier); n > 0 && earlier[n-1].Next == t.Head+1 {
-		jump.After, earlier = earlier[n-1].After, earlier[:n-1]
-	}
-	t.Head, t.Jumps = next-1, append(slices.Clip(earlier), jump)
+	// Two jumps in a row stay two, since nodes and consumers have seen the head between them.
+	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), model.Jump{After: t.Head, Next: next})
 	if m.upgraded() {
 		// An open session may have gone on in a part of the log that is lost.
 		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 			m.endSession(m.nodes[id])
+		}
+		m.doubtPinned()
+	}
+}
+
+// doubtPinned has the stores show again that they hold the parked commits. A lost part of
+// the log may have deleted them, and one that is released without its bytes stops the feed.
+func (m *Machine) doubtPinned() {
+	for _, e := range m.extents {
+		if e.Pins > 0 {
+			e.Stores, e.Whole, e.Doubted, e.ReportsDue = e.Holders(), nil, true, m.totals.Now+reportTime
+			m.changeExtent(e)
 		}
 	}
 }

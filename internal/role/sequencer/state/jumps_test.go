@@ -28,12 +28,31 @@ func TestJumpsOnlyGoForwardAndAreKeptUntilTheyExpire(t *testing.T) {
 	bounds, records, _, err := r.Order(1, 10)
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, records[0].First)
-	require.Equal(t, []model.Jump{{After: 1, Next: 1000}}, bounds.Jumps)
+	require.Equal(t, []model.Jump{{After: 1, Next: 500}, {After: 499, Next: 1000}}, bounds.Jumps)
+	require.NoError(t, bounds.CheckNext(1, 1000))
+	for cursor, want := range map[model.Seq]bool{1: false, 2: true, 499: false, 500: true, 999: false} {
+		_, stranded := bounds.Stranding(cursor)
+		require.Equal(t, want, stranded, "cursor %d; 499 was the head for a while", cursor)
+	}
 
 	r.must(Command{Tick: &Tick{Trim: 1}})
-	require.Len(t, r.Summary().Bounds.Jumps, 1)
+	require.Len(t, r.Summary().Bounds.Jumps, 2)
 	r.must(Command{Tick: &Tick{Trim: 1000}})
 	require.Empty(t, r.Summary().Bounds.Jumps)
+}
+
+func TestAfterAJumpOnlyParkedCommitsThatAStoreStillHasAreReleased(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3))
+		pinned := r.extent
+		r.jumpTo(1000)
+		if held {
+			r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
+		}
+		r.submit(r.commit(alice, 1, 2))
+		require.Equal(t, held, r.Summary().Bounds.Head == 1001)
+	}
 }
 
 func TestAJumpEndsSessionsOnlyAfterTheUpgrade(t *testing.T) {

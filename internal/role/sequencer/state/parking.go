@@ -115,7 +115,8 @@ func (m *Machine) releaseParked(a open) {
 }
 
 func (m *Machine) releasable(a *account, p *parkedCommit) bool {
-	return p.Claim.Head.Rev > a.Head.Rev && p.Claim.Key == a.Identity.Key && m.extents[p.At.Location.Extent] != nil
+	e := m.extents[p.At.Location.Extent]
+	return p.Claim.Head.Rev > a.Head.Rev && p.Claim.Key == a.Identity.Key && e != nil && (!e.Doubted || len(e.Whole) > 0)
 }
 
 func (m *Machine) dropParked(a open) {

@@ -113,6 +113,7 @@ type nodeRow struct {
 
 type extentRow struct {
 	model.Extent
+	Doubted bool          `cbor:",omitempty"` // it held parked commits when the seq jumped
 	LastSeq model.Seq     // the newest event stored in it, or described by it
 	Used    time.Duration // log time of its newest use
 	Pins    int           // parked commits stored in it
