@@ -104,22 +104,24 @@ func (r *OrderRecord) UnmarshalCBOR(data []byte) error {
 // Untimed dates the events of Version1, which recorded no wall-clock time. They
 // are spread evenly over the time before the upgrade. It is zero until then.
 type Untimed struct {
-	After, Last Seq   // the events that were kept at the upgrade
-	End         int64 // its time, in Unix microseconds
-	Spacing     int64 // in microseconds, and enough for any commit's ops
+	Last    Seq   // the head at the upgrade
+	End     int64 // its time, in Unix microseconds
+	Spacing int64 // in microseconds, and enough for any commit's ops
+	// Gaps are where the seq jumped, in order. They take no time.
+	Gaps []Jump `cbor:",omitempty"`
+}
+
+// CountFrom is how many seqs, from one on, take time.
+func (u Untimed) CountFrom(seq Seq) int64 {
+	count := u.Last + 1 - seq
+	for _, gap := range u.Gaps {
+		count -= max(gap.Next-max(gap.After+1, seq), 0)
+	}
+	return count
 }
 
 // Micros is the time of an event of Version1, or 0 before the upgrade.
-func (u Untimed) Micros(seq Seq) int64 {
-	switch before := u.Last + 1 - seq; {
-	case u.End == 0:
-		return 0
-	case before > u.End/2/u.Spacing: // the seq jumped by far in between
-		return (seq - u.After) * u.Spacing
-	default:
-		return u.End - before*u.Spacing
-	}
-}
+func (u Untimed) Micros(seq Seq) int64 { return u.End - u.CountFrom(seq)*u.Spacing }
 
 // EndMicros is above the time of every op of an event of Version1, or 0 before the upgrade.
 func (u Untimed) EndMicros(seq Seq) int64 {

@@ -29,7 +29,11 @@ func (o *office) upgrade() error {
 	if common <= summary.View.ClusterVersion {
 		return nil
 	}
-	if _, err := o.commit(o.ctx, &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps}); err != nil {
+	gaps, err := o.state.Gaps()
+	if err != nil {
+		return err
+	}
+	if _, err := o.commit(o.ctx, &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps, Gaps: gaps}); err != nil {
 		return err
 	}
 	o.Log.Info("the cluster has moved to a new version", "version", common)

@@ -40,6 +40,7 @@ type Command struct {
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
+	Gaps         []model.Jump         `cbor:",omitempty"` // goes with Upgrade: what Machine.Gaps gave
 
 	// Result is set when the command is applied.
 	Result Result `cbor:"-"`
@@ -157,7 +158,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.FirstSeq != 0:
 		m.jump(c.FirstSeq)
 	case c.Upgrade != 0:
-		m.upgrade(c.Upgrade, c.Jumps)
+		m.upgrade(c.Upgrade, c.Jumps, c.Gaps)
 	case c.Segment != nil:
 		r.Segment, r.Err = m.changeSegment(c.Segment)
 	case c.Redact != nil:

@@ -74,7 +74,7 @@ func (m *Machine) date(width uint8) {
 }
 
 // dateUntimed fixes the times of the events that were sequenced before the upgrade.
-func (m *Machine) dateUntimed() {
+func (m *Machine) dateUntimed(gaps []model.Jump) {
 	t := &m.totals
 	if t.Head > t.Trimmed {
 		var retention time.Duration
@@ -82,8 +82,8 @@ func (m *Machine) dateUntimed() {
 			retention = max(retention, n.Retention)
 		}
 		t.NextMicros = m.at.UnixMicro()
-		spacing := max(min(t.Now, retention).Microseconds()/(t.Head-t.Trimmed), event.MaxOps)
-		t.Untimed = model.Untimed{After: t.Trimmed, Last: t.Head, End: t.NextMicros, Spacing: spacing}
+		t.Untimed = model.Untimed{Last: t.Head, End: t.NextMicros, Gaps: gaps}
+		t.Untimed.Spacing = max(min(t.Now, retention).Microseconds()/max(t.Untimed.CountFrom(t.Trimmed+1), 1), event.MaxOps)
 	}
 	if t.Trimmed > 0 {
 		t.TrimmedMicros = cmp.Or(t.Untimed.EndMicros(t.Trimmed), m.at.UnixMicro())

@@ -42,6 +42,39 @@ func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, reco
 	}
 }
 
+// Gaps finds where the seq has jumped among the kept events, which the first release did not
+// record. The stores may not be up yet, so in a chunk it finds only the middle of a long jump.
+func (m *Machine) Gaps() (gaps []model.Jump, err error) {
+	const page, chunkEvents = 4096, 1 << 24 // far more than a chunk has
+	skip := func(after, next model.Seq) {
+		if next > after+1 {
+			gaps = append(gaps, model.Jump{After: after, Next: next})
+		}
+	}
+	for after := m.Summary().Bounds.Trimmed; ; {
+		bounds, records, chunk, err := m.Order(after, page)
+		switch {
+		case err != nil:
+			return nil, err
+		case chunk != nil:
+			skip(after+chunkEvents, chunk.Last-chunkEvents)
+			after = chunk.Last
+		case after < bounds.Trimmed:
+			after = bounds.Trimmed
+		case len(records) == 0:
+			skip(after, bounds.Head+1)
+			return gaps, nil
+		}
+		for i := range records {
+			skip(after, records[i].First)
+			after = records[i].Last()
+		}
+		if len(records) > 0 && after >= bounds.Head {
+			return gaps, nil
+		}
+	}
+}
+
 func storedOrder(r kv.Reader, after model.Seq, limit int) (records []model.OrderRecord, chunk *Chunk, err error) {
 	var t totals
 	switch err = r.Get(totalsTable.key(), into(&t)); {

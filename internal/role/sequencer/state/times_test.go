@@ -56,3 +56,36 @@ func TestEventsOfVersion1AreDatedAtTheUpgrade(t *testing.T) {
 	r.must(Command{At: start.Add(-time.Minute), Batch: r.batch(r.commit(alice, 2, 3))})
 	require.Equal(t, []int64{start.UnixMicro() - 2e6, start.UnixMicro() - 1e6, start.UnixMicro()}, r.times())
 }
+
+func TestJumpsOfVersion1TakeNoTime(t *testing.T) {
+	r := newRigAt(t, model.Version1)
+	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles, Retention: time.Hour}}})
+	restored := start.Add(-time.Minute).UnixMicro()
+	r.submit(r.commit(alice, 0, 1))
+	r.jumpTo(restored)
+	r.submit(r.commit(alice, 1, 2))
+	r.jumpTo(restored + 20e6)
+	r.submit(r.commit(alice, 2, 3))
+	r.jumpTo(restored + 40e6)
+	r.must(Command{Tick: &Tick{Elapsed: 3 * time.Second}})
+	gaps, err := r.Gaps()
+	require.NoError(t, err)
+	r.must(Command{At: start, Upgrade: model.Version2, Gaps: gaps})
+	require.Equal(t, []int64{start.UnixMicro() - 3e6, start.UnixMicro() - 2e6, start.UnixMicro() - 1e6}, r.times())
+}
+
+func TestAJumpWithinAChunkTakesLittleTime(t *testing.T) {
+	r := newRigAt(t, model.Version1)
+	restored := start.Add(-time.Minute).UnixMicro()
+	r.submit(r.commit(alice, 0, 1))
+	r.jumpTo(restored)
+	r.submit(r.commit(alice, 1, 2))
+	id := r.must(Command{OpenExtent: &OpenExtent{Node: node, Stores: []model.NodeID{node}}}).Extent.ID
+	r.must(Command{SealOrder: &Chunk{Last: restored, Location: model.Location{Extent: id, Length: 100}}})
+	gaps, err := r.Gaps()
+	require.NoError(t, err)
+	r.must(Command{At: start, Upgrade: model.Version2, Gaps: gaps})
+	untimed := r.Summary().Bounds.Untimed
+	require.WithinDuration(t, start, time.UnixMicro(untimed.Micros(1)), 2*time.Hour)
+	require.LessOrEqual(t, untimed.EndMicros(1), untimed.Micros(restored))
+}

@@ -16,12 +16,12 @@ func (m *Machine) clusterVersion() model.ClusterVersion {
 // Entries before it must have the effect that they have in a Version1 program.
 func (m *Machine) upgraded() bool { return m.clusterVersion() >= model.Version2 }
 
-func (m *Machine) upgrade(to model.ClusterVersion, jumps []model.Jump) {
+func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	if to <= m.clusterVersion() {
 		return
 	}
 	if !m.upgraded() {
-		m.dateUntimed()
+		m.dateUntimed(gaps)
 	}
 	m.totals.Jumps, m.totals.UpgradedAfter = jumps, m.unrecorded()
 	m.totals.ClusterVersion, m.totals.ViewVersion = to, m.totals.Applied
