@@ -16,7 +16,7 @@ The window was kept as ingest wrote it: 5.3 KB an event on three stores, refused
 
 **A redaction invalidates, and patches nothing.** Each block says how many redactions it shows. An edge treats an older block as it treats one of the wrong shards, and reads history instead. Rings, child edges and renderings needed no code of their own.
 
-**Times.** A fixed spacing of 200 µs would run ahead of the clock above 5,000 events/s, so a batch carries its op counts, and an order record the widths. Events of the first release have no wall-clock time. They are spread evenly over the time before the upgrade, by a function of the seq alone, which needs no migration. It can be hours out at the far end of a window whose rate varied, and gives dates in 1970 to events from before a restore.
+**Times.** A fixed spacing of 200 µs would run ahead of the clock above 5,000 events/s, so a batch carries its op counts, and an order record the widths. Events of the first release have no wall-clock time. They are spread evenly over the time before the upgrade, by a function of the seq alone, which needs no migration. It can be hours out at the far end of a window whose rate varied. The leader looks for jumps in the order when it upgrades, and they take no time; without that, events from before a restore were dated 1970. Inside a chunk it finds only the middle of a jump, so events between two restores within one chunk share a time.
 
 **Reading ahead is earned.** A reader's window starts at nothing and doubles whenever it has to wait, and work is cancelled when its last reader leaves. So a client that connects and hangs up costs one piece.
 
@@ -55,3 +55,23 @@ The whole feed misses 200,000 events/s here. A third of its 18 µs an event is s
 | 1.5 billion, archived | 203 ms | 15 MB | 0.55 µs | 12 µs | 44 ms |
 
 So start-up, memory and the search are not flat. They grow with the number of segments, and are small at a full window. The search itself reads 4 bytes an event, or 6 GB, which was not run at that size.
+
+## Going back to an older state
+
+Rewriting deletes an extent within a minute, where the first release kept it for days. So a restored state named files that were gone, and deleted the segments that had replaced them as strays.
+
+| Option | Verdict |
+|---|---|
+| Keep extents for longer | Gives back the room that segments save, and only moves the limit |
+| Adopt the unknown segments into the state | The last one holds lost events, so it must be written again anyway. One from a sibling history may lack this state's redactions |
+| List the ids that each jump skips, and salvage only those | More replicated state, and it misses the drafts that the older state had begun |
+| Read from any whole segment file that is newer than what the state has for its seqs, until they are written again (chosen) | No new state, and nothing has to know that a restore happened |
+
+No seq is used twice, so any file of the cluster has the right event for a seq. A file is described as runs of consecutive seqs, and a run is cut at the state's jumps.
+The orphan is preferred to the older form even if that can be read, since it may have been written for a redaction. All known redactions are applied to it again.
+The price is one read of an index and a block for each deleted segment, and that an abandoned replacement can cause a segment to be written once more.
+
+The same deletions could take a parked commit's bytes, and releasing it would then have stopped the feed. After a jump, a store must show such an extent again first.
+
+Two faults of the jump came to light here. Two jumps with no event between them were merged, which put the head that nodes had seen inside a jump, and those nodes stopped.
+And a pulse could carry a new term with the bounds from before that leader's jump.

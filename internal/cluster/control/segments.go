@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -27,9 +28,17 @@ var (
 	NextArchiving = rpc.Method[TaskRequest, Task]{Name: "sequencer.NextArchiving", Lane: rpc.Bulk}
 	// FinishTask takes a task's outcome.
 	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
-	// Garbage returns those of the archive's objects that may be deleted. They give only ID and Last.
+	// Garbage returns those of the archive's objects that no segment uses. They give only ID, Last and Size.
 	Garbage = rpc.Method[[]model.Segment, []model.Segment]{Name: "sequencer.Garbage", Lane: rpc.Bulk}
+	// OfferOrphans returns, in rising order, those of the files that must be kept for now.
+	OfferOrphans = rpc.Method[Orphans, []model.ExtentID]{Name: "sequencer.OfferOrphans", Lane: rpc.Bulk}
 )
+
+// Orphans are all the segment files of a store, or of the archive, that the state does not name.
+type Orphans struct {
+	Store model.NodeID    // 0 for the archive
+	Runs  []model.Segment // of consecutive seqs
+}
 
 // TaskRequest is a store's request for work.
 type TaskRequest struct {
@@ -58,7 +67,12 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
+	// Unfinished is set by a store that had to keep some.
+	Unfinished bool
 }
+
+// NoEnd is above every seq.
+const NoEnd model.Seq = math.MaxInt64
 
 // Outcome is what a store did.
 type Outcome struct {

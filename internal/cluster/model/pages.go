@@ -10,3 +10,9 @@ const (
 
 // PagedLength is the length of the extent that holds the first size bytes of a file.
 func PagedLength(size uint32) uint32 { return size + (size+PageSize-1)/PageSize*RecordHeader }
+
+// PagedSize is how much of a file an extent of some length holds.
+func PagedSize(length uint32) uint32 {
+	const record = RecordHeader + PageSize
+	return length/record*PageSize + max(length%record, RecordHeader) - RecordHeader
+}

@@ -16,6 +16,8 @@ type Segment struct {
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
 	// SkipsLost is set in a draft that may be written without the events that no store can give.
 	SkipsLost bool `cbor:",omitempty"`
+	// FileLast is set if this is only a run of a file's events, and is the last seq in the file.
+	FileLast Seq `cbor:",omitempty"`
 	// Contents is zero until the file is written.
 	Contents
 }

@@ -6,6 +6,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,7 +77,7 @@ func (a *Archive) Claim(ctx context.Context) (uint64, error) {
 }
 
 func (a *Archive) name(s *model.Segment) string {
-	return fmt.Sprintf(nameFormat, a.Cluster(), s.Last, s.ID)
+	return fmt.Sprintf(nameFormat, a.Cluster(), cmp.Or(s.FileLast, s.Last), s.ID)
 }
 
 // Read returns a range of a segment.
@@ -112,11 +113,11 @@ func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
 	return a.Bucket.Delete(ctx, a.name(s))
 }
 
-// List yields the ID and Last of this cluster's objects, by Last. An error ends it.
+// List yields the ID, Last and Size of this cluster's objects, by Last. An error ends it.
 func (a *Archive) List(ctx context.Context) iter.Seq2[model.Segment, error] {
 	return func(yield func(model.Segment, error) bool) {
 		for object, err := range a.Bucket.List(ctx, fmt.Sprintf("%016x/", a.Cluster())) {
-			var s model.Segment
+			s := model.Segment{Contents: model.Contents{Size: uint32(object.Size)}}
 			_, _ = fmt.Sscanf(object.Name, nameFormat, new(uint64), &s.Last, &s.ID) // a name that is not ours is not made again
 			if (err != nil || a.name(&s) == object.Name) && !yield(s, err) {
 				return

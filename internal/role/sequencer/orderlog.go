@@ -52,6 +52,13 @@ func (o *office) readOrder(ctx context.Context, r *control.OrderRequest) (*contr
 		cancel()
 	}
 	bounds, records, err := o.order.read(ctx, r.After, min(cmp.Or(max(r.Limit, 0), maxOrderPage), maxOrderPage))
+	before := r.After // only a record shows a jump of Version1
+	if len(records) > 0 {
+		before = max(before, records[0].First-1)
+	}
+	if reply := o.readOrphan(before); reply != nil {
+		return reply, nil
+	}
 	reply := &control.OrderReply{Bounds: bounds, Records: records, Stores: map[model.ExtentID][]model.NodeID{}}
 	if err == nil && r.After >= bounds.Trimmed && r.After < bounds.Rewritten {
 		var segments []model.Segment

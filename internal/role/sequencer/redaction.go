@@ -54,6 +54,9 @@ func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (contr
 	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
 		return control.Task{}, err
 	}
+	if outdated := o.tasks.orphans.Outdated(o.state); outdated != nil {
+		return o.beginDraft(ctx, upkeep.Replacement(outdated, r.Node))
+	}
 	o.tasks.mu.Lock()
 	replace, search := o.tasks.erasure.Next(o.state, r.Node, time.Now())
 	target := o.tasks.erasure.Target()

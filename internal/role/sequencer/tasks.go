@@ -19,6 +19,7 @@ const defaultRewriteAfter = 30 * time.Second
 // tasks hands the upkeep of the window to the stores. The drafts are in the state, and the rest is found again by each leader.
 type tasks struct {
 	drafting sync.Mutex // held from the choice of a draft to its commit
+	orphans  upkeep.Orphans
 
 	mu        sync.Mutex
 	erasure   upkeep.Erasure
@@ -41,6 +42,7 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.Garbage, current(func(o *office, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
 	}))
+	serve(s, control.OfferOrphans, current((*office).offerOrphans))
 	serve(s, control.SkipLost, (*office).skipLost)
 	serve(s, control.Redact, (*office).redact)
 	serve(s, control.ListRedactions, func(o *office, _ context.Context, after *uint64) (*[]model.Redaction, error) {
@@ -99,7 +101,12 @@ func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (contr
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := o.order.read(ctx, cut.Segment.Last, limit)
 		if err != nil {
-			return control.Task{}, err
+			// The order records of an orphan's events may be gone as well.
+			orphan, _ := o.tasks.orphans.Find(o.state, cut.Segment.Last)
+			if orphan == nil {
+				return control.Task{}, err
+			}
+			cut.AddOrphan(orphan)
 		}
 		more = cut.Add(records)
 	}

@@ -30,7 +30,7 @@ func (s *Store) followPlan(ctx context.Context) {
 			findings := Review(s.self, plan, copies)
 			s.losses.review(s.self, plan, copies, time.Now())
 			s.chores.set(findings)
-			s.remove(ctx, Released(report.Strays, findings.Report.Strays, plan.Keep))
+			s.remove(ctx, s.withoutOrphans(ctx, Released(report.Strays, findings.Report.Strays, plan.Keep)))
 		} else if ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}

@@ -56,6 +56,7 @@ type Store struct {
 	pacer                     *pacer
 	historyTurns, repairTurns *semaphore.Weighted
 	chores                    *chores
+	orphans                   orphans // used only by followPlan
 	losses                    losses
 	metrics                   *metrics
 	stopped                   chan struct{}

@@ -89,7 +89,7 @@ func (c client) List(_ context.Context, start string) iter.Seq2[bucket.Object, e
 			return
 		}
 		for _, name := range names {
-			if strings.HasPrefix(name, start) && !yield(bucket.Object{Name: name}, nil) {
+			if strings.HasPrefix(name, start) && !yield(bucket.Object{Name: name, Size: int64(len(c.objects[name]))}, nil) {
 				return
 			}
 		}

@@ -85,6 +85,7 @@ func (l *leader) listen() {
 	handle(net, control.ReadOrder, l.readOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
+	handle(net, control.OfferOrphans, func(r *control.Orphans) ([]model.ExtentID, error) { return new(upkeep.Orphans).Offer(l, r), nil })
 	handle(net, control.NextRewrite, l.given(l.nextRewrite))
 	handle(net, control.NextErasure, l.given(l.nextErasure))
 	handle(net, control.NextArchiving, l.given(l.nextArchiving))

@@ -103,7 +103,10 @@ func splitRecords(after model.Seq, reply *control.OrderReply, size int64) []Plan
 
 func splitSegment(after model.Seq, reply *control.OrderReply, index *segment.Index) (plans []Plan) {
 	for _, b := range index.Blocks[index.FindSeq(after+1):] {
-		plans = append(plans, Plan{After: after, Last: b.Last, Segment: reply.Segment, Block: b, Stores: reply.Stores, Bounds: reply.Bounds, Bytes: int64(b.FrameBytes)})
+		if b.First > reply.Segment.Last { // the file of an orphan may go on
+			break
+		}
+		plans = append(plans, Plan{After: after, Last: min(b.Last, reply.Segment.Last), Segment: reply.Segment, Block: b, Stores: reply.Stores, Bounds: reply.Bounds, Bytes: int64(b.FrameBytes)})
 		after = b.Last
 	}
 	return plans

@@ -66,7 +66,8 @@ func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply
 	if err != nil {
 		return 0, err
 	}
-	plan := splitSegment(0, reply, index)[index.FindWall(micros+1)]
+	plans := splitSegment(0, reply, index)
+	plan := plans[min(index.FindWall(micros+1), len(plans)-1)]
 	last = plan.After
 	err = a.eachInSegment(ctx, plan, model.Selection{Detail: model.WithoutProofs}, func(ev segment.Event) error {
 		if ev.Wall <= micros {

@@ -60,7 +60,7 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 		return nil, nil, err
 	}
 	index, err := segment.ParseIndex(start)
-	if err == nil && (index.Size != s.Size || (len(s.Lost) == 0 && index.FindSeq(s.Last) != len(index.Blocks)-1)) {
+	if err == nil && (index.Size != s.Size || (len(s.Lost) == 0 && index.FindSeq(max(s.Last, s.FileLast)) != len(index.Blocks)-1)) {
 		err = errors.New("another segment is in its place")
 	}
 	return index, start, inSegment(s, err)

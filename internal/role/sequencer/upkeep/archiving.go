@@ -28,6 +28,7 @@ type Archiving struct {
 	fullAfter        uint64 // a full sweep with a higher number is wanted
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
+	unfinished       bool // the last full sweep kept orphans
 	uploadNext       bool
 }
 
@@ -71,8 +72,10 @@ func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.
 	}
 	through := trimmed
 	switch {
+	case a.unfinished && now.Sub(a.sweptAt) < period:
+		return nil
 	case a.lastFull <= a.fullAfter:
-		through = NoEnd
+		through = control.NoEnd
 	case trimmed <= a.sweptThrough || now.Sub(a.sweptAt) < period:
 		return nil
 	}
@@ -87,8 +90,10 @@ func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.
 func (a *Archiving) Swept(sweep *control.Sweep) {
 	switch {
 	case sweep == nil || sweep.Number > a.sweeps: // another leader began it
-	case sweep.Through == NoEnd:
-		a.lastFull = max(a.lastFull, sweep.Number)
+	case sweep.Unfinished:
+		a.unfinished, a.fullAfter = true, a.sweeps
+	case sweep.Through == control.NoEnd:
+		a.unfinished, a.lastFull = false, max(a.lastFull, sweep.Number)
 	default:
 		a.sweptThrough = max(a.sweptThrough, sweep.Through)
 	}

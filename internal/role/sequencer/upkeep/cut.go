@@ -4,19 +4,15 @@
 package upkeep
 
 import (
-	"math"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-const (
-	// NoEnd is above every seq.
-	NoEnd model.Seq = math.MaxInt64
-	// MaxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
-	MaxDrafts = 128
-)
+// MaxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
+const MaxDrafts = 128
 
 // State is what the decisions rest on. A *state.Machine is one.
 type State interface {
@@ -55,7 +51,7 @@ type Cut struct {
 // NewCut starts at the first seq that is in no segment and no draft. The segment
 // will span less than so much log time, and end once its payloads fill the room.
 func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
-	c := &Cut{until: NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed}
+	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed}
 	after := max(s.Bounds.Rewritten, s.Bounds.Trimmed)
 	for _, d := range s.Drafts {
 		if d.After > after {
@@ -64,7 +60,7 @@ func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
 		}
 		after = max(after, d.Last)
 	}
-	if c.until == NoEnd && len(s.Drafts) >= MaxDrafts {
+	if c.until == control.NoEnd && len(s.Drafts) >= MaxDrafts {
 		c.until = after
 	}
 	c.Segment = model.Segment{After: after, Last: after}
@@ -90,4 +86,12 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.untimed), r.Location
 	}
 	return len(records) > 0
+}
+
+// AddOrphan makes an empty segment end where the orphan that holds its first event does.
+func (c *Cut) AddOrphan(orphan *model.Segment) {
+	if s := &c.Segment; s.Last == s.After {
+		s.Last, s.EndMicros = min(orphan.Last, c.until), orphan.EndMicros
+		s.FirstTime, s.LastTime = min(orphan.FirstTime, c.now), min(orphan.LastTime, c.now)
+	}
 }

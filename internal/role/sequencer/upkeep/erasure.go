@@ -65,7 +65,7 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 		switch {
 		case !searched && e.leases.take(segment.ID, node, now):
 			search, e.handedOut = append(search, *segment), segment.Last
-		case !searched || slices.ContainsFunc(summary.Drafts, func(d state.Draft) bool { return d.Replaces == segment.ID }):
+		case !searched || replacing(summary.Drafts, segment.ID):
 		case len(search) > 0:
 			return false
 		case len(summary.Drafts) < 2*MaxDrafts:

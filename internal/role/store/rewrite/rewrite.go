@@ -104,7 +104,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case task.Upload != nil:
 		outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
 	case task.Sweep != nil:
-		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep.Through)
+		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep)
 	default:
 		return false, nil
 	}

@@ -15,9 +15,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-// parallelSearches hides the round trips to a bucket.
-const parallelSearches = 16
-
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
 func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segment, error) {
 	var writer segment.Writer
@@ -78,7 +75,7 @@ func (r *Rewriter) search(ctx context.Context, task *control.Task) (map[model.Ex
 	var mu sync.Mutex
 	matches := map[model.ExtentID]bool{}
 	var searches errgroup.Group
-	searches.SetLimit(parallelSearches)
+	searches.SetLimit(parallelRequests)
 	for _, s := range task.Search {
 		searches.Go(func() error {
 			match, err := r.Source.Mentions(ctx, &s, task.Stores[s.ID], task.Redactions)

@@ -1,0 +1,126 @@
+package upkeep
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// Orphans are segment files that the state does not name, and that hold some of its events in a
+// newer form than it knows of. After a restore they may be the only copies. No seq is used twice,
+// so any file of this cluster has the right event for a seq. An orphan is read in place of the
+// older form until its events are in a new segment, and is then deleted like any other stray.
+//
+// The zero value is a new leader's. It is safe for concurrent use.
+type Orphans struct {
+	mu     sync.RWMutex
+	offers map[model.NodeID]offer // the archive's is at 0
+}
+
+type offer struct {
+	runs    []model.Segment // by Last
+	longest model.Seq
+}
+
+// Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
+func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentID) {
+	bounds := s.Summary().Bounds
+	var wanted offer
+	for _, run := range offered.Runs {
+		run.Last, run.Archived = bounds.BeforeJumps(min(run.Last, bounds.Head)), offered.Store == 0
+		if run.Last > max(run.After, bounds.Trimmed) && (run.Last > bounds.Rewritten || olderSegment(s, &run, nil) != nil) {
+			wanted.runs, wanted.longest = append(wanted.runs, run), max(wanted.longest, run.Last-run.After)
+			keep = append(keep, run.ID)
+		}
+	}
+	slices.SortFunc(wanted.runs, func(a, b model.Segment) int { return cmp.Compare(a.Last, b.Last) })
+	slices.Sort(keep)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.offers == nil {
+		o.offers = map[model.NodeID]offer{}
+	}
+	o.offers[offered.Store] = wanted
+	if len(keep) == 0 {
+		delete(o.offers, offered.Store)
+	}
+	return slices.Compact(keep)
+}
+
+// olderSegment returns the first segment that overlaps a run, is older, and is not being replaced.
+func olderSegment(s State, run *model.Segment, drafts []state.Draft) (older *model.Segment) {
+	s.EachSegment(run.After, func(segment *model.Segment) bool {
+		if segment.After >= run.Last {
+			return false
+		}
+		if segment.ID < run.ID && !replacing(drafts, segment.ID) {
+			older = new(*segment)
+		}
+		return older == nil
+	})
+	return older
+}
+
+func replacing(drafts []state.Draft, id model.ExtentID) bool {
+	return slices.ContainsFunc(drafts, func(d state.Draft) bool { return d.Replaces == id })
+}
+
+// Find returns the orphan from which to read the first event above after, if there is one, and its stores.
+func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores []model.NodeID) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	if len(o.offers) == 0 {
+		return nil, nil
+	}
+	summary := s.Summary()
+	after = summary.Bounds.PastJumps(after)
+	for holder, offer := range o.offers {
+		if n, member := summary.View.Node(holder); holder != 0 && (!member || !n.Serves()) {
+			continue
+		}
+		for _, run := range offer.runs[sort.Search(len(offer.runs), func(i int) bool { return offer.runs[i].Last > after }):] {
+			if run.Last-offer.longest > after {
+				break
+			}
+			if run.After > after || (newest != nil && run.ID < newest.ID) {
+				continue
+			}
+			if newest == nil || run.ID > newest.ID {
+				newest, stores = &run, nil
+			}
+			if holder != 0 {
+				newest.Archived, stores = false, append(stores, holder)
+			}
+		}
+	}
+	s.EachSegment(after, func(segment *model.Segment) bool {
+		if newest != nil && segment.ID >= newest.ID {
+			newest, stores = nil, nil
+		}
+		return false
+	})
+	return newest, stores
+}
+
+// Outdated returns a segment that must be written again from an orphan, or nil.
+func (o *Orphans) Outdated(s State) *model.Segment {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	drafts := s.Summary().Drafts
+	if len(drafts) >= 2*MaxDrafts {
+		return nil
+	}
+	for _, offer := range o.offers {
+		for i := range offer.runs {
+			if older := olderSegment(s, &offer.runs[i], drafts); older != nil {
+				return older
+			}
+		}
+	}
+	return nil
+}
