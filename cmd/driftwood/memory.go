@@ -11,11 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
-const (
-	gcPercent = 150
-	// hugeHeap is how much of the heap may be backed by huge pages.
-	hugeHeap = 2 << 30
-)
+const gcPercent = 150
 
 // divideMemory turns --memory and --edge-cache, of which either may be 0, into a budget.
 func divideMemory(total, edgeCache byteSize) (memory.Budget, error) {
@@ -43,6 +39,4 @@ func tuneMemory(budget memory.Budget) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	// Half, since a huge page is held whole however little of it is in use.
-	useHugePages(int(min(debug.SetMemoryLimit(-1)/2, hugeHeap)))
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/hashes"
 )
 
 // Archive is a CAR held in memory, with its blocks indexed. It points into the
@@ -23,6 +24,40 @@ type Archive struct {
 
 // Load replaces the contents with those of a CAR, and hashes every block.
 func (a *Archive) Load(data []byte) error {
+	loads := []Load{{Archive: a, Data: data}}
+	LoadAll(loads)
+	return loads[0].Err
+}
+
+// Load is a CAR for an archive. After an error the archive is empty.
+type Load struct {
+	Archive *Archive
+	Data    []byte
+	Err     error
+}
+
+// LoadAll is Archive.Load for many, faster together than apart.
+func LoadAll(loads []Load) {
+	batch := hashes.NewBatch()
+	defer batch.Release()
+	for i := range loads {
+		l := &loads[i]
+		l.Err = l.Archive.split(l.Data)
+		for _, block := range l.Archive.blocks {
+			batch.Add(block.Data)
+		}
+	}
+	sums := batch.Run()
+	for i := range loads {
+		l := &loads[i]
+		l.Err, sums = cmp.Or(l.Archive.index(sums), l.Err), sums[l.Archive.Len():]
+		if l.Err != nil {
+			l.Archive.Reset()
+		}
+	}
+}
+
+func (a *Archive) split(data []byte) error {
 	a.Reset()
 	section, data, err := cutSection(data)
 	if err != nil {
@@ -35,11 +70,22 @@ func (a *Archive) Load(data []byte) error {
 		if section, data, err = cutSection(data); err != nil {
 			return err
 		}
-		block, err := parseBlock(section)
+		block, err := cutBlock(section)
 		if err != nil {
 			return err
 		}
 		a.blocks = append(a.blocks, block)
+	}
+	return nil
+}
+
+// index checks the blocks against their sums, and sorts them.
+func (a *Archive) index(sums []hashes.Sum) error {
+	for i := range a.blocks {
+		block := &a.blocks[i]
+		if err := block.check(sums[i]); err != nil {
+			return err
+		}
 		a.lastBytes[block.Link[len(block.Link)-1]] = true
 	}
 	slices.SortFunc(a.blocks, func(x, y Block) int { return compareLinks(x.Link, y.Link) })

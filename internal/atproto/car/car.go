@@ -81,12 +81,28 @@ func parseHeader(section []byte) (cid.CID, error) {
 }
 
 func parseBlock(section []byte) (Block, error) {
+	block, err := cutBlock(section)
+	if err == nil {
+		err = block.check(cid.Sum(block.Data))
+	}
+	if err != nil {
+		return Block{}, err
+	}
+	return block, nil
+}
+
+// cutBlock returns a block that has yet to pass check.
+func cutBlock(section []byte) (Block, error) {
 	link, data, ok := cid.Cut(section)
 	if !ok {
 		return Block{}, fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
 	}
-	if digest, ok := link.Digest(); !ok || digest != cid.Sum(data) {
-		return Block{}, fmt.Errorf("%w: %s", ErrHash, link)
-	}
 	return Block{Link: link, Data: data}, nil
+}
+
+func (b *Block) check(sum cid.CID) error {
+	if digest, ok := b.Link.Digest(); !ok || digest != sum {
+		return fmt.Errorf("%w: %s", ErrHash, b.Link)
+	}
+	return nil
 }

@@ -6,7 +6,7 @@ var SharedPrefix = sharedPrefix
 
 // Encode returns the blocks of a tree that is all in memory.
 func (t *Tree) Encode() map[cid.CID][]byte {
-	t.hash(&t.root)
+	t.Root()
 	blocks := map[cid.CID][]byte{}
 	var collect func(*Subtree)
 	collect = func(s *Subtree) {
@@ -18,6 +18,6 @@ func (t *Tree) Encode() map[cid.CID][]byte {
 			collect(s.node.Child(i))
 		}
 	}
-	collect(&t.root)
+	collect(t.top())
 	return blocks
 }

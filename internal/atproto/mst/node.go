@@ -17,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/hashes"
 )
 
 const (
@@ -100,8 +101,10 @@ func (p Position) Below(n *Node, i int) Position {
 }
 
 // KeyHeight returns the level of the tree at which a key lives.
-func KeyHeight(key []byte) int {
-	digest, zeros := sha256.Sum256(key), 0
+func KeyHeight(key []byte) int { return heightOf(new(sha256.Sum256(key))) }
+
+func heightOf(digest *hashes.Sum) int {
+	zeros := 0
 	for rest := digest[:]; len(rest) > 0; rest = rest[8:] {
 		word := binary.BigEndian.Uint64(rest)
 		if zeros += bits.LeadingZeros64(word); word != 0 {
@@ -113,27 +116,77 @@ func KeyHeight(key []byte) int {
 
 // Decoder decodes nodes into memory that it reuses after Reset.
 type Decoder struct {
+	entries   []Entry
+	keys      []byte
+	unchecked []readNode
+}
+
+// readNode is a node whose keys have yet to be hashed.
+type readNode struct {
+	block   []byte
 	entries []Entry
-	keys    []byte
+	height  int
 }
 
 // Reset invalidates the nodes decoded so far, and lets go of their blocks.
 func (d *Decoder) Reset() {
 	clear(d.entries)
+	d.forgetUnchecked()
 	d.entries, d.keys = d.entries[:0], d.keys[:0]
 }
 
 // Decode reads a node and checks every rule that holds for it at its position.
 // The node points into the block.
 func (d *Decoder) Decode(block []byte, at Position) (Node, error) {
+	node, err := d.read(block, at)
+	if err == nil {
+		err = d.checkHeights()
+	}
+	return node, err
+}
+
+// read is Decode, but leaves the heights of the keys to checkHeights.
+func (d *Decoder) read(block []byte, at Position) (Node, error) {
 	node, err := d.parse(block)
 	if err == nil {
 		err = node.place(at)
 	}
 	if err != nil {
-		return Node{}, fmt.Errorf("%w: node %s: %w", ErrInvalid, cid.Sum(block), err)
+		return Node{}, invalid(block, err)
 	}
+	d.unchecked = append(d.unchecked, readNode{block, node.Entries, node.Height})
 	return node, nil
+}
+
+// checkHeights hashes together the keys of all the nodes read since it was last called.
+func (d *Decoder) checkHeights() error {
+	defer d.forgetUnchecked()
+	batch := hashes.NewBatch()
+	defer batch.Release()
+	for _, node := range d.unchecked {
+		for i := range node.entries {
+			batch.Add(node.entries[i].Key)
+		}
+	}
+	sums := batch.Run()
+	for _, node := range d.unchecked {
+		for i := range node.entries {
+			if heightOf(&sums[i]) != node.height {
+				return invalid(node.block, errHeight)
+			}
+		}
+		sums = sums[len(node.entries):]
+	}
+	return nil
+}
+
+func (d *Decoder) forgetUnchecked() {
+	clear(d.unchecked)
+	d.unchecked = d.unchecked[:0]
+}
+
+func invalid(block []byte, why error) error {
+	return fmt.Errorf("%w: node %s: %w", ErrInvalid, cid.Sum(block), why)
 }
 
 var (
@@ -209,14 +262,11 @@ func checkKey(previous []byte, shared int, suffix []byte) error {
 // place sets the node's height and checks it against its position.
 func (n *Node) place(at Position) error {
 	n.Height = at.height
+	if n.Height == anyHeight && len(n.Entries) > 0 {
+		n.Height = KeyHeight(n.Entries[0].Key)
+	}
 	hasChild := !n.Left.isEmpty()
 	for i := range n.Entries {
-		height := KeyHeight(n.Entries[i].Key)
-		if n.Height == anyHeight {
-			n.Height = height
-		} else if height != n.Height {
-			return errHeight
-		}
 		hasChild = hasChild || !n.Entries[i].Right.isEmpty()
 	}
 	switch {

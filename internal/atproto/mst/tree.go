@@ -30,7 +30,6 @@ type Tree struct {
 	decoder Decoder
 	nodes   []Node
 	cids    []cid.CID
-	encoded []byte
 }
 
 // Reset makes the tree empty and lets go of its blocks, but keeps its memory.
@@ -56,14 +55,14 @@ func (t *Tree) Load(root cid.CID, blocks Blocks) error {
 		return err
 	}
 	t.height = t.root.node.Height
-	return nil
+	return t.decoder.checkHeights()
 }
 
 func (t *Tree) load(s *Subtree, block []byte, at Position, blocks Blocks) error {
 	if len(t.nodes) == blocks.Len() {
 		return fmt.Errorf("%w: a node is linked twice", ErrInvalid)
 	}
-	node, err := t.decoder.Decode(block, at)
+	node, err := t.decoder.read(block, at)
 	if err != nil {
 		return err
 	}
@@ -197,32 +196,4 @@ func edited(n *Node) Subtree {
 
 func (n *Node) search(key []byte) (int, bool) {
 	return slices.BinarySearchFunc(n.Entries, key, func(e Entry, key []byte) int { return bytes.Compare(e.Key, key) })
-}
-
-// Root returns the CID of the tree as it is now.
-//
-// If the edits have left only an absent subtree, that is taken as the root. It
-// holds the right keys, so a caller that compares it with a known root is safe.
-func (t *Tree) Root() cid.CID {
-	top := t.root
-	for top.node != nil && len(top.node.Entries) == 0 {
-		top = top.node.Left
-	}
-	if top.isEmpty() {
-		return EmptyRoot
-	}
-	t.hash(&top)
-	return *top.CID
-}
-
-// hash gives an edited subtree its CID.
-func (t *Tree) hash(s *Subtree) {
-	if s.CID != nil || s.node == nil {
-		return
-	}
-	for i := range len(s.node.Entries) + 1 {
-		t.hash(s.node.Child(i))
-	}
-	t.encoded = s.node.appendTo(t.encoded[:0])
-	s.CID = t.keepCID(cid.Sum(t.encoded))
 }

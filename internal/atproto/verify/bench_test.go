@@ -8,6 +8,7 @@ import (
 	"github.com/bluesky-social/indigo/atproto/repo"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/sig"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -40,11 +41,8 @@ func BenchmarkFrame(b *testing.B) {
 			commits[i] = account.Commit(c.writes(i)...)
 			frames[i] = commits[i].Frame(1)
 		}
-		now := time.Now()
-		b.Run(c.name+"/whole", func(b *testing.B) {
-			timeFrames(b, frames, func(ev *event.Event) error { _, err := verifier.Event(ev, account.Key, now); return err })
-		})
-		b.Run(c.name+"/without-signature", func(b *testing.B) { timeFrames(b, frames, verify.WithoutSignature) })
+		b.Run(c.name+"/whole", func(b *testing.B) { timeFrames(b, frames, account.Key, verifier.Events) })
+		b.Run(c.name+"/without-signature", func(b *testing.B) { timeFrames(b, frames, account.Key, verifier.WithoutSignatures) })
 		b.Run(c.name+"/indigo-without-signature", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				if _, err := repo.VerifyCommitMessage(b.Context(), commits[i%len(commits)].Message); err != nil {
@@ -55,20 +53,28 @@ func BenchmarkFrame(b *testing.B) {
 	}
 }
 
-func timeFrames(b *testing.B, frames [][]byte, check func(*event.Event) error) {
+// timeFrames checks the frames in groups, as a busy relay does.
+func timeFrames(b *testing.B, frames [][]byte, key sig.Key, check func([]verify.Job, time.Time)) {
 	b.ReportAllocs()
 	var out []byte
-	total := 0
+	jobs, total := make([]verify.Job, 0, min(32, len(frames))), 0
 	for i := 0; b.Loop(); i++ {
 		ev, err := event.Parse(frames[i%len(frames)])
-		if err == nil {
-			err = check(ev)
-		}
 		if err != nil {
 			b.Fatal(err)
 		}
-		out, _ = ev.AppendCanonical(out[:0], ev.Time)
-		total += len(out)
+		total += len(frames[i%len(frames)])
+		if jobs = append(jobs, verify.Job{Event: ev, Key: key}); len(jobs) < cap(jobs) {
+			continue
+		}
+		check(jobs, time.Now())
+		for _, job := range jobs {
+			if job.Err != nil {
+				b.Fatal(job.Err)
+			}
+			out, _ = job.Event.AppendCanonical(out[:0], job.Event.Time)
+		}
+		jobs = jobs[:0]
 	}
 	b.ReportMetric(float64(total)/float64(b.N), "bytes/frame")
 }

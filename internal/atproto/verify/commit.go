@@ -35,7 +35,9 @@ type Commit struct {
 
 // ParseCommit reads a commit block of version 3 in canonical encoding. The
 // result points into the block.
-func ParseCommit(block []byte) (Commit, error) {
+func ParseCommit(block []byte) (Commit, error) { return parseCommit(block, cid.Sum(block)) }
+
+func parseCommit(block []byte, name cid.CID) (Commit, error) {
 	s := cbor.NewScanner(block)
 	s.Expect(CommitPrefix)
 	did := s.Text()
@@ -60,7 +62,7 @@ func ParseCommit(block []byte) (Commit, error) {
 	unsigned := append(make([]byte, 0, 256), unsignedMap...)
 	unsigned = append(append(unsigned, block[len(unsignedMap):sigStart]...), block[sigEnd:]...)
 	return Commit{
-		Head: Head{Rev: rev, Commit: cid.Sum(block), Root: *root},
+		Head: Head{Rev: rev, Commit: name, Root: *root},
 		did:  did, signature: signature, digest: sha256.Sum256(unsigned),
 	}, nil
 }

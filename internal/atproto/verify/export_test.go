@@ -14,13 +14,8 @@ func (v *Verifier) Event(ev *event.Event, key sig.Key, now time.Time) (Head, err
 	return jobs[0].Head, jobs[0].Err
 }
 
-// WithoutSignature does the rest of the work of Verifier.Event, for benchmarks.
-func WithoutSignature(ev *event.Event) error {
-	w := workspaces.Get().(*workspace)
-	defer w.release(len(ev.Blocks))
-	commit, err := w.open(ev)
-	if err != nil {
-		return err
-	}
-	return w.checkOps(ev, commit.Head.Root)
+// WithoutSignatures does the rest of the work of Events, for benchmarks.
+func (v *Verifier) WithoutSignatures(jobs []Job, now time.Time) {
+	v.openAll(jobs, now)
+	finishAll(jobs)
 }

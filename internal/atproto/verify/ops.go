@@ -9,13 +9,10 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 )
 
-// checkOps proves that the ops are the whole change from PrevData to the signed
-// root, and that a consumer is given every new record.
-func (w *workspace) checkOps(ev *event.Event, root cid.CID) error {
-	before, err := w.undo(ev.Ops, root)
-	if err != nil {
-		return err
-	}
+// checkOps proves, after undo, that the ops are the whole change from PrevData to the
+// signed root, and that a consumer is given every new record.
+func (w *workspace) checkOps(ev *event.Event) error {
+	before := w.tree.Root()
 	if !ev.PrevData.IsZero() && ev.PrevData != before {
 		return fmt.Errorf("%w: undoing them gives %s, but prevData is %s", ErrOps, before, ev.PrevData)
 	}
@@ -30,21 +27,21 @@ func (w *workspace) checkOps(ev *event.Event, root cid.CID) error {
 	return nil
 }
 
-// undo returns the root that the tree had before the ops.
-func (w *workspace) undo(ops []event.Op, root cid.CID) (cid.CID, error) {
+// undo makes the tree what it was before the ops.
+func (w *workspace) undo(ops []event.Op, root cid.CID) error {
 	if err := w.tree.Load(root, &w.blocks); err != nil {
-		return cid.CID{}, err
+		return err
 	}
 	for _, op := range slices.Backward(ops) {
 		held, err := w.tree.Set(op.Path, op.Prev)
 		if err != nil {
-			return cid.CID{}, fmt.Errorf("undoing the %s of %s: %w", op.Action, op.Path, err)
+			return fmt.Errorf("undoing the %s of %s: %w", op.Action, op.Path, err)
 		}
 		if !bytes.Equal(held, op.CID) {
-			return cid.CID{}, fmt.Errorf("%w: the %s of %s is not in it", ErrOps, op.Action, op.Path)
+			return fmt.Errorf("%w: the %s of %s is not in it", ErrOps, op.Action, op.Path)
 		}
 	}
-	return w.tree.Root(), nil
+	return nil
 }
 
 // checkRecord checks the record that op i writes, if any.

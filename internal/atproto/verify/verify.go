@@ -7,6 +7,7 @@ package verify
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ type Job struct {
 	Err   error
 
 	workspace *workspace
-	signed    Head
+	signed    Commit
 }
 
 // Events checks #commit and #sync events that event.Parse accepted, faster together
@@ -57,55 +58,100 @@ type Job struct {
 // A signed #commit whose ops lack prev proves its head and no more, so it becomes a #sync.
 // After an error the event is unchanged, and may be tried again.
 func (v *Verifier) Events(jobs []Job, now time.Time) {
-	checks := make([]sig.Check, 0, len(jobs))
+	v.openAll(jobs, now)
+	// The signature comes first, so that only an account can make us walk its tree.
+	v.checkSignatures(jobs)
+	finishAll(jobs)
+}
+
+// openAll makes the checks that come before the signature.
+func (v *Verifier) openAll(jobs []Job, now time.Time) {
+	loads := make([]car.Load, len(jobs))
 	for i := range jobs {
 		job := &jobs[i]
 		job.workspace, job.Head = workspaces.Get().(*workspace), Head{}
-		var commit Commit
-		if commit, job.Err = v.open(job, now); job.Err == nil {
-			job.signed, checks = commit.Head, append(checks, sig.Check{Key: job.Key, Digest: commit.digest, Signature: commit.signature})
+		loads[i] = car.Load{Archive: &job.workspace.blocks, Data: job.Event.Blocks}
+	}
+	car.LoadAll(loads)
+	for i := range jobs {
+		job := &jobs[i]
+		if job.Err = loads[i].Err; job.Err == nil {
+			job.Err = v.open(job, now)
 		}
 	}
-	// The signature comes first, so that only an account can make us walk its tree.
+}
+
+func (v *Verifier) open(j *Job, now time.Time) (err error) {
+	if j.signed, err = j.workspace.commit(j.Event); err != nil {
+		return err
+	}
+	if j.signed.Head.Rev != j.Event.Rev {
+		return fmt.Errorf("%w: rev %s, but %s was signed", ErrMismatch, j.Event.Rev, j.signed.Head.Rev)
+	}
+	return v.checkClaims(&j.signed, j.Event.DID, now)
+}
+
+func (v *Verifier) checkSignatures(jobs []Job) {
+	checks := make([]sig.Check, 0, len(jobs))
+	for job := range unrefused(jobs) {
+		checks = append(checks, sig.Check{Key: job.Key, Digest: job.signed.digest, Signature: job.signed.signature})
+	}
 	v.signatures.VerifyAll(checks)
+	for job := range unrefused(jobs) {
+		if !checks[0].Valid {
+			job.Err = errUnsigned
+		}
+		checks = checks[1:]
+	}
+}
+
+// finishAll makes the checks that come after the signature.
+func finishAll(jobs []Job) {
+	trees := make([]*mst.Tree, 0, len(jobs))
+	for job := range unrefused(jobs) {
+		if job.canUndo() {
+			job.Err = job.workspace.undo(job.Event.Ops, job.signed.Head.Root)
+		}
+		if job.Err == nil {
+			trees = append(trees, &job.workspace.tree)
+		}
+	}
+	mst.HashAll(trees)
 	for i := range jobs {
 		job, size := &jobs[i], len(jobs[i].Event.Blocks)
 		if job.Err == nil {
-			job.Err, checks = job.finish(checks[0].Valid), checks[1:]
+			job.Err = job.finish()
 		}
 		job.workspace.release(size)
 	}
 }
 
-// open makes the checks that come before the signature.
-func (v *Verifier) open(j *Job, now time.Time) (Commit, error) {
-	commit, err := j.workspace.open(j.Event)
-	if err != nil {
-		return Commit{}, err
+func unrefused(jobs []Job) iter.Seq[*Job] {
+	return func(yield func(*Job) bool) {
+		for i := range jobs {
+			if jobs[i].Err == nil && !yield(&jobs[i]) {
+				return
+			}
+		}
 	}
-	if commit.Head.Rev != j.Event.Rev {
-		return Commit{}, fmt.Errorf("%w: rev %s, but %s was signed", ErrMismatch, j.Event.Rev, commit.Head.Rev)
-	}
-	return commit, v.checkClaims(&commit, j.Event.DID, now)
 }
 
-// finish makes the checks that come after it.
-func (j *Job) finish(signed bool) error {
-	if !signed {
-		return errUnsigned
-	}
+func (j *Job) canUndo() bool {
+	return j.Event.Kind == event.Commit && !slices.ContainsFunc(j.Event.Ops, event.Op.LacksPrev)
+}
+
+func (j *Job) finish() error {
 	switch ev := j.Event; {
-	case ev.Kind != event.Commit:
-	case slices.ContainsFunc(ev.Ops, event.Op.LacksPrev):
+	case j.canUndo():
+		if err := j.workspace.checkOps(ev); err != nil {
+			return err
+		}
+	case ev.Kind == event.Commit:
 		block, _ := j.workspace.blocks.Get(&ev.Commit)
 		sync := event.NewSync(ev.DID, ev.Rev, block)
 		ev.Kind, ev.Blocks, ev.Ops, ev.Since, ev.PrevData = sync.Kind, sync.Blocks, nil, 0, cid.CID{}
-	default:
-		if err := j.workspace.checkOps(j.Event, j.signed.Root); err != nil {
-			return err
-		}
 	}
-	j.Head = j.signed
+	j.Head = j.signed.Head
 	return nil
 }
 
@@ -128,11 +174,8 @@ func (w *workspace) release(blockBytes int) {
 	}
 }
 
-// open hashes the event's blocks and reads its commit.
-func (w *workspace) open(ev *event.Event) (Commit, error) {
-	if err := w.blocks.Load(ev.Blocks); err != nil {
-		return Commit{}, err
-	}
+// commit reads the commit among the blocks.
+func (w *workspace) commit(ev *event.Event) (Commit, error) {
 	if ev.Kind == event.Commit && ev.Commit != w.blocks.Root {
 		return Commit{}, fmt.Errorf("%w: commit %s, but the CAR's root is %s", ErrMismatch, ev.Commit, w.blocks.Root)
 	}
@@ -140,5 +183,5 @@ func (w *workspace) open(ev *event.Event) (Commit, error) {
 	if !ok {
 		return Commit{}, fmt.Errorf("%w: %s is not in the CAR", ErrCommit, w.blocks.Root)
 	}
-	return ParseCommit(block)
+	return parseCommit(block, w.blocks.Root)
 }

@@ -41,10 +41,22 @@ const maxCover = 16
 
 // CoverOf returns a cover that includes every one of the shards, which are distinct.
 func CoverOf(shards ...Shard) Cover {
-	if len(shards) > maxCover || slices.ContainsFunc(shards, func(s Shard) bool { return s.Of <= 1 }) {
+	if len(shards) > maxCover || slices.ContainsFunc(shards, func(s Shard) bool { return s.Of <= 1 }) || complete(shards) {
 		return nil
 	}
 	return shards
+}
+
+// complete reports whether shards hold all the parts of some division.
+func complete(shards []Shard) bool {
+	return slices.ContainsFunc(shards, func(s Shard) bool {
+		for index := range s.Of {
+			if !slices.Contains(shards, Shard{index, s.Of}) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // Has reports whether an account with the key is covered.

@@ -20,3 +20,8 @@ func TestACoverHasEveryKeyOfOneThatItIncludes(t *testing.T) {
 		}
 	})
 }
+
+func TestAllThePartsOfADivisionAreTheWholeFeed(t *testing.T) {
+	require.Empty(t, CoverOf(Shard{1, 2}, Shard{2, 3}, Shard{0, 2}))
+	require.Len(t, CoverOf(Shard{1, 2}, Shard{2, 3}, Shard{0, 3}), 3)
+}

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A group keeps one core busy for about a millisecond.
-	groupItems = 16
+	groupItems = 32
 	groupBytes = 256 << 10
 	// fewestItems take longer than it does to wake another core.
 	fewestItems = 8

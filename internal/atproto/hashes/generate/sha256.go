@@ -1,0 +1,179 @@
+package main
+
+import (
+	"math/big"
+
+	"github.com/mmcloughlin/avo/attr"
+	"github.com/mmcloughlin/avo/build"
+	. "github.com/mmcloughlin/avo/operand" //nolint:revive,staticcheck // as avo is meant to be used
+	"github.com/mmcloughlin/avo/reg"
+
+	"driftwood.example/driftwood/internal/atproto/assembly"
+)
+
+const (
+	vectorBytes = 64
+	laneBytes   = 2048
+
+	// Truth tables for VPTERNLOGD.
+	parity   = U8(0x96)
+	choice   = U8(0xca)
+	majority = U8(0xe8)
+)
+
+// emitter writes SHA-256 as in FIPS 180-4, with a word of each of 16 messages in every register.
+type emitter struct{ *build.Context }
+
+func generate() (map[string][]byte, error) {
+	e := emitter{build.NewContext()}
+	e.ConstraintExpr("!purego")
+	e.compress()
+	return assembly.Print(e.Context, "hashes", "sha256_amd64")
+}
+
+func (e emitter) compress() {
+	initial, constants := e.table("initial", rootsOfPrimes(8, 2)), e.table("constants", rootsOfPrimes(64, 3))
+	var order []uint32
+	for word := range uint32(16) {
+		order = append(order, 0x00010203+word%4*0x04040404)
+	}
+	bigEndian := e.table("bigEndian", order)
+
+	e.Function("compress")
+	e.Attributes(attr.NOSPLIT)
+	e.Pragma("noescape")
+	e.Doc("compress hashes so many blocks of each lane, and reads the longest count of them from all.")
+	e.SignatureExpr("func(state *[8][16]uint32, padded *[16][2048]byte, blocks *[16]uint32, longest uint64)")
+	load := func(name string) reg.Register { return e.Load(e.Param(name), e.GP64()) }
+	state, padded, blocks, longest := Mem{Base: load("state")}, load("padded"), Mem{Base: load("blocks")}, load("longest")
+
+	for i := range 8 {
+		word := e.ZMM()
+		e.VPBROADCASTD(initial.Offset(4*i), word)
+		e.VMOVDQU32(word, state.Offset(i*vectorBytes))
+	}
+	done := e.GP64()
+	e.XORQ(done, done)
+
+	e.Label("block")
+	schedule := e.loadBlocks(Mem{Base: padded}, bigEndian)
+	var words [8]reg.VecVirtual
+	for i := range words {
+		words[i] = e.ZMM()
+		e.VMOVDQU32(state.Offset(i*vectorBytes), words[i])
+	}
+	for t := range 64 {
+		if t >= len(schedule) {
+			e.extend(&schedule, t)
+		}
+		words = e.round(words, schedule[t%16], constants.Offset(4*t))
+	}
+
+	e.Comment("A lane whose message has ended keeps its state.")
+	count, running := e.ZMM(), e.K()
+	e.VPBROADCASTD(done.As32(), count)
+	e.VPCMPUD(U8(1), blocks, count, running) // count < blocks
+	for i, word := range words {
+		e.VPADDD(state.Offset(i*vectorBytes), word, word)
+		e.VMOVDQU32(word, running, state.Offset(i*vectorBytes))
+	}
+	e.ADDQ(U8(64), padded)
+	e.INCQ(done)
+	e.CMPQ(done, longest)
+	e.JB(LabelRef("block"))
+	e.VZEROUPPER()
+	e.RET()
+}
+
+// loadBlocks reads a block of each lane, and transposes them.
+func (e emitter) loadBlocks(padded, bigEndian Mem) (rows [16]reg.VecVirtual) {
+	for i := range rows {
+		rows[i] = e.ZMM()
+		e.VMOVDQU32(padded.Offset(i*laneBytes), rows[i])
+		e.VPSHUFB(bigEndian, rows[i], rows[i])
+	}
+	quarters := func(pick U8) func(...Op) { return func(ops ...Op) { e.VSHUFI32X4(append([]Op{pick}, ops...)...) } }
+	// Each step weaves two rows together, in pieces of growing size.
+	for _, step := range []struct {
+		apart     int
+		low, high func(...Op)
+	}{
+		{1, e.VPUNPCKLDQ, e.VPUNPCKHDQ}, {2, e.VPUNPCKLQDQ, e.VPUNPCKHQDQ}, {4, quarters(0x88), quarters(0xdd)}, {8, quarters(0x88), quarters(0xdd)},
+	} {
+		for i := range rows {
+			if i&step.apart == 0 {
+				low, high := e.ZMM(), e.ZMM()
+				step.low(rows[i+step.apart], rows[i], low)
+				step.high(rows[i+step.apart], rows[i], high)
+				rows[i], rows[i+step.apart] = low, high
+			}
+		}
+	}
+	for i := 0; i < len(rows); i += 4 { // the first two steps leave each four in the order 0, 2, 1, 3
+		rows[i+1], rows[i+2] = rows[i+2], rows[i+1]
+	}
+	return rows
+}
+
+// extend puts word t of the schedule in the place of word t - 16.
+func (e emitter) extend(w *[16]reg.VecVirtual, t int) {
+	word := w[t%16]
+	e.VPADDD(e.sigma(w[(t-15)%16], 7, 18, 3, e.VPSRLD), word, word)
+	e.VPADDD(w[(t-7)%16], word, word)
+	e.VPADDD(e.sigma(w[(t-2)%16], 17, 19, 10, e.VPSRLD), word, word)
+}
+
+func (e emitter) round(s [8]reg.VecVirtual, word reg.VecVirtual, constant Mem) [8]reg.VecVirtual {
+	sum := s[7]
+	e.VPADDD_BCST(constant, sum, sum)
+	e.VPADDD(word, sum, sum)
+	e.VPADDD(e.logic(choice, s[4], s[5], s[6]), sum, sum)
+	e.VPADDD(e.sigma(s[4], 6, 11, 25, e.VPRORD), sum, sum)
+	e.VPADDD(sum, s[3], s[3])
+	e.VPADDD(e.logic(majority, s[0], s[1], s[2]), sum, sum)
+	e.VPADDD(e.sigma(s[0], 2, 13, 22, e.VPRORD), sum, sum)
+	return [8]reg.VecVirtual{sum, s[0], s[1], s[2], s[3], s[4], s[5], s[6]}
+}
+
+// sigma is the parity of two rotations of x, and a third rotation or a shift.
+func (e emitter) sigma(x reg.VecVirtual, first, second, third U8, move func(...Op)) reg.VecVirtual {
+	a, b, c := e.ZMM(), e.ZMM(), e.ZMM()
+	e.VPRORD(first, x, a)
+	e.VPRORD(second, x, b)
+	move(third, x, c)
+	e.VPTERNLOGD(parity, c, b, a)
+	return a
+}
+
+func (e emitter) logic(table U8, x, y, z reg.VecVirtual) reg.VecVirtual {
+	out := e.ZMM()
+	e.VMOVDQA32(x, out)
+	e.VPTERNLOGD(table, z, y, out)
+	return out
+}
+
+func (e emitter) table(name string, words []uint32) Mem {
+	address := e.StaticGlobal(name)
+	e.DataAttributes(attr.RODATA | attr.NOPTR)
+	for _, word := range words {
+		e.AppendDatum(U32(word))
+	}
+	return address
+}
+
+// rootsOfPrimes gives the first 32 bits after the point of a root of each of the first primes.
+func rootsOfPrimes(count int, degree int64) (words []uint32) {
+	for n := int64(2); len(words) < count; n++ {
+		if !big.NewInt(n).ProbablyPrime(0) {
+			continue
+		}
+		scaled, root := new(big.Int).Lsh(big.NewInt(n), uint(32*degree)), int64(0)
+		for bit := int64(1) << 40; bit > 0; bit >>= 1 {
+			if new(big.Int).Exp(big.NewInt(root|bit), big.NewInt(degree), nil).Cmp(scaled) <= 0 {
+				root |= bit
+			}
+		}
+		words = append(words, uint32(root))
+	}
+	return words
+}
