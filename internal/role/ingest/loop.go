@@ -18,12 +18,9 @@ const (
 	// core, where hosts take turns.
 	groupsPerVerifier = 2
 	// A call costs the leader more than the DIDs in it, so small queries go one at a time.
-	maxQueries     = 8
-	largeQuery     = 64
-	maxLookups     = 1024
-	arrivalsBuffer = 4096
-	// enoughArrivals are worth a verifier's waking, however soon they come.
-	enoughArrivals = 16
+	maxQueries = 8
+	largeQuery = 64
+	maxLookups = 1024
 	// batchesBuffer is the room between the stages that a batch passes.
 	batchesBuffer = 256
 )
@@ -35,15 +32,11 @@ type loop struct {
 	core      *triage.Core
 	verifiers int
 
-	arrivals         chan *triage.Item
+	arrivals         *arrivals
 	checks, verified chan []*triage.Item
 	news             chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
 	idleLookers      chan *triage.Lookup
-
-	started time.Time // when verifiers were last given work
-	resting bool
-	rest    *time.Timer
 
 	groups, queries, lookups int // in flight
 	helpers                  sync.WaitGroup
@@ -51,8 +44,8 @@ type loop struct {
 
 func newLoop(in *Ingest, verifiers, buffered int) *loop {
 	return &loop{
-		Ingest: in, core: triage.NewCore(time.Now(), buffered), verifiers: verifiers, rest: time.NewTimer(0),
-		arrivals: make(chan *triage.Item, arrivalsBuffer),
+		Ingest: in, core: triage.NewCore(time.Now(), buffered), verifiers: verifiers,
+		arrivals: newArrivals(),
 		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		news:     make(chan func(time.Time), maxLookups),
@@ -73,13 +66,14 @@ func (l *loop) run(ctx context.Context) error {
 	defer ticker.Stop()
 	batchDue := time.NewTimer(0)
 	defer batchDue.Stop()
-	defer l.rest.Stop()
-	for armed := true; ; {
+	round := time.NewTimer(0)
+	defer round.Stop()
+	for {
 		select {
-		case it := <-l.listening():
-			l.arrive(it, time.Now())
-		case <-l.rest.C:
-			l.resting = false
+		case <-l.arrivals.wake:
+			l.takeArrivals(round)
+		case <-round.C:
+			l.takeArrivals(round)
 		case group := <-l.verified:
 			l.takeVerified(group, time.Now())
 		case apply := <-l.news:
@@ -91,45 +85,29 @@ func (l *loop) run(ctx context.Context) error {
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
 		case <-batchDue.C:
-			armed = false
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		l.drain()
 		now := time.Now()
-		if l.resting = l.resting && len(l.arrivals) < enoughArrivals; !l.resting {
-			l.takeArrivals(now)
-			l.startChecks(now)
-		}
+		l.startChecks(now)
 		l.startQuestions(ctx, now)
-		if wait := l.startBatches(now); wait > 0 && !armed {
-			armed = true
+		if wait := l.startBatches(now); wait > 0 {
 			batchDue.Reset(wait)
+		} else {
+			batchDue.Stop()
 		}
 	}
 }
 
-// listening returns the arrivals, unless they are to pile up for now.
-func (l *loop) listening() <-chan *triage.Item {
-	if l.resting {
-		return nil
+// takeArrivals begins a round, if there are any. The next ones pile up until it is over.
+func (l *loop) takeArrivals(round *time.Timer) {
+	items, now := l.arrivals.take(), time.Now()
+	for _, it := range items {
+		l.core.Arrive(it, now)
 	}
-	return l.arrivals
-}
-
-// arrive takes an event that woke the loop. If it comes hard upon others, the loop
-// rests: waking a thread for each event costs more than verifying it.
-func (l *loop) arrive(it *triage.Item, now time.Time) {
-	l.core.Arrive(it, now)
-	if wait := l.started.Add(l.core.BatchGap() / 4).Sub(now); wait > 0 && l.groups < l.verifiers {
-		l.resting = true
-		l.rest.Reset(wait)
-	}
-}
-
-func (l *loop) takeArrivals(now time.Time) {
-	for range len(l.arrivals) {
-		l.core.Arrive(<-l.arrivals, now)
+	if len(items) > 0 {
+		round.Reset(l.core.BatchGap())
 	}
 }
 
@@ -158,7 +136,6 @@ func (l *loop) startChecks(now time.Time) {
 			return
 		}
 		l.checks <- group
-		l.started = now
 	}
 }
 
@@ -176,15 +153,11 @@ func (l *loop) verify() {
 
 func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 	for ; l.queries < maxQueries && (l.queries == 0 || l.core.Unasked() >= largeQuery); l.queries++ {
-		query, rest := l.core.NextQuery(now), l.core.BatchGap()/4
+		query := l.core.NextQuery(now)
 		if query == nil {
 			break
 		}
-		l.helpers.Go(func() {
-			l.query(ctx, query)
-			wait.Sleep(ctx, time.Until(now.Add(rest)))
-			wait.Send(ctx, l.news, func(time.Time) { l.queries-- })
-		})
+		l.helpers.Go(func() { l.query(ctx, query) })
 	}
 	for ; l.lookups < maxLookups; l.lookups++ {
 		lookup := l.core.NextLookup(now)
@@ -220,7 +193,10 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
 		if err == nil {
-			wait.Send(ctx, l.news, func(now time.Time) { l.core.Stored(query, *answer, now) })
+			wait.Send(ctx, l.news, func(now time.Time) {
+				l.queries--
+				l.core.Stored(query, *answer, now)
+			})
 			return
 		}
 		if !wait.Sleep(ctx, retryPause) {

@@ -282,10 +282,7 @@ func (r *reader) pass(ctx context.Context, it *triage.Item) error {
 		return err
 	}
 	r.passed = it.Position
-	if !wait.Send(ctx, r.session.loop.arrivals, it) {
-		r.Release(it.Cost, it.Late)
-		return ctx.Err()
-	}
+	r.session.loop.arrivals.put(it)
 	return nil
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// batchGap is the least time between batches that are not full. An event after
+	// batchGap is the usual time between batches that are not full. An event after
 	// a longer quiet goes at once, and a busy relay's events share their syncs.
 	// Each batch costs every voter, three stores and three edges some work, so the
 	// gap grows with the number of nodes that send them.
@@ -33,10 +33,10 @@ type batcher struct {
 	bytes int
 	moved []*Source
 
-	closed            fifo[*Batch]
-	closedAt          time.Time
-	gap               time.Duration
-	number, confirmed uint64
+	closed             fifo[*Batch]
+	openedAt, closedAt time.Time
+	gap                time.Duration
+	number, confirmed  uint64
 }
 
 func (b *batcher) move(s *Source) {
@@ -47,6 +47,9 @@ func (b *batcher) move(s *Source) {
 }
 
 func (b *batcher) add(it *Item, now time.Time) {
+	if len(b.items) == 0 {
+		b.openedAt = now
+	}
 	b.items = append(b.items, it)
 	if b.bytes += it.Cost; b.bytes >= batchBytes {
 		b.close(now)
@@ -71,20 +74,29 @@ func (b *batcher) close(now time.Time) {
 // SetIngestNodes says how many nodes are sending batches.
 func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(n)*batchGap, maxBatchGap) }
 
-// BatchGap is the least time between batches that are not full.
+// BatchGap is the usual time between batches that are not full.
 func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
+
+// untilBatch lets a batch keep step with arrivals that come once in each gap: it may
+// close a little early once all are dealt with, and waits a little while some are not.
+func (c *Core) untilBatch(now time.Time) time.Duration {
+	b, gap := &c.batcher, c.BatchGap()
+	if c.handedOut+c.checks.items+c.queries.len() == 0 {
+		return b.closedAt.Add(gap * 3 / 4).Sub(now)
+	}
+	return max(b.closedAt.Add(gap).Sub(now), b.openedAt.Add(gap/2).Sub(now))
+}
 
 // NextBatch returns a batch to store and submit, whose receipt goes to Committed.
 // If it returns nil and a wait, it has one ready after that.
 func (c *Core) NextBatch(now time.Time) (*Batch, time.Duration) {
 	b := &c.batcher
 	if b.closed.len() == 0 {
-		gap, limit := c.BatchGap(), uint64(maxUnconfirmed)
+		wait, limit := c.untilBatch(now), uint64(maxUnconfirmed)
 		empty := len(b.items) == 0 && len(b.moved) == 0
 		if empty {
-			gap, limit = idleGap, 1
+			wait, limit = b.closedAt.Add(idleGap).Sub(now), 1
 		}
-		wait := b.closedAt.Add(gap).Sub(now)
 		switch {
 		case b.number-b.confirmed >= limit || wait > 0 && empty:
 			return nil, 0 // a receipt or a tick will come

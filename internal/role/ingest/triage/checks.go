@@ -6,8 +6,8 @@ const (
 	// A group keeps one core busy for about a millisecond.
 	groupItems = 32
 	groupBytes = 256 << 10
-	// fewestItems take longer than it does to wake another core.
-	fewestItems = 8
+	// fewestItems take longer than it does to wake another core. Groups are multiples of it, which fills the lanes.
+	fewestItems = 16
 	// lateTurn gives late events one turn in so many while live ones wait.
 	lateTurn = 8
 
@@ -63,7 +63,7 @@ func (c *Core) NextChecks(workers int, now time.Time) []*Item {
 	if q.items == 0 {
 		return nil
 	}
-	group := make([]*Item, 0, min(groupItems, max(fewestItems, 1+q.items/workers)))
+	group := make([]*Item, 0, min(groupItems, fewestItems*(1+q.items/workers/fewestItems)))
 	for size := 0; q.items > 0 && len(group) < cap(group) && size < groupBytes; {
 		if it := q.next(now); !it.Source.dropped {
 			group = append(group, it)
@@ -73,5 +73,6 @@ func (c *Core) NextChecks(workers int, now time.Time) []*Item {
 	if len(group) == 0 {
 		return nil
 	}
+	c.handedOut += len(group)
 	return group
 }

@@ -21,6 +21,8 @@ type Core struct {
 	buffer  buffer
 	claimed claimed
 	batcher batcher
+
+	handedOut int // checks and queries that have yet to come back
 }
 
 type lineKey struct {

@@ -91,6 +91,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 	if n == 0 {
 		return nil
 	}
+	c.handedOut++
 	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now}
 	for i := range n {
 		q.lines[i] = c.queries.pop()
@@ -104,6 +105,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 
 // Stored takes the answer to a query, which has an entry for each DID.
 func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) {
+	c.handedOut--
 	for i, l := range q.lines {
 		if l.source.dropped || l.unsure() == 0 {
 			l.querying = false

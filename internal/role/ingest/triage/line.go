@@ -122,6 +122,7 @@ func (c *Core) distrust(it *Item, why error, now time.Time) {
 
 // Verified takes back an item from NextChecks.
 func (c *Core) Verified(it *Item, now time.Time) {
+	c.handedOut--
 	if it.Source.dropped {
 		return
 	}

@@ -280,7 +280,7 @@ func TestLiveHostsAreVerifiedFirstAndInTurn(t *testing.T) {
 	for _, it := range w.core.NextChecks(1, w.now) {
 		turns[it.Source]++
 	}
-	require.Equal(t, map[*Source]int{quiet.source: 1, busy.source: 13, backlog.source: 2}, turns)
+	require.Equal(t, []int{1, groupItems - 1 - groupItems/lateTurn, groupItems / lateTurn}, []int{turns[quiet.source], turns[busy.source], turns[backlog.source]})
 }
 
 func TestBatchesAdaptToLoad(t *testing.T) {
@@ -296,7 +296,7 @@ func TestBatchesAdaptToLoad(t *testing.T) {
 	h.notice(alice, event.Account)
 	batch, wait := w.core.NextBatch(w.now)
 	require.Nil(t, batch)
-	require.InDelta(t, batchGap, wait, 1e4)
+	require.InDelta(t, batchGap*3/4, wait, 1e4)
 
 	for range batchBytes / h.cost {
 		h.notice(alice, event.Account)
@@ -327,4 +327,30 @@ func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	require.False(t, ok)
 	_, ok = c.get(alice, now.Add(time.Minute))
 	require.False(t, ok, "it has expired")
+}
+
+func TestABatchWaitsALittleForEventsThatAreBeingVerified(t *testing.T) {
+	w, h := twoAccounts()
+	h.notice(alice, event.Account)
+	w.pass(time.Second)
+
+	for _, stuck := range []bool{false, true} {
+		w.now = w.now.Add(batchGap)
+		h.notice(alice, event.Account)
+		h.commit(alice, key1)
+		group := w.core.NextChecks(1, w.now)
+		batch, wait := w.core.NextBatch(w.now)
+		require.True(t, batch == nil)
+		require.InDelta(t, batchGap/2, wait, 1e4)
+
+		want := 1
+		if stuck {
+			w.now = w.now.Add(wait)
+		} else {
+			w.verified(group[0])
+			want++
+		}
+		batch, _ = w.core.NextBatch(w.now)
+		require.Equal(t, want, len(batch.Items))
+	}
 }

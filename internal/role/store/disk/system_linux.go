@@ -23,10 +23,13 @@ func advise(file vfs.File, offset, length uint32, advice int) {
 	}
 }
 
-// writeTogether writes as much of parts as one system call takes, which may be nothing.
+// writeTogether writes a first part of parts, which may be nothing, in few system calls.
 func writeTogether(file vfs.File, parts [][]byte, offset uint32) (int, error) {
 	if file.Fd() == vfs.InvalidFd {
 		return 0, nil
+	}
+	if size := length(parts); size >= leastDirect {
+		return writeDirect(file.Fd(), parts, int64(offset), size), nil
 	}
 	n, err := unix.Pwritev(int(file.Fd()), parts, int64(offset))
 	if errors.Is(err, unix.EINTR) {
