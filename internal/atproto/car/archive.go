@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/hashes"
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 )
 
 // Archive is a CAR held in memory, with its blocks indexed. It points into the
@@ -42,6 +43,7 @@ func LoadAll(loads []Load) {
 	defer batch.Release()
 	for i := range loads {
 		l := &loads[i]
+		prefetch.Bytes(l.Data) // or else each section's length waits for the one before it
 		l.Err = l.Archive.split(l.Data)
 		for _, block := range l.Archive.blocks {
 			batch.Add(block.Data)

@@ -84,6 +84,9 @@ func AppendLink(dst []byte, link cid.Link) []byte {
 	if link == nil {
 		return append(dst, Null...)
 	}
+	if len(link) == cid.BinarySize {
+		return append(append(dst, cidHead[:len(cidHead)-cidPrefixSize]...), link...)
+	}
 	dst = appendHead(append(dst, linkHead...), majorBytes, uint64(1+len(link)))
 	return append(append(dst, 0), link...)
 }

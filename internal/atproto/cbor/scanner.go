@@ -46,6 +46,10 @@ func (s *Scanner) Expect(encoded string) {
 // argument reads a head whose argument is at most the block's size or 65,535:
 // no length or small integer in a block can be more.
 func (s *Scanner) argument(want byte) int {
+	if s.next < len(s.block) && s.block[s.next]-want < firstSized {
+		s.next++
+		return int(s.block[s.next-1] - want)
+	}
 	if s.Failed() {
 		return 0
 	}

@@ -7,14 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/mem"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
 )
-
-// smallFrame is the largest whose memory is used again.
-const smallFrame = 64 << 10
 
 // budget divides the memory for hosts' events.
 type budget struct {
@@ -44,21 +40,6 @@ func (b *budget) of(late bool) *semaphore.Weighted {
 		return b.late
 	}
 	return b.live
-}
-
-var framePool = mem.NewTieredBufferPool(1<<10, 2<<10, 4<<10, 6<<10, 8<<10, 12<<10, 16<<10, 32<<10, smallFrame)
-
-func newFrame(size int) *[]byte {
-	if size > smallFrame {
-		return new(make([]byte, size))
-	}
-	return framePool.Get(size)
-}
-
-func recycle(frame *[]byte) {
-	if frame != nil && cap(*frame) <= smallFrame {
-		framePool.Put(frame)
-	}
 }
 
 // backlog hands out the leader's credit for late events, to each host in turn.

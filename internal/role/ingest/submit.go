@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -89,6 +90,10 @@ func packItems(items []*triage.Item) ([]model.Claim, model.Payload) {
 	}
 	claims, payload := make([]model.Claim, len(items)), make(model.Payload, 0, size)
 	for i, it := range items {
+		if i+1 < len(items) && items[i+1].Err == nil {
+			prefetch.Value(items[i+1].Event)
+			prefetch.Bytes(*items[i+1].Frame)
+		}
 		if claims[i] = it.Claim(); it.Err == nil {
 			payload = payload.Append(it.Event, it.Read)
 		}

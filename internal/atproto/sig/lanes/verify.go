@@ -3,6 +3,8 @@ package lanes
 import (
 	"slices"
 	"sync"
+
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 )
 
 // Verdict is the answer to a Check.
@@ -160,16 +162,23 @@ func (p *pass) pickKey(out *point, part, digit int) {
 }
 
 func (p *pass) addGenerator() {
+	// Other work has pushed the table out of the processor's cache, so all its points are asked for first.
+	var multiples [generatorDigits][Width]*[2]limbs
+	var negatives [generatorDigits]uint16
 	for digit := range p.generator {
-		var negatives uint16
 		for lane := range p.equations {
 			index, negative := p.equations[lane].generator.digit(digit, generatorDigits, generatorWindow)
-			multiple := &p.generator[digit][index]
+			multiples[digit][lane] = &p.generator[digit][index]
+			negatives[digit] |= bit(negative) << lane
+			prefetch.Value(multiples[digit][lane])
+		}
+	}
+	for digit := range p.generator {
+		for lane, multiple := range multiples[digit][:len(p.equations)] {
 			multiple[0].putIn(&p.term[0], lane)
 			multiple[1].putIn(&p.term[1], lane)
-			negatives |= bit(negative) << lane
 		}
-		p.negate(&p.term[1], negatives)
+		p.negate(&p.term[1], negatives[digit])
 		p.addAffine(&p.sum, &p.term, &p.scratch)
 	}
 }

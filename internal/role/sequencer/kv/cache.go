@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"driftwood.example/driftwood/internal/atproto/prefetch"
 )
 
 const (
@@ -77,9 +79,32 @@ type cursor struct {
 	row     *slot // nil unless the bucket has the key, which then stands first
 }
 
+func (c *Cache) locate(key []byte) (number int, unlocked cursor) {
+	number = int(uint64(c.place(key)) * uint64(c.count) >> 32)
+	return number, cursor{shard: &c.shards[number*shards/c.count], tag: uint8(maphash.Bytes(c.seed, key))}
+}
+
+// Warm has the processor fetch the keys' rows together, which spares each Get or Set two waits for memory.
+func (c *Cache) Warm(keys [][]byte) {
+	each := func(fetch func(b *bucket, tag uint8)) {
+		for _, key := range keys {
+			number, at := c.locate(key)
+			if at.Lock(); c.buckets != nil {
+				fetch(&c.buckets[number], at.tag)
+			}
+			at.Unlock()
+		}
+	}
+	each(func(b *bucket, _ uint8) { prefetch.Value(b) })
+	each(func(b *bucket, tag uint8) {
+		if way := bytes.IndexByte(b.tags[:b.filled], tag); way >= 0 {
+			prefetch.Value(&c.slots[b.slots[way]])
+		}
+	})
+}
+
 func (c *Cache) seek(key []byte) cursor {
-	number := int(uint64(c.place(key)) * uint64(c.count) >> 32)
-	at := cursor{shard: &c.shards[number*shards/c.count], tag: uint8(maphash.Bytes(c.seed, key))}
+	number, at := c.locate(key)
 	if at.Lock(); c.buckets == nil {
 		return at
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	cacheGrain    = 256
 	usualRowBytes = 208
+	usualKeyBytes = 33
+	warmKeys      = 32
 	// readersPerCore is above 1, because a cold read waits for the disk.
 	readersPerCore = 8
 )
@@ -27,13 +29,12 @@ func newAccountCache() (*kv.Cache, error) {
 func (m *Machine) readAccounts(dids []string) ([]account, error) {
 	accounts, cached := make([]account, len(dids)), make([]bool, len(dids))
 	err := inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
-		var key, row []byte
-		for i := from; i < to && err == nil; i++ {
-			key = accountTable.appendName(key[:0], dids[i])
-			if row, cached[i] = m.cache.Get(row[:0], key); cached[i] {
+		var row []byte
+		m.eachWarmKey(dids, from, to, func(i int, key []byte) {
+			if row, cached[i] = m.cache.Get(row[:0], key); cached[i] && err == nil {
 				err = accounts[i].decode(row)
 			}
-		}
+		})
 		return err
 	})
 	if err != nil {
@@ -50,6 +51,24 @@ func (m *Machine) readAccounts(dids []string) ([]account, error) {
 		defer func() { <-m.readers }()
 		return m.readStored(dids, accounts, missing[from:to])
 	})
+}
+
+// eachWarmKey visits the keys of a run of DIDs, a few at a time, once the cache has begun to fetch their rows.
+func (m *Machine) eachWarmKey(dids []string, from, to int, visit func(i int, key []byte)) {
+	keys, memory := make([][]byte, 0, warmKeys), make([]byte, 0, warmKeys*usualKeyBytes)
+	for some := range slices.Chunk(dids[from:to], warmKeys) {
+		keys, memory = keys[:0], memory[:0]
+		for _, did := range some {
+			start := len(memory)
+			memory = accountTable.appendName(memory, did)
+			keys = append(keys, memory[start:])
+		}
+		m.cache.Warm(keys)
+		for _, key := range keys {
+			visit(from, key)
+			from++
+		}
+	}
 }
 
 // readStored fills in the accounts at the wanted indexes.
