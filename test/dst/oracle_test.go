@@ -97,6 +97,9 @@ func (o *oracle) checkOrder(q *sequencer) {
 			o.checkSeq(q, slot{r.Location, r.Skip + i})
 		}
 	}
+	if q.seen > bounds.Head {
+		failf("%d has records up to seq %d, and its head is %d", q.node, q.seen, bounds.Head)
+	}
 	must(bounds.CheckNext(q.seen, bounds.Head+1))
 	for i, h := range q.hosts() {
 		if h.Position.Cursor > o.complete[i] {
