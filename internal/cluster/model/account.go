@@ -44,6 +44,8 @@ type Account struct {
 	Rewound bool
 	// Refused is set from a refused event of its own host's until the next accepted commit.
 	Refused bool `cbor:",omitempty"`
+	// Miscounted is set if it was deleted before Version2, and its host's count still has it.
+	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
 	// new cause for one.
 	Mark uint64

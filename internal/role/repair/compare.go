@@ -164,11 +164,13 @@ func (c *comparison) markUnlisted() error {
 
 func (c *comparison) markAbsent(hosted []model.Account) error {
 	var missing []string
-	var gone []outbound.Repo
+	var gone, miscounted []outbound.Repo
 	for i := range hosted {
 		a := &hosted[i]
 		_, listed := c.ours[maphash.String(c.seed, a.DID)]
 		switch {
+		case a.Miscounted:
+			miscounted = append(miscounted, outbound.Repo{DID: a.DID})
 		case listed:
 		case policy.Missing(a):
 			missing = append(missing, a.DID)
@@ -176,8 +178,8 @@ func (c *comparison) markAbsent(hosted []model.Account) error {
 			gone = append(gone, outbound.Repo{DID: a.DID})
 		}
 	}
-	if len(missing)+len(gone) == 0 || !c.believed() {
-		return nil
+	if err := c.noteListed(miscounted); err != nil || len(missing)+len(gone) == 0 || !c.believed() {
+		return err
 	}
 	if err := c.noteListed(gone); err != nil {
 		return err

@@ -9,6 +9,7 @@ func (m *Machine) noteListed(listing *control.Listing) {
 	h := m.host(listing.Host)
 	for _, entry := range listing.Accounts {
 		a := m.account(entry.DID)
+		m.recount(a)
 		if h == nil || a.Identity.Host != h.Name || a.hasHead() {
 			continue
 		}
@@ -26,9 +27,11 @@ func (m *Machine) setHostStatus(a open, status model.Status) {
 	m.recount(a)
 }
 
+func (a *account) deletedAtHome() bool { return a.Home != 0 && a.HostStatus == model.Deleted }
+
 // recount leaves a deleted account out of its host's count, and puts it back if it returns.
 func (m *Machine) recount(a open) {
-	deleted := a.Home != 0 && a.HostStatus == model.Deleted && m.upgraded()
+	deleted := a.deletedAtHome() && m.upgraded()
 	if deleted == a.Uncounted {
 		return
 	}
