@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -65,7 +66,7 @@ func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor.value, bounds.Head)}
 	case !expired:
 		c.position.Store(after)
-		return nil
+		return c.checkTime(bounds)
 	case c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.cursor.value, bounds.Trimmed)}
 	}
@@ -75,6 +76,20 @@ func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	}
 	c.informed = true
 	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
+}
+
+// checkTime refuses a time at which the relay may have had events that it has since lost. A whole
+// millisecond gets only a notice: stock clients begin at their own clock, and never give up a cursor.
+func (c *consumer) checkTime(bounds control.Bounds) error {
+	i := slices.IndexFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(c.cursor.value) })
+	if c.cursor.kind != fromTime || i < 0 {
+		return nil
+	}
+	text := fmt.Sprintf("at cursor %d this relay was down, or had events that it has lost; its log goes on at %d", c.cursor.value, bounds.Jumps[i].UntilMicros)
+	if c.cursor.value%1000 != 0 && !c.edge.config.ContinueExpired {
+		return &streamError{"OutdatedCursor", text}
+	}
+	return c.notify(event.Info, "OutdatedCursor", text)
 }
 
 // locate returns the seq after which the cursor starts, and whether any event since has expired.

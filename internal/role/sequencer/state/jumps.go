@@ -18,8 +18,12 @@ func (m *Machine) jump(next model.Seq) {
 	if next <= t.Head+1 {
 		return
 	}
+	jump := model.Jump{After: t.Head, Next: next}
+	if m.upgraded() {
+		jump.FromMicros, jump.UntilMicros = t.NextMicros, m.at.UnixMicro()
+	}
 	// Two jumps in a row stay two, since nodes and consumers have seen the head between them.
-	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), model.Jump{After: t.Head, Next: next})
+	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), jump)
 	if m.upgraded() {
 		// An open session may have gone on in a part of the log that is lost.
 		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {

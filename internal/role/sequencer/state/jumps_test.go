@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -28,7 +29,11 @@ func TestJumpsOnlyGoForwardAndAreKeptUntilTheyExpire(t *testing.T) {
 	bounds, records, _, err := r.Order(1, 10)
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, records[0].First)
-	require.Equal(t, []model.Jump{{After: 1, Next: 500}, {After: 499, Next: 1000}}, bounds.Jumps)
+	now := start.UnixMicro()
+	require.Equal(t, []model.Jump{
+		{After: 1, Next: 500, FromMicros: now + event.MaxOps, UntilMicros: now},
+		{After: 499, Next: 1000, FromMicros: now + event.MaxOps, UntilMicros: now},
+	}, bounds.Jumps)
 	require.NoError(t, bounds.CheckNext(1, 1000))
 	for cursor, want := range map[model.Seq]bool{1: false, 2: true, 499: false, 500: true, 999: false} {
 		_, stranded := bounds.Stranding(cursor)
