@@ -33,10 +33,16 @@ func startRecordClients(t *testing.T, relayURL string, collection ...string) map
 	return clients
 }
 
-// startBrowser opens the page in Chromium, or in the program that CHROMIUM names.
 func startBrowser(t *testing.T, query url.Values) *harness.Process {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, "testdata/page.html") }))
 	t.Cleanup(site.Close)
+	cmd := chromium(t)
+	cmd.Args = append(cmd.Args, site.URL+"/?"+query.Encode())
+	return harness.StartProcess(t, "browser", cmd)
+}
+
+// chromium prepares Chromium, or the program that CHROMIUM names, so that it reaches nothing but loopback.
+func chromium(t *testing.T) *exec.Cmd {
 	profile, err := os.MkdirTemp("", "driftwood-browser")
 	require.NoError(t, err)
 	args := []string{
@@ -50,9 +56,9 @@ func startBrowser(t *testing.T, query url.Values) *harness.Process {
 	t.Cleanup(func() {
 		require.Eventually(t, func() bool { return os.RemoveAll(profile) == nil }, harness.Patience, 100*time.Millisecond)
 	})
-	cmd := exec.Command(cmp.Or(os.Getenv("CHROMIUM"), "chromium"), append(args, site.URL+"/?"+query.Encode())...)
+	cmd := exec.Command(cmp.Or(os.Getenv("CHROMIUM"), "chromium"), args...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+profile)
-	return harness.StartProcess(t, "browser", cmd)
+	return cmd
 }
 
 var eventLine = regexp.MustCompile(`event (\{.*\}) ?\n`)

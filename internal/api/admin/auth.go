@@ -3,6 +3,7 @@ package admin
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -31,9 +32,9 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 		client := edge.ClientAddress(r, a.TrustedProxies)
 		switch {
 		case crossSite.Check(r) != nil:
-			web.Fail(w, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
+			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
 		case a.guesses.Spent(edge.AddressGroup(client)): // even if it is right, or the answer would tell
-			web.Fail(w, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
+			refuse(w, r, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
 		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
 			next.ServeHTTP(w, r)
 		default:
@@ -41,20 +42,29 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 			if r.Header.Get("Authorization") != "" && !client.IsLoopback() {
 				a.guesses.Allow(edge.AddressGroup(client))
 			}
-			a.turnAway(w, hasBearer && token != nil)
+			refuse(w, r, a.turnAway(w, hasBearer && token != nil))
 		}
 	})
 }
 
-func (a *API) turnAway(w http.ResponseWriter, triedToken bool) {
+// refuse answers in words where a person has opened the page.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && strings.Contains(r.Header.Get("Accept"), "text/html") {
+		http.Error(w, "driftwood: "+refusal.Message+".", refusal.Status)
+		return
+	}
+	web.Fail(w, err)
+}
+
+func (a *API) turnAway(w http.ResponseWriter, triedToken bool) error {
 	switch {
 	case triedToken:
-		web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's"))
+		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's")
 	case a.Password == "":
-		web.Fail(w, web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set"))
+		return web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set")
 	default:
 		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)
-		web.Fail(w, web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD"))
+		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong or missing password: the user is admin, and the password is the node's DRIFTWOOD_ADMIN_PASSWORD")
 	}
 }
 

@@ -1,87 +1,131 @@
-// Polls the admin API while the page is visible.
+// Polls the admin API while the page is visible, and passes clicks on.
 
-import { byId, el } from './dom.js';
+import { get, request } from './api.js';
+import { ask, explain } from './dialogs.js';
+import { byId, draw, el } from './dom.js';
+import { filter, onFilter, setFilters } from './filters.js';
+import { duration } from './format.js';
+import * as moderation from './moderation.js';
 import * as panels from './panels.js';
 
-const refreshEvery = 2000;
-const answerTime = 8000;
-const hostsShown = 100;
-// Not the page's own URL: that may hold a password, and fetch refuses one that does.
-const base = location.origin + location.pathname;
+const [often, seldom] = [2000, 10_000];
+const [shown, redactionsShown] = [100, 20];
+const noticeTime = 10_000;
 
-async function request(path, query = {}) {
-  const response = await fetch(new URL(`${path}?${new URLSearchParams(query)}`, base), { signal: AbortSignal.timeout(answerTime) });
-  return { ok: response.ok, body: await response.json() };
+const sources = [];
+let [healthProblems, clusterProblems, reachProblems] = [[], [], []];
+let recent = { points: [] };
+
+const age = (source) => (source.at ? `as of ${duration(Math.round((Date.now() - source.at) / 1000))} ago` : 'no figures');
+
+function showProblems() {
+  const failures = new Set(sources.filter((s) => s.failure && s.parts.length).map((s) => s.failure));
+  const old = cluster.failure && (cluster.at ? `The dimmed figures are ${age(cluster)}.` : 'There are no figures for the cluster until then.');
+  const problems = [...failures, ...(cluster.failure ? reachProblems : clusterProblems), old, ...healthProblems];
+  draw('problems', ...problems.filter(Boolean).map((text) => el('p', '', text)));
+  for (const source of sources) {
+    for (const part of source.parts) {
+      part.classList.toggle('stale', Boolean(source.failure));
+      part.dataset.age = source.failure ? age(source) : '';
+    }
+  }
 }
 
-async function get(path, query) {
-  const { ok, body } = await request(path, query);
-  if (!ok) throw new Error(body.message);
-  return body;
-}
-
-// newest wraps a loader so that a slow answer never replaces a later one.
-function newest(load, show) {
-  let asked = 0;
-  return async () => {
+// poll keeps some parts of the page current, each source at its own pace. A slow answer never replaces a later one.
+function poll(ids, every, load, show) {
+  let [asked, timer] = [0];
+  const source = { parts: ids.map((id) => byId(id).closest('section') ?? byId(id)) };
+  source.refresh = async () => {
     const turn = ++asked;
-    const answer = await load();
-    if (turn === asked) show(answer);
-    return answer;
+    clearTimeout(timer);
+    const outcome = await Promise.resolve().then(load).then((answer) => ({ answer }), ({ message }) => ({ failure: message }));
+    if (turn !== asked) return;
+    source.failure = outcome.failure;
+    timer = setTimeout(() => document.hidden || source.refresh(), source.failure ? often : every);
+    if (!source.failure) {
+      source.at = Date.now();
+      show(outcome.answer);
+    }
+    showProblems();
   };
+  sources.push(source);
+  return source;
 }
 
-const period = () => Number(byId('window').value);
-const refreshActivity = newest(() => get('activity', { seconds: period() }), (recent) => panels.activity(recent, period()));
-const refreshHosts = newest(
-  () => get('hosts', { order: 'busiest', limit: hostsShown, search: byId('search').value, status: byId('status').value }),
-  (page) => panels.hosts(page, hostsShown));
-
-async function refreshHealth() {
-  const { ok, body } = await request('../xrpc/_health').catch(() => ({ body: { message: 'it does not answer' } }));
+poll([], often, () => request('../xrpc/_health').catch(() => ({ body: {} })), ({ ok, body }) => {
   const [text, tone] = !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
   Object.assign(byId('health'), { textContent: text, className: `badge ${tone}` });
   byId('version').textContent = body.version ?? '';
-  return body.message ? [`This node: ${body.message}.`] : [];
+  healthProblems = body.message ? [`This node: ${body.message}.`] : [];
+});
+
+let lastCluster;
+const cluster = poll(['figures', 'leading-newAccounts', 'leading-events', 'leading-bytes'], often, () => get('cluster'), (answer) => {
+  lastCluster = answer;
+  clusterProblems = panels.clusterProblems(answer);
+  panels.figures(answer, recent);
+  panels.leaders(answer.leaders);
+  panels.nodes(answer);
+  if (answer.window.redactions !== redactions.made) redactions.refresh();
+});
+
+// Without a leader, this node asks the others itself.
+poll(['nodes'], often, () => (cluster.failure ? get('cluster/reach') : null), (answer) => {
+  reachProblems = answer ? panels.reachProblems(answer) : [];
+  if (answer && cluster.failure) panels.reach(answer);
+});
+
+const period = () => Number(filter('period'));
+const activity = poll(['rate', 'latency', 'refusals'], often, () => get('activity', { seconds: period() }), (answer) => {
+  recent = answer;
+  panels.activity(answer, period());
+});
+
+async function loadHosts() {
+  const [search, status, refused] = ['search', 'status', 'refused'].map(filter);
+  const { hosts } = await get('hosts', { order: 'busiest', limit: shown, search, status, refused });
+  const hidden = !hosts.length && (status || refused) ? (await get('hosts', { limit: 1, search })).hosts.length > 0 : false;
+  return { hosts, hidden, search, refused };
 }
 
-async function refreshCluster() {
-  const [cluster, recent] = await Promise.all([get('cluster'), refreshActivity()]);
-  panels.figures(cluster, recent);
-  panels.nodes(cluster);
-  return panels.clusterProblems(cluster);
+const hosts = poll(['hosts'], often, loadHosts, (found) => panels.hosts(found, shown));
+const consumers = poll(['consumers'], often, () => get('consumers', { limit: shown, search: filter('consumer') }), panels.consumers);
+poll(['repairs'], often, () => get('repairs', { limit: shown }), panels.repairs);
+
+async function loadRedactions() {
+  redactions.made = lastCluster?.window.redactions ?? 0;
+  return (await get('repo/redactions', { cursor: Math.max(0, redactions.made - redactionsShown) })).redactions;
 }
 
-async function refresh() {
-  const outcomes = await Promise.allSettled([
-    refreshHealth(), refreshCluster(), refreshHosts(),
-    get('consumers', { limit: 100 }).then(panels.consumers),
-    get('repairs', { limit: 100 }).then(panels.repairs),
-  ]);
-  const [health, cluster] = outcomes;
-  const failure = outcomes.find((outcome) => outcome.reason)?.reason;
-  const problems = [...health.value, ...(cluster.value ?? []), ...(failure ? [`The dimmed figures are old: ${failure.message}`] : [])];
-  if (problems.join('') !== byId('problems').textContent) byId('problems').replaceChildren(...problems.map((text) => el('p', '', text)));
-  for (const part of document.querySelectorAll('section, #figures')) part.classList.toggle('stale', Boolean(failure));
+poll(['limits'], seldom, () => get('hosts/limits', { limit: shown }), (rules) => moderation.limits(rules, shown));
+poll(['bans'], seldom, () => Promise.all([get('subs/listDomainBans'), get('consumers/bans')]), ([d, c]) => moderation.bans(d.banned_domains, c.addresses));
+const takedowns = poll(['takedowns'], seldom, () => get('repo/takedowns', { limit: shown, cursor: filter('after') }), (page) => moderation.takedowns(page, filter('after')));
+const redactions = poll(['redactions'], seldom, loadRedactions, (list) => moderation.redactions(list, lastCluster?.window ?? {}));
+
+onFilter(['period'], activity.refresh);
+onFilter(['search', 'status', 'refused'], hosts.refresh);
+onFilter(['consumer'], consumers.refresh);
+onFilter(['after'], takedowns.refresh);
+
+const refreshAll = () => sources.forEach((source) => source.refresh());
+let noticeTimer;
+
+function announce(outcome) {
+  byId('notice').textContent = outcome;
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => byId('notice').replaceChildren(), noticeTime);
+  refreshAll();
 }
 
-async function explain(subject) {
-  await get('explain', { subject }).then(panels.explanation, (error) => byId('explanation-body').replaceChildren(el('p', 'bad', error.message)));
-  byId('explanation').showModal();
-}
-
-// The next refresh reports whatever makes one of these fail.
-const quietly = (action) => () => action().catch(() => {});
-byId('window').addEventListener('change', quietly(refreshActivity));
-byId('search').addEventListener('input', quietly(refreshHosts));
-byId('status').addEventListener('change', quietly(refreshHosts));
 byId('explain-form').addEventListener('submit', (event) => {
   event.preventDefault();
   explain(byId('subject').value);
 });
-document.addEventListener('click', ({ target }) => target.dataset.subject && explain(target.dataset.subject));
-
-for (;;) {
-  if (!document.hidden) await refresh();
-  await new Promise((resume) => setTimeout(resume, refreshEvery));
-}
+document.addEventListener('click', ({ target: { dataset } }) => {
+  if (dataset.explain) explain(dataset.explain);
+  if (dataset.action) ask({ ...dataset }, announce);
+  if (dataset.filters) setFilters(JSON.parse(dataset.filters));
+  if (dataset.reveal) byId(dataset.reveal).closest('section').scrollIntoView();
+});
+document.addEventListener('visibilitychange', () => document.hidden || refreshAll());
+refreshAll();

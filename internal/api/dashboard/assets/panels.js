@@ -1,24 +1,42 @@
 // Each function draws one answer of the admin API.
 
 import { chart } from './chart.js';
-import { badge, bar, byId, el, explainLink, table } from './dom.js';
+import { badge, bar, button, byId, draw, el, explainLink, table } from './dom.js';
 import { bytes, compact, count, duration, relative } from './format.js';
 
 const hostTones = { active: 'good', idle: 'quiet', offline: 'bad', throttled: 'warn', banned: 'bad' };
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 const tooSmall = (cluster) => cluster.fitSeconds > 0 && cluster.fitSeconds < cluster.retentionSeconds;
 
-function note(id, { items, total, silent }, order) {
+const showHosts = (text, filters) => button(text, { reveal: 'hosts', filters: JSON.stringify({ search: '', status: '', refused: '', ...filters }) });
+const byAddress = (list) => list.toSorted((a, b) => a.addr.localeCompare(b.addr, 'en', { numeric: true }));
+const words = (label) => label.replaceAll('_', ' ');
+
+function note(id, { items, total, silent }, order, lead = '') {
   const shown = items.length < total ? `${items.length} of ${count(total)}` : count(total);
-  byId(id).textContent = [total ? `${shown}, ${order}` : '', silent.length ? `no answer from ${silent.join(', ')}` : ''].filter(Boolean).join('; ');
+  byId(id).textContent = [lead, total ? `showing ${shown}, ${order}` : '', silent.length ? `no answer from ${silent.join(', ')}` : ''].filter(Boolean).join('; ');
 }
 
 export function clusterProblems(cluster) {
   return [
     ...cluster.nodes.filter((n) => n.conditions.length).map((n) => `Node ${n.addr}: ${n.conditions.join(', ')}.`),
     cluster.unavailable > 0 && `Part of the history cannot be read. Extents with no copy on a live store: ${count(cluster.unavailable)}.`,
-    tooSmall(cluster) && `At this rate the disks hold ${duration(cluster.fitSeconds)} of the ${duration(cluster.retentionSeconds)} to be kept. The feed stops when they are full: add stores, or lower --retention.`,
+    ...(cluster.window.problems ?? []).map((problem) => `${problem}.`),
+    tooSmall(cluster) && `At the live rate the disks hold ${duration(cluster.fitSeconds)} of the ${duration(cluster.retentionSeconds)} to be kept. The feed stops when they are full: add stores, or lower --retention.`,
   ].filter(Boolean);
+}
+
+export function reachProblems({ nodes: members, silent, leaderlessSeconds }) {
+  return [
+    leaderlessSeconds > 0 && `It has heard from none for ${duration(Math.ceil(leaderlessSeconds))}.`,
+    silent.length > 0 && `Silent: ${silent.join(', ')} (${silent.length} of ${members.length} nodes).`,
+  ];
+}
+
+function retention(cluster) {
+  const kept = `${duration(Math.round(cluster.keptSeconds))} kept of ${duration(cluster.retentionSeconds)}`;
+  if (cluster.window.archived > 0) return ['Retention that fits', 'in a bucket', cluster.bufferSeconds ? `${kept}; room for ${duration(cluster.bufferSeconds)} without it` : kept];
+  return ['Retention that fits', cluster.fitSeconds ? duration(cluster.fitSeconds) : 'unknown', kept, tooSmall(cluster) ? 'bad' : ''];
 }
 
 export function figures(cluster, activity) {
@@ -26,15 +44,14 @@ export function figures(cluster, activity) {
   const now = activity.points.at(-1) ?? { rate: 0 };
   const hosts = sum(Object.values(cluster.hosts));
   const connected = hosts - (cluster.hosts.offline ?? 0) - (cluster.hosts.banned ?? 0);
-  byId('figures').replaceChildren(
+  draw('figures',
     figure('Events a second', count(now.rate), `seq ${count(cluster.head)}`),
     figure('Latency, p99', now.p99 ? duration(now.p99) : '–', now.p50 ? `p50 ${duration(now.p50)}` : 'no events'),
     figure('Hosts connected', count(connected), `of ${count(hosts)}`),
-    figure('Accounts', count(cluster.accounts), `${count(cluster.marked)} await a check`),
+    figure('Accounts', count(cluster.accounts), `${count(cluster.marked)} to check, ${count(cluster.held)} held`),
     figure('Consumers', count(sum(cluster.nodes.filter((n) => n.up).map((n) => n.consumers))), 'on all edges'),
     figure('Copies', count(cluster.copies), `${count(cluster.underReplicated)} of ${count(cluster.extents)} extents short`, cluster.underReplicated ? 'warn' : ''),
-    figure('Retention that fits', cluster.fitSeconds ? duration(cluster.fitSeconds) : '–',
-      `${duration(Math.round(cluster.keptSeconds))} kept of ${duration(cluster.retentionSeconds)}`, tooSmall(cluster) ? 'bad' : ''),
+    figure(...retention(cluster)),
   );
 }
 
@@ -43,12 +60,12 @@ export function nodes(cluster) {
   const disk = (n) => (n.diskTotal ? [bar(n.stored / (n.stored + n.diskFree || 1)), `${bytes(n.stored)} stored, ${bytes(n.diskFree)} free`] : '');
   const state = (n) => (n.conditions.length ? n.conditions.map((c) => badge(c, n.up ? 'warn' : 'bad')) : badge('up', 'good'));
   const vote = (n) => (n.up && n.addr === cluster.leader ? badge('leader', 'series-0') : n.voter ? badge('voter', 'quiet') : '');
-  table('nodes', cluster.nodes.toSorted((a, b) => a.addr.localeCompare(b.addr, 'en', { numeric: true })), '', [
+  table('nodes', byAddress(cluster.nodes), '', [
     ['Address', (n) => n.addr],
-    ['Id', (n) => el('span', 'quiet', n.id)],
+    ['Id', (n) => el('span', 'quiet', n.id), 'wide'],
     ['State', state],
     ['Vote', vote],
-    ['Roles', (n) => n.roles.join(', ')],
+    ['Roles', (n) => n.roles.join(', '), 'wide'],
     ['Hosts', (n) => count(n.hosts), 'number'],
     ['Consumers', (n) => count(n.consumers), 'number'],
     ['Extents', (n) => count(n.extents), 'number'],
@@ -56,26 +73,53 @@ export function nodes(cluster) {
   ]);
 }
 
+export function reach({ nodes: members }) {
+  byId('nodes-note').textContent = 'as this node finds them now, without a leader';
+  table('nodes', byAddress(members), 'This node has not joined a cluster yet.', [
+    ['Address', (n) => n.addr],
+    ['State', (n) => (n.up ? badge('answers', 'good') : badge('silent', 'bad'))],
+    ['Vote', (n) => (n.voter ? badge('voter', 'quiet') : '')],
+    ['Roles', (n) => n.roles.join(', '), 'wide'],
+  ]);
+}
+
+export function leaders(all) {
+  for (const [kind, format] of Object.entries({ newAccounts: count, events: count, bytes })) {
+    table(`leading-${kind}`, all[kind].hosts, 'None.', [
+      ['Host', (l) => explainLink(l.host), 'name'],
+      ['Count', (l) => format(l.count), 'number'],
+      ['Share', (l) => `${count((100 * l.count) / all[kind].total)}%`, 'number'],
+    ]);
+  }
+}
+
 export function activity(recent, seconds) {
   chart(byId('rate'), recent, seconds, ['rate'], compact);
   chart(byId('latency'), recent, seconds, ['p99', 'p50'], duration);
   const refusals = Object.entries(recent.refusals).sort((a, b) => b[1] - a[1]);
   table('refusals', refusals, 'No event was refused.', [
-    ['Reason', ([reason]) => reason.replaceAll('_', ' ')],
+    ['Reason', ([reason]) => showHosts(words(reason), { refused: reason }), 'name'],
     ['Share', ([, n]) => bar(n / sum(Object.values(recent.refusals)))],
     ['Events', ([, n]) => count(n), 'number'],
   ]);
 }
 
 export function consumers(gathered) {
-  note('consumers-note', gathered, 'furthest behind first');
-  table('consumers', gathered.items, 'Nobody is reading the feed.', [
-    ['Address', (c) => c.remote_addr],
-    ['Client', (c) => c.user_agent + (c.shard ? ` (shard ${c.shard})` : '') + (c.problem ? `: ${c.problem}` : '')],
-    ['Node', (c) => c.node],
-    ['Sent', (c) => bytes(c.bytes), 'number'],
-    ['Behind', (c) => count(c.lag_events), 'number'],
-    ['Lag', (c) => (c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn')), 'number'],
+  const { connected, behind } = gathered;
+  note('consumers-note', gathered, 'furthest behind first', connected ? `${count(behind)} of ${count(connected)} behind` : '');
+  const manage = (c) => [
+    button('Disconnect', { action: 'disconnect', subject: c.remote_addr, node: c.node, id: c.id }),
+    button('Ban', { action: 'banConsumer', subject: c.remote_addr }),
+  ];
+  table('consumers', gathered.items, connected ? 'No consumer matches.' : 'Nobody is reading the feed.', [
+    ['Lag', (c) => (c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
+    ['Address', (c) => c.remote_addr, 'name'],
+    ['Client', (c) => [c.problem, c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
+    ['Feed', (c) => c.form ?? '', 'wide'],
+    ['Node', (c) => c.node, 'wide'],
+    ['Events behind', (c) => count(c.lag_events), 'number wide'],
+    ['Sent', (c) => bytes(c.bytes), 'number wide'],
+    ['', manage, 'number'],
   ]);
 }
 
@@ -85,32 +129,31 @@ export function repairs(gathered) {
     ['Account', (r) => explainLink(r.did)],
     ['Host', (r) => explainLink(r.host)],
     ['Stage', (r) => `${r.stage} ${relative(r.nextTry)}`],
-    ['Fetched', (r) => (r.fetched ? bytes(r.fetched) : ''), 'number'],
+    ['Fetched', (r) => (r.fetched ? bytes(r.fetched) : ''), 'number wide'],
     ['Earlier attempts', (r) => count(r.attempts), 'number'],
     ['Last error', (r) => r.lastError ?? ''],
   ]);
 }
 
-export function hosts(page, limit) {
-  byId('hosts-note').textContent = page.hosts.length === limit ? `the ${limit} busiest; search to find any other` : `${page.hosts.length}, busiest first`;
-  const trouble = (h) => h.problem ?? (h.lastRefusal ? `refused ${relative(h.lastRefusal.at)}: ${h.lastRefusal.reason}` : '');
-  table('hosts', page.hosts, 'No host matches. Add one with: driftwood hosts add HOST', [
-    ['Host', (h) => explainLink(h.hostname)],
-    ['Status', (h) => [badge(h.status, hostTones[h.status]), h.behind ? badge('behind', 'warn') : '']],
-    ['Accounts', (h) => count(h.accounts), 'number'],
-    ['To check', (h) => (h.marked ? count(h.marked) : ''), 'number'],
-    ['Seq', (h) => count(h.seq), 'number'],
-    ['Last event', (h) => relative(h.lastEvent)],
-    ['Node', (h) => h.node ?? ''],
-    ['Last trouble', trouble],
-  ]);
+function noHosts({ hidden, search }) {
+  if (!hidden) return search ? 'No host has that in its name.' : 'There is no host yet.';
+  return [search ? 'Hosts have that in their name, but the filter hides them. ' : 'No host passes this filter. ', showHosts('Clear the filter', { search })];
 }
 
-export function explanation({ subject, flowing, state, next, facts }) {
-  byId('explanation-body').replaceChildren(
-    el('h2', '', subject, flowing ? badge('coming through', 'good') : badge('not coming through', 'bad')),
-    el('p', '', state),
-    el('p', '', el('strong', '', 'Next: '), next),
-    el('dl', '', ...facts.flatMap(({ name, value }) => [el('dt', '', name), el('dd', '', value)])),
-  );
+export function hosts(found, limit) {
+  const { hosts: list, refused } = found;
+  draw('hosts-note', list.length === limit ? `the ${limit} busiest; search to find any other` : `${list.length}, busiest first`,
+    ...(refused ? [`; only those with the refusal “${words(refused)}” in the last hour. `, showHosts('Show all', {})] : []));
+  const trouble = (h) => h.problem ?? (h.lastRefusal ? `refused ${relative(h.lastRefusal.at)}: ${h.lastRefusal.reason}` : '');
+  table('hosts', list, noHosts(found), [
+    ['Host', (h) => explainLink(h.hostname), 'name'],
+    ['Status', (h) => [badge(h.status, hostTones[h.status]), h.behind ? badge('behind', 'warn') : '']],
+    ['Accounts', (h) => count(h.accounts), 'number'],
+    ['Held', (h) => (h.held ? count(h.held) : ''), 'number wide'],
+    ['To check', (h) => (h.marked ? count(h.marked) : ''), 'number wide'],
+    ['Seq', (h) => count(h.seq), 'number wide'],
+    ['Last event', (h) => relative(h.lastEvent), 'wide'],
+    ['Node', (h) => h.node ?? '', 'wide'],
+    ['Last trouble', trouble, 'rest wide'],
+  ]);
 }

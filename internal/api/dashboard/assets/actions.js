@@ -1,0 +1,76 @@
+// What an operator can change. `run` gets the form's values, and returns the outcome in words.
+// An action that is `final` cannot be undone, so its subject must be typed again.
+
+import { get, post } from './api.js';
+import { count } from './format.js';
+
+const once = (outcome, send) => async (values) => {
+  await send(values);
+  return `${outcome} ${values.subject}.`;
+};
+const inQuery = (path) => ({ subject }) => post(path, {}, { host: subject });
+const inBody = (path, field) => ({ subject }) => post(path, { [field]: subject });
+
+// eachPage goes through a host's accounts, a page with each request.
+const eachPage = (outcome, path) => async ({ subject }, progress) => {
+  let [accounts, cursor] = [0, ''];
+  do {
+    const page = await post(path, { host: subject, cursor }).catch((error) => {
+      throw new Error(accounts ? `${error.message} It stopped after ${count(accounts)} accounts, and can safely be repeated.` : error.message);
+    });
+    [accounts, cursor] = [accounts + page.accounts, page.cursor];
+    progress(`${count(accounts)} accounts so far. Keep this page open.`);
+  } while (cursor);
+  return `${outcome} ${subject} and ${count(accounts)} of its accounts.`;
+};
+
+function limit(text, name, pattern) {
+  const number = text.replace(/[\s_]|,(?=\d{3}\b)/g, '');
+  if (number && !pattern.test(number)) throw new Error(`The limit of ${name} must be a number, such as 100.`);
+  return number ? Number(number) : undefined;
+}
+
+function changeLimits({ subject, accounts, rate }) {
+  if (!accounts && !rate) throw new Error('Give a limit of accounts, of events a second, or both.');
+  return post('pds/changeLimits', { host: subject, repo_limit: limit(accounts, 'accounts', /^\d+$/), per_second: limit(rate, 'events', /^\d+(\.\d+)?$/) });
+}
+
+async function disconnect({ subject, node, id }) {
+  const { consumers, silent } = await post('consumers/disconnect', { address: subject, node, id: Number(id) });
+  if (silent.length) throw new Error(`No answer from ${silent.join(', ')}.`);
+  return consumers ? `Disconnected the consumer at ${subject}.` : `The consumer at ${subject} had left already.`;
+}
+
+async function takeDownAccount({ subject }) {
+  const known = await get('../xrpc/com.atproto.sync.getRepoStatus', { did: subject }).then(() => true, () => false);
+  await post('repo/takeDown', { did: subject });
+  return `Took down ${subject}.${known ? '' : ' This relay has not seen it: check its spelling.'}`;
+}
+
+const [host, account, domain, address] = ['Host', 'DID', 'Domain', 'IP address or range'];
+const erased = 'replay as notices of takedown from now on, and their bytes are erased.';
+
+export const actions = {
+  addHost: { title: 'Add host', subject: host, effect: 'A new host is read from its oldest event, and a known one is dialled again.', run: once('Added', inBody('pds/requestCrawl', 'hostname')) },
+  removeHost: { title: 'Remove host', subject: host, effect: 'It is neither read nor listed until someone adds it again.', run: once('Removed', inQuery('hosts/remove')) },
+  banHost: { title: 'Ban host', subject: host, effect: 'It is not read until you unban it.', run: once('Banned', inQuery('pds/block')) },
+  unbanHost: { title: 'Unban host', subject: host, effect: 'It is read from where it stopped, unless its domain is banned.', run: once('Unbanned', inQuery('pds/unblock')) },
+  limit: {
+    title: 'Set limits', subject: 'Host, *.example.com or default', fields: { accounts: 'Accounts', rate: 'Events a second' },
+    effect: 'Accounts that turn up beyond the limit are held, and a host over its rate is read more slowly. 0 lifts a limit, and an empty field leaves it as it is.',
+    run: once('Changed the limits of', changeLimits),
+  },
+  clearLimits: { title: 'Clear limits', subject: host, effect: 'A wider rule applies, if there is one.', run: once('Cleared the limits of', ({ subject }) => post('pds/changeLimits', { host: subject, clear: true })) },
+  dropBacklog: { title: 'Drop backlog', subject: host, final: true, effect: 'Its unread events are never relayed. The accounts that wrote them are resynced.', run: once('Dropped the backlog of', inQuery('hosts/drop-backlog')) },
+  takeDownHost: { title: 'Take down all accounts', subject: host, final: true, effect: 'The host is banned and its accounts are taken down, which you can reverse. Its backlog is dropped.', run: eachPage('Took down', 'hosts/takedown') },
+  restoreHost: { title: 'Restore all accounts', subject: host, effect: 'The accounts that went down with the host are restored, and its ban is lifted.', run: eachPage('Restored', 'hosts/restore') },
+  redactHost: { title: 'Redact all accounts', subject: host, final: true, effect: `The host is banned. Its accounts' events ${erased}`, run: eachPage('Redacted', 'repo/redact') },
+  banDomain: { title: 'Ban domain', subject: domain, effect: 'No host at or under it is read.', run: once('Banned', inBody('subs/banDomain', 'domain')) },
+  unbanDomain: { title: 'Unban domain', subject: domain, effect: 'Hosts that are banned by name stay so.', run: once('Unbanned', inBody('subs/unbanDomain', 'domain')) },
+  takeDown: { title: 'Take down account', subject: account, effect: 'It is announced as taken down, and no more of its commits are relayed.', run: takeDownAccount },
+  restore: { title: 'Restore account', subject: account, effect: 'It is resynced if it missed commits. Redacted events do not come back.', run: once('Restored', inBody('repo/reverseTakedown', 'did')) },
+  redact: { title: 'Redact account', subject: account, final: true, effect: `It is taken down. Its events ${erased}`, run: once('Redacted', inBody('repo/redact', 'did')) },
+  disconnect: { title: 'Disconnect consumer', subject: address, effect: 'This one connection is closed. The consumer may come back.', run: disconnect },
+  banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node closes and refuses its connections. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
+  unbanConsumer: { title: 'Unban consumer', subject: address, effect: 'It may connect again.', run: once('Unbanned', inBody('consumers/unban', 'address')) },
+};

@@ -1,0 +1,27 @@
+// Calls to this node. Every failure is an Error whose message is a sentence for the operator.
+
+const answerTime = 8000;
+// Not the page's own URL: that may hold a password, and fetch refuses one that does.
+const base = location.origin + location.pathname;
+
+export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? '' : '.');
+
+export async function request(path, query = {}, options = {}) {
+  const url = new URL(`${path}?${new URLSearchParams(query)}`, base);
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(answerTime) }).catch(() => {
+    throw new Error('This node does not answer. Check that it runs, or open the dashboard on another.');
+  });
+  const body = await response.json().catch(() => {
+    throw new Error(`The answer, with status ${response.status}, is not from a driftwood node. Check the proxy in front of it.`);
+  });
+  return { ok: response.ok, body };
+}
+
+async function call(path, query, options) {
+  const { ok, body } = await request(path, query, options);
+  if (ok) return body;
+  throw new Error(body.error === 'Unavailable' ? 'The cluster has no leader that this node can reach.' : sentence(body.message || 'the request was refused'));
+}
+
+export const get = (path, query) => call(path, query);
+export const post = (path, body, query) => call(path, query, { method: 'POST', body: JSON.stringify(body) });

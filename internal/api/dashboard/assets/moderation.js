@@ -1,0 +1,43 @@
+// Each function draws one list of what operators have decided.
+
+import { button, byId, explainLink, table } from './dom.js';
+import { count, relative } from './format.js';
+
+const undo = (text, action, subject = (row) => row) => ['', (row) => button(text, { action, subject: subject(row) }), 'number'];
+const limit = (value) => (value === 0 ? 'unlimited' : value?.toLocaleString('en') ?? '');
+
+export function limits(rules, shown) {
+  byId('limits-note').textContent = rules.length === shown ? `the first ${shown}` : '';
+  table('limits', rules, 'No limit is set.', [
+    ['Hosts', (r) => (r.host === '*' ? 'default' : r.host), 'name'],
+    ['Accounts', (r) => limit(r.repo_limit), 'number'],
+    ['Events/s', (r) => limit(r.per_second), 'number'],
+    undo('Clear', 'clearLimits', (r) => r.host),
+  ]);
+}
+
+export function takedowns({ dids, cursor }, after) {
+  byId('takedowns-first').hidden = !after;
+  byId('takedowns-next').hidden = !cursor;
+  byId('takedowns-next').dataset.filters = JSON.stringify({ after: cursor });
+  table('takedowns', dids, after ? 'There are no more.' : 'No account is taken down.', [['Account', explainLink, 'name'], undo('Restore', 'restore')]);
+}
+
+export function redactions(list, { redactions: made, erased }) {
+  byId('redactions-note').textContent = list.length < made ? `the last ${list.length} of ${count(made)}` : '';
+  table('redactions', list.toReversed(), 'Nothing has been redacted.', [
+    ['Subject', (r) => explainLink(r.subject), 'name'],
+    ['Accounts', (r) => count(r.accounts), 'number wide'],
+    ['When', (r) => relative(r.at), 'wide'],
+    ['Bytes', (r) => (r.number <= erased ? 'erased' : 'being erased')],
+  ]);
+}
+
+export function bans(domains, consumers) {
+  const rows = [...domains.map((name) => [name, 'domain', 'unbanDomain']), ...consumers.map((name) => [name, 'consumer', 'unbanConsumer'])];
+  table('bans', rows, 'No domain or consumer is banned.', [
+    ['Name', ([name]) => name, 'name'],
+    ['Kind', ([, kind]) => kind],
+    ['', ([subject, , action]) => button('Unban', { action, subject }), 'number'],
+  ]);
+}
