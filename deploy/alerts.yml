@@ -114,3 +114,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node's clock disagrees with its peers', so it reads no hosts.
+
+      - alert: DriftwoodHostMintsAccounts
+        expr: max by (job, host) (driftwood_cluster_host_new_accounts) >= 1000
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} brought {{ $value }} new accounts in five minutes. driftwood hosts limit holds further ones, and hosts takedown stops all."
+
+      - alert: DriftwoodHostSendsManyEvents
+        # A backlog counts too, so only a lasting flood fires.
+        expr: max by (job, host) (driftwood_cluster_host_events) >= 300000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} sent {{ $value | humanize }} events in five minutes. driftwood hosts limit --rate slows it."
+
+      - alert: DriftwoodHostSendsManyBytes
+        expr: max by (job, host) (driftwood_cluster_host_bytes) >= 3e9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} sent {{ $value | humanize }}B in five minutes. driftwood hosts limit --rate slows it."
+
+      - alert: DriftwoodMoreAccountsHeld
+        expr: max by (job) (delta(driftwood_cluster_accounts_held[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: New accounts are held over a host's limit. driftwood hosts list --status throttled names the host.

@@ -124,6 +124,8 @@ func TestReferenceRelaysLists(t *testing.T) {
 
 func leadStores(r *rig, rooms ...int64) {
 	status := control.ClusterStatus{LiveRate: control.LiveRate{Events: 1, Bytes: 1}, Window: control.WindowStatus{Events: 1, Bytes: 1}, UnderReplicated: 4}
+	leading := []control.Leader{{Host: "pds.example.com", Count: 1}}
+	status.Leaders = control.Leaders{NewAccounts: leading, Events: leading, Bytes: leading}
 	for _, room := range rooms {
 		status.Nodes = append(status.Nodes, control.NodeStatus{
 			Node: model.Node{Roles: model.Store, Down: room < 0}, Vitals: control.Vitals{Stored: 10, DiskFree: room - 10},
