@@ -20,7 +20,7 @@ import (
 type machineCommand struct {
 	scenarioFlags
 	Index    *int     `placeholder:"N" help:"Which machine this is, from 0. Without it, the machines that the scenario needs are listed."`
-	Names    string   `default:"node%d" help:"The machines' names, with %d for the index."`
+	Names    []string `default:"node%d" help:"The machines' names in order, or one name with %d for the index."`
 	Port     int      `default:"4000" help:"The first port on every machine."`
 	RelayBin string   `type:"path" default:"bin/driftwood" placeholder:"FILE" help:"The relay program."`
 	Data     string   `type:"existingdir" default:"." placeholder:"DIR" help:"Where this machine's data goes. A relay finds it there again when it is restarted."`
@@ -34,12 +34,12 @@ func (c *machineCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if strings.Count(c.Names, "%d") != 1 {
-		return fmt.Errorf("--names is %q, and must hold %%d once", c.Names)
-	}
 	firstPart := len(s.Relay.EachNode())
 	firstConsumers := firstPart + s.Machines.Network
 	coordinator := firstConsumers + s.Machines.Consumers
+	if len(c.Names) != coordinator+1 && (len(c.Names) != 1 || strings.Count(c.Names[0], "%d") != 1) {
+		return fmt.Errorf("--names is %q, and must be %d names, or one that holds %%d once", strings.Join(c.Names, ","), coordinator+1)
+	}
 	if c.Index == nil {
 		return c.list(s)
 	}
@@ -80,7 +80,10 @@ func (c *machineCommand) Run() error {
 }
 
 func (c *machineCommand) name(i int) string {
-	return strings.Replace(c.Names, "%d", strconv.Itoa(i), 1)
+	if len(c.Names) > 1 {
+		return c.Names[i]
+	}
+	return strings.Replace(c.Names[0], "%d", strconv.Itoa(i), 1)
 }
 
 func (c *machineCommand) list(s *scenario.Scenario) error {
