@@ -72,7 +72,7 @@ The figures are the p99 of the worst 10 s, in ms. Health and `cluster status` na
 | | A store is lossy | 7e1a52d | 947 | 947 |
 | | The leader is narrow. It needs less than that, so it is neither late nor named | 7e1a52d | 296 | 296 |
 
-**The aim of 250 ms from the tenth second is missed in 12 of 23 runs, and that of 1.5 s in two with a narrow leader.** Those are single windows; most were 50 to 200 ms. On the twelve machines, most were one consumer's lag while the first receipt stayed
+**The aim of 250 ms from the tenth second is missed in 13 of 23 runs, and that of 1.5 s in two with a narrow leader.** Those are single windows; most were 50 to 200 ms. On the twelve machines, most were one consumer's lag while the first receipt stayed
 near 50 ms, and the largest came at the same counts of events in every run, which points to the simulator's recording consumer. On three machines the first receipt was late too:
 with one store demoted, no third copy hides a stall of either other. Neither cause was traced.
 
