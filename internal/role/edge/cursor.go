@@ -13,6 +13,9 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
+// clockError is how far ahead of ours a consumer's clock may be.
+const clockError = time.Hour
+
 // cursor is where a consumer asked to start.
 type cursor struct {
 	kind  cursorKind
@@ -51,7 +54,7 @@ func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
 // seek moves the consumer to the position that its cursor names.
 func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	after, expired, err := c.locate(ctx, bounds)
-	jump, stranded := bounds.Stranding(after)
+	jump, stranded := bounds.Stranding(c.cursor.value)
 	stranded = stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq)
 	// A seq below the first that this relay ever gave is a predecessor's, and no event of its own was undone.
 	if stranded && jump.After == 0 && c.edge.config.ContinueExpired {
@@ -107,9 +110,21 @@ func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 		if err != nil {
 			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
 		}
+		if namesSeq(c.cursor.value, after, bounds, time.Now()) {
+			c.cursor.kind = fromSeq
+			return c.locate(ctx, bounds)
+		}
 		c.messages.Start, c.told = render.Start{Micros: c.cursor.value, Head: bounds.Head}, c.cursor.value
 	}
 	return after, expired || after < bounds.Trimmed, nil
+}
+
+// namesSeq reports whether a cursor that is large enough for a time must be read as a seq,
+// since as a time it would start after that seq. Seqs get so large by restore or --first-seq.
+func namesSeq(value int64, afterTime model.Seq, bounds control.Bounds, now time.Time) bool {
+	_, stranded := bounds.Stranding(value)
+	held := value > max(bounds.Trimmed, bounds.Unrecorded) && !stranded
+	return value <= afterTime && (held || value > now.Add(clockError).UnixMicro())
 }
 
 // overtaken deals with trimming that has reached the consumer. If it has not
