@@ -7,16 +7,20 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/secret"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	oldPasswordVariable = "DRIFTWOOD_OLD_ADMIN_PASSWORD"
 	// importAttempts outlasts an election, or a small node that is busy dialling the hosts so far.
 	importAttempts = 20
+	// importPause is for a node that has just started, which refuses at once.
+	importPause = 250 * time.Millisecond
 	// maxComplaints is how many bad names are spelled out.
 	maxComplaints = 10
 )
@@ -125,6 +129,7 @@ func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Import
 				break
 			}
 			meter.update("waiting for the leader")
+			wait.Sleep(ctx, importPause)
 		}
 		if err != nil {
 			return total, err

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,4 +62,23 @@ func TestImportWithThePasswordBringsSettingsAndCursors(t *testing.T) {
 	n.Do(t, "hosts", "import", old, "--yes")
 	hosts := decode[[]wire.Host](t, n, "hosts", "list")
 	require.Equal(t, []any{2, int64(500), 50.0, "banned"}, []any{len(hosts), hosts[0].AccountLimit, hosts[0].RateLimit, hosts[1].Status})
+}
+
+func TestImportWaitsForANodeThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	ready := sync.OnceValue(func() time.Time { return time.Now().Add(400 * time.Millisecond) })
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if time.Now().Before(ready()) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprintf(w, `{"error":%q,"message":"no leader yet"}`, wire.Unavailable)
+			return
+		}
+		fmt.Fprint(w, `{"added":1}`)
+	}))
+	t.Cleanup(relay.Close)
+	old := newIndigo(t, map[string]string{"/xrpc/com.atproto.sync.listHosts": `{"hosts":[{"hostname":"pds.example.com"}]}`})
+
+	output, err := harness.Run(t, []string{"DRIFTWOOD_ADMIN_PASSWORD=new"}, "hosts", "import", old, "--url", relay.URL)
+	require.NoError(t, err)
+	require.Contains(t, output, "added 1 hosts")
 }
