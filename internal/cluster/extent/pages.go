@@ -38,6 +38,9 @@ func ReadPages(offset, length uint32, records func(offset, limit uint32) ([]byte
 		at += uint32(len(rest))
 		if data == nil {
 			data = rest[:0] // the pages move up over their headers
+			if skip+length > ReadSize {
+				data = make([]byte, 0, skip+length+model.PageSize)
+			}
 		}
 		for len(rest) > 0 {
 			next := HeaderSize + binary.LittleEndian.Uint32(rest)

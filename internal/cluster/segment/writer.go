@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 )
 
 // blockBytes is the size of the frames at which a block ends.
@@ -11,12 +12,15 @@ const blockBytes = 2 << 20
 // Writer builds a segment in memory. The zero value is ready. The same events
 // always give the same bytes. It is not safe for concurrent use.
 type Writer struct {
-	encoder         Encoder
-	open            Block
-	blocks          []Block
-	keys            []byte
-	records, proofs [][]byte
-	size            int
+	// Buffer is where the file is built, for as long as that has the capacity. It may be nil.
+	Buffer []byte
+
+	encoder Encoder
+	open    Block
+	blocks  []Block
+	keys    []byte
+	records [][]byte
+	size    int
 }
 
 // Add appends an event, whose seq is above the last one's. It keeps no reference to the frame.
@@ -37,7 +41,7 @@ func (w *Writer) Add(ev Event) {
 
 func (w *Writer) endBlock() {
 	records, proofs := w.encoder.Finish()
-	w.records, w.proofs = append(w.records, records), append(w.proofs, proofs)
+	w.records, w.Buffer = append(w.records, records), append(w.Buffer, proofs...)
 	w.size += len(records) + len(proofs)
 	w.open.Records.Length, w.open.Proofs.Length = uint32(len(records)), uint32(len(proofs))
 	w.blocks, w.open = append(w.blocks, w.open), Block{}
@@ -52,7 +56,7 @@ func (w *Writer) Finish() []byte {
 		w.endBlock()
 	}
 	parts := append([][]byte{encodeIndex(w.blocks), appendChecksum(w.keys, 0)}, w.records...)
-	file := bytes.Join(append(parts, w.proofs...), nil)
-	w.blocks, w.keys, w.records, w.proofs, w.size = nil, nil, nil, nil, 0
+	file := slices.Insert(w.Buffer, 0, bytes.Join(parts, nil)...)
+	w.blocks, w.keys, w.records, w.Buffer, w.size = nil, nil, nil, nil, 0
 	return file
 }

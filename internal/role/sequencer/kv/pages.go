@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // pages is zeroed memory that the collector neither scans nor counts. T must hold no pointers.
@@ -12,11 +12,11 @@ type pages[T any] []T
 
 func reserve[T any](n int) (pages[T], error) {
 	size := n * int(unsafe.Sizeof(*new(T)))
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	reserved, err := memory.Reserve(size)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for the account cache: %w", size, err)
 	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), n), nil
+	return unsafe.Slice((*T)(unsafe.Pointer(&reserved[0])), n), nil
 }
 
 func (p pages[T]) bytes() []byte {
@@ -27,5 +27,5 @@ func (p pages[T]) free() error {
 	if p == nil {
 		return nil
 	}
-	return unix.Munmap(p.bytes())
+	return memory.Release(p.bytes())
 }

@@ -43,7 +43,7 @@ type Rewriter struct {
 	Self    model.NodeID
 	Control *control.Client
 	Source  Source
-	// Keep makes a file durable in a new extent on this store.
+	// Keep makes a file durable in a new extent on this store. It keeps no reference to the file.
 	Keep    func(ctx context.Context, id model.ExtentID, file []byte) error
 	Archive *archive.Archive // nil if segments stay on the stores
 	// FrameBytes is the most that the frames of a new segment should take.

@@ -13,15 +13,25 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/system/memory"
 )
+
+// maxFile is above what the frames of any segment take.
+const maxFile = 256 << 20
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
 func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segment, error) {
-	var writer segment.Writer
+	// On the heap a file would take two and a half times its size.
+	buffer, err := memory.Reserve(maxFile)
+	if err != nil {
+		return nil, fmt.Errorf("reserving memory for a segment: %w", err)
+	}
+	defer func() { _ = memory.Release(buffer) }() // it fails only for memory that was not reserved
+	writer := segment.Writer{Buffer: buffer[:0]}
 	var read, decoded digest
 	decoded.SetSeed(read.Seed())
 	var pace pace
-	err := r.Source.Walk(ctx, &draft, func(ev segment.Event) error {
+	err = r.Source.Walk(ctx, &draft, func(ev segment.Event) error {
 		if draft.Events == 0 {
 			draft.FirstMicros = ev.Wall
 		}
