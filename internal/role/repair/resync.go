@@ -20,8 +20,8 @@ const (
 	maxRounds = 12
 	// exportPatience is how long downloads may fail before a signed head is enough.
 	exportPatience = 2 * time.Minute
-	// So are this many held commits. Live events wait while edges read the batches that those lie in.
-	crowded = 1024
+	// So are this many held commits, since the oldest would soon be dropped to make room.
+	crowded = model.MaxParked / 2
 )
 
 var errCrowded = errors.New("the account's held commits cannot wait for the export")

@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 func (s *Service) handleCalls() {
@@ -105,11 +106,18 @@ func (o *office) firstParked(_ context.Context, did *string) (*control.ParkedCom
 	return o.state.FirstParked(*did)
 }
 
+// releasePause lets parked commits out at about 1,500 a second.
+const releasePause = 20 * time.Millisecond
+
 func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
 	result, err := o.commit(ctx, &state.Command{Conclude: f})
+	for err == nil && result.More { // also if the caller hangs up
+		wait.Sleep(o.ctx, releasePause)
+		result, err = o.commit(o.ctx, &state.Command{Conclude: f})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -184,10 +184,11 @@ func (m *Machine) suspect(s *control.Suspicion) {
 	}
 }
 
-func (m *Machine) conclude(f *model.Finding) model.Account {
+// conclude reports whether parked commits are left that the same finding would release.
+func (m *Machine) conclude(f *model.Finding) (_ model.Account, more bool) {
 	a, basis := m.account(f.Basis.DID), &f.Basis
 	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
-		return a.export(a.did)
+		return a.export(a.did), false
 	}
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	switch {
@@ -208,10 +209,21 @@ func (m *Machine) conclude(f *model.Finding) model.Account {
 	case f.Kind == model.Resynced && a.Head == basis.Head && f.Head.Rev > a.Head.Rev && !a.HostStatus.Inactive:
 		m.sequenceOwn(f.Frame)
 		m.setHead(a, f.Head)
-		m.releaseParked(a)
-		if sameMark && a.ParkedRev == 0 {
-			m.unmark(a)
-		}
+		more = m.releaseAfterResync(a, sameMark)
+	case f.Kind == model.Resynced && m.upgraded() && a.Head.Rev >= f.Head.Rev && a.Parked > 0 && !a.HostStatus.Inactive:
+		more = m.releaseAfterResync(a, sameMark)
 	}
-	return a.export(a.did)
+	return a.export(a.did), more
+}
+
+func (m *Machine) releaseAfterResync(a open, sameMark bool) (more bool) {
+	limit := model.MaxParked
+	if m.upgraded() {
+		limit = ReleaseStep
+	}
+	more = m.releaseSome(a, limit)
+	if sameMark && a.ParkedRev == 0 {
+		m.unmark(a)
+	}
+	return more
 }

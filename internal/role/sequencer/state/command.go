@@ -55,6 +55,7 @@ type Result struct {
 	Account model.Account
 	Segment model.Segment
 	Added   int
+	More    bool // the command has more to do, and is to be given again
 }
 
 // ErrBatchOrder means that a batch came before the one that precedes it.
@@ -135,7 +136,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Suspect != nil:
 		m.suspect(c.Suspect)
 	case c.Conclude != nil:
-		r.Account = m.conclude(c.Conclude)
+		r.Account, r.More = m.conclude(c.Conclude)
 	case c.Compared != nil:
 		m.noteCompared(c.Compared)
 	case c.Listing != nil:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -107,6 +108,25 @@ func TestListedAccountsAreShownAndChangeNoRule(t *testing.T) {
 	r.expect("alice 1>2")
 	require.Len(t, shown(), 1)
 	require.Zero(t, shown()[0].Listed)
+}
+
+func TestAResyncReleasesParkedCommitsInStepsAndLaterOnesQueueBehindThem(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	const last = 3 + ReleaseStep + 5
+	for rev := tid.TID(3); rev <= last; rev++ {
+		r.submit(r.commit(alice, rev-1, rev))
+	}
+	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
+	first := r.must(Command{Conclude: finding})
+	require.True(t, first.More)
+	require.Equal(t, head(3+ReleaseStep), first.Account.Head)
+
+	r.submit(r.commit(alice, last, last+1))
+	second := r.must(Command{Conclude: finding})
+	require.False(t, second.More)
+	require.Equal(t, head(last+1), second.Account.Head)
+	require.EqualValues(t, last, r.Summary().Bounds.Head, "every rev but the second has one event")
 }
 
 func BenchmarkReleaseParked(b *testing.B) {

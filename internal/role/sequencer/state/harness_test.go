@@ -207,7 +207,9 @@ func (r *rig) markedOn(host model.HostID) (dids []string) {
 
 func (r *rig) resync(basis model.Account, rev tid.TID) {
 	frame := model.Payload(nil).Append(event.NewSync(basis.DID, rev, []byte{0xa0}), start)
-	r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: basis, Head: head(rev), Frame: frame}})
+	for more := true; more; {
+		more = r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: basis, Head: head(rev), Frame: frame}}).More
+	}
 }
 
 func (r *rig) moderate(action control.Action, subject string, undo bool) {

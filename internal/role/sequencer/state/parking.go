@@ -16,6 +16,10 @@ const (
 	version1MaxParked = 1024
 )
 
+// ReleaseStep is the most parked commits that a finding releases each time it is applied.
+// Live events would wait behind thousands, at the stores and on every consumer's link.
+const ReleaseStep = 32
+
 func (m *Machine) maxParked() uint32 {
 	if m.upgraded() {
 		return model.MaxParked
@@ -101,17 +105,22 @@ func (m *Machine) takeParked(a open, due func(*parkedCommit) bool) *parkedCommit
 // releaseParked accepts the parked commits that now chain, and drops those that
 // never can. The account is active, and a move has already dropped what its old
 // host sent.
-func (m *Machine) releaseParked(a open) {
+func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
+
+// releaseSome accepts no more than limit, and reports whether that stopped it.
+func (m *Machine) releaseSome(a open, limit int) (more bool) {
 	due := func(p *parkedCommit) bool { return p.place <= a.Head.Rev || m.chains(a, &p.Claim) }
-	for a.Parked > 0 {
+	for a.Parked > 0 && limit > 0 {
 		p := m.takeParked(a, due)
 		if p == nil {
-			return
+			return false
 		}
 		if m.releasable(a.account, p) && m.chains(a, &p.Claim) {
 			m.accept(a, &p.Claim, p.At)
+			limit--
 		}
 	}
+	return a.Parked > 0
 }
 
 func (m *Machine) releasable(a *account, p *parkedCommit) bool {
