@@ -10,7 +10,11 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
+	"driftwood.example/driftwood/internal/system/wait"
 )
+
+// pagePause keeps the notices of a large host from queueing ahead of live events, here and at consumers.
+const pagePause = 100 * time.Millisecond
 
 func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
 	if !o.state.Summary().View.Upgraded() {
@@ -41,8 +45,13 @@ func (o *office) banAndList(ctx context.Context, name, after string) (dids []str
 	if !known {
 		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
 	}
-	if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
-		return nil, err
+	if after == "" || !host.Banned {
+		if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
+			return nil, err
+		}
+	}
+	if after != "" && !wait.Sleep(ctx, pagePause) {
+		return nil, ctx.Err()
 	}
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
 	return didsOf(accounts), err
