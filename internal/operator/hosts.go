@@ -16,7 +16,7 @@ import (
 type hostCommands struct {
 	List        hostsList        `cmd:"" help:"List hosts, oldest first."`
 	Add         hostsAdd         `cmd:"" help:"Read new hosts from their oldest event, or redial known ones."`
-	Import      hostsImport      `cmd:"" help:"Add the hosts in a file or at another relay, and read them from their newest event."`
+	Import      hostsImport      `cmd:"" help:"Add the hosts in a file, or another relay's hosts and settings."`
 	Ban         hostsBan         `cmd:"" help:"Stop reading hosts."`
 	Unban       hostsUnban       `cmd:"" help:"Read banned hosts again, from where they stopped."`
 	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
