@@ -62,4 +62,19 @@ The load was 1,000 commits/s of 5.5 KB; 2,000 for the hang-ups; and 200 of 72 KB
 The first of the three large `too-many-hosts` runs missed the 250 ms. Its worst seconds came before the strangers began, and the cause was not found.
 An earlier large `no-body` run gave 344 ms, when all 15,000 clients dialled at one instant from the consumer's own process. They now start over 1.5 s.
 
+A reviewer ran the scenarios again without the capped buffers and the spread dials, once each, at a load average of 40 to 90.
+
+| Input | Worst 10 s p99 in ms | Generator's lag, p99 |
+|---|---|---|
+| 2,000 without a body, at once | 176 | 12 |
+| 15,000 | 347; 544 with the relay on 2 cores of its own | 7; 12 |
+| 300 unfinished messages | 531; 130 with the relay on 2 cores of its own | 95; 2 |
+| 3,000 | 998; 1,120 with the relay on 2 cores of its own | 356; 412 |
+| 130 with a dead `did:web` | 79 | 1 |
+
+So the reported sizes can pass without either change. At ten times the size the simulator itself stalls, and those runs say little of the relay: that needs strangers on another machine.
+
+Two scenarios were milder than the reports. `repeats` now has a host at 1 GB/s, and passes. `large-records` with one host at 300 MB/s fails: the flood stops at four fifths of the 1 GB, the honest load uses up the rest, and its largest host is delayed from the 28th second.
+A disk of 300 MB was filled before the limit arrived. After a ban and a restart the feed went on in the last 1.5 MB, and a redaction had no room to work. On 500 MB, with the host limited to 40 events a second, a redaction freed all of its 404 MB.
+
 Under `no-body` with 1,024 files the port takes about 400 connections a second, so a new client waits behind the flood in the kernel's queue. Consumers that are connected are not touched.

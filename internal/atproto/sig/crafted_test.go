@@ -21,7 +21,13 @@ type textbook struct {
 	a   int64
 }
 
-var textbooks = []textbook{{secp256k1.S256().Params(), tagK256, 0}, {elliptic.P256().Params(), tagP256, -3}}
+var (
+	koblitz   = secp256k1.Params()
+	textbooks = []textbook{
+		{&elliptic.CurveParams{P: koblitz.P, N: koblitz.N, B: big.NewInt(7), Gx: koblitz.Gx, Gy: koblitz.Gy}, tagK256, 0},
+		{elliptic.P256().Params(), tagP256, -3},
+	}
+)
 
 // xy is a point. Nil is infinity.
 type xy struct{ x, y *big.Int }
