@@ -4,6 +4,7 @@ package interop
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -146,7 +147,7 @@ func TestTheExampleKeepsATrueCopy(t *testing.T) {
 	before := fmt.Sprint(status.Head - 1)
 	harness.Await(t, func() error {
 		if _, err := relay.Try(t, "tail", "--cursor", before, "-n", "1"); err == nil || !strings.Contains(err.Error(), "OutdatedCursor") {
-			return fmt.Errorf("the commit has not expired: %v", err)
+			return errors.Join(errors.New("the commit has not expired"), err)
 		}
 		return nil
 	})
