@@ -38,6 +38,7 @@ type fakeFeed struct {
 	spacing  int64 // seqs from one operation to the next
 	perMilli int64 // if set, it pages by time, and has so many operations a millisecond
 	pageCap  int64
+	atDial   int64 // operations that come just before each stream starts
 	stream   bool
 	halfOpen bool   // the stream neither sends nor answers
 	stalled  bool   // the stream answers pings, but sends nothing
@@ -92,6 +93,7 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			status = cmp.Or(f.status, f.exportStatus)
 		case "/export/stream":
 			f.streams++
+			f.ops += f.atDial
 			if status = cmp.Or(f.status, f.streamStatus); !f.stream {
 				status = http.StatusNotFound
 			}

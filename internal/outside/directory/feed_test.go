@@ -123,6 +123,22 @@ func TestBrokenStreamFallsBackToPolls(t *testing.T) {
 	}
 }
 
+func TestPongIsNoFenceWhileTheStreamReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, stream: true, stalled: true, atDial: 1}
+		r := follow(t, start(t, feed), "")
+		for feed.count(&feed.streams) == 0 {
+			r.sync(t)
+		}
+		for range 10 {
+			var last int64
+			feed.change(func() { feed.ops++; last = feed.ops })
+			ops, _ := r.sync(t)
+			require.Contains(t, ops, last)
+		}
+	})
+}
+
 func TestStalledStreamIsFoundOutAndTrustedNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		feed := &fakeFeed{ops: 1, stream: true}
