@@ -90,7 +90,7 @@ func (*skipRecovery) Help() string { return skipRecoveryRisk }
 
 func (c *skipRecovery) Run(ctx context.Context) error {
 	if !c.Yes {
-		return fmt.Errorf("add --yes to go ahead. %s", skipRecoveryRisk)
+		return unconfirmed(skipRecoveryRisk)
 	}
 	if err := c.post(ctx, "/admin/cluster/skip-recovery", nil, new(wire.Done)); err != nil {
 		return err

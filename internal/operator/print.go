@@ -139,3 +139,6 @@ func when(t time.Time) string {
 	}
 	return humanize.Time(t)
 }
+
+// unconfirmed refuses a command that needs --yes, and says what it would do.
+func unconfirmed(risk string) error { return fmt.Errorf("add --yes to go ahead. %s", risk) }

@@ -51,7 +51,7 @@ func (c *hostsRedact) Run(ctx context.Context) error {
 
 func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.Redact) error {
 	if !f.Yes {
-		return fmt.Errorf("add --yes to go ahead. %s", redactionRisk)
+		return unconfirmed(redactionRisk)
 	}
 	var last uint64
 	for _, request := range requests {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -43,7 +42,7 @@ func (*hostsTakedown) Help() string { return hostTakedownRisk }
 
 func (c *hostsTakedown) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New("add --yes to go ahead. " + hostTakedownRisk)
+		return unconfirmed(hostTakedownRisk)
 	}
 	return c.changeAccounts(ctx, "/admin/hosts/takedown", "took down")
 }
@@ -63,7 +62,7 @@ func (*hostsDropBacklog) Help() string { return backlogRisk }
 
 func (c *hostsDropBacklog) Run(ctx context.Context) error {
 	if !c.Yes {
-		return errors.New("add --yes to go ahead. " + backlogRisk)
+		return unconfirmed(backlogRisk)
 	}
 	return c.changeEach(ctx, []string{c.Host}, "dropped the backlog of", inQuery("/admin/hosts/drop-backlog", "host"))
 }

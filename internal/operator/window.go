@@ -19,7 +19,7 @@ func (*skipLost) Help() string { return skipLostRisk }
 
 func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
-		return fmt.Errorf("add --yes to go ahead. %s", skipLostRisk)
+		return unconfirmed(skipLostRisk)
 	}
 	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, new(wire.Done)); err != nil {
 		return err

@@ -99,7 +99,9 @@ func (w *Window) top(name func(model.HostID) string, count func(model.Traffic) i
 		}
 		if host := name(id); host != "" {
 			top = append(top, control.Leader{Host: host, Count: n})
-			slices.SortFunc(top, func(a, b control.Leader) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Host, b.Host)) })
+			slices.SortFunc(top, func(a, b control.Leader) int {
+				return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Host, b.Host))
+			})
 			top = top[:min(len(top), leading)]
 		}
 	}
