@@ -24,6 +24,7 @@ New accounts are counted when they arrive with an event. The growth of a host's 
 
 It was the room times the log's age over its bytes, and a backlog stores hours in minutes. A median over segments fails while most of the log is backlog, which is when a new operator looks.
 Readers already know which events are late, so the rate is taken from the others, and times that were mostly backlog are left out.
+That was not enough. After a simulated backlog under 5 s old, which is not late, it said 4.5 hours in place of 23. So seconds far above the median rate are left out as well.
 
 ## Timing
 

@@ -3,7 +3,6 @@ package traffic
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -14,8 +13,6 @@ import (
 const (
 	buckets = 10
 	leading = 10
-	// rateMemory evens out the hours of a day, and rateKnownAfter the seconds.
-	rateMemory, rateKnownAfter = 24 * time.Hour, 20 * time.Second
 )
 
 // ByHost is the traffic of the hosts that had any.
@@ -33,8 +30,7 @@ type Window struct {
 	buckets []ByHost // oldest first
 	age     time.Duration
 	sum     ByHost
-
-	liveEvents, liveBytes, liveSeconds float64
+	live    liveRate
 }
 
 // NewWindow returns an empty window.
@@ -56,27 +52,11 @@ func (w *Window) Add(recent ByHost, elapsed time.Duration) {
 		w.sum.Add(id, t, +1)
 		total = total.Plus(t, +1)
 	}
-	w.addLive(total, elapsed)
-}
-
-// addLive passes over a time that was mostly backlog, since the live events of those hosts are not read then.
-func (w *Window) addLive(t model.Traffic, elapsed time.Duration) {
-	if 2*t.Late > t.Events {
-		return
-	}
-	kept, live := math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), float64(max(t.Events-t.Late-t.Refused, 0))
-	w.liveEvents = w.liveEvents*kept + live
-	w.liveBytes = w.liveBytes*kept + live*float64(t.Bytes)/float64(max(t.Events, 1))
-	w.liveSeconds = w.liveSeconds*kept + elapsed.Seconds()
+	w.live.add(total, elapsed)
 }
 
 // LiveRate is zero until there has been some time without a backlog.
-func (w *Window) LiveRate() control.LiveRate {
-	if w.liveSeconds < rateKnownAfter.Seconds() {
-		return control.LiveRate{}
-	}
-	return control.LiveRate{Events: w.liveEvents / w.liveSeconds, Bytes: w.liveBytes / w.liveSeconds}
-}
+func (w *Window) LiveRate() control.LiveRate { return w.live.mean() }
 
 // Leaders ranks the hosts.
 func (w *Window) Leaders(name func(model.HostID) string) control.Leaders {

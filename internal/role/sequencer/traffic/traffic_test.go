@@ -38,6 +38,9 @@ func TestABacklogIsNoPartOfTheLiveRate(t *testing.T) {
 		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, time.Second)
 	}
 	require.Zero(t, w.LiveRate())
+	for range 5 {
+		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, time.Second)
+	}
 	for range 30 {
 		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, time.Second)
 	}

@@ -1,0 +1,57 @@
+package traffic
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// rateMemory evens out the hours of a day, and rateKnownAfter the seconds.
+	rateMemory, rateKnownAfter = 24 * time.Hour, 20 * time.Second
+	// A burst is over two classes above the median, and is never below 128 events a second.
+	burstClasses, quietClass = 2, 7
+)
+
+// liveRate sorts time into classes, by the bits of its rate of events.
+type liveRate [bits.UintSize + 1]struct{ events, bytes, seconds float64 }
+
+// add passes over a time that was mostly backlog, since the live events of those hosts are not read then.
+func (r *liveRate) add(t model.Traffic, elapsed time.Duration) {
+	if 2*t.Late > t.Events || elapsed <= 0 {
+		return
+	}
+	kept, live := math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), float64(max(t.Events-t.Late-t.Refused, 0))
+	for i := range r {
+		r[i].events, r[i].bytes, r[i].seconds = r[i].events*kept, r[i].bytes*kept, r[i].seconds*kept
+	}
+	class := &r[bits.Len(uint(live/elapsed.Seconds()))]
+	class.events += live
+	class.bytes += live * float64(t.Bytes) / float64(max(t.Events, 1))
+	class.seconds += elapsed.Seconds()
+}
+
+// mean leaves bursts out, such as a backlog that is too young to be late.
+func (r *liveRate) mean() control.LiveRate {
+	var total float64
+	for _, class := range r {
+		total += class.seconds
+	}
+	if total < rateKnownAfter.Seconds() {
+		return control.LiveRate{}
+	}
+	var events, bytes, seconds float64
+	median := 0
+	for i, class := range r {
+		if seconds < total/2 {
+			median = i
+		} else if i > max(median+burstClasses, quietClass) {
+			break
+		}
+		events, bytes, seconds = events+class.events, bytes+class.bytes, seconds+class.seconds
+	}
+	return control.LiveRate{Events: events / seconds, Bytes: bytes / seconds}
+}
