@@ -8,7 +8,7 @@ relay:
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4}
-machines: {network: 4, consumers: 6}
+machines: {network: 4, consumers: 7}
 consumers:
   - {name: witness}
   - {name: records, count: 60, records: true}

@@ -10,7 +10,7 @@ relay:
     - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
     - {count: 1, cores: 4, roles: [ingest, store]}
     - {count: 4, cores: 4, roles: [edge]}
-machines: {network: 4, consumers: 10}
+machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 15}
   - {name: deflated, count: 15, compress: deflate}

@@ -9,7 +9,7 @@ relay:
     - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
     - {count: 1, cores: 4, roles: [ingest, store]}
     - {count: 4, cores: 4, roles: [edge]}
-machines: {network: 8, consumers: 10, cores: 8}
+machines: {network: 8, consumers: 11, cores: 8}
 consumers:
   - {name: whole, count: 15}
   - {name: deflated, count: 15, compress: deflate}

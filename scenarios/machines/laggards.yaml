@@ -10,7 +10,7 @@ relay:
     - {count: 3, cores: 2, roles: [ingest, sequencer]}
     - {count: 4, cores: 2, roles: [store]}
     - {count: 4, cores: 4, roles: [edge]}
-machines: {network: 4, consumers: 10}
+machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 13}
   - {name: deflated, count: 13, compress: deflate}

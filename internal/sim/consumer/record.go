@@ -17,6 +17,7 @@ const (
 	arrivalGrain = 1000
 	maxNotes     = 20
 	maxSamples   = 512
+	maxReserved  = 32 << 20 // messages
 )
 
 // Names in error and #info frames.
@@ -114,6 +115,14 @@ func NewRecord(spec Spec) *Record {
 	r := &Record{Spec: spec, After: -1, DIDs: map[uint64]string{}, sampleStride: 1}
 	if spec.Cursor != nil {
 		r.After = *spec.Cursor
+	}
+	// To grow a slice of millions takes up to a second, which would count as the relay's latency.
+	room := min(spec.Expected+spec.Expected/4, maxReserved)
+	if spec.Witness {
+		r.Events = make([]frame.Event, 0, room)
+	}
+	if spec.RecordsWitness {
+		r.Lines = make([]frame.Line, 0, room)
 	}
 	return r
 }

@@ -23,6 +23,8 @@ type Spec struct {
 	Witness bool
 	// RecordsWitness is the one consumer that parses and keeps every message of the records feed.
 	RecordsWitness bool
+	// Expected is about how many messages the run will bring.
+	Expected int
 	// Number is its place in its group. With the scenario's seeds and Accounts, that decides which DIDs it asks for.
 	Number, Accounts int
 	Seed, LoadSeed   uint64
@@ -39,7 +41,7 @@ func Plan(s *scenario.Scenario) []Spec {
 	for g, group := range groups {
 		count, shards := max(1, group.Count), max(1, group.Shards)
 		for i := range count {
-			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards}
+			spec := Spec{ConsumerGroup: group, Edge: len(specs), Witness: g == witnesses && i < shards, Expected: s.Load.Commits() / shards}
 			spec.RecordsWitness, spec.Number, spec.Accounts, spec.Seed, spec.LoadSeed = g == recordsWitness && i == 0, i, s.Network.Accounts, s.Seed, s.LoadSeed()
 			spec.Name = fmt.Sprintf("%s-%d", cmp.Or(group.Name, fmt.Sprint("group", g)), i)
 			if slices.ContainsFunc(groups[:g], func(earlier scenario.ConsumerGroup) bool { return group.Name != "" && earlier.Name == group.Name }) {

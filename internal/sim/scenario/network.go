@@ -127,6 +127,15 @@ func (l Load) Length() time.Duration {
 	return total
 }
 
+// Commits is how many the backlog and the phases make.
+func (l Load) Commits() int {
+	total := l.Backlog
+	for _, p := range l.Schedule() {
+		total += int(p.Rate * p.Duration.Seconds())
+	}
+	return total
+}
+
 func (l Load) validate() error {
 	errs := []error{
 		within("load.backlog", l.Backlog, 0, 1_000_000_000),
