@@ -24,6 +24,7 @@ type machineCommand struct {
 	Port     int      `default:"4000" help:"The first port on every machine."`
 	RelayBin string   `type:"path" default:"bin/driftwood" placeholder:"FILE" help:"The relay program."`
 	Data     string   `type:"existingdir" default:"." placeholder:"DIR" help:"Where this machine's data goes. A relay finds it there again when it is restarted."`
+	Imported bool     `help:"The relay's folders hold a cluster that has imported the directory and done nothing else."`
 	JSON     string   `type:"path" placeholder:"FILE" help:"Where the coordinator also writes the results, as JSON."`
 	Flags    []string `arg:"" optional:"" help:"After --, more flags for every node of the relay."`
 }
@@ -70,12 +71,14 @@ func (c *machineCommand) Run() error {
 	case i < coordinator:
 		return (&consumersCommand{Listen: addresses[i], Relay: edges}).Run()
 	}
-	if err := relay.Create(context.Background()); err != nil {
-		return err
+	if !c.Imported {
+		if err := relay.Create(context.Background()); err != nil {
+			return err
+		}
 	}
 	return (&runCommand{
 		scenarioFlags: c.scenarioFlags, Relay: edges, Measure: others, Parts: parts, Consumers: addresses[firstConsumers:],
-		NoFaults: true, Data: c.Data, JSON: c.JSON,
+		NoFaults: true, Data: c.Data, JSON: c.JSON, restored: c.Imported,
 	}).Run()
 }
 

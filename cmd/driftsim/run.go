@@ -27,6 +27,8 @@ type runCommand struct {
 	Imported  string   `type:"path" placeholder:"DIR" help:"Keep a lone relay's import of the directory here, and start from it in later runs. It needs --listen."`
 	Logs      string   `type:"path" placeholder:"DIR" help:"Where the logs of launched processes are kept. The default is a new temporary folder."`
 	JSON      string   `type:"path" placeholder:"FILE" help:"Also write the results here, as JSON."`
+
+	restored bool
 }
 
 func (c *runCommand) Run() error {
@@ -76,7 +78,7 @@ func (c *runCommand) options() (drive.Options, error) {
 	return drive.Options{
 		Scenario: s, RelayBinary: c.RelayBin, Edges: edges, OtherNodes: others, Password: os.Getenv("DRIFTWOOD_ADMIN_PASSWORD"),
 		Parts: c.Parts, Consumers: c.Consumers, Listen: c.Listen, PartCommand: append([]string{self, "network"}, c.args(s)...),
-		Data: c.Data, Logs: c.Logs, Imported: c.Imported, Progress: os.Stderr,
+		Data: c.Data, Logs: c.Logs, Imported: c.Imported, Restored: c.restored, Progress: os.Stderr,
 	}, err
 }
 

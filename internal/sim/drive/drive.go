@@ -37,6 +37,8 @@ type Options struct {
 	Data, Logs string
 	// Imported, if set, is a folder that keeps a lone relay's data as it was after its import of the directory.
 	Imported string
+	// Restored says that the relay starts from such data.
+	Restored bool
 	// Progress takes lines about the run while it goes on.
 	Progress io.Writer
 	// EndEarly, when closed, ends the load. The run is then judged as usual.
@@ -57,7 +59,6 @@ type run struct {
 	meter     *meter
 
 	delivered      atomic.Int64 // frames
-	restored       bool
 	offeredHosts   int
 	crawled, start time.Time
 	censuses       []check.Census

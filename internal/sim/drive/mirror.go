@@ -32,7 +32,7 @@ func (r *run) awaitImport(ctx context.Context) error {
 	if s.Expect.DuringImport || !s.Expect.KnownIdentities && !slices.Contains(s.Relay.Flags, "--directory-mirror") {
 		return nil
 	}
-	if r.restored {
+	if r.Restored {
 		return r.awaitRest(ctx)
 	}
 	r.say("waiting for the relay to import the directory")
@@ -82,7 +82,7 @@ func (r *run) restoreImport(context.Context) error {
 		return os.MkdirAll(r.Imported, 0o755)
 	}
 	r.say("relay: starting from the import in %s", r.importedData())
-	r.restored = true
+	r.Restored = true
 	return launch.RestoreData(r.Data, r.importedData())
 }
 
