@@ -71,7 +71,7 @@ func (o *office) placeHosts() func() error {
 			}
 			return true
 		})
-		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] * capacities.Of(id) }, rebalance)
+		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] }, capacities.Of, rebalance)
 		if len(moves) == 0 {
 			return nil
 		}

@@ -31,7 +31,7 @@ type Budget struct {
 // Divide shares out a limit on open files, within a budget of memory for sockets.
 func Divide(limit int, socketMemory int64) Budget {
 	reserve := min(max(limit/4, 64), 1024+limit/32)
-	brief := min(max((limit-reserve)/8, 4), 1024)
+	brief := min(max((limit-reserve)/8, 4), 256+limit/64, 1024)
 	streams := max(min(limit-reserve-3*brief, int(socketMemory/SocketBytes)-brief), 8)
 	return Budget{
 		Database: reserve / 2, Requests: brief, Calls: brief,

@@ -15,6 +15,7 @@ func TestSocketsLeaveTheNodeItsOwnFiles(t *testing.T) {
 		require.LessOrEqual(t, (b.Streams+b.Requests)*SocketBytes, memory.GiB)
 	}
 	require.Greater(t, Divide(65536, memory.Divide(4*memory.GiB/5*4).Sockets).Hosts, 30_000, "a machine of 4 GiB reads the whole network")
+	require.Greater(t, Divide(20_000, memory.GiB).Hosts, 16_000, "two nodes with 20,000 files do")
 }
 
 func TestHostsAndConsumersLeaveEachOtherRoom(t *testing.T) {

@@ -26,6 +26,9 @@ type HostLoad struct {
 
 func (h HostLoad) weight() int64 { return int64(h.Load) + idleWeight }
 
+// quiet reports whether the host's connection costs more than its events.
+func (h HostLoad) quiet() bool { return h.Load <= idleWeight }
+
 // minShare lets a node that has earned nothing yet take hosts that no other can.
 const minShare = 0.001
 
@@ -33,7 +36,7 @@ type reader struct {
 	id     model.NodeID
 	share  float64
 	weight int64
-	hosts  []HostLoad
+	hosts  []HostLoad // those that may move
 }
 
 // burden is the reader's weight for its share, with some more added.
@@ -46,14 +49,32 @@ func lightest(readers []*reader, more int64) *reader {
 
 func heaviestFirst(a, b HostLoad) int { return cmp.Compare(b.Load, a.Load) }
 
-// Hosts gives each host that has no working reader to the one with the least load for its share.
-// With rebalance it also evens out readers whose loads are far apart.
-func Hosts(view *model.View, hosts []HostLoad, share func(model.NodeID) float64, rebalance bool) (moves []state.Assignment) {
+// Hosts gives each host that has no working reader to one, and with rebalance also evens out readers
+// that are far apart. Busy hosts even out the load, for each node's trust and capacity. Quiet ones even out
+// the number of connections, since sockets are limited and a lost node's must all be dialled again.
+func Hosts(view *model.View, hosts []HostLoad, trust, capacity func(model.NodeID) float64, rebalance bool) []state.Assignment {
+	byLoad := measure{
+		share:   func(id model.NodeID) float64 { return trust(id) * capacity(id) },
+		weight:  HostLoad.weight,
+		movable: func(h HostLoad) bool { return !h.quiet() },
+	}
+	byNumber := measure{share: trust, weight: func(HostLoad) int64 { return idleWeight }, movable: HostLoad.quiet}
+	return append(byLoad.place(view, hosts, rebalance), byNumber.place(view, hosts, rebalance)...)
+}
+
+// measure is one way to weigh hosts, and names those that move to even it out.
+type measure struct {
+	share   func(model.NodeID) float64
+	weight  func(HostLoad) int64
+	movable func(HostLoad) bool
+}
+
+func (m measure) place(view *model.View, hosts []HostLoad, rebalance bool) (moves []state.Assignment) {
 	var readers []*reader
 	byID := map[model.NodeID]*reader{}
 	for _, n := range view.Nodes {
 		if n.Takes(model.Ingest) {
-			byID[n.ID] = &reader{id: n.ID, share: max(share(n.ID), minShare)}
+			byID[n.ID] = &reader{id: n.ID, share: max(m.share(n.ID), minShare)}
 			readers = append(readers, byID[n.ID])
 		}
 	}
@@ -62,20 +83,26 @@ func Hosts(view *model.View, hosts []HostLoad, share func(model.NodeID) float64,
 	}
 	var orphans []HostLoad
 	for _, h := range hosts {
-		if r := byID[h.Node]; r != nil {
-			r.weight, r.hosts = r.weight+h.weight(), append(r.hosts, h)
-		} else {
+		r := byID[h.Node]
+		if r != nil {
+			r.weight += m.weight(h)
+		}
+		switch {
+		case !m.movable(h):
+		case r == nil:
 			orphans = append(orphans, h)
+		default:
+			r.hosts = append(r.hosts, h)
 		}
 	}
 	slices.SortStableFunc(orphans, heaviestFirst)
 	for _, h := range orphans {
-		r := lightest(readers, h.weight())
-		r.weight += h.weight()
+		r := lightest(readers, m.weight(h))
+		r.weight += m.weight(h)
 		moves = append(moves, state.Assignment{Host: h.ID, Node: r.id})
 	}
 	if len(moves) == 0 && rebalance {
-		return even(readers)
+		return m.even(readers)
 	}
 	return moves
 }
@@ -86,7 +113,7 @@ func farApart(heavy, light float64) bool {
 }
 
 // even moves hosts off the readers that carry much more than the lightest.
-func even(readers []*reader) (moves []state.Assignment) {
+func (m measure) even(readers []*reader) (moves []state.Assignment) {
 	for _, from := range slices.SortedFunc(slices.Values(readers), func(a, b *reader) int { return cmp.Compare(b.burden(0), a.burden(0)) }) {
 		to := lightest(readers, idleWeight)
 		if !farApart(from.burden(0), to.burden(0)) {
@@ -98,8 +125,8 @@ func even(readers []*reader) (moves []state.Assignment) {
 				break
 			}
 			// A move that would swap the two readers' ranks could be undone by the next.
-			if to.burden(h.weight()) <= from.burden(-h.weight()) {
-				from.weight, to.weight = from.weight-h.weight(), to.weight+h.weight()
+			if to.burden(m.weight(h)) <= from.burden(-m.weight(h)) {
+				from.weight, to.weight = from.weight-m.weight(h), to.weight+m.weight(h)
 				moves = append(moves, state.Assignment{Host: h.ID, Node: to.id})
 				to = lightest(readers, idleWeight)
 			}

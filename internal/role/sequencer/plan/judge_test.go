@@ -288,7 +288,7 @@ func TestHostsFollowTheLoadThatMachinesHave(t *testing.T) {
 	var cpu []float64
 	lateMoves := 0
 	for round := range 30 {
-		moves := Hosts(view, hosts, capacities.Of, true)
+		moves := Hosts(view, hosts, alike, capacities.Of, true)
 		for _, move := range moves {
 			hosts[move.Host-1].Node = move.Node
 		}

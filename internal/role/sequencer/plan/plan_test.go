@@ -69,6 +69,26 @@ func TestVoters(t *testing.T) {
 	}
 }
 
+func alike(model.NodeID) float64 { return 1 }
+
+func TestConnectionsStayEvenBesideAHostThatFillsANode(t *testing.T) {
+	hosts := make([]HostLoad, 30_000)
+	for i := range hosts {
+		hosts[i].ID = model.HostID(i + 1)
+	}
+	hosts[0].Node, hosts[0].Load = 1, 200_000
+	view := cluster(3, 0)
+	for _, move := range Hosts(view, hosts, alike, alike, true) {
+		hosts[move.Host-1].Node = move.Node
+	}
+	counts := map[model.NodeID]int{}
+	for _, h := range hosts {
+		counts[h.Node]++
+	}
+	require.Equal(t, map[model.NodeID]int{1: 10_000, 2: 10_000, 3: 10_000}, counts)
+	require.Empty(t, Hosts(view, hosts, alike, alike, true))
+}
+
 func TestHostsEvenOutAndThenStay(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	hosts := make([]HostLoad, 3000)
@@ -80,11 +100,11 @@ func TestHostsEvenOutAndThenStay(t *testing.T) {
 	view.Nodes[3].Roles = model.Edge
 	settle := func() {
 		for range 10 {
-			for _, move := range Hosts(view, hosts, Capacities{}.Of, true) {
+			for _, move := range Hosts(view, hosts, alike, alike, true) {
 				hosts[move.Host-1].Node = move.Node
 			}
 		}
-		require.Empty(t, Hosts(view, hosts, Capacities{}.Of, true))
+		require.Empty(t, Hosts(view, hosts, alike, alike, true))
 	}
 	loads := func() map[model.NodeID]int64 {
 		loads := map[model.NodeID]int64{}
@@ -98,7 +118,7 @@ func TestHostsEvenOutAndThenStay(t *testing.T) {
 	require.InEpsilon(t, loads()[2], loads()[3], 0.2)
 
 	view.Nodes[0].Down = false
-	require.Empty(t, Hosts(view, hosts, Capacities{}.Of, false))
+	require.Empty(t, Hosts(view, hosts, alike, alike, false))
 	settle()
 	require.InEpsilon(t, loads()[2], loads()[1], 0.2)
 }
