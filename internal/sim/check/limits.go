@@ -61,7 +61,7 @@ func (h *history) judgeMemory() {
 	var before, after, peak int64
 	for second, bytes := range h.Memory {
 		switch peak = max(peak, bytes); {
-		case second >= from && second <= end:
+		case second >= from && second < end: // the last second runs on into the replay
 			after = max(after, bytes)
 		case second < from && second >= from-baselineSeconds:
 			before = max(before, bytes)
