@@ -50,6 +50,8 @@ type consumer struct {
 
 	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
 	reader    *feed.Reader
+	skipping  skipping
+	skipUntil model.Seq // the end of the segments when it connected
 	messages  render.Stream
 	blocks    []*block.Block
 	batch     block.Batch
@@ -86,6 +88,7 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	if err := cmp.Or(c.awaitHello(ctx), c.adopt(c.options.Load())); err != nil {
 		return err
 	}
+	c.skipUntil = bounds.Rewritten
 	c.reader = c.edge.feed.Join(bounds.Head, c.selection())
 	defer c.reader.Close()
 	c.started.Store(true)
@@ -164,6 +167,10 @@ func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, 
 		return !found.more
 	}
 	c.batch.Reset(at)
+	if passed := c.skip(ctx, at); passed != nil {
+		c.batch.Pass(passed)
+		return filling{Found: feed.Found{InHistory: true}, more: true, costPerSeq: skipCost}, nil
+	}
 	found.Found, err = c.read(ctx, at.Through, collect)
 	if err != nil || len(c.blocks) == 0 {
 		return found, err

@@ -100,11 +100,18 @@ func (a *Assembler) Mentions(ctx context.Context, s *model.Segment, stores []mod
 	if err != nil || redacted == nil {
 		return false, err
 	}
+	_, blocks, err := a.matching(ctx, s, stores, redacted.hasKey)
+	return len(blocks) > 0, err
+}
+
+// matching returns the blocks that hold an event whose shard key is wanted.
+func (a *Assembler) matching(ctx context.Context, s *model.Segment, stores []model.NodeID, wanted func(uint32) bool) (*segment.Index, []int, error) {
 	const keySize = 4 // as is the checksum that follows them
 	index, start, err := a.readIndex(ctx, s, stores, s.IndexSize+keySize*(s.Events+1))
 	if err != nil {
-		return false, err
+		return nil, nil, err
 	}
-	blocks, err := index.Matching(start[index.Keys.Offset:], redacted.hasKey)
-	return len(blocks) > 0, inSegment(s, err)
+	a.indexes.Add(s.ID, index)
+	blocks, err := index.Matching(start[index.Keys.Offset:], wanted)
+	return index, blocks, inSegment(s, err)
 }

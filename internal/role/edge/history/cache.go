@@ -163,7 +163,7 @@ func (c *Cache) approach(ctx context.Context, after, until model.Seq, selection 
 		c.index.use(passed, &c.index.spent, now)
 	}
 	c.want(r, first, selection, now)
-	r.reach(first.plan.Last, first.weight(selection), first.build.block == nil, c.readAhead)
+	r.reach(first.plan.After, first.plan.Last, first.weight(selection), first.build.block == nil, c.readAhead)
 	// The ring is of no use below a redaction.
 	until = max(until, c.redactedThrough)
 	for p, room := first, r.window; room > 0 && p.plan.Last < until; room -= p.weight(selection) {

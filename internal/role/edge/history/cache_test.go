@@ -40,22 +40,29 @@ func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Lo
 }
 
 func newCache(t *testing.T) (*Cache, *slowLog) {
+	log := new(slowLog)
+	return cacheOf(t, log, func(after model.Seq) *control.OrderReply {
+		reply := &control.OrderReply{Bounds: control.Bounds{Head: head}}
+		for seq := after + 1; seq <= min(head, after+planPieces); seq++ {
+			reply.Records = append(reply.Records, model.OrderRecord{First: seq, Count: 1, Location: model.Location{Extent: model.ExtentID(seq), Length: pieceBytes}})
+		}
+		return reply
+	}), log
+}
+
+func cacheOf(t *testing.T, log assemble.Stores, order func(after model.Seq) *control.OrderReply) *Cache {
 	net := rpc.NewLone()
 	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
 		return &control.Pulse{Term: 1, Leading: true}, nil
 	})
 	control.ReadOrder.Handle(net, func(_ context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
-		reply := &control.OrderReply{Bounds: control.Bounds{Head: head}}
-		for seq := r.After + 1; seq <= min(head, r.After+planPieces); seq++ {
-			reply.Records = append(reply.Records, model.OrderRecord{First: seq, Count: 1, Location: model.Location{Extent: model.ExtentID(seq), Length: pieceBytes}})
-		}
-		return reply, nil
+		return order(r.After), nil
 	})
-	leader, log := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} }), new(slowLog)
+	leader := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
 	go leader.Run(t.Context())
 	c := New(assemble.New(leader, log, nil), 256<<20)
 	t.Cleanup(c.Close)
-	return c, log
+	return c
 }
 
 // read takes so many pieces, and returns how long that took.
@@ -78,12 +85,16 @@ func TestReadingAheadHidesASlowSourceAndEndsWithItsReader(t *testing.T) {
 		require.Equal(t, readTime, read(ctx, t, c, 0, 1))
 		require.EqualValues(t, 1, log.begun.Load(), "nothing may delay the first event")
 		require.Less(t, read(ctx, t, c, 1, 2000), 2*time.Second, "1 GB a second")
+		after := model.Seq(2002)
+		for read(ctx, t, c, after-1, 1) > 0 { // while it waited, all that was under way may have ended
+			after++
+		}
 		synctest.Wait()
 		require.Positive(t, log.running.Load())
 		hangUp()
 		synctest.Wait()
 		require.Zero(t, log.running.Load())
-		require.Less(t, read(t.Context(), t, c, 2001, 100), 20*readTime, "the next reader builds what was given up")
+		require.Less(t, read(t.Context(), t, c, after, 100), 20*readTime, "the next reader builds what was given up")
 	})
 }
 

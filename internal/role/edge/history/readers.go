@@ -48,9 +48,13 @@ func (c *Cache) reader(ctx context.Context) *reader {
 	return r
 }
 
-// reach notes that the reader has come to a piece. Its window grows only when it has to wait for one, after its first.
-func (r *reader) reach(last model.Seq, weight int64, waits bool, limit int64) {
-	if waits && r.reached != 0 && last > r.reached {
+// reach notes that the reader has come to a piece. Its window grows only when it has to wait for one, after
+// its first. One that has skipped to it is likely to skip again.
+func (r *reader) reach(after, last model.Seq, weight int64, waits bool, limit int64) {
+	switch {
+	case after > r.reached:
+		r.window = 0
+	case waits && r.reached != 0 && last > r.reached:
 		r.window = 2*r.window + weight
 	}
 	r.window, r.reached = min(r.window, limit), last
