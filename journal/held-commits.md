@@ -21,7 +21,11 @@ The loop that topped an export up until its head was recent is gone: it only ser
 An account could hold 1,024 commits, which a busy one fills during a 2 GB fetch. It now holds 16,384, and at 1,024 the fetch is
 given up for the signed head. That was first 8,192, since releasing so many takes the state machine only 56 ms (`BenchmarkReleaseParked`, 508f4af, 4 cores of a shared VM).
 But the edge reads a whole batch for each released commit, and live events wait behind that: releasing about 3,500 in `real-hosts` gave a p99 of 408 ms
-for 5 s at 1,000 commits/s, and batches grow with the rate. Reading single events from the stores, or a paced release, would remove that wait.
+for 5 s at 1,000 commits/s, and batches grow with the rate.
+
+Reading single events from the stores would not have been enough: 3,500 commits are also 19 MB on every consumer's link. So a finding now releases 32, and the leader gives it again every 20 ms until none is left.
+The account's new commits queue behind them. In `real-hosts` the worst 10 s of the other accounts then had a p99 of 24 ms, and the limit is back at 8,192. It stays, because at 16,384 the oldest would be dropped.
+A release that a late commit or a reactivation sets off is still made at once.
 
 ## `since: null`
 

@@ -112,7 +112,10 @@ func (e *Encoder) addBlock(w *streamWriter, block carBlock) {
 }
 
 // Finish returns the two parts of the block, and starts the next.
-func (e *Encoder) Finish() (records, proofs []byte) {
+func (e *Encoder) Finish() (records, proofs []byte) { return e.finishInto(nil) }
+
+// finishInto appends the proofs to a buffer.
+func (e *Encoder) finishInto(buffer []byte) (records, extended []byte) {
 	e.last = Event{}
-	return e.records.finish(nil), e.proofs.finish(nil)
+	return e.records.finish(nil), e.proofs.finish(buffer)
 }

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -40,8 +39,9 @@ func (w *Writer) Add(ev Event) {
 }
 
 func (w *Writer) endBlock() {
-	records, proofs := w.encoder.Finish()
-	w.records, w.Buffer = append(w.records, records), append(w.Buffer, proofs...)
+	records, buffer := w.encoder.finishInto(w.Buffer)
+	proofs := buffer[len(w.Buffer):]
+	w.records, w.Buffer = append(w.records, records), buffer
 	w.size += len(records) + len(proofs)
 	w.open.Records.Length, w.open.Proofs.Length = uint32(len(records)), uint32(len(proofs))
 	w.blocks, w.open = append(w.blocks, w.open), Block{}
@@ -56,7 +56,16 @@ func (w *Writer) Finish() []byte {
 		w.endBlock()
 	}
 	parts := append([][]byte{encodeIndex(w.blocks), appendChecksum(w.keys, 0)}, w.records...)
-	file := slices.Insert(w.Buffer, 0, bytes.Join(parts, nil)...)
+	before := 0
+	for _, part := range parts {
+		before += len(part)
+	}
+	file := slices.Grow(w.Buffer, before)[:before+len(w.Buffer)]
+	copy(file[before:], w.Buffer) // the proofs move up
+	rest := file
+	for _, part := range parts {
+		rest = rest[copy(rest, part):]
+	}
 	w.blocks, w.keys, w.records, w.Buffer, w.size = nil, nil, nil, nil, 0
 	return file
 }

@@ -3,6 +3,8 @@ package assemble
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -10,7 +12,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
 
-const walkRecords, walkBytes = 2048, 4 << 20
+const (
+	walkRecords = 2048
+	// Larger reads find no room between the live path's small buffers, and so make the heap grow.
+	walkBytes = 256 << 10
+	// walkReads at once hide the round trips to the stores.
+	walkReads = 8
+)
 
 // Walk visits those events of a draft that have not expired, with at least its
 // redactions made. It notes in the draft those that an operator has given up.
@@ -33,30 +41,44 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, visit func(s
 		case len(plans) == 0 || bounds.Redactions.Made < draft.Redactions:
 			return errors.New("the leader that answered has been replaced")
 		}
-		for _, plan := range plans {
-			if plan.After >= draft.Last {
-				break
-			}
-			if err := a.walkPlan(ctx, plan.Until(draft.Last), draft, visit); err != nil {
+		plans = slices.DeleteFunc(plans, func(p Plan) bool { return p.After >= draft.Last })
+		for group := range slices.Chunk(plans, walkReads) {
+			if err := a.walkPlans(ctx, group, draft, visit); err != nil {
 				return err
 			}
-			after = plan.Last
+			after = group[len(group)-1].Last
 		}
 	}
 	return nil
 }
 
-func (a *Assembler) walkPlan(ctx context.Context, plan Plan, draft *model.Segment, visit func(segment.Event) error) error {
-	if !draft.SkipsLost || plan.Segment != nil {
-		return a.each(ctx, plan, model.Selection{}, rpc.Bulk, visit)
+func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, draft *model.Segment, visit func(segment.Event) error) error {
+	payloads, failures := make([]map[model.Location]model.Payload, len(plans)), make([]error, len(plans))
+	var reads sync.WaitGroup
+	for i := range plans {
+		plans[i] = plans[i].Until(draft.Last)
+		reads.Go(func() {
+			payloads[i], failures[i] = a.readPayloads(ctx, plans[i], nil, rpc.Bulk)
+			if failures[i] != nil && draft.SkipsLost { // one failure may be a hiccup
+				payloads[i], failures[i] = a.readPayloads(ctx, plans[i], nil, rpc.Bulk)
+			}
+		})
 	}
-	payloads, err := a.readPayloads(ctx, plan, nil, rpc.Bulk)
-	if err != nil { // one failure may be a hiccup
-		payloads, err = a.readPayloads(ctx, plan, nil, rpc.Bulk)
+	reads.Wait()
+	for i, plan := range plans {
+		err := failures[i]
+		switch {
+		case plan.Segment != nil:
+			err = a.each(ctx, plan, model.Selection{}, rpc.Bulk, visit)
+		case err == nil:
+			err = eachInRecords(plan, payloads[i], nil, plan.redacted.before(visit))
+		case draft.SkipsLost:
+			draft.NoteLost(model.SeqRange{After: plan.After, Last: plan.Last})
+			err = ctx.Err()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		draft.NoteLost(model.SeqRange{After: plan.After, Last: plan.Last})
-		return ctx.Err()
-	}
-	return eachInRecords(plan, payloads, nil, plan.redacted.before(visit))
+	return nil
 }

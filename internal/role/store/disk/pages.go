@@ -9,6 +9,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+const checkStep = 16 * model.PageSize
+
 // AppendPages writes the part of a segment's file that starts at an offset, which is that of a page.
 // It syncs, and checks that the disk itself gives the same bytes back.
 func (a *Appender) AppendPages(offset uint32, part []byte) error {
@@ -22,11 +24,17 @@ func (a *Appender) AppendPages(offset uint32, part []byte) error {
 	if _, err := a.Sync(); err != nil {
 		return err
 	}
-	back, err := extent.ReadPages(offset, uint32(len(part)), func(offset, limit uint32) ([]byte, error) {
-		return a.out.disk.Read(a.Extent(), offset, limit, Uncached)
-	})
-	if err == nil && !bytes.Equal(back, part) {
-		return errors.New("the disk gave back other bytes than were written")
+	for want := range slices.Chunk(part, checkStep) {
+		back, err := extent.ReadPages(offset, uint32(len(want)), func(offset, limit uint32) ([]byte, error) {
+			return a.out.disk.Read(a.Extent(), offset, limit, Uncached)
+		})
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(back, want) {
+			return errors.New("the disk gave back other bytes than were written")
+		}
+		offset += uint32(len(want))
 	}
-	return err
+	return nil
 }
