@@ -1,7 +1,8 @@
 # The headline benchmark: `make bench-full`. The backlog is made beforehand and held in memory, so the generator is not the limit.
 # Its drain gives capacity, and the steady load after it gives latency and the cost at an ordinary rate.
 name: bench-full
-network: {hosts: 1000, accounts: 15000000, tls: true, replay_memory: 7GiB, replay_disk: 0}
+# The hosts keep three quarters of replay_memory, which must hold every commit.
+network: {hosts: 1000, accounts: 15000000, tls: true, replay_memory: 10GiB, replay_disk: 0}
 load: {backlog: 1200000, rate: 6000, duration: 10s}
 relay:
   nodes: [{cores: 8}]

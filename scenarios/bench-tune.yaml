@@ -1,6 +1,7 @@
 # A shorter bench-full, for tuning: `make bench-tune`.
 name: bench-tune
-network: {hosts: 1000, accounts: 3000000, tls: true, replay_memory: 5GiB, replay_disk: 0}
+# The hosts keep three quarters of replay_memory, which must hold every commit.
+network: {hosts: 1000, accounts: 3000000, tls: true, replay_memory: 7GiB, replay_disk: 0}
 load: {backlog: 800000, rate: 6000, duration: 5s}
 relay:
   nodes: [{cores: 8}]

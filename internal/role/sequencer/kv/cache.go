@@ -33,6 +33,10 @@ type bucket struct {
 	filled int32
 }
 
+// length reads by writing. A plain read of a fresh page would map the kernel's
+// shared one, and replacing that at the first write interrupts every core.
+func (b *bucket) length() int32 { return atomic.AddInt32(&b.filled, 0) }
+
 func (b *bucket) promote(way int) {
 	slot, tag := b.slots[way], b.tags[way]
 	copy(b.slots[1:], b.slots[:way])
@@ -97,7 +101,7 @@ func (c *Cache) Warm(keys [][]byte) {
 	}
 	each(func(b *bucket, _ uint8) { prefetch.Value(b) })
 	each(func(b *bucket, tag uint8) {
-		if way := bytes.IndexByte(b.tags[:b.filled], tag); way >= 0 {
+		if way := bytes.IndexByte(b.tags[:b.length()], tag); way >= 0 {
 			prefetch.Value(&c.slots[b.slots[way]])
 		}
 	})
@@ -109,7 +113,7 @@ func (c *Cache) seek(key []byte) cursor {
 		return at
 	}
 	at.bucket = &c.buckets[number]
-	for way, tag := range at.tags[:at.filled] {
+	for way, tag := range at.tags[:at.length()] {
 		if row := &c.slots[at.slots[way]]; tag == at.tag && bytes.Equal(row.data[:row.keyLength], key) {
 			at.promote(way)
 			at.row = row

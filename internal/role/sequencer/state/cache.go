@@ -26,12 +26,13 @@ func newAccountCache() (*kv.Cache, error) {
 
 // readAccounts reads from the cache, and the rest from the store. It adds those to
 // the cache, since ingest asks for an account just before it claims for it.
+// An empty row there means that the store has none.
 func (m *Machine) readAccounts(dids []string) ([]account, error) {
 	accounts, cached := make([]account, len(dids)), make([]bool, len(dids))
 	err := inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
 		var row []byte
 		m.eachWarmKey(dids, from, to, func(i int, key []byte) {
-			if row, cached[i] = m.cache.Get(row[:0], key); cached[i] && err == nil {
+			if row, cached[i] = m.cache.Get(row[:0], key); len(row) > 0 && err == nil {
 				err = accounts[i].decode(row)
 			}
 		})
@@ -83,10 +84,18 @@ func (m *Machine) readStored(dids []string, accounts []account, wanted []int) er
 			return err
 		}
 	}
-	return m.db.GetEach(keys, func(k int, row []byte) error {
+	found := make([]bool, len(keys))
+	err := m.db.GetEach(keys, func(k int, row []byte) error {
 		m.cache.Offer(keys[k], row, moment)
+		found[k] = true
 		return into[k].decode(row)
 	})
+	for k, key := range keys {
+		if err == nil && !found[k] {
+			m.cache.Offer(key, nil, moment)
+		}
+	}
+	return err
 }
 
 // prefetch opens the accounts that the commands will need, unknown ones included.
