@@ -24,7 +24,7 @@ A page shorter than 1,000 is not taken as the last, because a mirror may end pag
 
 ### What it costs a commit
 
-`scenarios/fence.yaml`, three runs alternating with three under `--directory-lag 1s`; the table is in `docs/accounts.md`. On loopback the cost is lost in the noise, at under 1 ms.
+`scenarios/fence.yaml`, three runs alternating with three under `--directory-lag 1s`; the table is in `first-release-runs.md`. On loopback the cost is lost in the noise, at under 1 ms.
 At a round trip of 100 ms the median rises by 155 ms and the p99 by about 200: the leader makes one trip at a time, so a batch waits out the one under way and then its own.
 Overlapping trips would save half a trip at the median, for more pings to the directory; that was not built. So the default fits a p99 of 100 ms only within
 about 35 ms of the directory. It stays the default, since the lag lets an old host through.

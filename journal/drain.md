@@ -45,6 +45,6 @@ It limited the edges' links with `tc`, which no test of ours did, and P4 failed 
 | Even then, 14,000 went out in the first second | An ingest session had no limit until its first tick, 100 ms in | It starts with the leader's | 1.2 s |
 | In a later check, four slow readers on one edge had a healthy one refuse a consumer for 3.3 s | The notices of successive sheds ran into each other | An edge refuses for 1 s at most, and then not for 3 s | From 3.4 s to 1.1 s |
 
-Events under 5 s old still pass without credit, so each host's last 5 s of backlog come at once. The present figures are in [docs/scaling.md](../docs/scaling.md#the-bad-day).
+Events under 5 s old still pass without credit, so each host's last 5 s of backlog come at once. The figures of 33520e3 are in [first-release-runs.md](first-release-runs.md).
 
 The fixed benchmark, which has no crowd, did not change: 67,900, 73,500 and 77,400 commits/s, against 58,100, 74,500 and 73,100 before, in turn on an idle machine.

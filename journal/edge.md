@@ -143,4 +143,4 @@ No run lost, repeated or reordered an event.
 | One replay, warm | 117,000-186,000 events/s; first event after 12-15 ms |
 | 14 edges, 13 of them in turn killed, paused or cut off | worst p99 1.5 s, where a pause came soon after a partition; otherwise about 0.6 s for a pause and 1.1 s for a partition |
 
-The present figures are in [docs/fan-out.md](../docs/fan-out.md).
+The figures of 33520e3 are in [first-release-runs.md](first-release-runs.md).

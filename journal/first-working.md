@@ -15,7 +15,7 @@ and the checker was clean every time. The release build's steady load lasted 2 s
 | CPU a commit at 6,000/s | 262, 262, 268 µs | |
 | Peak memory | 1.5 GB each | 1.6, 1.4, 1.5 GB |
 
-The later commit's figures are in [docs/performance.md](../docs/performance.md), and the steps between in [single-machine.md](single-machine.md). By medians it drains 20% faster in pure Go and 16% in the release build,
+The later commit's figures are in [first-release-runs.md](first-release-runs.md), and the steps between in [single-machine.md](single-machine.md). By medians it drains 20% faster in pure Go and 16% in the release build,
 and takes 23% less CPU at 6,000/s. It is 0.7 ms slower at p50, and takes 0.2 GB more memory.
 
 The same comparison with `8f90783`, on another such VM, gave these drains:

@@ -33,7 +33,7 @@ took a little less CPU at 6,000/s in each pair, and that they took nearly twice 
 
 ## On separate machines
 Release builds on 2-core virtual machines, run side by side on groups that were swapped between runs; the method is that of
-[docs/scaling.md](../docs/scaling.md). On twelve machines the whole-frame design had three for its voters alone, to keep the leader free, and the product's voters also read and stored.
+[first-release-runs.md](first-release-runs.md). On twelve machines the whole-frame design had three for its voters alone, to keep the leader free, and the product's voters also read and stored.
 
 | Machines | Design | Drain, commits/s | p50 at 6,000/s, ms | Worst-10-s p99, ms |
 |---|---|---|---|---|

@@ -1,4 +1,4 @@
-# As laggards, over a log of 3.6 GB. Drop the stores' files from the page cache meanwhile, as docs/fan-out.md shows.
+# As laggards, over a log of 3.6 GB. Drop the stores' files from the page cache meanwhile, as journal/first-release-runs.md shows.
 name: long-laggards
 network: {hosts: 500, accounts: 20000}
 load:
