@@ -33,9 +33,25 @@ No rule reads that list, and the upgrade command carries the leader's, so the vo
 
 `journal/consensus.md` chose most of the `--join` addresses over all, so that a stale one could not stop the feed. That traded a right answer for time.
 It now waits for all, and for the voters that they name. With the old rule put back, `TestGoingBack` splits the history in its first seed.
-The argument is in `docs/recovery.md`.
+The argument follows at the end.
 
 ## What was wrong at first
 
 - A node that outlived the lost events was to notice by the head in the leader's last answer. An edge can be 100 ms ahead of that, and the test hung. It now uses the edge's own newest seq.
 - Old programs were refused by the view alone. A node that has just restarted has none, and the upgrade test got an old node into a cluster at version 2 that way. The folder's format now counts too.
+
+## Why a voter with an old disk is safe
+
+Raft assumes that no voter forgets a vote or an entry. Here one voter at a time may, so each start follows these rules.
+
+1. **It listens first.** It asks the others for their terms, logs and memberships, and takes no part in Raft. "The voters" are those of the most current log that anyone shows.
+2. **It waits for all the other voters.** Each quorum that it was in had another member, or was itself alone. That member shows every term and every committed entry of that quorum.
+   If some stay silent, a quorum without itself will do, once that quorum has moved to a term in which no forgotten vote or confirmation counts.
+3. **It then votes only in later terms** than it heard of, so never twice in one, and only for logs as current as the best, so that each leader has all committed entries. It stands only once its own log is such a one.
+4. **If its disk shows it as the only voter,** the cluster may have grown since, and its log names nobody to ask. It waits for every `--join` address, every learner, and every voter that any of those names.
+   Each node, spares and edges too, keeps the voters that it last heard of in `node.json`. A majority of the addresses would not do, since they may all be spares with empty logs.
+
+Rule 4 needs `--join` to name one other node that knows the present voters, or one of them. If an address on the list is gone, `cluster status` names it: correct the list, or run `cluster skip-recovery --yes`.
+
+When most disks are old together, no voter remembers the lost entries, and these rules cannot bring them back. The jump then keeps their seqs from being used again.
+It does not depend on the rules above: if most voters know that their folders are current, one of them was in every quorum, and otherwise the seq moves past all that can have been issued.

@@ -47,3 +47,12 @@ Three earlier kinds of planted bug survived, and each turned out to change nothi
 The aim was at most two for k256. Three remain in the source: the vector code, the Go code with its tables, and libsecp256k1 in `make release`.
 The scalar path also had to be no slower than before, and by the table above each of the two scalar ones wins a case: the library by 19 µs on a new key, and the tables by about 15 µs on a busy one.
 Dropping either would slow a release on arm64 and on older x86, which are the cheap machines. Speed there was kept, and the count was missed.
+
+## Repeating the checks
+
+```sh
+go generate ./internal/atproto/sig/lanes                         # after a change to the generator
+go test ./internal/atproto/sig/lanes -run Planted -plant 20
+go test ./internal/atproto/sig/lanes -fuzz FuzzVerify
+GODEBUG=cpu.avx512f=off go test -tags libsecp256k1 ./internal/atproto/...   # needs libsecp256k1-dev
+```
