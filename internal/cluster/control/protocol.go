@@ -1,5 +1,5 @@
-// Package control is how a node talks to the sequencer: the calls, and a
-// client that follows the leader.
+// Package control is how a node talks to the sequencer: the calls, and a client that
+// sends the node's heartbeats and learns from their replies who leads and who is up.
 package control
 
 import (

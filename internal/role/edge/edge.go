@@ -2,8 +2,10 @@
 //
 // Events flow one way: assemble builds blocks, feed keeps the newest in a ring
 // and history caches older ones, render puts them in the forms that consumers
-// take, and each consumer copies its messages to its socket, or has the broadcast
-// do so. The decisions are in pace, filter and tree.
+// take, and each consumer's goroutine copies its messages to its socket. Consumers
+// at the head can sleep instead, while one goroutine acts for them all in rounds:
+// the broadcast writes to them, and the waker wakes those that want few accounts.
+// The decisions are in pace, filter and tree.
 package edge
 
 import (

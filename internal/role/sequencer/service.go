@@ -1,6 +1,10 @@
 // Package sequencer is the role that orders events. It keeps a replica of the
 // state and, while it leads, answers the calls of package control and runs the
 // cluster.
+//
+// A batch goes through submit.go: it waits at the fence, is committed by consensus,
+// and is judged by package state on every replica. All else that the leader does is a
+// periodic task, listed in Service.lead, whose decisions are in plan and upkeep.
 package sequencer
 
 import (

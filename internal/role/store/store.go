@@ -2,6 +2,8 @@
 // answers reads, and keeps its copies as the sequencer's plan says: whole,
 // checked, and no longer than they are needed. Stores need no consensus, because
 // the bytes at an offset never change.
+//
+// A segment is kept as an extent of its own. Package rewrite makes them, and disk holds the files.
 package store
 
 import (

@@ -1,5 +1,5 @@
 // Package state is the sequencer's replicated state machine: accounts, hosts,
-// nodes, extents and the order log.
+// nodes, extents, segments and the order log. Claims get their verdicts and seqs in claims.go.
 //
 // It is deterministic. The same entries give the same state however they are
 // grouped, and it reads no clock and no network. An event's seq, its account's
