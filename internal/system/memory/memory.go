@@ -44,7 +44,7 @@ type Budget struct {
 func Divide(total int64) Budget {
 	b := Budget{
 		Total:      total,
-		Accounts:   min(total/5, 6*GiB),
+		Accounts:   min(max(total/5, (total-2*GiB)/5*2), 6*GiB), // 15 M accounts fit on a machine of 16 GiB
 		Database:   min(total/16, 256*MiB),
 		Intake:     min(total/8, 512*MiB),
 		Identities: min(total/32, 64*MiB),
