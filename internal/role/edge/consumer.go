@@ -142,9 +142,17 @@ func (c *consumer) step(ctx context.Context) error {
 		return c.rest(ctx, nil)
 	default:
 		c.timing.atHead()
-		time.Sleep(c.edge.pause() - time.Since(start))
+		time.Sleep(c.pause() - time.Since(start))
 	}
 	return nil
+}
+
+// pause is the least time between writes at the head.
+func (c *consumer) pause() time.Duration {
+	if c.form.Records {
+		return pace.RecordsPause(c.edge.pause())
+	}
+	return c.edge.pause()
 }
 
 // filling is what fill found.

@@ -165,7 +165,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { e.broadcast.run(ctx, (&broadcast{pause: e.pause}).round) })
-	tasks.Go(func() { e.wakeups.run(ctx, (&waker{index: e.wanted}).round) })
+	tasks.Go(func() { e.wakeups.run(ctx, (&waker{index: e.wanted, pause: e.pause}).round) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	for {
 		w.check(time.Now())

@@ -19,6 +19,7 @@ const (
 // each event up once for all of them, and wakes only those that may want it.
 type waker struct {
 	index  *filter.Index
+	pause  func() time.Duration // of the other consumers
 	blocks []*block.Block
 	owners []uint32
 }
@@ -36,7 +37,7 @@ func (w *waker) round(seats []*seat, after model.Seq) (ended outcome) {
 	clear(w.blocks)
 	w.blocks = w.blocks[:0]
 	if events < maxWakeScan {
-		ended.pause = min(pace.Pause(len(seats)), maxWakePause)
+		ended.pause = min(pace.RecordsPause(max(w.pause(), pace.Pause(len(seats)))), maxWakePause)
 	}
 	return ended
 }

@@ -43,7 +43,7 @@ func (c *consumer) complete(ctx context.Context, n int, failure error) (sent, er
 	if err != nil {
 		return sent{}, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
 	}
-	c.timing.wrote(time.Now(), seen, c.edge.pause())
+	c.timing.wrote(time.Now(), seen, c.pause())
 	return sent{progress, whole}, c.advance(progress, waits)
 }
 

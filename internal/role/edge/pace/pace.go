@@ -21,6 +21,13 @@ func Pause(consumers int) time.Duration {
 	return 0
 }
 
+// RecordsPause is Pause for the records feed. Its writes are a tenth of the size or less,
+// so nearly all their cost is that of the call and the packet.
+func RecordsPause(pause time.Duration) time.Duration {
+	const stretch, longest = 4, 25 * time.Millisecond
+	return max(pause, min(stretch*pause, longest))
+}
+
 // PerWriter is how many consumers one writer takes in a round of so many bytes.
 // Each writer costs a copy of the round, so it gets about 8 ms of work, or half
 // of that if the rounds have fallen behind.
