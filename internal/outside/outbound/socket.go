@@ -73,6 +73,8 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if u.Scheme == "https" {
 		config := c.tls.Clone()
 		config.ServerName = u.Hostname()
+		// A stream is public, so a post-quantum key exchange would only slow a failover's thousands of dials.
+		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
 		s.conn = tls.Client(s.wire, config)
 	}
 	stop := context.AfterFunc(ctx, func() { s.Close() })

@@ -72,7 +72,7 @@ func (b *batcher) close(now time.Time) {
 }
 
 // SetIngestNodes says how many nodes are sending batches.
-func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(n)*batchGap, maxBatchGap) }
+func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(2*n-1)*batchGap, maxBatchGap) }
 
 // BatchGap is the usual time between batches that are not full.
 func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
