@@ -12,6 +12,8 @@ consumers:
   - {name: sharded, count: 2, shards: 2, join: 12s, cursor: 0}
   - {name: late, count: 3, join: 22s, behind: 20s, spread: true}
   - {name: late-records, records: true, join: 30s, cursor: 0}
+  - {name: late-few, dids: 1, count: 8, join: 30s, cursor: 0}
+  - {name: late-few-records, records: true, dids: 1, count: 8, join: 30s, cursor: 0}
 redactions: [8s, 15s, 25s]
 faults:
   - {kind: kill, target: leader, at: 4s, for: 1s}
