@@ -1,0 +1,56 @@
+package accounts
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	first = flag.Uint64("first", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 30, "how many seeds to run")
+	trace = flag.Bool("events", false, "print faults, events and findings")
+)
+
+func TestSeeds(t *testing.T) {
+	var mu sync.Mutex
+	tally := map[string]int{}
+	t.Cleanup(func() { t.Log(tally) })
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, err := simulate(seed, sabotage{}, output(t))
+			if err != nil {
+				t.Fatalf("%v\nRepeat it with: go test ./test/dst/accounts -run Seeds -first %d -seeds 1 -events", err, seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range w.tally {
+				tally[name] += n
+			}
+		})
+	}
+}
+
+func output(t *testing.T) io.Writer {
+	if *trace {
+		return t.Output()
+	}
+	return io.Discard
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	t.Parallel()
+	var runs [2]strings.Builder
+	for i := range runs {
+		w, err := simulate(*first, sabotage{}, &runs[i])
+		require.NoError(t, err)
+		fmt.Fprintln(&runs[i], w.rand.Uint64())
+	}
+	require.Equal(t, runs[0].String(), runs[1].String())
+}

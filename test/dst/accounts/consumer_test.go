@@ -1,0 +1,194 @@
+package accounts
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// consumer reads the feed, and holds each event against what the hosts and the directory really did.
+type consumer struct {
+	*world
+	stored map[model.Location][]*frame
+	seq    model.Seq
+}
+
+// heard is what the feed has said of an account.
+type heard struct {
+	head   *commit
+	status model.Status
+	any    bool
+}
+
+func (c *consumer) store(at model.Location, payload []*frame) {
+	if c.stored == nil {
+		c.stored = map[model.Location][]*frame{}
+	}
+	c.stored[at] = payload
+}
+
+// read takes the events of a command that was asked for at a moment.
+func (c *consumer) read(asked time.Duration) {
+	_, records, _, err := c.leader.Order(c.seq, math.MaxInt)
+	must(err)
+	for _, r := range records {
+		if c.seq = r.Last(); r.Inline != nil {
+			c.receive(c.ownFrame(r.Inline, asked))
+			continue
+		}
+		for _, stored := range c.stored[r.Location][r.Skip:][:r.Count] {
+			f := *stored
+			if r.Since != 0 && !c.sabotage.sinceNotFilled {
+				f.Since = r.Since
+				c.tally["since filled"]++
+			}
+			c.receive(&f)
+		}
+	}
+}
+
+// ownFrame decodes an event that the relay wrote.
+func (c *consumer) ownFrame(payload model.Payload, asked time.Duration) *frame {
+	stored, _, err := payload.Next()
+	must(err)
+	ev, err := event.Parse(slices.Concat(stored.Before, event.AppendSeq(nil, 1), stored.After))
+	must(err)
+	for _, signed := range c.commits {
+		if ev.Kind == event.Sync && signed.Rev == ev.Rev {
+			ev.Blocks, err = car.FindBlock(ev.Blocks, signed.Commit)
+			must(err)
+		}
+	}
+	return &frame{Event: *ev, sent: asked}
+}
+
+func (c *consumer) receive(f *frame) {
+	a, what := c.account(f.DID), "the relay's "+describe(&f.Event)
+	if f.host != nil {
+		what = describe(&f.Event) + " from " + f.host.name
+	}
+	c.tracef("        feed: %s", what)
+	signed := c.commits[string(f.Blocks)]
+	status := model.Status{Inactive: !f.Active, Reason: f.Status}
+	named := c.namedSince(a, f.sent)
+	switch {
+	case f.host != nil && !slices.ContainsFunc(named, func(id model.Identity) bool { return id.Host == f.host.name }):
+		failf("old host relayed: %s", what)
+	case signed != nil && !slices.ContainsFunc(named, func(id model.Identity) bool { return id.Key == signed.key }):
+		failf("wrong key relayed: %s", what)
+	case a.takenDown && (f.Kind != event.Account || status.Reason != "takendown"):
+		failf("relayed while taken down: %s", what)
+	case signed != nil && a.heard.status.Inactive:
+		failf("relayed while inactive: %s", what)
+	case f.host == nil && !a.faulty:
+		failf("needless resync: %s", what)
+	case signed != nil && !follows(f, a.heard.head):
+		failf("broken chain: %s, after %s", what, a.heard.head.block)
+	}
+	if a.heard.any = true; signed != nil {
+		a.heard.head = signed
+	} else if f.Kind == event.Account {
+		a.heard.status = status
+	}
+}
+
+func follows(f *frame, head *commit) bool {
+	return head == nil || f.Rev > head.Rev && (f.Kind == event.Sync || f.Since == head.Rev && f.PrevData == head.Root)
+}
+
+// awaitRest runs until the feed is complete, and has stayed so for longer than any event waits.
+func (w *world) awaitRest() {
+	const quiet = 45 * time.Second
+	for began, troubled := w.now, w.now; w.now < troubled+quiet; w.runUntil(w.now + 5*time.Second) {
+		if problem := w.unfinished(); problem != "" {
+			if troubled = w.now; w.now > began+restTime {
+				failf("incomplete: %s", problem)
+			}
+		}
+	}
+}
+
+func (w *world) unfinished() string {
+	for _, a := range w.accounts {
+		stored := w.leader.read(a.did)
+		if problem := w.outOfStep(a, &stored); problem != "" {
+			return fmt.Sprintf("%s at %s %s: %+v", a, a.home.name, problem, stored)
+		}
+	}
+	for _, h := range w.leader.hosts() {
+		r := w.nodes[max(h.Node, 1)-1].session.readers[h.ID]
+		switch {
+		case h.Releasable() > 0:
+			return h.Name + " has room for its held accounts"
+		case r == nil || r.settled != r.passed:
+			return h.Name + " has events that are not settled"
+		case r.owed != 0:
+			return fmt.Sprintf("%s is owed %d bytes of memory", h.Name, r.owed)
+		}
+	}
+	return ""
+}
+
+// outOfStep says how the feed differs from an account's host, beyond the limits that the manual names.
+func (w *world) outOfStep(a *account, stored *model.Account) string {
+	r, heard := a.repo(), a.heard
+	_, crawled := w.leader.Host(a.home.name)
+	switch {
+	case !w.settled(a) || a.takenDown:
+		return "is still changing"
+	case stored.Held || r.head == nil || !heard.any && (r.status.Inactive || !crawled):
+		return ""
+	case r.status.Inactive && stored.MovedWithin(time.Hour, w.clock()):
+		return ""
+	case heard.status.Inactive != r.status.Inactive:
+		return fmt.Sprintf("is %+v on the feed, and %+v at its host", heard.status, r.status)
+	case r.status.Inactive:
+		return ""
+	case heard.head != r.head && r.head.key != r.key:
+		return "" // nothing that verifies leads there
+	case heard.head == nil:
+		return "has no commit on the feed, and its host is at " + r.head.block
+	case heard.head.Rev < r.head.Rev:
+		return fmt.Sprintf("is at %s on the feed, and at %s at its host", heard.head.block, r.head.block)
+	case stored.Mark != 0 || stored.Parked > 0:
+		return "is still marked, or has parked commits"
+	}
+	return ""
+}
+
+// audit counts each host's accounts again, and has another replica apply the whole log in other groups.
+func (w *world) audit() {
+	for _, h := range w.leader.hosts() {
+		hosted, err := w.leader.Hosted(&control.AccountsOfHost{Host: h.ID, Limit: control.MaxPage})
+		must(err)
+		var want model.Host
+		for _, a := range hosted {
+			want.Accounts, want.Held, want.Marked = want.Accounts+oneIf(a.HostStatus != model.Deleted), want.Held+oneIf(a.Held), want.Marked+oneIf(a.Mark != 0)
+		}
+		if want.Accounts += w.sabotage.miscount; h.Accounts != want.Accounts || h.Held != want.Held || h.Marked != want.Marked {
+			failf("miscounted: %s has %d accounts, %d held and %d marked, and counts %+v", h.Name, want.Accounts, want.Held, want.Marked, h)
+		}
+	}
+	replica := openMachine()
+	defer replica.Close()
+	for group := range slices.Chunk(w.sabotage.replicated(w.leader.log), 1+w.rand.IntN(200)) {
+		must(replica.Apply(group))
+	}
+	if !bytes.Equal(export(replica), export(w.leader.Machine)) {
+		failf("the replicas differ")
+	}
+}
+
+func oneIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,246 @@
+package accounts
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+var deactivated = model.Status{Inactive: true, Reason: "deactivated"}
+
+// harm is what a fault may cost.
+type harm int
+
+const (
+	harmless harm = iota // no account may be resynced for it
+	loud                 // its account may be, and the relay sees a sign of it
+	silent               // only a sweep can find it
+)
+
+type fault struct {
+	name string
+	harm harm
+	do   func(*world, *account)
+}
+
+// faults strike an account that is active and has a commit, or its host, or the relay.
+var faults = []fault{
+	{"swap", harmless, func(_ *world, a *account) {
+		first, second := a.home.write(a), a.home.write(a)
+		a.home.sendCommit(a, second)
+		a.home.sendCommit(a, first)
+	}},
+	{"replay", harmless, func(w *world, a *account) {
+		w.replay(a.home, func(f *frame) { a.home.stream = append(a.home.stream, f) })
+	}},
+	{"replay under new seqs", harmless, func(w *world, a *account) { w.replay(a.home, func(f *frame) { a.home.send(f.Event) }) }},
+	{"forgery", harmless, func(w *world, a *account) { a.home.sendCommit(a, w.sign(a, a.repo().head, w.newKey())) }},
+	{"impostor", harmless, func(w *world, a *account) {
+		if h := pick(w, w.hosts); h != a.home {
+			h.sendCommit(a, w.sign(a, a.repo().head, w.newKey()))
+		}
+	}},
+	{"identity", harmless, func(_ *world, a *account) { a.home.send(event.Event{Kind: event.Identity, DID: a.did}) }},
+	{"pause", harmless, func(w *world, a *account) { w.deactivate(a, true, true) }},
+	{"host down", harmless, func(w *world, a *account) { a.home.downUntil = w.now + w.spell(); a.home.restarts++ }},
+	{"backlog", harmless, func(w *world, a *account) { a.home.stalledUntil = w.now + w.spell() }},
+	{"ingest restart", harmless, func(w *world, _ *account) { pick(w, w.nodes).restart() }},
+	{"new reader", harmless, func(w *world, _ *account) { w.leader.assign(pick(w, w.leader.hosts())) }},
+	{"new leader", harmless, func(w *world, _ *account) { w.leader.fail() }},
+	{"directory down", harmless, func(w *world, _ *account) { w.leader.directoryDownUntil = w.now + w.spell() }},
+
+	{"gap", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 1+w.rand.IntN(3)) }},
+	{"gap in a burst", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 3*state.ReleaseStep) }},
+	{"invalid frame", loud, func(_ *world, a *account) {
+		c := a.home.write(a)
+		c.invalid = true
+		a.home.sendCommit(a, c)
+	}},
+	{"import", loud, func(_ *world, a *account) { a.home.write(a); a.home.sendSync(a) }},
+	{"rewind", loud, (*world).rewind},
+	{"new key", loud, func(w *world, a *account) { w.changeIdentity(a, a.home) }},
+	{"move", loud, func(w *world, a *account) { w.changeIdentity(a, pick(w, w.hosts)) }},
+	{"tombstone", loud, func(w *world, a *account) {
+		if w.settled(a) {
+			w.publish(a, model.Identity{}, 0)
+			w.publish(a, a.identity(), ms+w.spell())
+		}
+	}},
+	{"lost activation", loud, func(w *world, a *account) { w.deactivate(a, true, false) }},
+	{"takedown", loud, func(w *world, a *account) {
+		w.moderate(control.Moderation{Action: control.TakeDownAccount, Subject: a.did}, w.spell())
+	}},
+	{"limit", loud, func(w *world, a *account) { w.limit(a.home) }},
+	{"lost stream", loud, func(w *world, a *account) {
+		w.loseStream(a.home, func(h *host) { h.stream, h.seq, h.expired = nil, 0, 0 })
+	}},
+	{"short window", loud, func(w *world, a *account) { w.loseStream(a.home, func(h *host) { h.expired = h.seq }) }},
+	{"dropped backlog", loud, func(w *world, a *account) {
+		w.blame(a.home)
+		w.leader.send(&state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: a.home.name}})
+	}},
+
+	{"lost commit", silent, func(_ *world, a *account) { a.home.write(a) }},
+	{"lost deactivation", silent, func(w *world, a *account) { w.deactivate(a, false, w.chance(0.5)) }},
+	{"deletion", silent, func(w *world, a *account) {
+		if a.repo().status = model.Deleted; w.chance(0.5) {
+			a.home.sendStatus(a)
+		}
+	}},
+}
+
+func (w *world) drawFaults() {
+	// Each run leaves out some kinds of fault, and so goes deeper into the rest.
+	share := pick(w, []float64{0.15, 0.35, 0.7})
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !w.chance(share) || f.harm == silent && w.sweepInterval == 0 })
+	gap := w.between(300*ms, 4*time.Second)
+	for at := w.between(0, time.Second); at < faultTime && len(kinds) > 0; at += w.between(0, gap) {
+		w.after(at, func() { w.strike(pick(w, kinds), pick(w, w.accounts)) })
+	}
+	for _, a := range w.accounts {
+		gap := pick(w, []time.Duration{time.Second, 10 * time.Second, 2 * faultTime})
+		for at := w.between(0, faultTime/3); at < faultTime; at += w.between(ms, gap) {
+			w.after(at, func() { w.post(a, 1) })
+		}
+	}
+	if w.chance(0.3) {
+		w.limit(w.hosts[0])
+	}
+}
+
+func (w *world) strike(f fault, a *account) {
+	if a.repo().head == nil || a.repo().status.Inactive {
+		return
+	}
+	w.tracef("fault: %s, %s at %s", f.name, a, a.home.name)
+	w.tally[f.name]++
+	a.faulty = a.faulty || f.harm != harmless
+	f.do(w, a)
+}
+
+// heal lifts the limits in half the runs.
+func (w *world) heal() {
+	w.tracef("healing")
+	for _, h := range w.hosts {
+		if w.chance(0.5) {
+			w.leader.send(&state.Command{Moderate: &control.Moderation{Action: control.LimitHost, Subject: h.name, Undo: true}})
+		}
+	}
+}
+
+func (w *world) spell() time.Duration {
+	return w.between(0, pick(w, []time.Duration{100 * ms, 3 * time.Second, 20 * time.Second}))
+}
+
+func (w *world) post(a *account, commits int) {
+	for ; commits > 0 && !a.repo().status.Inactive; commits-- {
+		a.home.sendCommit(a, a.home.write(a))
+	}
+}
+
+// replay sends the last few of a host's events again, in their order.
+func (w *world) replay(h *host, send func(*frame)) {
+	for _, f := range h.stream[max(0, len(h.stream)-1-w.rand.IntN(8)):] {
+		send(f)
+	}
+}
+
+// deactivate takes an account away for a while. If its return goes unannounced, it writes.
+func (w *world) deactivate(a *account, announced, returnAnnounced bool) {
+	if a.repo().status = deactivated; announced {
+		a.home.sendStatus(a)
+	}
+	w.after(w.spell(), func() {
+		if a.repo().status = (model.Status{}); returnAnnounced {
+			a.home.sendStatus(a)
+		} else {
+			w.post(a, 1)
+		}
+	})
+}
+
+// rewind puts a backup back. The host may also have set its clock back.
+func (w *world) rewind(a *account) {
+	r := a.repo()
+	for steps := 1 + w.rand.IntN(4); steps > 0 && r.head.parent != nil; steps-- {
+		r.head = r.head.parent
+	}
+	if w.chance(0.3) {
+		a.clockBack = w.spell()
+	}
+	if w.chance(0.5) {
+		a.home.sendSync(a)
+	}
+}
+
+func (w *world) settled(a *account) bool { return a.namings[len(a.namings)-1].from < w.now }
+
+// changeIdentity gives an account a new key at a host. The directory may publish that late, and the old host may go on writing.
+func (w *world) changeIdentity(a *account, to *host) {
+	if !w.settled(a) {
+		return
+	}
+	from, lag := a.home, pick(w, []time.Duration{0, 0, 100 * ms, 5 * time.Second, 40 * time.Second})
+	to.repos[a.did], a.home = &repo{head: a.repo().head, key: w.newKey()}, to
+	w.tracef("%s goes to %s, which is published in %v", a, to.name, lag)
+	w.publish(a, a.identity(), lag)
+	if w.chance(0.5) {
+		to.sendStatus(a)
+		to.send(event.Event{Kind: event.Identity, DID: a.did})
+		to.sendSync(a)
+	}
+	w.post(a, w.rand.IntN(3))
+	for range w.rand.IntN(3) {
+		w.after(w.spell(), func() { w.speakAsOldHost(a, from) })
+	}
+}
+
+func (w *world) speakAsOldHost(a *account, h *host) {
+	switch r := h.repos[a.did]; {
+	case h == a.home || r.status.Inactive:
+	case w.chance(0.5):
+		h.sendCommit(a, h.write(a))
+	default:
+		r.status = deactivated
+		h.sendStatus(a)
+	}
+}
+
+// moderate applies an operator's decision, and undoes it later.
+func (w *world) moderate(decision control.Moderation, lasting time.Duration) {
+	w.spawn(w.life, func() {
+		undo := decision
+		undo.Undo = true
+		w.leader.commit(&state.Command{Moderate: &decision})
+		w.sleep(lasting)
+		w.leader.commit(&state.Command{Moderate: &undo})
+	})
+}
+
+func (w *world) limit(h *host) {
+	w.blame(h)
+	w.leader.send(&state.Command{Moderate: &control.Moderation{Action: control.LimitHost, Subject: h.name, Accounts: new(1 + w.rand.Int64N(3))}})
+}
+
+// loseStream takes a host away, and has it lose what it has sent by its return.
+func (w *world) loseStream(h *host, lose func(*host)) {
+	spell := w.spell()
+	h.downUntil = max(h.downUntil, w.now+spell+ms)
+	h.restarts++
+	w.after(spell, func() {
+		w.tracef("%s loses its stream", h.name)
+		w.blame(h)
+		lose(h)
+		h.restarts++
+	})
+}
+
+func (w *world) blame(h *host) {
+	for _, a := range w.accounts {
+		a.faulty = a.faulty || a.home == h
+	}
+}

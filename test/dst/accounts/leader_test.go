@@ -1,0 +1,230 @@
+package accounts
+
+import (
+	"bytes"
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const nodeCount = 2
+
+// leader is the state machine behind a log that never loses what it has applied.
+type leader struct {
+	*state.Machine
+	world *world
+	log   []consensus.Entry
+	term  int
+
+	downUntil, directoryDownUntil time.Duration
+	// unfollowed are the directory's changes that are not in the log yet.
+	unfollowed []change
+}
+
+type change struct {
+	state.IdentityChange
+	at time.Duration
+}
+
+func openMachine() *state.Machine {
+	machine, err := state.Open(vfs.NewMem(), "/", slog.New(slog.DiscardHandler))
+	must(err)
+	return machine
+}
+
+func newLeader(w *world) *leader { return &leader{Machine: openMachine(), world: w} }
+
+func (l *leader) start() {
+	w := l.world
+	var members []model.Node
+	for id := range model.NodeID(nodeCount) {
+		members = append(members, model.Node{ID: id + 1, Roles: model.AllRoles})
+		w.nodes = append(w.nodes, &node{world: w, id: id + 1})
+		w.nodes[id].restart()
+	}
+	l.apply(&state.Command{Upgrade: model.NewestVersion}, 0)
+	l.apply(&state.Command{SetNodes: members}, 0)
+	for _, h := range w.hosts[:hostCount-1] {
+		l.apply(&state.Command{Crawl: &control.Crawl{Names: []string{h.name}, ByOperator: true}}, 0)
+	}
+	w.every(w.life, time.Second, l.doDuties)
+}
+
+// apply puts a command in the log, which was asked for at a moment, and shows the consumer what comes of it.
+func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
+	c.At = l.world.clock()
+	if m := c.Moderate; m != nil && m.Action == control.TakeDownAccount {
+		l.world.account(m.Subject).takenDown = !m.Undo
+	}
+	l.world.sabotage.command(l, c)
+	entry := consensus.Entry{Index: uint64(len(l.log) + 1), Data: c.Encode()}
+	l.log, entry.Local = append(l.log, entry), c
+	must(l.Apply([]consensus.Entry{entry}))
+	l.world.consumer.read(asked)
+	return c.Result
+}
+
+// reach is the way of a message to the leader.
+func (l *leader) reach() {
+	l.world.sleep(l.world.latency())
+	for l.world.now < l.downUntil {
+		l.world.sleep(l.downUntil - l.world.now)
+	}
+}
+
+// serve runs a call in a task of the leader's, which outlives its caller.
+func (l *leader) serve(call func()) {
+	w, done := l.world, false
+	w.spawn(w.life, func() {
+		l.reach()
+		call()
+		done = true
+	})
+	for pause := 5 * ms; !done; pause = min(2*pause, 100*ms) {
+		w.sleep(pause)
+	}
+	w.sleep(w.latency())
+}
+
+func (l *leader) commit(c *state.Command) (result state.Result) {
+	l.serve(func() { result = l.apply(c, l.world.now) })
+	return result
+}
+
+func (l *leader) send(c *state.Command) { l.world.spawn(l.world.life, func() { l.commit(c) }) }
+
+func (l *leader) read(did string) model.Account {
+	accounts, err := l.Accounts([]string{did})
+	must(err)
+	return accounts[0]
+}
+
+func (l *leader) hosts() (hosts []model.Host) {
+	l.EachHost(0, func(h model.Host) bool { hosts = append(hosts, h); return true })
+	return hosts
+}
+
+func (l *leader) published(a *account, identity model.Identity) {
+	w, now := l.world, l.world.now
+	l.unfollowed = append(l.unfollowed, change{state.IdentityChange{DID: a.did, Identity: identity, Fed: true}, now})
+	w.after(w.spell()/10, func() { l.follow(now) })
+}
+
+// follow applies the directory's changes up to a moment.
+func (l *leader) follow(through time.Duration) {
+	var changes []state.IdentityChange
+	for ; len(l.unfollowed) > 0 && l.unfollowed[0].at <= through; l.unfollowed = l.unfollowed[1:] {
+		changes = append(changes, l.unfollowed[0].IdentityChange)
+		l.world.tracef("the log has the directory's word on %s: %q", l.world.account(l.unfollowed[0].DID), l.unfollowed[0].Identity.Host)
+	}
+	if len(changes) > 0 {
+		l.apply(&state.Command{Identities: &state.Identities{Changes: changes}}, through)
+	}
+}
+
+// passFence returns once the log has every change that was published before the call.
+func (l *leader) passFence() {
+	w, began := l.world, l.world.now
+	if !w.sabotage.noFence {
+		w.sleep(max(l.directoryDownUntil-w.now, 0) + w.latency())
+		l.follow(began)
+	}
+}
+
+func (l *leader) lookUp(did string) (identity model.Identity, err error) {
+	w := l.world
+	l.serve(func() {
+		if w.now < l.directoryDownUntil {
+			err = control.ErrDirectoryUnavailable
+			return
+		}
+		l.follow(w.now)
+		identity = w.named(w.account(did))
+		if stored := l.read(did); stored.Identity != identity || identity.Exists() && stored.Parked > 0 {
+			l.apply(&state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: identity, Create: true}}}}, w.now)
+		}
+	})
+	return identity, err
+}
+
+// conclude applies a finding, step by step unless the leader changes.
+func (l *leader) conclude(f model.Finding) (account model.Account) {
+	w := l.world
+	l.serve(func() {
+		asked, term := w.now, l.term
+		l.passFence()
+		for more := true; more; more = more && term == l.term {
+			result := l.apply(&state.Command{Conclude: &f}, asked)
+			account, more = result.Account, result.More
+			w.sleep(20 * ms)
+		}
+	})
+	return account
+}
+
+// fail hands over to a replica that was sent a snapshot.
+func (l *leader) fail() {
+	next := openMachine()
+	must(next.Restore(bytes.NewReader(export(l.Machine))))
+	must(l.Close())
+	l.Machine, l.downUntil = next, l.world.now+l.world.between(0, time.Second)
+	l.term++
+}
+
+func export(m *state.Machine) []byte {
+	snapshot, err := m.Snapshot()
+	must(err)
+	defer snapshot.Close()
+	var data bytes.Buffer
+	_, err = snapshot.WriteTo(&data)
+	must(err)
+	return data.Bytes()
+}
+
+func (l *leader) assign(h model.Host) {
+	l.apply(&state.Command{Assign: []state.Assignment{{Host: h.ID, Node: pick(l.world, l.world.nodes).id}}}, l.world.now)
+}
+
+func (l *leader) doDuties() {
+	w := l.world
+	l.apply(&state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: time.Hour}}, w.now)
+	for _, h := range l.Candidates() {
+		if w.hostNamed(h.Name).up() {
+			l.send(&state.Command{Crawl: &control.Crawl{Names: []string{h.Name}}})
+		}
+	}
+	for _, h := range l.hosts() {
+		if h.Node == 0 {
+			l.assign(h)
+		}
+		if h.Releasable() > 0 && !w.sabotage.noRelease {
+			held, err := l.Held(&control.AccountsOfHost{Host: h.ID, Limit: int(h.Releasable())})
+			must(err)
+			w.tally["release"]++
+			l.send(&state.Command{Hosts: &state.HostChanges{Release: didsOf(held)}})
+		}
+	}
+}
+
+func didsOf(accounts []model.Account) (dids []string) {
+	for i := range accounts {
+		dids = append(dids, accounts[i].DID)
+	}
+	return dids
+}
+
+func (l *leader) assignments(r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
+	reply, err := l.Assignments(r)
+	if err == nil {
+		slices.SortFunc(reply.Hosts, func(a, b model.Host) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return reply, err
+}

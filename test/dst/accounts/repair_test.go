@@ -1,0 +1,375 @@
+package accounts
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const repairTick = 100 * ms
+
+var (
+	errGone    = errors.New("no longer marked here")
+	errOffline = errors.New("the host is down")
+)
+
+// repairer carries out the decisions of package policy for one host, step for step as package repair does.
+type repairer struct {
+	*reader
+	ctx       context.Context
+	record    model.Host
+	catchUp   policy.CatchUp
+	sweeps    policy.Sweeps
+	histories map[string]policy.History
+	running   map[string]bool
+}
+
+func newRepairer(ctx context.Context, r *reader, assigned model.Host) *repairer {
+	p := &repairer{
+		reader: r, ctx: ctx, record: assigned, sweeps: policy.NewSweeps(assigned, r.sweepInterval, r.clock()),
+		histories: map[string]policy.History{}, running: map[string]bool{},
+	}
+	r.every(ctx, 5*repairTick, p.startChecks)
+	r.every(ctx, time.Second, p.sweepIfDue)
+	return p
+}
+
+func (p *repairer) update(assigned model.Host) {
+	assigned.Position.Epoch, assigned.Compared = max(assigned.Position.Epoch, p.record.Position.Epoch), max(assigned.Compared, p.record.Compared)
+	p.record = assigned
+}
+
+func (p *repairer) startChecks() {
+	if p.record.Marked == 0 || !p.connected || p.sabotage.noChecks {
+		return
+	}
+	marked, err := p.leader.Marked(&control.AccountsOfHost{Host: p.record.ID, Limit: accountCount})
+	must(err)
+	for _, a := range marked {
+		if past := p.histories[a.DID]; !p.running[a.DID] && past.Due(&a, p.clock()) {
+			p.running[a.DID] = true
+			p.spawn(p.ctx, (&job{repairer: p, did: a.DID, past: past, facts: policy.Case{HostAdded: p.added}}).run)
+		}
+	}
+}
+
+// awaitEvidence returns once the evidence is better than known, or patience runs out.
+func (p *repairer) awaitEvidence(asked, probeAt time.Time, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
+	if p.sabotage.noPatience {
+		return policy.CaughtUp, nil
+	}
+	for began, lastConnected := p.now, p.now; ; {
+		p.sleep(repairTick)
+		p.catchUp.Observe(p.progress(), p.clock())
+		if !p.clock().Before(probeAt) {
+			p.probe(asked)
+		}
+		switch evidence := p.catchUp.Since(asked); {
+		case evidence > known || p.connected && p.now-began >= patience:
+			return evidence, nil
+		case p.connected:
+			lastConnected = p.now
+		case p.now-lastConnected > 10*time.Second:
+			return known, errOffline
+		}
+	}
+}
+
+func (p *repairer) probe(asked time.Time) {
+	if probe, ok := p.catchUp.StartProbe(asked, p.clock()); ok {
+		p.spawn(p.ctx, func() {
+			sighting := p.listen(probe)
+			p.catchUp.EndProbe(probe, sighting, 0, p.clock())
+		})
+	}
+}
+
+func (p *repairer) listen(probe policy.Probe) policy.Sighting {
+	h := p.host
+	next, restarts := h.indexAfter(probe.Cursor()), h.restarts
+	for end := p.now + probe.Listen(); h.up() && restarts == h.restarts && probe.Cursor() <= h.seq; p.sleep(repairTick) {
+		for _, f := range h.stream[next:] {
+			if !probe.Replay || f.Seq > probe.Read {
+				return policy.Sighting{Seq: f.Seq, Time: f.Time}
+			}
+		}
+		if p.now >= end {
+			return policy.Sighting{Silent: true}
+		}
+	}
+	return policy.Sighting{}
+}
+
+// call asks the host something.
+func (p *repairer) call(ask func()) error {
+	if p.sleep(p.latency()); !p.host.up() {
+		return errOffline
+	}
+	ask()
+	p.sleep(p.latency())
+	return nil
+}
+
+func (p *repairer) read(did string) (a model.Account) {
+	p.leader.serve(func() { a = p.leader.read(did) })
+	return a
+}
+
+// job is one check of one account.
+type job struct {
+	*repairer
+	did      string
+	past     policy.History
+	facts    policy.Case
+	fetching time.Duration
+}
+
+func (j *job) run() {
+	j.past.Begin(j.clock())
+	var problem string
+	if err := j.check(); err != nil && !errors.Is(err, errGone) {
+		problem = err.Error()
+		j.tracef("%s stays marked: %s", j.account(j.did), problem)
+	}
+	j.past.End(&j.facts.Basis, problem, j.fetching, j.clock())
+	j.histories[j.did], j.running[j.did] = j.past, false
+}
+
+func (j *job) reread() error {
+	if j.facts.Current = j.read(j.did); j.facts.Current.Mark == 0 || j.facts.Current.Identity.Host != j.host.name {
+		return errGone
+	}
+	return nil
+}
+
+func (j *job) check() error {
+	if err := j.reread(); err != nil {
+		return err
+	}
+	j.facts.Basis = j.facts.Current
+	if err := j.call(func() { j.facts.Answer = j.host.answer(j.did) }); err != nil {
+		return err
+	}
+	decision, err := j.decide()
+	switch {
+	case err != nil:
+		return err
+	case decision.Action == policy.Resync:
+		return j.resync()
+	case decision.Action == policy.Postpone:
+		return errors.New(decision.Reason)
+	}
+	j.conclude(model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+	return nil
+}
+
+func (j *job) decide() (decision policy.Decision, err error) {
+	facts, asked := &j.facts, j.clock()
+	j.past.Heard(facts, asked)
+	probeAt := asked
+	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
+		probeAt = asked.Add(policy.MovedOnWithin)
+	}
+	for err == nil {
+		facts.Now = j.clock()
+		if decision = policy.Judge(facts); decision.Action != policy.Wait {
+			break
+		}
+		if facts.Evidence, err = j.awaitEvidence(asked, probeAt, facts.Evidence, min(max(200*ms, j.clock().Sub(asked)), time.Minute)); err == nil {
+			err = j.reread()
+		}
+	}
+	return decision, err
+}
+
+var findingNames = map[model.FindingKind]string{
+	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced",
+}
+
+func (j *job) conclude(f model.Finding) model.Account {
+	after := j.leader.conclude(f)
+	j.tally["finding: "+findingNames[f.Kind]]++
+	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, f.Basis.Trouble, after.Mark)
+	if f.Kind == model.StatusDiffers && after.HostStatus == model.Deleted {
+		j.sweeps.Lost(j.clock())
+	}
+	if after.Mark == 0 {
+		j.past.BadSigning = policy.Signing{}
+	}
+	return after
+}
+
+func (j *job) resync() error {
+	finding, err := j.fetch()
+	if err != nil || j.releaseParked(finding.Head.Rev) {
+		return err
+	}
+	if finding.Kind == model.Resynced {
+		finding.Basis = j.facts.Current
+	}
+	j.conclude(finding)
+	return nil
+}
+
+func (j *job) fetch() (model.Finding, error) {
+	if err := j.reread(); err != nil {
+		return model.Finding{}, err
+	}
+	basis, began := &j.facts.Current, j.now
+	if j.facts.Now = j.clock(); policy.Judge(&j.facts).Action != policy.Resync {
+		return model.Finding{}, errors.New("it changed while it waited")
+	}
+	var exported repo
+	err := j.call(func() { exported = *j.host.repos[j.did] })
+	j.sleep(j.spell() / 4)
+	j.fetching = j.now - began
+	switch head := exported.head; {
+	case err != nil || exported.status.Inactive:
+		return model.Finding{}, errors.New("no export")
+	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
+		return model.Finding{}, errors.New("an old export")
+	case head.Commit == basis.Head.Commit:
+		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
+	case head.Rev <= basis.Head.Rev:
+		return model.Finding{Kind: model.HostRewound, Basis: *basis}, nil
+	case head.key != basis.Identity.Key:
+		if fresh, err := j.leader.lookUp(j.did); err == nil && fresh.Host == j.host.name {
+			basis.Identity = fresh
+		}
+	}
+	if exported.head.key != basis.Identity.Key {
+		j.past.BadSigning = policy.Signing{Commit: j.facts.Answer.Commit, Key: basis.Identity.Key}
+		return model.Finding{}, verify.ErrSignature
+	}
+	return j.resynced(exported.head), nil
+}
+
+func (j *job) resynced(c *commit) model.Finding {
+	return model.Finding{Kind: model.Resynced, Basis: j.facts.Current, Head: c.Head, Frame: model.Payload(nil).Append(event.NewSync(j.did, c.Rev, []byte(c.block)), j.clock())}
+}
+
+func (j *job) releaseParked(through tid.TID) (released bool) {
+	for basis := &j.facts.Current; basis.Head.Rev < through; released = true {
+		j.leader.reach()
+		first, err := j.leader.FirstParked(j.did)
+		must(err)
+		if first.Head.Rev == 0 || first.Head.Rev > through {
+			return released && first.Head.Rev == 0
+		}
+		finding := j.resynced(j.commits[string(j.consumer.stored[first.Location][first.Index].Blocks)])
+		if basis.ParkedRev < through {
+			finding.Basis.Mark = 0
+		}
+		after := j.conclude(finding)
+		if after.Head.Rev < first.Head.Rev || after.Identity != basis.Identity {
+			return true
+		}
+		basis.Head = after.Head
+	}
+	return released
+}
+
+// listed is an entry of a host's list, with what the relay had when it was read.
+type listed struct {
+	policy.Answer
+	before model.Account
+}
+
+func (p *repairer) sweepIfDue() {
+	p.record.Position.Epoch = max(p.record.Position.Epoch, p.passed.Epoch)
+	record, began := p.record, p.clock()
+	reset := record.Position.Epoch > record.Compared
+	if !p.connected || !reset && !p.sweeps.Due(began) || p.sabotage.noSweeps {
+		return
+	}
+	if reset {
+		p.awaitCaughtUp()
+	}
+	list := p.readList()
+	differing := slices.DeleteFunc(slices.Clone(list), func(l listed) bool { return !policy.Suspect(&l.before, l.Answer, record) })
+	p.noteListed(slices.DeleteFunc(slices.Clone(list), func(l listed) bool {
+		return policy.Suspect(&l.before, l.Answer, record) || !policy.Unnoted(&l.before, l.Answer) || l.before.Identity.Host != record.Name
+	}))
+	if !reset && len(differing) > 0 {
+		p.awaitCaughtUp()
+		differing = slices.DeleteFunc(differing, func(l listed) bool {
+			return !policy.StillSuspect(&l.before, new(p.read(l.before.DID)), l.Answer, record)
+		})
+	}
+	suspects := p.unlisted(list)
+	for _, l := range differing {
+		if suspects = append(suspects, l.before.DID); l.before.Identity.Host == record.Name {
+			continue
+		}
+		if _, err := p.leader.lookUp(l.before.DID); err != nil {
+			p.sweeps.Unfinished(p.clock())
+		}
+	}
+	if len(suspects) > 0 {
+		p.tracef("the list of %s differs: %.9q", record.Name, suspects)
+		p.tally["differing list"]++
+		p.leader.commit(&state.Command{Suspect: &control.Suspicion{Host: record.ID, DIDs: suspects, Reason: "the list differs"}})
+	}
+	p.leader.commit(&state.Command{Compared: &control.Comparison{Host: record.ID, Epoch: record.Position.Epoch}})
+	p.sweeps.Ended(began, p.clock())
+	p.record.Compared = max(p.record.Compared, record.Position.Epoch)
+}
+
+func (p *repairer) awaitCaughtUp() {
+	asked := p.clock()
+	for evidence := policy.Behind; evidence < policy.CaughtUp; {
+		evidence, _ = p.awaitEvidence(asked, asked, evidence, time.Minute)
+	}
+}
+
+func (p *repairer) readList() (list []listed) {
+	page := func() {
+		for _, a := range p.accounts {
+			if answer := p.host.answer(a.did); answer.Status != model.Deleted {
+				list = append(list, listed{answer, model.Account{DID: a.did}})
+			}
+		}
+	}
+	for p.call(page) != nil {
+		p.sleep(time.Second)
+	}
+	p.leader.serve(func() {
+		for i := range list {
+			list[i].before = p.leader.read(list[i].before.DID)
+		}
+	})
+	return list
+}
+
+func (p *repairer) noteListed(list []listed) {
+	listing := &control.Listing{Host: p.record.ID}
+	for _, l := range list {
+		listing.Accounts = append(listing.Accounts, control.ListedAccount{DID: l.before.DID, Listed: l.Listed()})
+	}
+	if len(list) > 0 {
+		p.leader.commit(&state.Command{Listing: listing})
+	}
+}
+
+// unlisted names the accounts whose absence from a list calls for a check.
+func (p *repairer) unlisted(list []listed) []string {
+	hosted, err := p.leader.Hosted(&control.AccountsOfHost{Host: p.record.ID, Limit: accountCount})
+	must(err)
+	missing := slices.DeleteFunc(hosted, func(a model.Account) bool {
+		return !policy.Missing(&a) || slices.ContainsFunc(list, func(l listed) bool { return l.before.DID == a.DID })
+	})
+	empty := !slices.ContainsFunc(list, func(l listed) bool { return l.before.Identity.Host == p.host.name })
+	if empty && len(missing) == 0 || !p.sweeps.Believes(empty, p.clock()) {
+		return nil
+	}
+	return didsOf(missing)
+}

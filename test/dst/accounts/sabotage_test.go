@@ -1,0 +1,85 @@
+package accounts
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// sabotage breaks the product from outside. The zero value breaks nothing.
+type sabotage struct {
+	noFence, anyKey, anyChain, sinceNotFilled bool
+	noStatus, noTakedown, noRelease           bool
+	noChecks, noSweeps, noPatience            bool
+	replicaSkips                              bool
+	miscount                                  int64
+}
+
+// TestSabotageIsCaught shows that each check can fail.
+func TestSabotageIsCaught(t *testing.T) {
+	const seeds = 300
+	for _, c := range []struct {
+		name     string
+		sabotage sabotage
+		symptom  string
+	}{
+		{"no fence", sabotage{noFence: true}, "old host relayed"},
+		{"any signature passes", sabotage{anyKey: true}, "wrong key relayed"},
+		{"any commit chains", sabotage{anyChain: true}, "broken chain"},
+		{"a null since stays", sabotage{sinceNotFilled: true}, "broken chain"},
+		{"statuses are ignored", sabotage{noStatus: true}, "relayed while inactive"},
+		{"takedowns are ignored", sabotage{noTakedown: true}, "relayed while taken down"},
+		{"repair does not wait for a backlog", sabotage{noPatience: true}, "needless resync"},
+		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
+		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
+		{"held accounts stay held", sabotage{noRelease: true}, "has room for its held accounts"},
+		{"a count is off", sabotage{miscount: 1}, "miscounted"},
+		{"a replica skips an entry", sabotage{replicaSkips: true}, "the replicas differ"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(seeds) {
+				if _, err := simulate(*first+seed, c.sabotage, io.Discard); err != nil && strings.Contains(err.Error(), c.symptom) {
+					t.Logf("%.120s", err)
+					return
+				}
+			}
+			require.Fail(t, "not caught", "none of %d seeds failed with %q", seeds, c.symptom)
+		})
+	}
+}
+
+// command changes what the state machine is told.
+func (s sabotage) command(l *leader, c *state.Command) {
+	if m := c.Moderate; s.noTakedown && m != nil && m.Action == control.TakeDownAccount {
+		m.Undo = true
+	}
+	if c.Batch == nil {
+		return
+	}
+	for i := range c.Batch.Claims {
+		claim := &c.Batch.Claims[i]
+		if s.noStatus {
+			claim.Status = model.Status{}
+		}
+		if s.anyChain && claim.Kind == model.ClaimCommit {
+			claim.Kind = model.ClaimSync
+		}
+	}
+}
+
+func (s sabotage) replicated(log []consensus.Entry) []consensus.Entry {
+	if s.replicaSkips {
+		log = slices.Clone(log)
+		log[2].Data = nil
+	}
+	return log
+}
