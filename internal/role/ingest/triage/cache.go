@@ -17,6 +17,9 @@ const (
 // LimitCache keeps the cache of identities within about so many bytes.
 func (c *Core) LimitCache(bytes int64) { c.cache.limit = int(min(generationSize, bytes/2/entryBytes)) }
 
+// hashSeed is the same for every core of a process, so that the same calls give the same decisions.
+var hashSeed = maphash.MakeSeed()
+
 // identity is a model.Identity with no pointers. The zero value does not exist.
 type identity struct {
 	host uint64
@@ -27,7 +30,6 @@ type identity struct {
 // need not scan. It knows names only by a keyed hash. A collision would cost a
 // lookup or a refusal, never a wrong delivery: the sequencer checks host and key again.
 type cache struct {
-	seed       maphash.Seed
 	start      time.Time
 	limit      int
 	young, old map[uint64]cached
@@ -41,10 +43,10 @@ type cached struct {
 }
 
 func newCache(limit int, now time.Time) *cache {
-	return &cache{seed: maphash.MakeSeed(), start: now, limit: limit, young: map[uint64]cached{}}
+	return &cache{start: now, limit: limit, young: map[uint64]cached{}}
 }
 
-func (c *cache) hash(name string) uint64 { return max(1, maphash.String(c.seed, name)) }
+func (c *cache) hash(name string) uint64 { return max(1, maphash.String(hashSeed, name)) }
 
 func (c *cache) seconds(t time.Time) uint32 { return uint32(t.Sub(c.start) / time.Second) }
 

@@ -1,7 +1,6 @@
 package triage
 
 import (
-	"hash/maphash"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -17,7 +16,7 @@ type Core struct {
 	queries fifo[*line]   // lines that want their stored identity
 	looking fifo[*Source] // hosts that want a lookup and can afford one
 
-	stalled map[*Source]struct{}
+	stalled fifo[*Source]
 	buffer  buffer
 	claimed claimed
 	batcher batcher
@@ -33,8 +32,8 @@ type lineKey struct {
 // NewCore returns a core that knows no host and no identity. Hosts are paused so that about buffered bytes wait for the directory.
 func NewCore(now time.Time, buffered int) *Core {
 	return &Core{
-		cache: newCache(generationSize, now), lines: map[lineKey]*line{}, stalled: map[*Source]struct{}{},
-		buffer: buffer{size: buffered}, claimed: claimed{seed: maphash.MakeSeed()},
+		cache: newCache(generationSize, now), lines: map[lineKey]*line{},
+		buffer: buffer{size: buffered},
 	}
 }
 

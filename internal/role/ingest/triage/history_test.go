@@ -167,5 +167,5 @@ func (h *history) checkEnd() {
 	}
 	require.Equal(h.t, buffer{size: buffered}, h.core.buffer)
 	require.Empty(h.t, h.core.lines)
-	require.Empty(h.t, h.core.stalled)
+	require.Zero(h.t, h.core.stalled.len())
 }

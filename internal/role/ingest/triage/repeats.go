@@ -12,7 +12,6 @@ var errOldRev = refusal{"old_rev", "the host sent a rev that is not above the la
 // claimed remembers the newest commit that was claimed for each busy account. It
 // only raises a suspicion: what the sequencer has relayed decides.
 type claimed struct {
-	seed  maphash.Seed
 	slots [1 << 16]claimedCommit
 }
 
@@ -22,11 +21,11 @@ type claimedCommit struct {
 }
 
 func (c *claimed) find(it *Item) (slot *claimedCommit, account uint64) {
-	account = maphash.String(c.seed, it.Event.DID)
+	account = maphash.String(hashSeed, it.Event.DID)
 	return &c.slots[account%uint64(len(c.slots))], account
 }
 
-func (c *claimed) fingerprint(it *Item) uint64 { return maphash.Bytes(c.seed, it.Event.Commit[:]) }
+func (c *claimed) fingerprint(it *Item) uint64 { return maphash.Bytes(hashSeed, it.Event.Commit[:]) }
 
 func (c *claimed) add(it *Item) {
 	if it.Err != nil || !it.signed() {

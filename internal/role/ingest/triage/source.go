@@ -44,10 +44,11 @@ type Source struct {
 	checking bool // it is in a rota of the verifier's
 	waste    debt // refused bytes
 
-	held    int // bytes in the waiting buffer
-	doubted int // bytes of events that the known identity speaks against
-	paused  bool
-	stalls  fifo[*line] // in the order in which Tick visits them; some have resumed
+	held     int // bytes in the waiting buffer
+	doubted  int // bytes of events that the known identity speaks against
+	paused   bool
+	stalling bool        // it is in the rota of Tick
+	stalls   fifo[*line] // in the order in which Tick visits them; some have resumed
 
 	lookups, retries fifo[*line]
 	looking          bool // it is in the rota for lookups

@@ -82,7 +82,10 @@ func (c *Core) open(l *line, now time.Time) *stall {
 	if !l.listed {
 		l.listed = true
 		l.source.stalls.push(l)
-		c.stalled[l.source] = struct{}{}
+	}
+	if s := l.source; !s.stalling {
+		s.stalling = true
+		c.stalled.push(s)
 	}
 	return l.stall
 }
@@ -108,7 +111,8 @@ func (c *Core) Waiting() int { return c.buffer.waiting }
 
 // Tick repeats the questions that are due, and makes room in the waiting buffer.
 func (c *Core) Tick(now time.Time) {
-	for s := range c.stalled {
+	for range c.stalled.len() {
+		s := c.stalled.pop()
 		c.buffer.regulate(s)
 		c.enrol(s, now)
 		for left, visits := s.stalls.len(), 0; left > 0 && visits < visitsPerTick; left-- {
@@ -122,8 +126,9 @@ func (c *Core) Tick(now time.Time) {
 				s.stalls.push(l)
 			}
 		}
-		if s.stalls.len() == 0 {
-			delete(c.stalled, s)
+		s.stalling = s.stalls.len() > 0
+		if s.stalling {
+			c.stalled.push(s)
 		}
 	}
 }
