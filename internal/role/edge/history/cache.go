@@ -106,9 +106,14 @@ func (c *Cache) NoteRedactions(r model.Redactions) {
 // Current reports whether a block shows every redaction that this edge has heard of. No other may be served.
 func (c *Cache) Current(b *block.Block) bool { return b.Redactions >= c.redactions.Load() }
 
-// Seek is the assembler's.
+// Seek is the assembler's, and is tried for as long as a read is.
 func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
-	return c.assembler.Seek(ctx, bounds, micros)
+	for start := time.Now(); ; {
+		after, expired, err = c.assembler.Seek(ctx, bounds, micros)
+		if err == nil || time.Since(start) > patience || !wait.Sleep(ctx, retryPause) {
+			return after, expired, err
+		}
+	}
 }
 
 // Read returns a block that continues from after and includes the selection, and reads

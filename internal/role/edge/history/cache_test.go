@@ -120,3 +120,18 @@ func TestClientsThatHangUpDoNotStarveALaggard(t *testing.T) {
 		require.LessOrEqual(t, log.begun.Load(), 1000+maxReadAhead/pieceBytes+connections.Load(), "a connection costs one piece")
 	})
 }
+
+func TestSeekWaitsForASegmentThatCannotBeReadYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		found := time.Now().Add(time.Second)
+		c := cacheOf(t, oneFile{}, func(after model.Seq) *control.OrderReply {
+			if time.Now().Before(found) { // this edge has no archive
+				return &control.OrderReply{Segment: &model.Segment{Last: 2, Archived: true, Contents: model.Contents{FirstMicros: 101, LastMicros: 103}}}
+			}
+			return &control.OrderReply{Records: []model.OrderRecord{{First: after + 1, Count: 1, Micros: 101 + after}}}
+		})
+		after, _, err := c.Seek(t.Context(), control.Bounds{Head: 2}, 102)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, after)
+	})
+}
