@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/gather"
 )
 
 // Lane is a separate connection, so that bulk data never delays a heartbeat.
@@ -32,7 +33,7 @@ const (
 
 const (
 	window      = 16 << 20
-	writeBuffer = 128 << 10
+	writeBuffer = 2 * gather.Size
 	readBuffer  = 0 // TLS has one already, and another costs a copy
 	// callWorkers keep their stacks from call to call. Calls beyond them get new goroutines.
 	callWorkers = 256
@@ -75,7 +76,7 @@ func New(listener net.Listener, self, secret string, previous ...string) (*Netwo
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{self: self, creds: credentials.NewTLS(config), conns: map[route]*grpc.ClientConn{}}
+	n := &Network{self: self, creds: gathering{credentials.NewTLS(config)}, conns: map[route]*grpc.ClientConn{}}
 	n.server = grpc.NewServer(
 		grpc.Creds(n.creds),
 		grpc.ConnectionTimeout(handshakeTimeout),

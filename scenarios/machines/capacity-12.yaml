@@ -1,0 +1,15 @@
+# The drain of a backlog gives the capacity of 12 machines. Each edge serves one shard, so that no consumer is the limit.
+# No host is large, since one host is read by one node.
+name: capacity-12
+network: {hosts: 4000, accounts: 100000, largest_host: 2000, replay_memory: 6GiB, replay_disk: 0, tls: true}
+load: {backlog: 1500000, rate: 3000, duration: 3s}
+relay:
+  flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
+  nodes:
+    - {count: 3, cores: 2, roles: [ingest, store, sequencer]}
+    - {count: 5, cores: 2, roles: [ingest, store]}
+    - {count: 4, cores: 2, roles: [ingest, store, edge]}
+machines: {network: 3, consumers: 4}
+consumers: [{name: shard, count: 4, shards: 4}]
+expect: {replays: 0}

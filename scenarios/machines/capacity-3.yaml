@@ -1,0 +1,13 @@
+# The drain of a backlog gives the capacity of 3 machines. Each edge serves one shard, so that no consumer is the limit.
+# No host is large, since one host is read by one node.
+name: capacity-3
+network: {hosts: 4000, accounts: 100000, largest_host: 2000, replay_memory: 6GiB, replay_disk: 0, tls: true}
+load: {backlog: 400000, rate: 3000, duration: 3s}
+relay:
+  flags: [--directory-mirror]
+  env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
+  nodes:
+    - {count: 3, cores: 2}
+machines: {network: 1, consumers: 3}
+consumers: [{name: shard, count: 3, shards: 3}]
+expect: {replays: 0}
