@@ -222,6 +222,14 @@ func (n *Node) heartbeat() control.Heartbeat {
 	return beat
 }
 
+func (n *Node) feedLag() time.Duration {
+	var progress control.Progress
+	if n.edge != nil {
+		n.edge.Measure(&progress)
+	}
+	return progress.Feed
+}
+
 // answerBeat lets any member point a newcomer to the voters.
 func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.Pulse, error) {
 	if beat.Cluster != n.cluster.Load() {

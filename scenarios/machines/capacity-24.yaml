@@ -8,8 +8,8 @@ relay:
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4, roles: [sequencer]}
-    - {count: 13, cores: 2, roles: [ingest, store]}
-    - {count: 8, cores: 2, roles: [ingest, store, edge]}
-machines: {network: 6, consumers: 8}
-consumers: [{name: shard, count: 8, shards: 8}]
+    - {count: 15, cores: 2, roles: [ingest, store]}
+    - {count: 6, cores: 2, roles: [edge]}
+machines: {network: 6, consumers: 6}
+consumers: [{name: shard, count: 6, shards: 6}]
 expect: {replays: 0}

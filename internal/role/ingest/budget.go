@@ -17,7 +17,8 @@ type budget struct {
 	// A whole event is paid for out of live or late until its receipt, first come, first
 	// served. Each reader asks for one at a time, so they take turns, and a backlog
 	// never crowds out live events.
-	live, late *semaphore.Weighted
+	live       *semaphore.Weighted
+	late       *lateWindow
 	hostWindow int64 // one host's part of those
 	// held has the bytes that do not move on by themselves.
 	held *holding.Pool
@@ -30,12 +31,12 @@ func newBudget(size int64) *budget {
 	moving := min(size/5, 48<<20)
 	held := size - 2*moving
 	return &budget{
-		live: semaphore.NewWeighted(moving), late: semaphore.NewWeighted(moving), hostWindow: moving / 3 * 2,
+		live: semaphore.NewWeighted(moving), late: newLateWindow(moving), hostWindow: moving / 3 * 2,
 		held: holding.NewPool(held), waiting: int(held / 2),
 	}
 }
 
-func (b *budget) of(late bool) *semaphore.Weighted {
+func (b *budget) of(late bool) allowance {
 	if late {
 		return b.late
 	}

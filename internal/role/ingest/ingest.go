@@ -48,6 +48,8 @@ type Config struct {
 	ExtentAge time.Duration
 	// DialDirectory probes the link to the outside.
 	DialDirectory func(context.Context) error
+	// FeedLag is how far the node's own edge is behind the head. It may be nil.
+	FeedLag func() time.Duration
 	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
@@ -80,6 +82,9 @@ type Ingest struct {
 func New(config Config) *Ingest {
 	if config.Watcher == nil {
 		config.Watcher = nobody{}
+	}
+	if config.FeedLag == nil {
+		config.FeedLag = func() time.Duration { return 0 }
 	}
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)

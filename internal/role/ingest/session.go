@@ -47,7 +47,7 @@ func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		writer.Run, s.loop.run, submitter.pack, submitter.run,
-		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk,
+		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk, s.fitWindow,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}

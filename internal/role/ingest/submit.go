@@ -62,6 +62,7 @@ func (s *submitter) pack(ctx context.Context) error {
 				ops = countOps(batch.Items)
 			}
 			s.gauges.batches.Start()
+			s.budget.late.writes.Start()
 			claims, payload := packItems(batch.Items)
 			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
@@ -157,6 +158,7 @@ func (s *submitter) nextDurable(ctx context.Context) *submission {
 	if err != nil {
 		return nil
 	}
+	s.budget.late.stored(location.Length > 0)
 	s.storing, sub.pending, sub.message.Location = nil, nil, location
 	s.mu.Lock()
 	defer s.mu.Unlock()
