@@ -7,6 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 )
 
@@ -15,7 +17,13 @@ import (
 // the canonical frame with the seq's value left out.
 type Payload []byte
 
-const payloadHeader = 12
+const (
+	payloadHeader = 12
+	// compressed is set in the offset of the seq if the frame is an S2 block, whose length the header then gives.
+	compressed = 1 << 31
+	// A frame that would shrink more stays plain, since readers bound their memory by the bytes stored.
+	maxShrink = 2
+)
 
 // ErrBadPayload reports a payload whose lengths do not add up.
 var ErrBadPayload = errors.New("malformed payload")
@@ -42,17 +50,49 @@ func (p Payload) Append(ev *event.Event, now time.Time) Payload {
 	return p
 }
 
-// Next splits off the first event, without copying.
+// Compress shrinks the last event, which begins at start. It needs Version2. Each event stands alone,
+// so that a store can leave some out without decoding any. Scratch is memory to reuse.
+func (p Payload) Compress(start int, scratch *[]byte) Payload {
+	header, frame := p[start:], p[start+payloadHeader:]
+	*scratch = s2.Encode((*scratch)[:cap(*scratch)], frame)
+	if size := len(*scratch); size >= len(frame) || size*maxShrink < len(frame) {
+		return p
+	}
+	binary.LittleEndian.PutUint32(header, uint32(len(*scratch)))
+	binary.LittleEndian.PutUint32(header[4:], binary.LittleEndian.Uint32(header[4:])|compressed)
+	return append(p[:start+payloadHeader], *scratch...)
+}
+
+// Skip returns the first event's shard key, and the other events.
+func (p Payload) Skip() (shardKey uint32, rest Payload, err error) {
+	if len(p) < payloadHeader || int(binary.LittleEndian.Uint32(p)) > len(p)-payloadHeader {
+		return 0, nil, ErrBadPayload
+	}
+	return binary.LittleEndian.Uint32(p[8:]), p[payloadHeader+binary.LittleEndian.Uint32(p):], nil
+}
+
+// Next splits off the first event. Unless that is compressed, it is not copied.
 func (p Payload) Next() (StoredEvent, Payload, error) {
-	if len(p) < payloadHeader {
+	key, rest, err := p.Skip()
+	if err != nil {
+		return StoredEvent{}, nil, err
+	}
+	frame, slot := []byte(p[payloadHeader:len(p)-len(rest)]), binary.LittleEndian.Uint32(p[4:])
+	if slot&compressed != 0 {
+		slot &^= compressed
+		frame, err = expand(frame)
+	}
+	if err != nil || int(slot) > len(frame) {
 		return StoredEvent{}, nil, ErrBadPayload
 	}
-	length, slot := int(binary.LittleEndian.Uint32(p)), int(binary.LittleEndian.Uint32(p[4:]))
-	body := p[payloadHeader:]
-	if length > len(body) || slot > length {
-		return StoredEvent{}, nil, ErrBadPayload
+	return StoredEvent{Before: frame[:slot], After: frame[slot:], ShardKey: key}, rest, nil
+}
+
+func expand(packed []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(packed); err != nil || size > maxShrink*len(packed) {
+		return nil, ErrBadPayload
 	}
-	return StoredEvent{Before: body[:slot], After: body[slot:length], ShardKey: binary.LittleEndian.Uint32(p[8:])}, body[length:], nil
+	return s2.Decode(nil, packed)
 }
 
 // Narrow returns a copy in which the events outside a cover have no frame. They
@@ -61,11 +101,11 @@ func (p Payload) Narrow(cover Cover) (Payload, error) {
 	var parts [][]byte
 	var empty [payloadHeader - 4]byte
 	for len(p) > 0 {
-		stored, rest, err := p.Next()
+		key, rest, err := p.Skip()
 		if err != nil {
 			return nil, err
 		}
-		if cover.Has(stored.ShardKey) {
+		if cover.Has(key) {
 			parts = append(parts, p[:len(p)-len(rest)])
 		} else {
 			parts = append(parts, empty[:], p[len(empty):payloadHeader])

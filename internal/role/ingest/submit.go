@@ -27,6 +27,7 @@ type submitter struct {
 	*session
 	writer  *extent.Writer
 	packed  chan *submission
+	scratch []byte      // belongs to pack
 	storing *submission // taken from packed, and not yet durable
 
 	mu          sync.Mutex
@@ -58,12 +59,13 @@ func (s *submitter) pack(ctx context.Context) error {
 		select {
 		case batch := <-s.loop.batches:
 			var ops []byte
-			if s.config.Control.View().Upgraded() {
+			view := s.config.Control.View()
+			if view.Upgraded() {
 				ops = countOps(batch.Items)
 			}
 			s.gauges.batches.Start()
 			s.budget.late.writes.Start()
-			claims, payload := packItems(batch.Items)
+			claims, payload := s.packItems(batch.Items, view.Upgraded() && view.SyncCopies > 1)
 			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
 				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress, Ops: ops},
@@ -82,7 +84,8 @@ func countOps(items []*triage.Item) []byte {
 	return ops
 }
 
-func packItems(items []*triage.Item) ([]model.Claim, model.Payload) {
+// packItems is told to compress where the payload crosses links, which costs far more than that does.
+func (s *submitter) packItems(items []*triage.Item, compress bool) ([]model.Claim, model.Payload) {
 	size := 0
 	for _, it := range items {
 		if it.Err == nil {
@@ -96,7 +99,11 @@ func packItems(items []*triage.Item) ([]model.Claim, model.Payload) {
 			prefetch.Bytes(*items[i+1].Frame)
 		}
 		if claims[i] = it.Claim(); it.Err == nil {
+			start := len(payload)
 			payload = payload.Append(it.Event, it.Read)
+			if compress {
+				payload = payload.Compress(start, &s.scratch)
+			}
 		}
 		recycle(it.Frame)
 		it.Event, it.Frame = nil, nil

@@ -61,17 +61,22 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 		if len(rest) == 0 {
 			rest = payloads[record.Location]
 		}
-		var stored model.StoredEvent
 		var err error
 		for i := uint32(0); i < record.Skip && err == nil; i++ {
-			_, rest, err = rest.Next()
+			_, rest, err = rest.Skip()
 		}
 		for seq, micros := range record.Times(plan.Bounds.Untimed) {
 			if err != nil || seq > plan.Last {
 				break
 			}
-			stored, rest, err = rest.Next()
-			if err == nil && seq > plan.After && cover.Has(stored.ShardKey) {
+			first, key := rest, uint32(0)
+			key, rest, err = rest.Skip()
+			if err != nil || seq <= plan.After || !cover.Has(key) {
+				continue
+			}
+			var stored model.StoredEvent
+			stored, _, err = first.Next()
+			if err == nil {
 				err = visit(segment.Event{Seq: seq, Time: record.Time, Wall: micros, StoredEvent: stored.WithSince(record.Since)})
 			}
 		}

@@ -53,7 +53,8 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
-		if depth > 0 {
+		// A root with a part of the feed does not race the others: each would have to fetch that part too.
+		if depth > 0 || share <= mayAssemble[1] {
 			return Place{Sources: []Source{Stores}}
 		}
 		roots := slices.Concat(after, before)
