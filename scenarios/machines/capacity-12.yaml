@@ -7,9 +7,9 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 2, roles: [ingest, store, sequencer]}
-    - {count: 5, cores: 2, roles: [ingest, store]}
-    - {count: 4, cores: 2, roles: [ingest, store, edge]}
-machines: {network: 3, consumers: 4}
-consumers: [{name: shard, count: 4, shards: 4}]
+    - {count: 3, cores: 2, roles: [sequencer]}
+    - {count: 7, cores: 2, roles: [ingest, store]}
+    - {count: 2, cores: 2, roles: [edge]}
+machines: {network: 3, consumers: 2}
+consumers: [{name: shard, count: 2, shards: 2}]
 expect: {replays: 0}

@@ -59,3 +59,7 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 		require.Equal(t, want, assembling, "with a share of %v", share)
 	}
 }
+
+func TestARootWithAShardDoesNotRaceTheOthers(t *testing.T) {
+	require.Equal(t, []Source{Stores}, PlaceOf(1, edges(6), 0.5).Sources)
+}

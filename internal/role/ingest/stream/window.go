@@ -43,8 +43,9 @@ func (w *Window) Step(waits Waits) {
 		w.best, w.bestBefore = 0, w.best
 	}
 	w.best = leastKnown(w.best, waits.Stored)
-	queued := max(waits.Storing, waits.Feed) - 2*leastKnown(w.best, w.bestBefore)
-	switch strain := float64(queued) / float64(queueTarget); {
+	best := leastKnown(w.best, w.bestBefore)
+	strain := float64(max(waits.Storing, waits.Feed)-best) / float64(queueTarget+best)
+	switch {
 	case waits.Full && waits.Storing == 0: // the next event may be larger than the window
 		w.size *= 1.1
 	case strain > 1:

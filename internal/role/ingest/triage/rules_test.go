@@ -354,3 +354,15 @@ func TestABatchWaitsALittleForEventsThatAreBeingVerified(t *testing.T) {
 		require.Equal(t, want, len(batch.Items))
 	}
 }
+
+func TestOnlyAClustersBacklogGetsLongerBatches(t *testing.T) {
+	gapAfter := func(nodes int, late bool) time.Duration {
+		core := newWorld().core
+		core.SetIngestNodes(nodes)
+		core.batcher.add(&Item{Late: late, Cost: batchBytes}, time.Now())
+		return core.BatchGap()
+	}
+	require.Equal(t, drainGap, gapAfter(12, true))
+	require.Equal(t, maxBatchGap, gapAfter(12, false))
+	require.Equal(t, batchGap, gapAfter(1, true))
+}
