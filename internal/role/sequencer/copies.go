@@ -41,7 +41,7 @@ func collect(extents iter.Seq[*model.Extent]) (all []model.Extent) {
 }
 
 func (o *office) openExtent(ctx context.Context, r *control.ExtentRequest) (*model.Extent, error) {
-	stores := o.stores().NewExtent(r.Node, r.Avoid, collect(o.state.Catalog().Open()))
+	stores := o.writers.choose(o.stores(), r.Node, r.Avoid)
 	if stores == nil {
 		return nil, control.ErrNoStores
 	}

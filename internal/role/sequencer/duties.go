@@ -63,6 +63,7 @@ func (o *office) placeHosts() func() error {
 			rebalanceAt = time.Now().Add(rebalanceInterval)
 			contacts, _ := o.contacts.all()
 			capacities = capacities.Next(plan.SettledReaders(summary.View, trust), contacts)
+			o.writers.learn(capacities)
 		}
 		hosts = hosts[:0]
 		o.state.EachHost(0, func(h model.Host) bool {

@@ -32,6 +32,7 @@ type office struct {
 	recentStatus recentStatus
 	tasks        tasks
 	diskShares   diskShares
+	writers      writers
 	storePlans   StorePlans
 	traffic      atomic.Pointer[recentTraffic]
 	grant        atomic.Pointer[grant]

@@ -13,6 +13,8 @@ type Stores struct {
 	View *model.View
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
+	// Capacities gives fewer new extents to machines that have other work.
+	Capacities Capacities
 }
 
 // roomiest lists the stores that take new data, those with most room first.
@@ -27,13 +29,19 @@ func (s Stores) roomiest() (ids []model.NodeID) {
 }
 
 // NewExtent chooses stores for a writer: its own, which costs no network, and
-// those that take the fewest open extents. It returns nil if there are too few.
-func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, open []model.Extent) []model.NodeID {
-	cost := map[model.NodeID]int{}
-	for _, e := range open {
-		for _, id := range e.Stores {
-			cost[id]++
+// those that the other writers burden least. It returns nil if there are too few.
+func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[model.NodeID][]model.NodeID) []model.NodeID {
+	cost := map[model.NodeID]float64{}
+	for other, stores := range others {
+		cost[other]++ // even before it has asked
+		for _, id := range stores {
+			if id != other {
+				cost[id]++
+			}
 		}
+	}
+	for _, n := range s.View.Nodes {
+		cost[n.ID] = (cost[n.ID] + 1) / s.Capacities.Of(n.ID)
 	}
 	cost[writer] = -1
 	const shunned = 1 << 30

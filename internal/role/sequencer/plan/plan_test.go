@@ -125,9 +125,10 @@ func TestHostsEvenOutAndThenStay(t *testing.T) {
 
 func TestNewExtent(t *testing.T) {
 	s := Stores{View: cluster(5, 0)}
-	busy := []model.Extent{{Stores: ids{1, 2, 4}}}
+	busy := map[model.NodeID]ids{1: {1, 2, 4}}
 	require.Equal(t, ids{4, 3, 5}, s.NewExtent(4, nil, busy))
 	require.Equal(t, ids{4, 2}, s.NewExtent(4, ids{1, 3, 5}, busy))
+	require.Equal(t, ids{4, 5, 1}, Stores{View: s.View, Capacities: Capacities{3: 0.3}}.NewExtent(4, nil, busy))
 	require.Len(t, s.NewExtent(4, ids{1, 2, 3, 4, 5}, nil), 2)
 	for i := range 4 {
 		s.View.Nodes[i].Full = true

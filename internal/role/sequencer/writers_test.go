@@ -1,0 +1,29 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+)
+
+func TestWritersThatAskTogetherShareTheStoresEvenly(t *testing.T) {
+	view := &model.View{SyncCopies: 2}
+	for id := range model.NodeID(15) {
+		view.Nodes = append(view.Nodes, model.Node{ID: id + 1, Roles: model.Ingest | model.Store})
+	}
+	var w writers
+	for round := range 4 {
+		burden := map[model.NodeID]int{}
+		for _, n := range view.Nodes {
+			for _, store := range w.choose(plan.Stores{View: view}, n.ID, nil) {
+				burden[store]++
+			}
+		}
+		for _, n := range view.Nodes {
+			require.InDelta(t, model.Copies, burden[n.ID], 1, "store %d in round %d", n.ID, round)
+		}
+	}
+}
