@@ -62,6 +62,9 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if err != nil {
 		return nil, err
 	}
+	if err := c.handshakes.admit(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
 	defer cancel()
 	conn, err := c.dialServer(ctx, u)
@@ -70,15 +73,17 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	}
 	s := &Socket{wire: newReadAheadConn(conn)}
 	s.conn = s.wire
+	stop := context.AfterFunc(ctx, func() { s.wire.Close() })
 	if u.Scheme == "https" {
 		config := c.tls.Clone()
 		config.ServerName = u.Hostname()
 		// A stream is public, so a post-quantum key exchange would only slow a failover's thousands of dials.
 		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
-		s.conn = tls.Client(s.wire, config)
+		s.conn, err = c.handshakes.client(s.wire, config)
 	}
-	stop := context.AfterFunc(ctx, func() { s.Close() })
-	err = s.upgrade(u, c.userAgent)
+	if err == nil {
+		err = s.upgrade(u, c.userAgent)
+	}
 	if !stop() {
 		err = fmt.Errorf("no answer to the WebSocket upgrade: %w", ctx.Err())
 	}
