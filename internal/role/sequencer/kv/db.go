@@ -32,6 +32,7 @@ type DB struct {
 	Reader
 	db      *pebble.DB
 	files   *patientFS
+	paced   *pacedFS
 	dir     string
 	options *pebble.Options
 }
@@ -40,7 +41,8 @@ const ifDamaged = "If the state is damaged and other sequencers are running, emp
 
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
-	disk := &patientFS{FS: fs}
+	paced := &pacedFS{FS: fs}
+	disk := &patientFS{FS: paced}
 	options := &pebble.Options{
 		FS:                          disk,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -49,7 +51,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		MaxOpenFiles:                files.Shares().Database,
 		MemTableSize:                uint64(memory.Shares().Database / memtables),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       compactAt,
 		L0StopWritesThreshold:       1000, // a stalled apply stops the whole feed
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
@@ -73,7 +75,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	disk.patient.Store(true)
-	return &DB{Reader: Reader{db}, db: db, files: disk, dir: dir, options: options}, nil
+	paced.db.Store(db)
+	return &DB{Reader: Reader{db}, db: db, files: disk, paced: paced, dir: dir, options: options}, nil
 }
 
 // Sync makes every committed write durable. On a full disk it gives ENOSPC, and may be called again.
@@ -100,6 +103,7 @@ func (d *DB) Close() error {
 	if err := d.Sync(); err != nil {
 		return err
 	}
+	d.paced.db.Store(nil)
 	return d.db.Close()
 }
 
