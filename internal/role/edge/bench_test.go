@@ -63,7 +63,7 @@ func BenchmarkMend(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				edges := startTree(b, 4, deadline)
+				edges := startTree(b, 5, deadline)
 				parent, child := edges[0], edges[3]
 				c := child.connect(b, "", 0)
 				child.log.add(1, 5, 100)

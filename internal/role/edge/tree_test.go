@@ -58,7 +58,7 @@ func TestDeepEdgesGetTheSameBytesThroughTheirParents(t *testing.T) {
 
 func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	t.Parallel()
-	edges := startTree(t, 4, deadline)
+	edges := startTree(t, 5, deadline)
 	child := edges[3]
 	quarter, third := child.connect(t, "shard=1/4", 0), child.connect(t, "shard=1/3", 0)
 	quarter.shard, third.shard = model.Shard{Index: 1, Of: 4}, model.Shard{Index: 1, Of: 3}
@@ -155,7 +155,7 @@ func TestTheTreeMendsWhenAParent(t *testing.T) {
 	for name, fault := range parentFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			edges := startTree(t, 4, tree.Patience)
+			edges := startTree(t, 5, tree.Patience)
 			parent, child := edges[0], edges[3]
 			if name == "hangs" { // a handler cannot be replaced under a stream
 				fault(parent)
@@ -175,7 +175,7 @@ func TestTheTreeMendsWhenAParent(t *testing.T) {
 
 func TestARootThatCannotReadTheStoresFollowsAnother(t *testing.T) {
 	t.Parallel()
-	edges := startTree(t, 4, tree.Patience)
+	edges := startTree(t, 5, tree.Patience)
 	root, peer := edges[0], edges[1]
 	clients := []*client{root.connect(t, "", 0), peer.connect(t, "", 0)}
 	root.stores.broken.Store(true)

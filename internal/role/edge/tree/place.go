@@ -52,6 +52,9 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	for width := Roots; len(rest) >= width; width *= FanOut {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
+	if view.Taking(model.Edge) == Roots+1 { // packing the feed for one child would cost more than its reads
+		depth = 0
+	}
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
 		// A root with a part of the feed does not race the others: each would have to fetch that part too.
 		if depth > 0 || share <= mayAssemble[1] {

@@ -19,7 +19,7 @@ func edges(count int) *model.View {
 }
 
 func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
-	for count, depth := range map[int]int{1: 0, 3: 0, 4: 1, 12: 1, 13: 2, 200: 4, 2000: 6} {
+	for count, depth := range map[int]int{1: 0, 3: 0, 5: 1, 12: 1, 13: 2, 200: 4, 2000: 6} {
 		view, children, deepest := edges(count), map[Source]int{}, 0
 		for _, n := range view.Nodes {
 			place := PlaceOf(n.ID, view, 1)
@@ -41,10 +41,12 @@ func TestTheTreeIsBoundedAndHasNoCycles(t *testing.T) {
 }
 
 func TestOnlyWorkingEdgesAreParents(t *testing.T) {
-	view := edges(7)
+	view := edges(8)
 	view.Nodes[0].Down, view.Nodes[1].Resting, view.Nodes[2].Roles = true, true, model.Store
 	require.Equal(t, []Source{Stores, "4", "5"}, PlaceOf(6, view, 1).Sources)
 	require.Equal(t, []Source{"4", "5", "6", Stores}, PlaceOf(7, view, 1).Sources)
+	view.Nodes[7].Down = true
+	require.Equal(t, []Source{Stores, "4", "5"}, PlaceOf(7, view, 1).Sources, "an only child assembles")
 }
 
 func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
