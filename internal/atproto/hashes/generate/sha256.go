@@ -5,7 +5,7 @@ import (
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
-	. "github.com/mmcloughlin/avo/operand" //nolint:revive,staticcheck // as avo is meant to be used
+	. "github.com/mmcloughlin/avo/operand" //nolint:revive // as avo is meant to be used
 	"github.com/mmcloughlin/avo/reg"
 
 	"driftwood.example/driftwood/internal/atproto/assembly"

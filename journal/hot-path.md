@@ -1,0 +1,68 @@
+# The hot path after vector signatures
+
+## The problem
+
+The goals on 8 cores were 190,000 commits/s at 40 µs, and 120 µs a commit at 6,000/s. **Neither was shown.** No quiet machine with AVX-512 was to be had,
+so the figures below come from a 32-core Zen 5 VM at load averages of 23 to 47, where the relay ran up to twice as slowly as its micro-benchmarks. Frames average 5.6 KB.
+
+The first profile of a drain (`perf`, 2 cores, TLS, 1 M known accounts) had:
+
+| Part | Share |
+|---|---|
+| The kernel clearing fresh pages: payloads, blocks, a needless copy, and the page cache | 19% |
+| Signatures | 13% |
+| The other checks, of which SHA-256 was over a third | 22% |
+| Reading and parsing | 9% |
+| The sequencer | 8% |
+
+The guess that a frame's trip to a store in the same process went through gRPC was wrong: local calls pass pointers.
+
+## What was changed
+
+- **SHA-256 in sixteen lanes** (`atproto/hashes`). A commit has about 50 short messages to hash: blocks, keys, and the edited nodes. One at a time, each waits for the
+  processor's own instructions. In lanes, 35 bytes take 36 ns against 86, and 400 bytes 110 ns against 324. Blocks are hashed across a group of commits, keys across a tree,
+  and nodes across the group, one level at a time. All but the signature fell from 23.8 to 14.9 µs in `BenchmarkFrame`, which now checks 32 frames together.
+  The one library with such code, minio/sha256-simd, hands each message to a server goroutine, so the kernel is generated here. It was not timed against that.
+- **Large records go around the page cache.** A write of 512 KB or more is copied to an aligned buffer and written with `O_DIRECT`. Its ragged ends go through the cache,
+  so the format is unchanged. Appending fell from 7.6% of a drain to 2.4%.
+- **Two consumers of `0/2` and `1/2` are the whole feed.** The store had been copying every payload to leave nothing out: 5.6%.
+- **Arrivals come in rounds.** The loop takes them once for each batch, or when 512 KB have piled up, and the batch closes when they are verified.
+  Before, it took them four times as often, in groups too small for the lanes.
+- **Prefetching** frames, account rows and the generator's points. Those three waits for memory were 7% of a drain. They are now under 2%, and the prefetching takes 2.4%.
+- **An absent account is cached.** A new account was sought in Pebble three times, at about 13% of that path. Made-up DIDs can now take cache slots, within the cache's size.
+- **The heap no longer asks for huge pages.** The account cache still does.
+
+## Figures
+
+Drains on 4 cores, alternately, with the checker clean. "Before" is `02ba350`, which has the vector signatures, and "after" is `d0e827d`, or for the first pair the commit before it.
+
+| | Before | After |
+|---|---|---|
+| 250,000 commits from 1 M known accounts, TLS: CPU a commit | 121, 97, 106 µs | 102, 86, 74 µs |
+| The same: commits/s | 35,200, 44,400, 41,200 | 42,100, 48,000, 56,900 |
+| Then 6,000/s for 4 s: CPU a commit | 302, 218, 241 µs | 281, 274, 230 µs |
+| The same: p50 | 8.1, 7.0, 7.1 ms | not noted, 7.0, 6.9 ms |
+| The same: p99 | 28, 14, 13 ms | not noted, 15, 63 ms |
+| All accounts new, one run | 14,500/s at 326 µs | 16,100/s at 279 µs |
+| P-256, one run | 37,100/s at 113 µs | 45,800/s at 102 µs |
+| 1 MB records, one run | 726/s at 9.0 ms | 741/s at 5.9 ms |
+
+So the drain gained about a fifth, and **the cost at 6,000/s did not measurably change**.
+
+A quiet Zen 3, which has no AVX-512, ran `make bench-tune` on 8 cores:
+
+| | Commits/s | CPU a commit | CPU at 6,000/s | p50, p99 |
+|---|---|---|---|---|
+| `33520e3`, without TLS | 53,900 | 145 µs | 255 µs | 7.6, 12.6 ms |
+| `d0e827d`, with TLS | 54,200, 49,400 | 148, 161 µs | 328, 324 µs | 7.5, 14.8 and 7.4, 14.3 ms |
+
+Both benchmarks at first lost their oldest commits, since the simulated hosts keep only three quarters of `replay_memory`.
+
+## What is left
+
+A drain's profile is now flat: signatures about 15%, trees 17%, blocks 8%, reading under TLS 11%, the sequencer and Pebble 13%, ingest's loop 5%, writing to consumers 5%, packing 4%.
+No stage that runs on one goroutine has over 5%, so none should limit 8 cores.
+
+At 6,000/s the Go scheduler takes 18%, readers 14% and the two syncs 9%. Each frame wakes a thread, which reads its socket twice. Reading all sockets once a round
+from one goroutine would avoid most of that, and was not tried. Nor were these: patching a child's CID into a node's old bytes, gathering P-256 keys into groups of their own,
+and a coder for tree nodes in segments.
