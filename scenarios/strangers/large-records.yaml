@@ -1,8 +1,8 @@
-# Hosts write valid records of 1 MB, which would fill the disk.
+# One host writes valid records of 1 MB at 300 MB/s, which would fill the disk four times.
 name: large-records
 network: {hosts: 100, accounts: 10000}
 load: {backlog: 100, rate: 1000, duration: 30s}
 relay: {flags: [--memory, 1GiB, --max-disk, 1GB]}
 misbehaviour:
-  - {kind: greed, variant: large_records, count: 10, at: 5s, for: 20s, rate: 10}
+  - {kind: greed, variant: large_records, at: 5s, for: 15s, rate: 300}
 expect: {worst_p99: 250ms, memory: 1GiB, replays: 1}

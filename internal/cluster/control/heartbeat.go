@@ -74,10 +74,9 @@ type Pulse struct {
 	// TestRate is how many bytes a second a demoted node is to probe its links and disk with.
 	TestRate float64 `cbor:",omitempty"`
 	// NoHosts is set while no host is connected.
-	NoHosts bool
-	// HostDiskLimit is the most that a host may have stored and still be read; 0 means no limit.
-	HostDiskLimit int64 `cbor:",omitempty"`
-	// DiskWarning names the hosts that use the most, while room runs short.
+	NoHosts   bool
+	DiskShare model.DiskShare `cbor:",omitzero"`
+	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
 	DiskWarning string `cbor:",omitempty"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string

@@ -84,8 +84,9 @@ type HostReport struct {
 	Problem     string // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal
-	// Stored is about how many bytes its events take. With too many it is delayed while room is short.
+	// Stored is about how many bytes its events take. It is delayed while too many of them are Recent.
 	Stored        int64 `cbor:",omitempty"`
+	Recent        int64 `cbor:",omitempty"`
 	OverDiskShare bool  `cbor:",omitempty"`
 	// LastDoubt is the last commit that its account's identity spoke against. It waits for the directory before it is refused.
 	LastDoubt Refusal

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -9,42 +10,80 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// decayInterval is long enough for a small host's use to change by whole bytes, under a long retention.
-const decayInterval = 5 * time.Second
+const (
+	shareInterval = control.HeartbeatInterval / 4
+	// decayInterval is long enough for a small host's use to change by whole bytes, under a long retention.
+	decayInterval = 5 * time.Second
+)
 
-func (in *Ingest) retention() time.Duration {
-	self, _ := in.config.Control.View().Node(in.config.Self)
-	return self.Retention
+// diskShare is a session's estimate of what each host may write. It is safe for concurrent use.
+type diskShare struct {
+	limit   atomic.Int64 // on a host's charge
+	written atomic.Int64 // since the last estimate
 }
 
-// shareDisk follows the leader's limit on what a host may have stored, and lets each host's use expire.
+// diskUse is one host's model.DiskUse, in a form that costs an event one addition. It is safe for concurrent use.
+type diskUse struct {
+	stored atomic.Int64
+	// These are the parts of stored that are not recent, and not charged.
+	old, waived atomic.Int64
+}
+
+func (u *diskUse) at(now time.Time) model.DiskUse {
+	stored := u.stored.Load()
+	return model.DiskUse{Bytes: stored, Recent: stored - u.old.Load(), At: now}
+}
+
+// change keeps what was added since before was read.
+func (u *diskUse) change(before, after model.DiskUse, lifetimes model.Lifetimes) {
+	u.stored.Add(after.Bytes - before.Bytes)
+	u.old.Store(after.Bytes - after.Recent)
+	u.waived.Store(after.Bytes - after.Charge(lifetimes))
+}
+
+func (in *Ingest) diskLifetimes() model.Lifetimes {
+	self, _ := in.config.Control.View().Node(in.config.Self)
+	pulse, _ := in.config.Control.Pulse()
+	return model.Lifetimes{Kept: self.Retention, Recent: pulse.DiskShare.Recent}
+}
+
+func newDiskShare(leader *control.Client) *diskShare {
+	pulse, _ := leader.Pulse()
+	share := &diskShare{}
+	share.limit.Store(pulse.DiskShare.Limit())
+	return share
+}
+
+// shareDisk follows the stores' room, and lets each host's use expire.
 func (s *session) shareDisk(ctx context.Context) error {
+	var share model.DiskShare
 	for decayed := time.Now(); ; {
 		pulse, _ := s.config.Control.Pulse()
-		s.diskLimit.Store(pulse.HostDiskLimit)
+		share = share.Follow(pulse.DiskShare, s.disk.written.Swap(0), shareInterval)
+		s.disk.limit.Store(share.Limit())
 		if now := time.Now(); now.Sub(decayed) >= decayInterval {
-			retention := s.retention()
+			lifetimes := s.diskLifetimes()
 			for _, h := range s.hosts.all() {
-				use := model.DiskUse{Bytes: h.stored.Load(), At: decayed}
-				h.stored.Add(use.Left(now, retention) - use.Bytes)
+				use := h.disk.at(decayed)
+				h.disk.change(use, use.Later(now, lifetimes), lifetimes)
 			}
 			decayed = now
 		}
-		if !wait.Sleep(ctx, control.HeartbeatInterval/4) {
+		if !wait.Sleep(ctx, shareInterval) {
 			return ctx.Err()
 		}
 	}
 }
 
 func (h *host) overDiskShare() bool {
-	limit := h.session.diskLimit.Load()
-	return limit > 0 && h.stored.Load()+h.inFlight.Load() > limit
+	return h.disk.stored.Load()-h.disk.waived.Load()+h.inFlight.Load() > h.session.disk.limit.Load()
 }
 
 func (h *host) awaitDiskShare(ctx context.Context) error {
-	for h.overDiskShare() {
+	// A full disk has every host waiting here.
+	for pause := shareInterval; h.overDiskShare(); pause = min(2*pause, time.Second) {
 		h.status.holdBack()
-		if !wait.Sleep(ctx, time.Second) {
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
@@ -53,9 +92,9 @@ func (h *host) awaitDiskShare(ctx context.Context) error {
 
 // addDiskUse completes the host's next report.
 func (h *host) addDiskUse(report model.HostReport) model.HostReport {
-	report.Stored, report.OverDiskShare = h.reported.Stored, h.overDiskShare()
-	if stored := h.stored.Load(); model.DiffersMuch(report.Stored, stored) {
-		report.Stored = stored
+	report.Stored, report.Recent, report.OverDiskShare = h.reported.Stored, h.reported.Recent, h.overDiskShare()
+	if use := h.disk.at(time.Time{}); model.DiffersMuch(report.Stored, use.Bytes) || model.DiffersMuch(report.Recent, use.Recent) {
+		report.Stored, report.Recent = use.Bytes, use.Recent
 	}
 	return report
 }

@@ -12,10 +12,10 @@ import (
 func TestOnlyHostsOverTheDiskLimitAreDelayed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	c.locked(func() { c.diskLimit = 1_500_000 })
+	c.locked(func() { c.diskFree = 6_000_000 })
 	c.await("the limit is known", func() bool {
 		s := c.ingest.current.Load()
-		return s != nil && s.diskLimit.Load() > 0
+		return s != nil && s.disk.limit.Load() == 1_500_000
 	})
 	large, earlier, small := c.newPDS(), c.newPDS(), c.newPDS()
 	a := large.account("alice")
@@ -26,20 +26,21 @@ func TestOnlyHostsOverTheDiskLimitAreDelayed(t *testing.T) {
 	}
 	large.post(a, 2)
 	earlier.post(earlier.account("bob"), 1)
-	earlier.change(func(h *model.Host) { h.DiskUse = model.DiskUse{Bytes: 2e6, At: time.Now()} })
+	earlier.change(func(h *model.Host) { h.DiskUse = model.DiskUse{Bytes: 2e6, Recent: 2e6, At: time.Now()} })
 	earlier.assign()
 	small.post(small.account("carol"), 20)
+	small.change(func(h *model.Host) { h.DiskUse = model.DiskUse{Bytes: 1e7, Recent: 1e5, At: time.Now()} })
 	small.assign()
 	small.awaitCursor(0, 20)
 	c.await("the leader is told", func() bool {
-		return c.reports[large.id].OverDiskShare && c.reports[large.id].Stored > 1_500_000 && c.reports[earlier.id].OverDiskShare
+		return c.reports[large.id].OverDiskShare && c.reports[large.id].Recent > 1_500_000 && c.reports[earlier.id].OverDiskShare
 	})
 	for p, read := range map[*pds]int64{large: 2, earlier: 0} {
 		progress, _ := c.ingest.Progress(p.id)
 		require.Equal(t, read, progress.Read)
 	}
 
-	c.locked(func() { c.diskLimit = 0 })
+	c.locked(func() { c.diskFree = 1e9 })
 	requireChain(t, large.awaitCursor(0, 4), a)
 	earlier.awaitCursor(0, 1)
 }

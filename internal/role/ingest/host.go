@@ -26,7 +26,7 @@ type host struct {
 
 	limiter  atomic.Pointer[rate.Limiter] // nil if there is no limit
 	inFlight atomic.Int64                 // bytes
-	stored   atomic.Int64                 // bytes that it has on the stores, roughly
+	disk     diskUse
 	paused   atomic.Bool
 	room     chan struct{} // signalled when inFlight or paused may let the reader on
 
@@ -49,7 +49,8 @@ func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Since: time.Now()}
-	h.stored.Store(assigned.DiskUse.Left(time.Now(), s.retention()))
+	lifetimes := s.diskLifetimes()
+	h.disk.change(model.DiskUse{}, assigned.DiskUse.Later(time.Now(), lifetimes), lifetimes)
 	h.update(assigned)
 	return h
 }
@@ -122,7 +123,7 @@ func (h *host) Release(cost int, late bool) {
 func (h *host) Hold(bytes int) { h.holder.Add(int64(bytes)) }
 
 func (h *host) Stored(bytes int) {
-	h.stored.Add(int64(bytes))
+	h.disk.stored.Add(int64(bytes))
 	h.holder.Prove()
 }
 

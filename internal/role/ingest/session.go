@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,20 +21,20 @@ import (
 // session is everything that is dropped when the sequencer ends one.
 type session struct {
 	*Ingest
-	id        model.Session
-	hosts     hostSet
-	loop      *loop
-	budget    *budget
-	backlog   *backlog
-	dialers   *dialers
-	diskLimit atomic.Int64 // on a host's stored bytes; 0 for none
-	readers   sync.WaitGroup
+	id      model.Session
+	hosts   hostSet
+	loop    *loop
+	budget  *budget
+	backlog *backlog
+	dialers *dialers
+	disk    *diskShare
+	readers sync.WaitGroup
 }
 
 func newSession(in *Ingest, id model.Session) *session {
 	budget := newBudget(in.config.Memory)
 	return &session{
-		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}},
+		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}}, disk: newDiskShare(in.config.Control),
 		loop: newLoop(in, runtime.GOMAXPROCS(0), budget.waiting), budget: budget, backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
 	}
 }

@@ -66,6 +66,7 @@ func (s *submitter) pack(ctx context.Context) error {
 			s.gauges.batches.Start()
 			s.budget.late.writes.Start()
 			claims, payload := s.packItems(batch.Items, view.Upgraded() && view.SyncCopies > 1)
+			s.disk.written.Add(int64(len(payload)))
 			wait.Send(ctx, s.packed, &submission{
 				batch: batch, pending: s.writer.Append(payload),
 				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress, Ops: ops},

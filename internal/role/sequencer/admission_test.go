@@ -55,9 +55,11 @@ func TestOnlyAHostWithNothingToLoseIsDead(t *testing.T) {
 func TestAHostsUseOfTheDiskOutlastsARestart(t *testing.T) {
 	r := newRig(t, Config{})
 	id := call(r, control.GetHost, oldHost).ID
-	call(r, control.ReportHosts, []model.HostReport{{Host: id, Stored: 5e9}})
+	call(r, control.ReportHosts, []model.HostReport{{Host: id, Stored: 5e9, Recent: 1e9}})
 	r.eventually(func() bool { return call(r, control.GetHost, oldHost).DiskUse.Bytes == 5e9 })
 	r.restart()
 	use := call(r, control.GetHost, oldHost).DiskUse
-	require.InEpsilon(t, 5e9/2.718, use.Left(use.At.Add(time.Hour), time.Hour), 0.01)
+	use = use.Later(use.At.Add(time.Hour), model.Lifetimes{Kept: time.Hour, Recent: time.Hour / 2})
+	require.InEpsilon(t, 5e9/2.718, use.Bytes, 0.01)
+	require.InEpsilon(t, 1e9/7.389, use.Recent, 0.01)
 }

@@ -24,13 +24,20 @@ const (
 
 // diskShares is what the leader tells the nodes of the stores' room. It is safe for concurrent use.
 type diskShares struct {
-	estimated atomic.Int64 // the sum of all hosts' use
-	hostLimit atomic.Int64
-	warning   atomic.Value // a string
+	free    atomic.Int64 // 0 while it is not known
+	stay    atomic.Int64 // a time.Duration
+	warning atomic.Value // a string
+}
+
+func (d *diskShares) share() model.DiskShare {
+	if free, stay := d.free.Load(), time.Duration(d.stay.Load()); free > 0 && stay > 0 {
+		return model.NewDiskShare(free, stay)
+	}
+	return model.DiskShare{}
 }
 
 func (d *diskShares) tell(pulse *control.Pulse) {
-	pulse.HostDiskLimit = d.hostLimit.Load()
+	pulse.DiskShare = d.share()
 	pulse.DiskWarning, _ = d.warning.Load().(string)
 }
 
@@ -47,8 +54,29 @@ func (o *office) room() plan.Room {
 }
 
 func (o *office) limitHosts() error {
-	o.diskShares.hostLimit.Store(o.room().HostLimit(o.diskShares.estimated.Load()))
+	if room := o.room(); room != (plan.Room{}) {
+		o.diskShares.free.Store(max(room.Free, 1))
+	}
+	if o.diskShares.stay.Load() == 0 {
+		o.diskShares.stay.Store(int64(o.stay()))
+	}
 	return nil
+}
+
+// stay is how long events take room on the stores.
+func (o *office) stay() time.Duration {
+	summary := o.state.Summary()
+	if summary.Archive == 0 {
+		return o.retention()
+	}
+	stay := 2 * o.rewriteAfter()
+	o.state.EachSegment(0, func(s *model.Segment) bool {
+		if !s.Archived {
+			stay = max(stay, summary.Now-s.FirstTime)
+		}
+		return s.Archived
+	})
+	return min(stay, o.retention())
 }
 
 // recordDiskUse keeps the readers' estimates in the state, so that they outlast a move or a restart.
@@ -56,24 +84,30 @@ func (o *office) recordDiskUse() error {
 	if !o.state.Summary().View.Upgraded() {
 		return nil
 	}
+	o.diskShares.stay.Store(int64(o.stay()))
 	var changes state.HostChanges
-	var largest []model.Host
-	now, retention, estimated := time.Now(), o.retention(), int64(0)
+	var largest []chargedHost
+	now, share := time.Now(), o.diskShares.share()
+	lifetimes := model.Lifetimes{Kept: o.retention(), Recent: share.Recent}
+	grew := func(recorded, reported int64) bool {
+		return reported > recorded && model.DiffersMuch(recorded, reported)
+	}
 	o.state.EachHost(0, func(h model.Host) bool {
-		h.DiskUse.Bytes = h.DiskUse.Left(now, retention)
-		if reported := o.reports.get(h.ID).Stored; !h.Banned && reported > h.DiskUse.Bytes && model.DiffersMuch(h.DiskUse.Bytes, reported) {
-			h.DiskUse.Bytes = reported
-			changes.Stored = append(changes.Stored, state.HostStored{Host: h.ID, Bytes: reported})
+		if h.Banned {
+			return true
 		}
-		estimated += h.DiskUse.Bytes
-		if len(largest) < namedHosts || h.DiskUse.Bytes > largest[namedHosts-1].DiskUse.Bytes {
-			largest = append(largest[:min(len(largest), namedHosts-1)], h)
-			slices.SortStableFunc(largest, func(a, b model.Host) int { return cmp.Compare(b.DiskUse.Bytes, a.DiskUse.Bytes) })
+		h.DiskUse = h.DiskUse.Later(now, lifetimes)
+		if report := o.reports.get(h.ID); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
+			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
+			changes.Stored = append(changes.Stored, state.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
+		}
+		if charge := h.DiskUse.Charge(lifetimes); len(largest) < namedHosts || charge > largest[namedHosts-1].charge {
+			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})
+			slices.SortStableFunc(largest, func(a, b chargedHost) int { return cmp.Compare(b.charge, a.charge) })
 		}
 		return true
 	})
-	o.diskShares.estimated.Store(estimated)
-	warning := diskWarning(o.room(), largest, estimated)
+	warning := diskWarning(o.room(), share, largest)
 	if before, _ := o.diskShares.warning.Swap(warning).(string); before == "" && warning != "" {
 		o.Log.Warn(warning)
 	}
@@ -84,13 +118,19 @@ func (o *office) recordDiskUse() error {
 	return err
 }
 
-func diskWarning(room plan.Room, largest []model.Host, estimated int64) string {
-	if len(largest) == 0 || !room.Worrying(largest[0].DiskUse.Bytes, estimated) {
+type chargedHost struct {
+	name   string
+	charge int64
+}
+
+func diskWarning(room plan.Room, share model.DiskShare, largest []chargedHost) string {
+	if len(largest) == 0 || !room.Worrying(share, largest[0].charge) {
 		return ""
 	}
 	var named []string
 	for _, h := range largest {
-		named = append(named, fmt.Sprintf("%s (%s)", h.Name, humanize.Bytes(uint64(h.DiskUse.Bytes))))
+		named = append(named, fmt.Sprintf("%s (%s)", h.name, humanize.Bytes(uint64(h.charge))))
 	}
-	return fmt.Sprintf("the stores have %s left, and the hosts that use the most are delayed first: %s", humanize.Bytes(uint64(room.Free)), strings.Join(named, ", "))
+	return fmt.Sprintf("the stores have %s left, and a host is delayed beyond its share of %s. These use the most of theirs: %s",
+		humanize.Bytes(uint64(room.Free)), humanize.Bytes(uint64(share.Limit())), strings.Join(named, ", "))
 }

@@ -127,8 +127,7 @@ func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replaci
 }
 
 func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
-	// A segment stays for days, so room counts, and not who is busy with extents now.
-	d.Stores = o.stores().NewExtent(d.Writer, nil, nil)
+	d.Stores = o.stores().NewSegment(d.Writer)
 	if !slices.Contains(d.Stores, d.Writer) {
 		return control.Task{}, nil
 	}

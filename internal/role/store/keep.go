@@ -15,9 +15,6 @@ const keepStep = 128 * model.PageSize
 // Keep writes a segment's file to a new extent, behind live work. It returns once
 // that is synced, and the disk has given the same bytes back.
 func (s *Store) Keep(ctx context.Context, id model.ExtentID, file []byte) error {
-	if !s.disk.CanSpare(model.PagedLength(uint32(len(file)))) {
-		return extent.ErrFull
-	}
 	out, err := s.disk.Create(id)
 	if err != nil {
 		return err
@@ -25,6 +22,10 @@ func (s *Store) Keep(ctx context.Context, id model.ExtentID, file []byte) error 
 	defer out.Close()
 	offset := uint32(0)
 	for step := range slices.Chunk(file, keepStep) {
+		// Other segments are being written and fetched meanwhile.
+		if !s.disk.CanRewrite(model.PagedLength(uint32(len(file)) - offset)) {
+			return extent.ErrFull
+		}
 		if err := s.pacer.do(ctx, func() (int, error) { return len(step), out.AppendPages(offset, step) }); err != nil {
 			return fmt.Errorf("extent %d: %w", id, err)
 		}

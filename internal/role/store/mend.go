@@ -41,7 +41,7 @@ func (s *Store) mend(ctx context.Context, e model.Extent) error {
 	}
 	for whole := false; !whole; {
 		err := s.pacer.do(ctx, func() (n int, err error) {
-			n, whole, err = s.disk.Mend(e.ID, e.Length, fetch)
+			n, whole, err = s.disk.Mend(e, fetch)
 			return n, err
 		})
 		if err != nil {

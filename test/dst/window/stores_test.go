@@ -180,7 +180,7 @@ func (s *store) followPlan() {
 		}
 	}
 	for _, e := range findings.Mend {
-		_, _, _ = d.Mend(e.ID, e.Length, s.world.records(e.ID)) // as it does this
+		_, _, _ = d.Mend(e, s.world.records(e.ID)) // as it does this
 	}
 }
 

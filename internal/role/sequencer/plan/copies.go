@@ -57,6 +57,20 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 	return ids[:min(model.Copies, max(liked, s.View.SyncCopies, 1))]
 }
 
+// NewSegment chooses by room alone, since a segment stays for days. Full stores keep
+// some room for rewriting, which is what frees them, and are chosen when the others are too few.
+func (s Stores) NewSegment(writer model.NodeID) []model.NodeID {
+	if ids := s.NewExtent(writer, nil, nil); ids != nil {
+		return ids
+	}
+	view := model.View{SyncCopies: s.View.SyncCopies, Nodes: slices.Clone(s.View.Nodes)}
+	for i := range view.Nodes {
+		view.Nodes[i].Full = false
+	}
+	s.View = &view
+	return s.NewExtent(writer, nil, nil)
+}
+
 // Repairs returns new placements for the sealed extents that lack a store, or
 // have one that is lost, failing, draining, or too full to finish its copy.
 func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestRoomCountsWhatWritesCanUse(t *testing.T) {
@@ -14,13 +15,10 @@ func TestRoomCountsWhatWritesCanUse(t *testing.T) {
 	require.Equal(t, Room{Free: 9000, Stored: 300}, MeasureRoom(stores[:1], 1))
 }
 
-func TestTheLargestHostsAreDelayedOnlyWhenRoomIsShort(t *testing.T) {
-	require.Zero(t, Room{Free: 21, Stored: 79}.HostLimit(79), "one host may have most of the disk")
-	require.EqualValues(t, 4, Room{Free: 16, Stored: 84}.HostLimit(84))
-	require.EqualValues(t, 8, Room{Free: 16, Stored: 84}.HostLimit(168), "events are stored at half their size")
-	require.EqualValues(t, 1, Room{Stored: 100}.HostLimit(100))
-
-	require.False(t, Room{Free: 30, Stored: 70}.Worrying(2, 70))
-	require.False(t, Room{Free: 60, Stored: 40}.Worrying(40, 40))
-	require.True(t, Room{Free: 45, Stored: 55}.Worrying(30, 55), "the warning comes before any delay")
+func TestTheWarningComesBeforeAnyDelay(t *testing.T) {
+	ample, short := Room{Free: 800, Stored: 200}, Room{Free: 160, Stored: 840}
+	require.False(t, ample.Worrying(model.DiskShare{Free: ample.Free}, 100))
+	require.True(t, ample.Worrying(model.DiskShare{Free: ample.Free}, 101), "the limit is 200")
+	require.True(t, short.Worrying(model.DiskShare{Free: short.Free}, 1))
+	require.False(t, Room{}.Worrying(model.DiskShare{}, 1e12), "the room is not known yet")
 }

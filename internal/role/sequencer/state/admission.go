@@ -58,8 +58,9 @@ type HostRefused struct {
 
 // HostStored is how much a host has on the stores.
 type HostStored struct {
-	Host  model.HostID
-	Bytes int64
+	Host   model.HostID
+	Bytes  int64
+	Recent int64 `cbor:",omitempty"`
 }
 
 // HostExpiry forgets a host that has never sent an event. A candidate first loses the accounts named.
@@ -71,7 +72,7 @@ type HostExpiry struct {
 func (m *Machine) changeHosts(changes *HostChanges) {
 	for _, stored := range changes.Stored {
 		if h := m.host(stored.Host); h != nil {
-			h.DiskUse, m.dirty.settings[h] = model.DiskUse{Bytes: stored.Bytes, At: m.at.UTC()}, true
+			h.DiskUse, m.dirty.settings[h] = model.DiskUse{Bytes: stored.Bytes, Recent: stored.Recent, At: m.at.UTC()}, true
 		}
 	}
 	for _, refused := range changes.Refused {

@@ -77,7 +77,7 @@ func put(t testing.TB, files vfs.FS, name string, content []byte) {
 
 func mend(d *disk.Disk, length uint32, fetch disk.Fetch) error {
 	for {
-		if _, whole, err := d.Mend(id, length, fetch); whole || err != nil {
+		if _, whole, err := d.Mend(model.Extent{ID: id, Length: length}, fetch); whole || err != nil {
 			return err
 		}
 	}
@@ -143,7 +143,7 @@ func TestPowerLossKeepsWhatWasSyncedAndTheRestMends(t *testing.T) {
 			require.GreaterOrEqual(t, len(got), int(synced), "seed %d", seed)
 			require.Equal(t, s.file[:len(got)], got, "seed %d", seed)
 			var err error
-			_, whole, err = d.Mend(id, s.length(), s.fetch)
+			_, whole, err = d.Mend(model.Extent{ID: id, Length: s.length()}, s.fetch)
 			require.NoError(t, err)
 			if synced = max(synced, d.Copies()[id].Sound); rng.IntN(4) == 0 {
 				d = crash()
@@ -284,7 +284,7 @@ func TestShortageOfDescriptorsIsNotDamage(t *testing.T) {
 }
 
 func TestFullDiskKeepsItsReserveAndRecoversWithAMargin(t *testing.T) {
-	const reserve, margin = 256 << 20, 64 << 20
+	const reserve, margin = 256<<20 + 1<<30, 64 << 20
 	s := newSample(600, 600)
 	files := vfs.NewMem()
 	d := open(t, files, 0)
@@ -304,6 +304,10 @@ func TestFullDiskKeepsItsReserveAndRecoversWithAMargin(t *testing.T) {
 	require.NoError(t, s.append(a, 1))
 	setFree(reserve - 1)
 	require.True(t, d.Usage().Full, "something else filled the disk")
+	require.True(t, d.CanRewrite(128<<20), "rewriting is what frees a full store")
+	setFree(256<<20 + 1000)
+	require.True(t, d.CanRewrite(500))
+	require.False(t, d.CanRewrite(501), "it leaves room for a smaller segment")
 }
 
 func FuzzReadServesOnlySoundRecords(f *testing.F) {

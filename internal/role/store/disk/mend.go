@@ -12,34 +12,34 @@ import (
 type Fetch func(offset, limit uint32) ([]byte, error)
 
 // Mend takes one step, of about extent.ReadSize, towards a copy that is sound up
-// to length. It checks the next records, or fetches them if they are missing or
+// to its length. It checks the next records, or fetches them if they are missing or
 // damaged, and syncs. It returns how many bytes that was, and whether the copy is
 // now whole.
 //
 // It writes in place. The bytes at an offset are the same in every copy, so
 // neither a crash nor a writer that is still appending can spoil what was good.
-func (d *Disk) Mend(id model.ExtentID, length uint32, fetch Fetch) (n int, whole bool, err error) {
-	e, _ := d.ensure(id)
-	if before := d.state(e); before.Sound < length {
-		if n, err = d.mendAt(e, before, length, fetch); err != nil {
+func (d *Disk) Mend(wanted model.Extent, fetch Fetch) (n int, whole bool, err error) {
+	e, _ := d.ensure(wanted.ID)
+	if before := d.state(e); before.Sound < wanted.Length {
+		if n, err = d.mendAt(e, before, wanted, fetch); err != nil {
 			return 0, false, err
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if whole = e.Sound >= length; whole {
+	if whole = e.Sound >= wanted.Length; whole {
 		e.Damaged, e.poisoned = false, false
 	}
 	return n, whole, nil
 }
 
-func (d *Disk) mendAt(e *entry, before entry, length uint32, fetch Fetch) (int, error) {
+func (d *Disk) mendAt(e *entry, before entry, wanted model.Extent, fetch Fetch) (int, error) {
 	offset := before.Sound
-	limit := min(length-offset, extent.ReadSize)
+	limit := min(wanted.Length-offset, extent.ReadSize)
 	records, err := d.Read(e.id, offset, limit, Once)
 	fetched := err != nil
 	if fetched {
-		if records, err = d.fetchSound(before, length, limit, fetch); err != nil {
+		if records, err = d.fetchSound(before, wanted, limit, fetch); err != nil {
 			return 0, err
 		}
 	}
@@ -57,8 +57,12 @@ func (d *Disk) mendAt(e *entry, before entry, length uint32, fetch Fetch) (int, 
 	return len(records), out.sync(offset, offset+uint32(len(records)))
 }
 
-func (d *Disk) fetchSound(e entry, length, limit uint32, fetch Fetch) ([]byte, error) {
-	if length > e.Size && !d.CanSpare(length-e.Size) {
+func (d *Disk) fetchSound(e entry, wanted model.Extent, limit uint32, fetch Fetch) ([]byte, error) {
+	fits := d.canRepair
+	if wanted.ReportsDue != 0 { // a first copy, for which a new segment waits
+		fits = d.CanRewrite
+	}
+	if wanted.Length > e.Size && !fits(wanted.Length-e.Size) {
 		return nil, extent.ErrFull
 	}
 	records, err := fetch(e.Sound, limit)
@@ -69,12 +73,4 @@ func (d *Disk) fetchSound(e entry, length, limit uint32, fetch Fetch) ([]byte, e
 		return nil, errors.Join(fmt.Errorf("fetched no record of extent %d at offset %d", e.id, e.Sound), err)
 	}
 	return records, nil
-}
-
-// CanSpare reports whether repair or rewriting may take n more bytes. It must not be what
-// makes the store refuse live writes.
-func (d *Disk) CanSpare(n uint32) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return int64(n) <= d.space.room()-d.space.margin()
 }

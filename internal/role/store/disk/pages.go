@@ -12,12 +12,12 @@ import (
 const checkStep = 16 * model.PageSize
 
 // AppendPages writes the part of a segment's file that starts at an offset, which is that of a page.
-// It syncs, and checks that the disk itself gives the same bytes back.
+// It syncs, and checks that the disk itself gives the same bytes back. Ask CanRewrite first.
 func (a *Appender) AppendPages(offset uint32, part []byte) error {
 	at := model.Location{Extent: a.Extent(), Offset: model.PagedLength(offset)}
 	for page := range slices.Chunk(part, model.PageSize) {
 		at.Offset, at.Length, at.Checksum = at.End(), extent.HeaderSize+uint32(len(page)), extent.Checksum(page)
-		if err := a.Append(at, page); err != nil {
+		if err := a.append(at, page); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	// maxReserve is kept free for the sequencer's log, without which nothing
 	// could be trimmed.
 	maxReserve = 256 << 20
+	// maxWorkspace is kept from new events for rewriting, without which no redaction could free a full store.
+	maxWorkspace = 1 << 30
 	// maxMargin is the room that a full store waits for, so that it does not flap.
 	maxMargin = 64 << 20
 )
@@ -20,7 +22,8 @@ const (
 // Usage is how much room a store takes and has.
 type Usage struct {
 	DiskFree, DiskTotal, Stored int64
-	Room                        int64 // what may still be written
+	Room                        int64 // what new events may still take
+	Workspace                   int64 // what is kept beside that for rewriting
 	Full                        bool
 }
 
@@ -43,9 +46,13 @@ func (s *space) capacity() int64 {
 	return s.DiskTotal
 }
 
-func (s *space) room() int64 {
+func (s *space) unused() int64 {
 	return min(s.capacity()-s.Stored, s.DiskFree-min(maxReserve, s.DiskTotal/4))
 }
+
+func (s *space) workspace() int64 { return min(maxWorkspace, s.capacity()/8) }
+
+func (s *space) room() int64 { return s.unused() - s.workspace() }
 
 func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 
@@ -86,12 +93,28 @@ func (d *Disk) Measure() error {
 	return nil
 }
 
+// CanRewrite reports whether a new segment may take n bytes, even on a full store. It must leave as
+// much again, so that there is always room for a smaller one, such as a redaction makes.
+func (d *Disk) CanRewrite(n uint32) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return 2*int64(n) <= d.space.unused()
+}
+
+// canRepair reports whether a repair may take n more bytes. It must not be what
+// makes the store refuse live writes.
+func (d *Disk) canRepair(n uint32) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return int64(n) <= d.space.room()-d.space.margin()
+}
+
 // Usage returns the present figures, as if the disk were no larger than the limit.
 func (d *Disk) Usage() Usage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	usage := d.space.Usage
-	usage.Room = max(d.space.room(), 0)
+	usage.Room, usage.Workspace = max(d.space.room(), 0), d.space.workspace()
 	if limit := d.space.limit; limit > 0 {
 		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
 	}

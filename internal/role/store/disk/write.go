@@ -131,6 +131,13 @@ func (a *Appender) Extent() model.ExtentID { return a.out.entry.id }
 
 // Append writes the next record. It returns extent.ErrFull if there is no room.
 func (a *Appender) Append(at model.Location, payload []byte) error {
+	if err := a.out.disk.admit(at.Length); err != nil {
+		return err
+	}
+	return a.append(at, payload)
+}
+
+func (a *Appender) append(at model.Location, payload []byte) error {
 	switch {
 	case a.failed.Load():
 		return errPoisoned
@@ -140,9 +147,6 @@ func (a *Appender) Append(at model.Location, payload []byte) error {
 		return fmt.Errorf("record %+v cannot have a payload of %d bytes", at, len(payload))
 	case extent.Checksum(payload) != at.Checksum:
 		return fmt.Errorf("record %+v: %w", at, extent.ErrCorrupt)
-	}
-	if err := a.out.disk.admit(at.Length); err != nil {
-		return err
 	}
 	header := extent.Header(at)
 	if err := a.out.write(at.Offset, header[:], payload); err != nil {
