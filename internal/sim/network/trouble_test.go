@@ -125,7 +125,10 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 			require.Equal(t, http.StatusNotFound, status, kind)
 			continue
 		}
-		id := resolve(t, a.n, commits[0].Repo)
+		id, path := resolve(t, a.n, commits[0].Repo), ""
+		if strings.HasPrefix(kind, "endpoint/") {
+			path = "/pds/"
+		}
 		for _, c := range commits {
 			err := verifyCommit(t.Context(), c.SyncSubscribeRepos_Commit, id)
 			switch {
@@ -134,16 +137,16 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 				assert.Error(t, err, kind)
 			case c.event.Verdict == record.WrongHost && kind != "host/relay":
 				forbidden[kind] = true
-				assert.NotEqual(t, "http://"+c.host, id.PDSEndpoint(), kind)
+				assert.NotEqual(t, "http://"+c.host+path, id.PDSEndpoint(), kind)
 			case !excused[account] && c.event.Rev > oldIdentity[account] || c.event.Rev == a.heads[account].Rev:
 				assert.NoError(t, err, kind)
-				assert.Equal(t, "http://"+c.host, id.PDSEndpoint(), kind)
+				assert.Equal(t, "http://"+c.host+path, id.PDSEndpoint(), kind)
 			}
 		}
 	}
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(forbidden)), []string{
 		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries", "software/active_status",
-		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes", "migrate/at_rest",
+		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes", "migrate/at_rest", "endpoint/path_move",
 	})
 }
 

@@ -23,7 +23,7 @@ type Misbehaviour struct {
 	For time.Duration `yaml:"for"`
 	// Rate is in events a second for a flood, an import or a huge repository, and in requests a second for a directory that limits.
 	Rate float64 `yaml:"rate"`
-	// Delay is how slow or how far behind the directory is.
+	// Delay is how slow or how far behind the directory is, or how late a change is published.
 	Delay time.Duration `yaml:"delay"`
 	// Records is the number of records in an import or a huge repository.
 	Records int `yaml:"records"`
@@ -35,6 +35,8 @@ type Misbehaviour struct {
 var Variants = map[string][]string{
 	"migrate":   {"announced", "account_first", "early", "same_key", "unannounced", "unannounced_same_key", "old_host_writes", "move_back", "at_rest"},
 	"identity":  {"rotate", "rotate_unannounced", "tombstone", "signup"},
+	"late":      {"signup", "move"},
+	"endpoint":  {"path", "path_move"},
 	"directory": {"slow", "lagging", "rate_limit", "down", "stream_down", "stalled"},
 	"web":       {"site_missing", "site_html", "move"},
 	"chain":     {"gap", "rewind", "out_of_order", "lost_last_commit", "sync"},

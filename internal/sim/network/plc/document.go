@@ -21,7 +21,11 @@ type Identity struct {
 	// Host is NAME:PORT, and empty for a tombstone.
 	Host string
 	TLS  bool
+	// Path follows the host in its endpoint, as in some real documents. The host still answers at its root.
+	Path string
 }
+
+func (id Identity) endpoint() string { return certs.URL(id.Host, id.TLS) + id.Path }
 
 // Handle returns an account's handle. Nothing resolves it.
 func Handle(account uint32) string {
@@ -42,7 +46,7 @@ func (id Identity) Document(ring *keys.Ring) any {
 		"id":                 id.DID,
 		"alsoKnownAs":        []string{"at://" + Handle(id.Key.Account)},
 		"verificationMethod": []any{method},
-		"service":            []any{map[string]string{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": certs.URL(id.Host, id.TLS)}},
+		"service":            []any{map[string]string{"id": "#atproto_pds", "type": "AtprotoPersonalDataServer", "serviceEndpoint": id.endpoint()}},
 	}
 }
 
@@ -70,7 +74,7 @@ func (id Identity) exportLine(ring *keys.Ring, seq uint64, at time.Time) []byte 
 	if id.Host != "" {
 		op.Type, op.Methods.Atproto = "plc_operation", "did:key:"+ring.Multikey(id.Key)
 		op.RotationKeys, op.AlsoKnownAs = []string{op.Methods.Atproto}, []string{"at://" + Handle(id.Key.Account)}
-		op.Services.PDS.Type, op.Services.PDS.Endpoint = "AtprotoPersonalDataServer", certs.URL(id.Host, id.TLS)
+		op.Services.PDS.Type, op.Services.PDS.Endpoint = "AtprotoPersonalDataServer", id.endpoint()
 	}
 	line, err := json.Marshal(struct {
 		Type      string    `json:"type"`

@@ -32,6 +32,8 @@ type actor struct {
 	// generation is the key that signs the next commit, and skew the error of the host's clock.
 	generation uint16
 	skew       time.Duration
+	// path is what its endpoints have after the host.
+	path string
 }
 
 func (s *Stage) actor(ctx context.Context, strike layout.Strike, start time.Time) *actor {

@@ -30,6 +30,13 @@ var identityScripts = map[string]script{
 	"identity/rotate_unannounced": {target: layout.Account, play: struck(rotate)},
 	"identity/tombstone":          {target: layout.Account, play: tombstone},
 	"identity/signup":             {target: layout.Account, play: signUp},
+
+	// A relay cannot hold events for ever, so these may end in a #sync. Nothing is sent after the directory has caught up.
+	"late/signup": {target: layout.Account, resync: true, play: signUpUnpublished},
+	"late/move":   {target: layout.AccountAndPeer, resync: true, play: moveUnpublished},
+
+	"endpoint/path":      withPath(script{target: layout.Account, play: struck(func(a *actor) { rotate(a); a.announceIdentity() })}),
+	"endpoint/path_move": withPath(migrate(move{newKey: true, announce: identityFirst, oldHostWrites: true})),
 }
 
 // publish sends the actor's key and a host to the directory. Like a real host, the actor goes on after a beat
@@ -42,7 +49,7 @@ func (a *actor) publish(host string, last mst.TID) (wait func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		err = a.stage.Publish(a.ctx, plc.Identity{DID: r.DID, Key: r.Key, Host: host})
+		err = a.stage.Publish(a.ctx, plc.Identity{DID: r.DID, Key: r.Key, Host: host, Path: a.path})
 		a.stage.Store.AddCutoff(record.Cutoff{Account: r.Key.Account, Through: uint64(last), At: time.Now().UnixMicro(), Blind: a.stage.DirectoryUnreachable(time.Since(a.start))})
 	}()
 	select {
@@ -115,7 +122,7 @@ func (m move) play(a *actor) {
 	}
 	if m.early {
 		arrive()
-		a.sleep(lead)
+		a.sleep(cmp.Or(a.Delay, lead))
 	}
 	published := a.publish(a.hostName(), r.Rev)
 	if m.announce != nil && !m.early {
@@ -163,6 +170,33 @@ func signUp(a *actor) {
 	a.awaitStrike()
 	a.edit(func(s *accounts.Session) { s.Status = "deactivated" })
 	published := a.publish(a.hostName(), 0)
+	a.sendFirstEvents()
+	published()
+}
+
+func signUpUnpublished(a *actor) {
+	a.awaitStrike()
+	a.edit(func(s *accounts.Session) { s.Status = "deactivated" })
+	a.sendFirstEvents()
+	a.sleep(cmp.Or(a.Delay, lead))
+	a.publish(a.hostName(), 0)()
+}
+
+func moveUnpublished(a *actor) {
+	a.warmUp()
+	move{newKey: true, announce: identityFirst, early: true}.play(a)
+}
+
+func withPath(s script) script {
+	play := s.play
+	s.play = func(a *actor) {
+		a.path = "/pds/"
+		play(a)
+	}
+	return s
+}
+
+func (a *actor) sendFirstEvents() {
 	a.edit(func(s *accounts.Session) {
 		s.Identity(a.label(record.May))
 		s.Account(a.label(record.May), "")
@@ -170,7 +204,6 @@ func signUp(a *actor) {
 		s.Sync(a.label(record.May))
 	})
 	a.carryOn()
-	published()
 }
 
 var directoryScripts = map[string]script{
