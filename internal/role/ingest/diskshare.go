@@ -75,8 +75,9 @@ func (s *session) shareDisk(ctx context.Context) error {
 	}
 }
 
+// overDiskShare counts what is on its way to the stores too, and what waits for the directory.
 func (h *host) overDiskShare() bool {
-	return h.disk.stored.Load()-h.disk.waived.Load()+h.inFlight.Load() > h.session.disk.limit.Load()
+	return h.disk.stored.Load()-h.disk.waived.Load()+h.inFlight.Load()+h.holder.Held() > h.session.disk.limit.Load()
 }
 
 func (h *host) awaitDiskShare(ctx context.Context) error {

@@ -79,6 +79,9 @@ func (h *Holder) Add(bytes int64) {
 	}
 }
 
+// Held is what the holder has now.
+func (h *Holder) Held() int64 { return h.held.Load() }
+
 // TryTake adds bytes if there is room. With 0 it tells whether the holder may go on.
 func (h *Holder) TryTake(bytes int64) bool {
 	p, want := h.pool, h.held.Load()+bytes
