@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve. Its /xrpc/_health says why."
 
+      - alert: DriftwoodHealthWarning
+        expr: max by (job) (driftwood_health_warning) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node serves with a warning, such as that no host is connected or that one floods the disk. /admin/cluster/health gives it.
+
       - alert: DriftwoodNodeDown
         expr: max by (job) (driftwood_cluster_nodes_down) > 0
         for: 5m

@@ -94,7 +94,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 func TestHealthGivesItsReason(t *testing.T) {
 	var problem error
 	r := newRig(t, func(c *api.Config) { c.Health = func() (string, error) { return "no directory", problem } })
-	requireJSON(t, `{"status":"ok","version":"","message":"no directory"}`, r.get("/xrpc/_health"))
+	requireJSON(t, `{"status":"warning","version":"","message":"no directory"}`, r.get("/xrpc/_health"))
 	problem = errors.New("the disk is full")
 	answer := r.get("/xrpc/_health")
 	require.Equal(t, "the disk is full", requireError(t, 503, "", answer))

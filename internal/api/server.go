@@ -103,7 +103,8 @@ Dashboard:  /admin/
 
 func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	warning, err := s.config.Health()
-	status, answer := http.StatusOK, wire.Health{Status: "ok", Version: s.config.Version, Message: web.WithoutAddresses(warning)}
+	status, answer := http.StatusOK, wire.Serving(web.WithoutAddresses(warning))
+	answer.Version = s.config.Version
 	if err != nil {
 		status, answer.Status, answer.Message = http.StatusServiceUnavailable, "error", web.WithoutAddresses(err.Error())
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -43,10 +44,12 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
-	case pulse.NoHosts:
+	case pulse.OfflineHosts:
 		warning = "no host is connected, so no event comes in"
 	case pulse.DiskWarning != "":
 		warning = pulse.DiskWarning
+	case pulse.NoHosts:
+		warning = wire.NoHostsYet
 	case n.ingest != nil:
 		warning = n.ingest.Warning()
 	}

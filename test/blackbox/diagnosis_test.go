@@ -42,7 +42,7 @@ func TestTroubleIsNotCalledHealth(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	relay := harness.StartRelay(t, w.directory.URL, 1)[0]
-	awaitText(t, "no host is connected", publicAnswer(t, relay, "_health"))
+	require.Contains(t, awaitText(t, "no host is connected", publicAnswer(t, relay, "_health")), `"status":"ok"`, "none was added yet")
 
 	garbled := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if conn, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
@@ -56,6 +56,8 @@ func TestTroubleIsNotCalledHealth(t *testing.T) {
 	relay.Do(t, "hosts", "import", writeLines(t, name))
 	status := awaitText(t, "its frames cannot be read", publicAnswer(t, relay, "com.atproto.sync.getHostStatus?hostname="+name))
 	require.Contains(t, status, `"status":"offline"`)
+	// The answer is still a 200, so that a load balancer leaves the consumers where they are.
+	require.Contains(t, awaitText(t, `"status":"warning"`, publicAnswer(t, relay, "_health")), "no host is connected")
 
 	w.announce(relay)
 	w.flow(relay)

@@ -13,5 +13,5 @@ func (a *API) health(*http.Request) (any, error) {
 	if err != nil {
 		return nil, web.Errorf(http.StatusServiceUnavailable, wire.Unavailable, "%s", err)
 	}
-	return wire.Health{Status: "ok", Message: warning}, nil
+	return wire.Serving(warning), nil
 }

@@ -32,8 +32,9 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("driftwood_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	_, unhealthy := g.Health()
+	caveat, unhealthy := g.Health()
 	gauge("healthy", "1 while this node can serve.", oneIf(unhealthy == nil), nil)
+	gauge("health_warning", "1 while this node serves with a warning.", oneIf(unhealthy == nil && wire.Serving(caveat).Status != wire.HealthOK), nil)
 
 	ctx, cancel := context.WithTimeout(context.Background(), statusWait)
 	defer cancel()

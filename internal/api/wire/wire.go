@@ -28,11 +28,25 @@ type Done struct {
 	Success string `json:"success"`
 }
 
+// HealthOK is the status of a node that serves with no warning.
+const HealthOK = "ok"
+
 // Health is the answer of /xrpc/_health.
 type Health struct {
 	Status  string `json:"status"`
 	Version string `json:"version"`
 	Message string `json:"message,omitempty"`
+}
+
+// NoHostsYet is the one caveat that leaves the status "ok": whoever sets a relay up waits for that before adding hosts.
+const NoHostsYet = "no host is connected, since the relay has none to read yet"
+
+// Serving is the health of a node that can serve, perhaps with a caveat.
+func Serving(caveat string) Health {
+	if caveat == "" || caveat == NoHostsYet {
+		return Health{Status: HealthOK, Message: caveat}
+	}
+	return Health{Status: "warning", Message: caveat}
 }
 
 // ClusterToken derives the bearer token for /admin/cluster from the cluster

@@ -73,8 +73,10 @@ type Pulse struct {
 	Shedding bool
 	// TestRate is how many bytes a second a demoted node is to probe its links and disk with.
 	TestRate float64 `cbor:",omitempty"`
-	// NoHosts is set while no host is connected.
-	NoHosts   bool
+	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
+	NoHosts      bool
+	OfflineHosts bool `cbor:",omitempty"`
+	// DiskShare is what each host may write.
 	DiskShare model.DiskShare `cbor:",omitzero"`
 	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
 	DiskWarning string `cbor:",omitempty"`

@@ -14,12 +14,14 @@ const reportsWithin = 2 * time.Second
 func (o *office) watchConnected() func() error {
 	began := time.Now()
 	return func() error {
-		none := time.Since(began) > reportsWithin
+		none, offline := time.Since(began) > reportsWithin, false
 		o.state.EachHost(0, func(h model.Host) bool {
 			status := o.reports.status(&h)
 			none = none && (status == control.HostOffline || status == control.HostBanned)
+			offline = offline || status == control.HostOffline
 			return none
 		})
+		o.offlineHosts.Store(none && offline)
 		o.noHosts.Store(none)
 		return nil
 	}

@@ -29,6 +29,7 @@ type office struct {
 	membership   sync.Mutex
 	reports      hostReports
 	noHosts      atomic.Bool
+	offlineHosts atomic.Bool
 	recentStatus recentStatus
 	tasks        tasks
 	diskShares   diskShares

@@ -152,7 +152,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 		grant := o.grant.Load()
 		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
 		pulse.TestRate = o.judge.testRate(beat.Node.ID)
-		pulse.NoHosts = o.noHosts.Load()
+		pulse.NoHosts, pulse.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
 		pulse.Unfollowed = !o.fence.current()
 	}
