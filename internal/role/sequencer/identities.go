@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/awaited"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -24,7 +25,7 @@ const (
 // lets an older answer replace a newer one.
 type identities struct {
 	o       *office
-	awaited *awaited
+	awaited *awaited.Accounts
 
 	mu        sync.Mutex
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
@@ -40,7 +41,7 @@ type install struct {
 }
 
 func newIdentities(o *office) *identities {
-	return &identities{o: o, awaited: newAwaited(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
+	return &identities{o: o, awaited: awaited.New(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 }
 
 func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
@@ -93,7 +94,7 @@ func (ids *identities) applied(update directory.Update) {
 		if ids.unapplied[c.DID] == &c.Identity {
 			delete(ids.unapplied, c.DID)
 		}
-		ids.awaited.changed(c.DID)
+		ids.awaited.Changed(c.DID)
 	}
 }
 

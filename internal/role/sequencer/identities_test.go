@@ -185,7 +185,7 @@ func TestRefusedAccountIsCheckedOnceTheDirectoryNamesItsHost(t *testing.T) {
 			}
 			host := call(r, control.GetHost, oldHost).Host
 			awaited := r.office.Load().identities.awaited
-			awaited.note(model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID}}, time.Now())
+			awaited.Note(model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID}}, time.Now())
 			require.NoError(t, r.office.Load().watchAwaited())
 			require.Zero(t, r.account(bob).Mark)
 			r.directory.publish(bob, oldHost)

@@ -77,7 +77,7 @@ func (o *office) admit(ctx context.Context, next *arrival) error {
 	}
 	now := time.Now()
 	o.metrics.fenceWait.Observe(now.Sub(next.received).Seconds())
-	o.identities.awaited.note(next.batch.Claims, now)
+	o.identities.awaited.Note(next.batch.Claims, now)
 	if o.state.Summary().View.Upgraded() {
 		next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	}

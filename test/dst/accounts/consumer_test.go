@@ -143,7 +143,7 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 	switch {
 	case !w.settled(a) || a.takenDown:
 		return "is still changing"
-	case stored.Held || r.head == nil || !heard.any && (r.status.Inactive || !crawled):
+	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && !crawled:
 		return ""
 	case r.status.Inactive && stored.MovedWithin(time.Hour, w.clock()):
 		return ""

@@ -76,12 +76,14 @@ var faults = []fault{
 	}},
 	{"limit", loud, func(w *world, a *account) { w.limit(a.home) }},
 	{"lost stream", loud, func(w *world, a *account) {
-		w.loseStream(a.home, func(h *host) { h.stream, h.seq, h.expired = nil, 0, 0 })
+		w.loseStream(a.home, (*host).reset)
 	}},
 	{"short window", loud, func(w *world, a *account) { w.loseStream(a.home, func(h *host) { h.expired = h.seq }) }},
 	{"dropped backlog", loud, func(w *world, a *account) {
-		w.blame(a.home)
-		w.leader.send(&state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: a.home.name}})
+		if !w.lossWouldBeMissed(a.home) {
+			w.blame(a.home)
+			w.leader.apply(&state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: a.home.name}}, w.now)
+		}
 	}},
 
 	{"lost commit", silent, func(_ *world, a *account) { a.home.write(a) }},
@@ -232,11 +234,22 @@ func (w *world) loseStream(h *host, lose func(*host)) {
 	h.downUntil = max(h.downUntil, w.now+spell+ms)
 	h.restarts++
 	w.after(spell, func() {
+		if w.lossWouldBeMissed(h) {
+			return
+		}
 		w.tracef("%s loses its stream", h.name)
 		w.blame(h)
 		lose(h)
 		h.restarts++
 	})
+}
+
+// lossWouldBeMissed reports, in a run with no sweeps, that nothing else would find the events of a host if they were lost now.
+// The relay has no cursor that the host could refuse, or an account is new to the feed and the directory has yet to name its host.
+func (w *world) lossWouldBeMissed(h *host) bool {
+	known, _ := w.leader.Host(h.name)
+	unnamed := func(a *account) bool { return a.home == h && a.heard.head == nil && !w.settled(a) }
+	return w.sweepInterval == 0 && (known.Position.Cursor < 2 || slices.ContainsFunc(w.accounts, unnamed))
 }
 
 func (w *world) blame(h *host) {

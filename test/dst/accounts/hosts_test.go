@@ -184,6 +184,9 @@ func describe(ev *event.Event) string {
 	return fmt.Sprintf("%s %s %.8q", ev.Kind, ev.DID[8:9], ev.Blocks)
 }
 
+// reset begins the stream again, from seq 1.
+func (h *host) reset() { h.stream, h.seq, h.expired, h.restarts = nil, 0, 0, h.restarts+1 }
+
 func (h *host) up() bool { return h.world.now >= h.downUntil }
 
 // indexAfter is where the stream begins for a cursor.

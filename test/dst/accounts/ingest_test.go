@@ -157,6 +157,7 @@ func (s *session) submit() {
 		s.leader.serve(func() {
 			s.leader.passFence()
 			for i, message := range messages {
+				s.leader.awaited.Note(message.Claims, s.clock())
 				result := s.leader.apply(&state.Command{Batch: message}, s.now)
 				if receipts[i] = result.Receipt; !errors.Is(result.Err, control.ErrSessionOver) {
 					must(result.Err)

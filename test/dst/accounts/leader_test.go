@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/awaited"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -23,6 +25,8 @@ type leader struct {
 	world *world
 	log   []consensus.Entry
 	term  int
+	// awaited outlives a term here, unless there are sweeps to make up for it.
+	awaited *awaited.Accounts
 
 	downUntil, directoryDownUntil time.Duration
 	// unfollowed are the directory's changes that are not in the log yet.
@@ -40,7 +44,9 @@ func openMachine() *state.Machine {
 	return machine
 }
 
-func newLeader(w *world) *leader { return &leader{Machine: openMachine(), world: w} }
+func newLeader(w *world) *leader {
+	return &leader{Machine: openMachine(), world: w, awaited: awaited.New()}
+}
 
 func (l *leader) start() {
 	w := l.world
@@ -123,6 +129,7 @@ func (l *leader) follow(through time.Duration) {
 	var changes []state.IdentityChange
 	for ; len(l.unfollowed) > 0 && l.unfollowed[0].at <= through; l.unfollowed = l.unfollowed[1:] {
 		changes = append(changes, l.unfollowed[0].IdentityChange)
+		l.awaited.Changed(l.unfollowed[0].DID)
 		l.world.tracef("the log has the directory's word on %s: %q", l.world.account(l.unfollowed[0].DID), l.unfollowed[0].Identity.Host)
 	}
 	if len(changes) > 0 {
@@ -177,6 +184,9 @@ func (l *leader) fail() {
 	must(l.Close())
 	l.Machine, l.downUntil = next, l.world.now+l.world.between(0, time.Second)
 	l.term++
+	if l.world.sweepInterval > 0 {
+		l.awaited = awaited.New()
+	}
 }
 
 func export(m *state.Machine) []byte {
@@ -196,6 +206,10 @@ func (l *leader) assign(h model.Host) {
 func (l *leader) doDuties() {
 	w := l.world
 	l.apply(&state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: time.Hour}}, w.now)
+	due := l.awaited.Due(w.clock(), func(string) bool { return true })
+	for _, did := range slices.Sorted(maps.Keys(due)) {
+		w.spawn(w.life, func() { l.checkAwaited(did, due[did]) })
+	}
 	for _, h := range l.Candidates() {
 		if w.hostNamed(h.Name).up() {
 			l.send(&state.Command{Crawl: &control.Crawl{Names: []string{h.Name}}})
@@ -210,6 +224,22 @@ func (l *leader) doDuties() {
 			must(err)
 			w.tally["release"]++
 			l.send(&state.Command{Hosts: &state.HostChanges{Release: didsOf(held)}})
+		}
+	}
+}
+
+func (l *leader) checkAwaited(did string, claimants []model.HostID) {
+	if len(l.world.account(did).namings) == 1 {
+		return // the change feed has not named it lately
+	}
+	identity, err := l.lookUp(did)
+	host, known := l.Host(identity.Host)
+	switch a := l.read(did); {
+	case err != nil:
+		l.awaited.Changed(did)
+	case known && slices.Contains(claimants, host.ID):
+		if l.awaited.Forget(did); a.Head.Rev == 0 && a.Mark == 0 {
+			l.commit(&state.Command{Suspect: &control.Suspicion{Host: host.ID, DIDs: []string{did}, Reason: "awaited"}})
 		}
 	}
 }

@@ -143,12 +143,14 @@ func (c *CatchUp) Since(asked time.Time) Evidence {
 // none is under way. Report its outcome to EndProbe.
 func (c *CatchUp) StartProbe(asked, now time.Time) (Probe, bool) {
 	p := c.progress
-	if c.probing || !p.Connected || c.caughtUp.pending() || c.Since(asked) == CaughtUp ||
+	idle := !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= StreamLag
+	// If the stream has gone idle before the end that a probe saw, the host may have lost that event.
+	onItsWay := c.caughtUp.pending() && (!idle || p.Read >= c.caughtUp.seq)
+	if c.probing || !p.Connected || onItsWay || c.Since(asked) == CaughtUp ||
 		now.Sub(asked) < StreamLag || now.Before(c.nextProbe) {
 		return Probe{}, false
 	}
 	c.probing = true
-	idle := !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= StreamLag
 	return Probe{Epoch: p.Epoch, Began: now, Replay: idle, Read: p.Read}, true
 }
 

@@ -120,13 +120,16 @@ func (m *Machine) followMove(a open) {
 	if a.Identity.Exists() {
 		h = m.discoverHost(a.Identity.Host)
 	}
-	wasMarked := a.Mark != 0
+	owed := a.Mark != 0 || a.Missed && m.upgraded()
 	m.moveHome(a, h)
 	a.Rewound = false
 	if a.relayed() {
 		m.announce(a)
 	}
-	if h != nil && (a.hasHead() || a.HostStatus.Inactive || a.Skipped || wasMarked) {
+	switch {
+	case h == nil:
+		a.Missed = a.Missed || owed && m.upgraded()
+	case a.hasHead() || a.HostStatus.Inactive || a.Skipped || owed:
 		m.mark(a, model.MovedTo+h.Name)
 	}
 }
@@ -172,6 +175,10 @@ func (m *Machine) takeDown(did string, down bool) {
 	if a.Resolved != 0 {
 		m.announce(a)
 	}
+	// Nothing was checked meanwhile, and lists were compared without it.
+	if !down && a.Mark == 0 && a.Home != 0 && m.upgraded() {
+		m.mark(a, "its takedown was reversed")
+	}
 }
 
 func (m *Machine) suspect(s *control.Suspicion) {
@@ -196,7 +203,9 @@ func (m *Machine) conclude(f *model.Finding) (_ model.Account, more bool) {
 		m.unmark(a)
 		a.Rewound, a.Refused = false, a.Refused && !a.hasHead()
 		// An inactive account's head cannot be compared, so that waits for its return.
-		if a.Missed = a.HostStatus.Inactive; !a.Missed {
+		// One with no head may be inactive too, since that is not announced.
+		a.Missed = a.HostStatus.Inactive || !a.hasHead() && m.upgraded()
+		if !a.HostStatus.Inactive {
 			m.dropParked(a)
 		}
 	case f.Kind == model.StatusDiffers && a.StatusSeq == basis.StatusSeq:

@@ -75,6 +75,7 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 		if c.Kind == model.ClaimRefusal {
 			return model.Noted
 		}
+		m.followLostStart(a, c)
 		return model.WrongHost
 	}
 	if a.Home != h.ID {
@@ -93,6 +94,15 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 	m.mark(a, "refused an event: "+c.Reason)
 	a.Refused = m.upgraded()
 	return model.Noted
+}
+
+// followLostStart has an account checked whose first commit was on its way when it moved.
+// Ingest has verified that commit, so this is not a stranger's word.
+func (m *Machine) followLostStart(a open, c *model.Claim) {
+	if m.upgraded() && c.Head.Rev != 0 && a.Resolved != 0 && !a.hasHead() && a.Mark == 0 {
+		m.change(a).Missed = true
+		m.followMove(a)
+	}
 }
 
 func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {

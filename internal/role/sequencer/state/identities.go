@@ -42,7 +42,7 @@ func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64) {
 	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
 	m.change(a)
 	a.Identity, a.Resolved = identity, resolved
-	if moved && (a.Home != 0 || a.relayed()) {
+	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.upgraded()) {
 		m.followMove(a)
 	}
 	if a.TakenDown {

@@ -33,8 +33,12 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
 		m.sequence(at)
 		return model.Sequenced
 	}
-	if last.Host == c.Host && last.Epoch != c.Epoch {
+	switch {
+	case last.Host != c.Host:
+	case last.Epoch != c.Epoch:
 		m.mark(a, "the host sent a status after it reset its stream")
+	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.HostStatus.Inactive && m.upgraded():
+		m.mark(a, "the host sent a status that may be a replay of its last one")
 	}
 	m.setHostStatus(a, c.Status)
 	if a.TakenDown {

@@ -1,0 +1,121 @@
+package accounts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// TestStories repeats, in their shortest form, the faults that seeds have found. There are no sweeps to make up for them.
+func TestStories(t *testing.T) {
+	for name, story := range map[string]func(*world, *account){
+		"an activation is lost during a takedown": func(w *world, a *account) {
+			w.postAndWait(a)
+			w.setStatus(a, deactivated)
+			w.takeDown(a, 5*time.Second)
+			a.repo().status = model.Status{}
+			w.post(a, 1)
+		},
+		"a stream is lost during a takedown": func(w *world, a *account) {
+			w.postAndWait(a)
+			w.takeDown(a, time.Minute)
+			a.home.write(a)
+			a.home.reset()
+		},
+		"a held account is released while it is inactive": func(w *world, a *account) {
+			release := w.hold(a)
+			w.setStatus(a, deactivated)
+			release()
+			w.setStatus(a, model.Status{})
+		},
+		"a held account has a tombstone for a while": func(w *world, a *account) {
+			release := w.hold(a)
+			w.publish(a, model.Identity{}, 0)
+			release()
+			w.publish(a, a.identity(), 0)
+		},
+		"an account moves while its first commit is on its way": func(w *world, a *account) {
+			w.spawn(w.life, func() { _, _ = w.leader.lookUp(a.did) })
+			w.runUntil(w.now + time.Second)
+			w.leader.directoryDownUntil = w.now + 2*time.Second
+			w.postAndWait(a)
+			moved := &repo{head: a.repo().head, key: a.repo().key}
+			a.home = w.hosts[1]
+			a.home.repos[a.did] = moved
+			w.publish(a, a.identity(), 0)
+			w.runUntil(w.now + 500*ms)
+			w.leader.follow(w.now)
+		},
+		"the last status is replayed after the relay has corrected it": func(w *world, a *account) {
+			w.postAndWait(a)
+			w.setStatus(a, deactivated)
+			last := a.home.stream[len(a.home.stream)-1]
+			a.repo().status = model.Status{}
+			w.post(a, 1)
+			w.runUntil(w.now + 20*time.Second)
+			a.home.send(last.Event)
+		},
+		"a host loses the event that a probe saw": func(w *world, a *account) {
+			w.postAndWait(a)
+			h, busy := a.home, w.accounts[hostCount-1]
+			lost := h.write(a)
+			lost.invalid = true
+			h.sendCommit(a, lost)
+			for range 20 {
+				w.post(busy, 1)
+				w.runUntil(w.now + 100*ms)
+			}
+			// The reader gets none of what follows, and a probe's connection does.
+			read, head := len(h.stream), busy.repo().head
+			h.stalledUntil = w.now + 1500*ms
+			for range 12 {
+				w.post(busy, 1)
+				w.runUntil(w.now + 100*ms)
+			}
+			h.stream, busy.repo().head = h.stream[:read], head
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := play(*first, sabotage{}, output(t), func(w *world) {
+				w.build()
+				w.runUntil(faultTime) // past the slow messages
+				w.accounts[0].faulty = true
+				story(w, w.accounts[0])
+			})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func (w *world) postAndWait(a *account) {
+	w.post(a, 3)
+	w.runUntil(w.now + time.Second)
+}
+
+func (w *world) setStatus(a *account, status model.Status) {
+	a.repo().status = status
+	a.home.sendStatus(a)
+	w.runUntil(w.now + time.Second)
+}
+
+func (w *world) takeDown(a *account, lasting time.Duration) {
+	w.moderate(control.Moderation{Action: control.TakeDownAccount, Subject: a.did}, lasting)
+	w.runUntil(w.now + time.Second)
+}
+
+// hold has an account write while its host is full.
+func (w *world) hold(a *account) (release func()) {
+	const lasting = 10 * time.Second
+	w.moderate(control.Moderation{Action: control.LimitHost, Subject: a.home.name, Accounts: new(int64(1))}, lasting)
+	w.postAndWait(w.accounts[hostCount-1])
+	w.postAndWait(a)
+	if !w.leader.read(a.did).Held {
+		failf("%s is not held", a)
+	}
+	return func() { w.runUntil(w.now + 2*lasting) }
+}
