@@ -28,7 +28,7 @@ type refusals struct {
 	dead, other atomic.Int64 // dials
 }
 
-func newRefusals() *refusals {
+func newRefusals(slots int) *refusals {
 	r := new(refusals)
 	out := outbound.New(outbound.Config{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
 		if strings.HasPrefix(address, "dead") {
@@ -38,7 +38,7 @@ func newRefusals() *refusals {
 		}
 		return nil, errors.New("refused")
 	}})
-	sockets, _ := files.Budget{Streams: 1 << 20, Hosts: 1 << 20}.NewSlots()
+	sockets, _ := files.Budget{Streams: slots, Hosts: slots}.NewSlots()
 	r.session = newSession(New(Config{Sockets: sockets, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
 	r.session.dialers = newDialers(1)
 	return r
@@ -63,7 +63,7 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := newRefusals()
+				r := newRefusals(1 << 20)
 				t.Cleanup(r.session.readers.Wait)
 				r.assign(t, "dead", deadHosts, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: c.cursor}})
 
@@ -78,6 +78,17 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeadHostsHoldNoSocketWhileTheyWaitToDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRefusals(100)
+		t.Cleanup(r.session.readers.Wait)
+		r.assign(t, "dead", 2000, model.Host{Added: time.Now(), Position: model.StreamPosition{Cursor: model.Live}})
+		require.Empty(t, r.session.Warning())
+		r.assign(t, "busy", 1, model.Host{Load: 1})
+		require.EqualValues(t, 1, r.other.Load())
+	})
 }
 
 func TestImportedHostsThatAnswerAreNotPaced(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -76,6 +77,8 @@ type Ingest struct {
 	hostLog *hostLog
 	current atomic.Pointer[session]
 	gauges  gauges
+
+	newcomers newcomers
 }
 
 // New returns the role, not yet running.
@@ -88,7 +91,7 @@ func New(config Config) *Ingest {
 	}
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
-	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log)}
+	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log), newcomers: newcomers{first: semaphore.NewWeighted(1)}}
 }
 
 // Run works, one session after another, until ctx ends. It then returns nil.

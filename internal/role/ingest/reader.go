@@ -151,12 +151,16 @@ func (r *reader) open(ctx context.Context, now time.Time) error {
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
-	if err := r.takeSlot(ctx); err != nil {
-		return nil, err
-	}
 	done, err := r.lane().turn(ctx)
+	if err == nil {
+		err = r.takeSlot(ctx) // only now, since thousands may wait for their turn
+	}
 	if err != nil {
 		return nil, err
+	}
+	if !r.backoff.Worked() {
+		r.session.newcomers.dialling.Add(1)
+		defer r.session.newcomers.dialling.Add(-1)
 	}
 	r.session.metrics.dials.Inc()
 	conn, err := r.session.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())

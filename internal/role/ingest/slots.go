@@ -5,7 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -13,19 +19,47 @@ const (
 	quietTurn = 30 * time.Second
 	// Each second, at most one in so many connections gives way.
 	turnover = 32
+	// idleTurn is how long a host that has sent events must be quiet to give way to one that has never answered.
+	idleTurn = time.Hour
+	// newcomerPoll is how often the first host that has never answered looks for a free socket.
+	newcomerPoll = 10 * time.Millisecond
 )
 
 var errTurnOver = errors.New("this node has too few sockets for its hosts, so the quiet ones take turns")
 
-func (r *reader) takeSlot(ctx context.Context) error {
-	if sockets := r.session.config.Sockets; !r.hasSlot && !sockets.TryTake() {
-		r.fail(errTurnOver.Error(), 0)
-		if err := sockets.Take(ctx); err != nil {
-			return err
+// newcomers are the hosts that have never answered. They get a socket only while no other host waits for one.
+type newcomers struct {
+	first             *semaphore.Weighted
+	waiting, dialling atomic.Int64
+}
+
+func (n *newcomers) take(ctx context.Context, sockets *files.Slots) error {
+	n.waiting.Add(1)
+	defer n.waiting.Add(-1)
+	if err := n.first.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.first.Release(1)
+	for !sockets.TryTake() {
+		if !wait.Sleep(ctx, newcomerPoll) {
+			return ctx.Err()
 		}
 	}
-	r.hasSlot = true
 	return nil
+}
+
+func (r *reader) takeSlot(ctx context.Context) (err error) {
+	sockets := r.session.config.Sockets
+	if !r.hasSlot && !sockets.TryTake() {
+		r.fail(errTurnOver.Error(), 0)
+		if r.backoff.Worked() {
+			err = sockets.Take(ctx)
+		} else {
+			err = r.session.newcomers.take(ctx, sockets)
+		}
+	}
+	r.hasSlot = err == nil
+	return err
 }
 
 func (r *reader) releaseSlot() {
@@ -36,8 +70,11 @@ func (r *reader) releaseSlot() {
 }
 
 // endTurns disconnects the hosts that have been quiet longest, if others wait for a socket.
+// Newcomers' dials mostly fail and free their sockets again, so only a few sockets are cleared for them.
 func (s *session) endTurns(now time.Time) {
-	wanted := min(s.config.Sockets.Waiting(), 1+s.config.Sockets.Size()/turnover)
+	most, forKnown := 1+s.config.Sockets.Size()/turnover, s.config.Sockets.Waiting()
+	forNewcomers := max(0, min(int(s.newcomers.waiting.Load()), most-int(s.newcomers.dialling.Load())))
+	wanted := min(forKnown+forNewcomers, most)
 	if wanted == 0 {
 		return
 	}
@@ -57,9 +94,9 @@ func (s *session) endTurns(now time.Time) {
 		}
 	}
 	slices.SortFunc(quiet, func(a, b quietHost) int { return a.lastEvent.Compare(b.lastEvent) })
-	for _, h := range quiet[:min(wanted, len(quiet))] {
+	for i, h := range quiet[:min(wanted, len(quiet))] {
 		// One that has sent events keeps its socket while many others never have.
-		if h.lastEvent.IsZero() || silent < wanted {
+		if h.lastEvent.IsZero() || silent < wanted && (i < forKnown || now.Sub(h.lastEvent) > idleTurn) {
 			h.status.close(errTurnOver)
 		}
 	}
@@ -77,8 +114,9 @@ func (s *status) close(why error) {
 // Warning says that hosts wait for a socket, or is empty.
 func (in *Ingest) Warning() string {
 	sockets := in.config.Sockets
-	if sockets.Waiting() == 0 {
+	waiting := sockets.Waiting() + int(in.newcomers.waiting.Load())
+	if waiting == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d hosts wait for one of this node's %d sockets: raise its limit on open files, or --memory", sockets.Waiting(), sockets.Size())
+	return fmt.Sprintf("%d hosts wait for one of this node's %d sockets: raise its limit on open files, or --memory", waiting, sockets.Size())
 }

@@ -100,3 +100,26 @@ func TestQuietHostsTakeTurnsAtTooFewSockets(t *testing.T) {
 	progress, _ := c.ingest.Progress(working.id)
 	require.True(t, progress.Connected)
 }
+
+func TestAHostThatDeliversKeepsItsSocketFromOneThatHasNeverAnswered(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, 1)
+	working, newcomer := c.newPDS(), c.newPDS()
+	alice := working.account("alice")
+	working.post(alice, 1)
+	newcomer.post(newcomer.account("bob"), 1)
+	working.assign()
+	working.awaitCursor(0, 1)
+	newcomer.assign()
+	c.await("the newcomer waits", func() bool { return c.ingest.Warning() != "" })
+
+	session := c.ingest.current.Load()
+	session.endTurns(time.Now().Add(2 * quietTurn))
+	working.post(alice, 1)
+	working.awaitCursor(0, 2)
+	require.Len(t, working.dials(), 1)
+	require.Empty(t, newcomer.dials())
+
+	session.endTurns(time.Now().Add(2 * idleTurn))
+	newcomer.awaitCursor(0, 1)
+}

@@ -50,6 +50,9 @@ func NewBackoff(h model.Host, now time.Time) Backoff {
 // Forgive makes the next dial a trusted one.
 func (b *Backoff) Forgive() { b.wait, b.imported = 0, false }
 
+// Worked reports whether the host has ever given events or held a connection.
+func (b *Backoff) Worked() bool { return b.workedEver }
+
 // Attempt is how one connection went.
 type Attempt struct {
 	Lasted     time.Duration // 0 if it never opened
