@@ -143,7 +143,7 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 	switch {
 	case !w.settled(a) || a.takenDown:
 		return "is still changing"
-	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && !crawled:
+	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):
 		return ""
 	case r.status.Inactive && stored.MovedWithin(time.Hour, w.clock()):
 		return ""
@@ -157,7 +157,7 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 		return "has no commit on the feed, and its host is at " + r.head.block
 	case heard.head.Rev < r.head.Rev:
 		return fmt.Sprintf("is at %s on the feed, and at %s at its host", heard.head.block, r.head.block)
-	case stored.Mark != 0 || stored.Parked > 0:
+	case stored.Mark != 0 && !stored.Rewound || stored.Parked > 0: // each sweep has a rewound one checked again
 		return "is still marked, or has parked commits"
 	}
 	return ""

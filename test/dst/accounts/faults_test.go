@@ -244,12 +244,11 @@ func (w *world) loseStream(h *host, lose func(*host)) {
 	})
 }
 
-// lossWouldBeMissed reports, in a run with no sweeps, that nothing else would find the events of a host if they were lost now.
-// The relay has no cursor that the host could refuse, or an account is new to the feed and the directory has yet to name its host.
+// lossWouldBeMissed reports, in a run with no sweeps, that nothing else would find the events of a host if they were lost now:
+// the relay has no cursor that the host could refuse.
 func (w *world) lossWouldBeMissed(h *host) bool {
 	known, _ := w.leader.Host(h.name)
-	unnamed := func(a *account) bool { return a.home == h && a.heard.head == nil && !w.settled(a) }
-	return w.sweepInterval == 0 && (known.Position.Cursor < 2 || slices.ContainsFunc(w.accounts, unnamed))
+	return w.sweepInterval == 0 && known.Position.Cursor < 2
 }
 
 func (w *world) blame(h *host) {

@@ -67,10 +67,12 @@ type account struct {
 	home    *host
 	namings []naming // the last may not be published yet
 	// faulty is set by any fault for which the relay may resync it.
-	faulty    bool
-	takenDown bool // as the log has it
-	clockBack time.Duration
-	heard     heard
+	faulty bool
+	// leftToSweep is set if its host listed it before the directory named that host.
+	leftToSweep bool
+	takenDown   bool // as the log has it
+	clockBack   time.Duration
+	heard       heard
 }
 
 func (w *world) build() {

@@ -310,8 +310,11 @@ func (p *repairer) sweepIfDue() {
 		if suspects = append(suspects, l.before.DID); l.before.Identity.Host == record.Name {
 			continue
 		}
-		if _, err := p.leader.lookUp(l.before.DID); err != nil {
+		identity, err := p.leader.lookUp(l.before.DID)
+		if a := p.account(l.before.DID); err != nil {
 			p.sweeps.Unfinished(p.clock())
+		} else if identity.Host != record.Name && a.home == p.host {
+			a.leftToSweep = true
 		}
 	}
 	if len(suspects) > 0 {

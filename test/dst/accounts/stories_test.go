@@ -26,6 +26,14 @@ func TestStories(t *testing.T) {
 			a.home.write(a)
 			a.home.reset()
 		},
+		"a list is compared while the account is inactive": func(w *world, a *account) {
+			w.postAndWait(a)
+			a.home.write(a)
+			w.setStatus(a, deactivated)
+			a.home.reset()
+			w.runUntil(w.now + time.Minute)
+			w.setStatus(a, model.Status{})
+		},
 		"a held account is released while it is inactive": func(w *world, a *account) {
 			release := w.hold(a)
 			w.setStatus(a, deactivated)

@@ -24,6 +24,8 @@ func (m *Machine) noteListed(listing *control.Listing) {
 
 func (m *Machine) setHostStatus(a open, status model.Status) {
 	m.change(a).HostStatus = status
+	// Lists do not show an inactive account's head, so it is checked when it returns.
+	a.Missed = a.Missed || status.Inactive && a.hasHead() && m.upgraded()
 	m.recount(a)
 }
 
