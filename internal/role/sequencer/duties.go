@@ -17,6 +17,7 @@ const (
 	creditInterval    = 250 * time.Millisecond
 	repairInterval    = time.Second
 	tickInterval      = time.Second
+	backlogInterval   = 2 * time.Second
 	rebalanceInterval = 5 * time.Second
 	maxPlacements     = 1000 // in one entry
 )
@@ -48,31 +49,40 @@ func (o *office) stores() plan.Stores {
 
 func (o *office) placeHosts() func() error {
 	planned := new(state.Summary)
-	rebalanceAt := time.Now().Add(rebalanceInterval)
+	rebalanceAt, shareAt, draining := time.Now().Add(rebalanceInterval), time.Now(), false
 	var capacities plan.Capacities
 	var hosts []plan.HostLoad
 	return func() error {
 		summary := o.state.Summary()
-		rebalance := time.Now().After(rebalanceAt)
-		if !rebalance && summary.View == planned.View && summary.Unassigned == planned.Unassigned {
+		rebalance, share := time.Now().After(rebalanceAt), time.Now().After(shareAt)
+		if !rebalance && !share && summary.View == planned.View && summary.Unassigned == planned.Unassigned {
 			return nil
 		}
 		planned = summary
 		trust := o.judge.trust(summary.View)
+		settled := plan.SettledReaders(summary.View, trust)
+		contacts, _ := o.contacts.all()
 		if rebalance {
 			rebalanceAt = time.Now().Add(rebalanceInterval)
-			contacts, _ := o.contacts.all()
-			capacities = capacities.Next(plan.SettledReaders(summary.View, trust), contacts)
+			capacities = capacities.Next(settled, contacts)
 			o.writers.learn(capacities)
 		}
 		hosts = hosts[:0]
 		o.state.EachHost(0, func(h model.Host) bool {
 			if !h.Banned {
-				hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load})
+				hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load, Late: o.reports.get(h.ID).Sent.Late})
 			}
 			return true
 		})
-		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] }, capacities.Of, rebalance)
+		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] }, capacities.Of, rebalance && !draining)
+		if share {
+			var shared []state.Assignment
+			shareAt = time.Now().Add(backlogInterval)
+			shared, draining = plan.ShareBacklog(settled, hosts, contacts)
+			if len(moves) == 0 {
+				moves = shared
+			}
+		}
 		if len(moves) == 0 {
 			return nil
 		}

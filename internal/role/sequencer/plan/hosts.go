@@ -22,6 +22,7 @@ type HostLoad struct {
 	ID   model.HostID
 	Node model.NodeID
 	Load uint64
+	Late int64 // events of backlog in its last report
 }
 
 func (h HostLoad) weight() int64 { return int64(h.Load) + idleWeight }

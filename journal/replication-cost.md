@@ -1,0 +1,41 @@
+# What three copies cost, and why a drain collapsed
+
+All figures are from virtual machines with AMD EPYC processors (family 26, model 2, with AVX-512 IFMA) and 2 cores unless it says otherwise, with a mean frame of 5.5 KB,
+every sync on and a clean checker. Their network runs through tunnels that use their own cores, with packets of up to 60,000 bytes. The runs are `scenarios/machines/capacity-*.yaml`.
+Until the last section, each figure is one run.
+
+## The problem
+With signatures at a few microseconds, 24 machines drained 32,700 commits/s and 12 drained 16,300, in layouts where edges also read and stored. That was no shortage of cores but a collapse:
+
+- Each node took 48 MiB of backlog on its way, which is three seconds of its work. Events waited 1.8 s for their receipts.
+- Stores did not answer within 400 ms, and writers gave up on them 124 times. Nodes were declared down 14 times, and their hosts dialled again: 22,665 connections for 4,000 hosts.
+- Edges fell out of the second that stores keep in memory. Each of eight then had every record read from disk for its own shard, which took a quarter of the stores' time.
+- The backlog credit did not help. A host needs no credit to stay as far behind as it is, and the simulator makes its backlog at about 100,000 commits/s. A real cluster that is offered more than it can carry is in the same place.
+
+## What a byte costs
+Bare TCP at 80 MB/s between two such machines, in microseconds of the whole machine for each 5 KB, tunnels included. Two pairs each, without stolen time.
+
+| Size of a write | Sender | Receiver |
+|---|---|---|
+| 16,400, as TLS makes them | 41, 39 | 42, 44 |
+| 59,000 | 18, 17 | 31, 28 |
+| 131,072 | 21, 22 | 27, 27 |
+
+A frame passes eight ends of links: one from its host, four to reach two other stores (the third copy is the writer's own), two to reach an edge, and one to a consumer.
+So links cost several times what verifying does, and a packet costs as much as 20 KB of its bytes.
+
+## Options
+
+| Change | Evidence | Kept |
+|---|---|---|
+| One system call for each of gRPC's writes, by gathering TLS records | The table above | Yes |
+| A window for backlog that shrinks while the node's writes, or its own edge, wait over 120 ms more than usual | With the gathering, and edges on machines of their own: 55,600/s on 24. No node was declared down, and writers gave up on a store 13 times. The mixed 12 drained 21,700/s | Yes |
+| A root edge that needs half the feed or less no longer races other roots | Each rival then fetched that shard too: three of six edges took in 150 to 170 MB/s to serve 57 | Yes |
+| Each frame compressed by itself with S2, in the stored payload | Three quarters of the size, for 5 to 7 µs and 2 µs to decode. It spares five ends of links and three disks, and a store still cuts shards out without decoding | Yes, in a cluster |
+| S2 over 25 frames; zstd on each frame | 0.68 for 8 µs; 0.73 for 56 µs | No: the first must be decoded to be cut |
+| The segments' codec | Half the size, for 32 µs and 10 to decode (on a loaded machine). Against S2 that spares an estimated 65 µs of links and disks for 35 more, before stores decode and encode again for each shard | No; not built |
+| Batches 60 ms apart, not 20, while three quarters of a node's events are backlog | With the race and S2: 24 machines peaked at 95,000/s, and 12 at 45,000/s. Live events on such a node wait up to 40 ms longer | Yes |
+| Writers placed by where each was last sent, and by capacity | They all asked at once, and got the same two stores. One took in 170 MB/s while others took 20 | Yes |
+| Readers with spare time take hosts that are behind from full ones | Past events say nothing of the backlog that is left: nodes stood idle for 4 to 8 s while others were full | Yes |
+| A plain stream in place of gRPC, or no TLS between nodes | Of a reader's own time, gRPC's copies and framing are about 7%, and all encryption, the hosts' too, 7%. Its own time is under half of its machine's | No; not built |
+| Writing only the two copies that must sync | It would spare two ends, but any store's stall would then stall the feed | No; not built |
