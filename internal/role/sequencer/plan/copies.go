@@ -41,7 +41,7 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 		}
 	}
 	for _, n := range s.View.Nodes {
-		cost[n.ID] = (cost[n.ID] + 1) / s.Capacities.Of(n.ID)
+		cost[n.ID] = (cost[n.ID] + 1) / min(max(s.Capacities.Of(n.ID), 0.5), 1) // an idle one must not draw every writer
 	}
 	cost[writer] = -1
 	const shunned = 1 << 30

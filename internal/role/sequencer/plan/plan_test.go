@@ -128,7 +128,7 @@ func TestNewExtent(t *testing.T) {
 	busy := map[model.NodeID]ids{1: {1, 2, 4}}
 	require.Equal(t, ids{4, 3, 5}, s.NewExtent(4, nil, busy))
 	require.Equal(t, ids{4, 2}, s.NewExtent(4, ids{1, 3, 5}, busy))
-	require.Equal(t, ids{4, 5, 1}, Stores{View: s.View, Capacities: Capacities{3: 0.3}}.NewExtent(4, nil, busy))
+	require.Equal(t, ids{4, 5, 1}, Stores{View: s.View, Capacities: Capacities{3: 0.3, 2: 4}}.NewExtent(4, nil, busy))
 	require.Len(t, s.NewExtent(4, ids{1, 2, 3, 4, 5}, nil), 2)
 	for i := range 4 {
 		s.View.Nodes[i].Full = true
