@@ -7,7 +7,7 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
+    - {count: 3, cores: 4, roles: [sequencer]}
     - {count: 15, cores: 2, roles: [ingest, store]}
     - {count: 6, cores: 2, roles: [edge]}
 machines: {network: 6, consumers: 6}
