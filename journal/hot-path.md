@@ -2,8 +2,8 @@
 
 ## The problem
 
-The goals on 8 cores were 190,000 commits/s at 40 µs, and 120 µs a commit at 6,000/s. **Neither was shown.** No quiet machine with AVX-512 was to be had,
-so the figures below come from a 32-core Zen 5 VM at load averages of 23 to 47, where the relay ran up to twice as slowly as its micro-benchmarks. Frames average 5.6 KB.
+The goals on 8 cores were 190,000 commits/s at 40 µs, and 120 µs a commit at 6,000/s. **Both were missed.** No quiet machine with AVX-512 was to be had,
+so the figures below come from a 32-core Zen 5 VM at load averages of 15 to 47, where the relay ran up to twice as slowly as its micro-benchmarks. Frames average 5.6 KB.
 
 The first profile of a drain (`perf`, 2 cores, TLS, 1 M known accounts) had:
 
@@ -47,7 +47,17 @@ Drains on 4 cores, alternately, with the checker clean. "Before" is `02ba350`, w
 | P-256, one run | 37,100/s at 113 µs | 45,800/s at 102 µs |
 | 1 MB records, one run | 726/s at 9.0 ms | 741/s at 5.9 ms |
 
-So the drain gained about a fifth, and **the cost at 6,000/s did not measurably change**.
+`scenarios/bench-full.yaml` on 8 cores, with 4 for the simulator, in this order and all clean:
+
+| | Commits/s | CPU a commit | CPU at 6,000/s | p50, p99 |
+|---|---|---|---|---|
+| After | 101,900 | 74 µs | 272 µs | 6.6, 12.7 ms |
+| Before | 87,900 | 88 µs | 329 µs | 7.3, 14.2 ms |
+| After | 114,100 | 67 µs | 286 µs | 6.3, 17.2 ms |
+| After, with `GODEBUG=cpu.avx512f=off` | 62,100 | 127 µs | 281 µs | 7.1, 13.2 ms |
+
+The relay used 7.6 of its 8 cores, so neither the disk nor the simulator was the limit. Each drain ended before any segment was due.
+So the drain gained about a fifth, and **the cost at 6,000/s changed by no more than the noise**.
 
 A quiet Zen 3, which has no AVX-512, ran `make bench-tune` on 8 cores:
 
@@ -62,6 +72,7 @@ Both benchmarks at first lost their oldest commits, since the simulated hosts ke
 
 A drain's profile is now flat: signatures about 15%, trees 17%, blocks 8%, reading under TLS 11%, the sequencer and Pebble 13%, ingest's loop 5%, writing to consumers 5%, packing 4%.
 No stage that runs on one goroutine has over 5%, so none should limit 8 cores.
+With 15 M accounts, Pebble's compactions take 7% of the drain, and 13% of the seconds at 6,000/s that follow it.
 
 At 6,000/s the Go scheduler takes 18%, readers 14% and the two syncs 9%. Each frame wakes a thread, which reads its socket twice. Reading all sockets once a round
 from one goroutine would avoid most of that, and was not tried. Nor were these: patching a child's CID into a node's old bytes, gathering P-256 keys into groups of their own,
