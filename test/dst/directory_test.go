@@ -16,6 +16,7 @@ import (
 const (
 	moveEvery = 10
 	oldHost   = model.HostID(1)
+	newHost   = model.HostID(2)
 )
 
 func movedDID(seq int64) string { return fmt.Sprint("did:plc:moved-", seq) }

@@ -106,8 +106,21 @@ func (o *oracle) checkOrder(q *sequencer) {
 			failf("cursor ahead: host %d is at %d, and its commit %d is not delivered", h.ID, h.Position.Cursor, o.complete[i]+1)
 		}
 		if h.Marked > 0 {
-			failf("needless resync: an account of host %d is marked", h.ID)
+			checkMarks(q, h)
 		}
+	}
+}
+
+// checkMarks allows a mark only on an account that moved while its commit was on its way.
+func checkMarks(q *sequencer, h model.Host) {
+	var steady []string
+	for seq := range int64(accountsPerHost) {
+		steady = append(steady, commit{h.ID, seq}.did())
+	}
+	accounts, err := q.machine.Accounts(steady)
+	must(err)
+	if h.ID != newHost || slices.ContainsFunc(accounts, func(a model.Account) bool { return a.Mark != 0 }) {
+		failf("needless resync: an account of host %d is marked", h.ID)
 	}
 }
 
