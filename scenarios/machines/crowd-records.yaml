@@ -17,4 +17,4 @@ consumers:
   - {name: posts, count: 50, records: true, compress: deflate, collections: [app.bsky.feed.post]}
   - {name: graph, count: 20, records: true, collections: ["app.bsky.graph.*"]}
   - {name: accounts, count: 30, records: true, dids: 10000}
-expect: {worst_p99: 100ms, settle: 2m, replays: 1}
+expect: {worst_p99: 100ms, settle: 2m, replays: 1, replay_readers: 4}

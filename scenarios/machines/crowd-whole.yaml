@@ -10,7 +10,7 @@ relay:
     - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
     - {count: 1, cores: 4, roles: [ingest, store]}
     - {count: 20, cores: 3, roles: [edge]}
-machines: {network: 4, consumers: 40}
+machines: {network: 4, consumers: 31}
 consumers:
   - {name: deflated, count: 300, compress: deflate}
 expect: {worst_p99: 100ms, settle: 2m, replays: 1, replay_readers: 20}

@@ -27,6 +27,8 @@ type timing struct {
 	busySince time.Time // zero between writes
 	delay     time.Duration
 	slip      pace.Slip
+	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
+	lag, bestLag time.Duration
 }
 
 func (t *timing) atHead() {
@@ -54,6 +56,15 @@ func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
 	if t.wasLive && !seen.IsZero() {
 		t.delay = max(t.delay, now.Sub(seen)-pause, time.Microsecond)
 	}
+}
+
+func (t *timing) lags(by time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lag == 0 {
+		t.bestLag = by
+	}
+	t.lag, t.bestLag = max(by, time.Nanosecond), min(t.bestLag, by)
 }
 
 // slipped takes the arguments of Slip.After, and returns the slip so far.
@@ -108,7 +119,7 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 			c.delays = append(c.delays, delay)
 		}
 	}
-	if recent && late || time.Duration(t.slip) > lateAfter {
+	if (recent || t.lag > t.bestLag+lateAfter) && late || time.Duration(t.slip) > lateAfter {
 		return fallingBehind
 	}
 	return keepingUp

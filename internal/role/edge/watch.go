@@ -94,6 +94,9 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 	w.enforceBans(consumers)
 	for _, c := range consumers {
 		at := time.Duration(c.logTime.Load())
+		if at > 0 && status.Span.Time > 0 {
+			c.timing.lags(max(0, status.Span.Time-at))
+		}
 		standing := all.count(&c.timing, at > 0 && (status.Span.Time-at).Abs() < notLiveAfter, now)
 		if position := c.position.Load(); standing != stalled && position >= status.Span.After {
 			needed = min(needed, position)

@@ -12,6 +12,9 @@ func TestPauseGrowsWithConsumers(t *testing.T) {
 	require.Zero(t, Pause(10))
 	require.Equal(t, 21*time.Millisecond, Pause(300))
 	require.Equal(t, maxPause, Pause(100_000))
+	require.Zero(t, RecordsPause(Pause(10)))
+	require.Equal(t, 25*time.Millisecond, RecordsPause(Pause(100)))
+	require.Equal(t, maxPause, RecordsPause(maxPause))
 }
 
 func TestSlipCountsOnlyTheSocket(t *testing.T) {

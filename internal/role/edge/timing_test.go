@@ -1,0 +1,22 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAConsumerThatLosesGroundFallsBehindThoughItNeverReachedTheHead(t *testing.T) {
+	var returned timing
+	start := time.Now()
+	returned.writing(start, start)
+	returned.wrote(start, start, 0)
+	standingAt := func(lag time.Duration) standing {
+		returned.lags(lag)
+		return new(census).count(&returned, true, start.Add(time.Minute))
+	}
+	require.Equal(t, keepingUp, standingAt(5*time.Second))
+	require.Equal(t, keepingUp, standingAt(2*time.Second))
+	require.Equal(t, fallingBehind, standingAt(3*time.Second))
+}
