@@ -17,11 +17,16 @@ var (
 	trace = flag.Bool("events", false, "print faults, starts and elections")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *seeds, simulate) }
+
+func TestPlannedRuns(t *testing.T) { runSeeds(t, max(*seeds/2, 1), simulatePlanned) }
+
+func runSeeds(t *testing.T, count uint64, simulate func(uint64, sabotage, io.Writer) (*world, error)) {
+	name := t.Name()
 	var mu sync.Mutex
 	tally := map[string]int{}
 	t.Cleanup(func() { t.Log(tally) })
-	for seed := *first; seed < *first+*seeds; seed++ {
+	for seed := *first; seed < *first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			out := io.Discard
@@ -30,7 +35,7 @@ func TestSeeds(t *testing.T) {
 			}
 			w, err := simulate(seed, sabotage{}, out)
 			if err != nil {
-				t.Fatalf("%v\nRepeat it with: go test ./test/dst -run Seeds -first %d -seeds 1 -events", err, seed)
+				t.Fatalf("%v\nRepeat it with: go test ./test/dst -run %s -first %d -seeds 1 -events", err, name, seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -64,6 +64,9 @@ func (r *reader) restart() {
 	r.run = in
 	in.every(batchInterval, in.read)
 	in.every(retryInterval, in.retry)
+	if r.world.planned {
+		in.sendHeartbeats(model.Node{ID: r.id, Addr: r.id.String(), Roles: model.Ingest}, func() time.Duration { return 0 })
+	}
 }
 
 func (in *ingest) retry() {
@@ -153,7 +156,10 @@ func (in *ingest) askForExtent(avoid []model.NodeID) {
 	}
 	in.after(retryInterval, func() { once(func() { in.writer.IssueFailed(in.world.clock()) }) })
 	in.toLeader(func(q *sequencer) {
-		open := &state.OpenExtent{Node: in.node, Session: in.session, Stores: q.chooseStores(nil, avoid)}
+		open := &state.OpenExtent{Node: in.node, Session: in.session, Stores: q.storesFor(in.node, avoid)}
+		if open.Stores == nil {
+			return
+		}
 		q.propose(state.Command{OpenExtent: open}, func(r state.Result) {
 			q.reply(in.process, func() {
 				if in.accepted(r) {

@@ -119,9 +119,15 @@ func (q *sequencer) doDuties() {
 	if !q.machine.Summary().View.Upgraded() {
 		q.propose(state.Command{Upgrade: model.NewestVersion}, nil)
 	}
-	q.admitNodes()
-	q.assignHosts()
-	q.placeCopies()
+	switch {
+	case q.planner == nil:
+		q.admitNodes()
+		q.assignHosts()
+		q.placeCopies()
+	case q.planner.ready():
+		q.addHosts()
+		q.planner.doDuties()
+	}
 	wish := q.world.nemesis.plan
 	if done, _ := q.Core.Reconfigure(term, q.world.members(wish.voters)); done {
 		q.confirmed(func() { wish.reached = true })
@@ -152,14 +158,17 @@ func (q *sequencer) hosts() (hosts []model.Host) {
 	return hosts
 }
 
-func (q *sequencer) assignHosts() {
-	hosts := q.hosts()
-	if len(hosts) == 0 {
+func (q *sequencer) addHosts() {
+	if len(q.hosts()) == 0 {
 		names, identities := directory()
 		q.propose(state.Command{Identities: &state.Identities{Changes: identities}}, nil)
 		q.propose(state.Command{Crawl: &control.Crawl{Names: names, ByOperator: true}}, nil)
 	}
-	for _, h := range hosts {
+}
+
+func (q *sequencer) assignHosts() {
+	q.addHosts()
+	for _, h := range q.hosts() {
 		if h.Node == 0 || q.world.now < faultTime && q.world.chance(0.01) {
 			q.propose(state.Command{Assign: []state.Assignment{{Host: h.ID, Node: pick(q.world, q.world.readers).id}}}, nil)
 		}
@@ -184,6 +193,17 @@ func (q *sequencer) moveCopy() bool {
 		q.propose(state.Command{Place: []state.Placement{{Extent: e.ID, Stores: q.chooseStores(nil, e.Stores)}}}, nil)
 	})
 	return true
+}
+
+// storesFor returns nil if a writer must ask again.
+func (q *sequencer) storesFor(writer model.NodeID, avoid []model.NodeID) []model.NodeID {
+	switch p := q.planner; {
+	case p == nil:
+		return q.chooseStores(nil, avoid)
+	case p.ready():
+		return p.writers.Choose(p.stores(), writer, avoid)
+	}
+	return nil
 }
 
 // chooseStores adds to stores until there are enough, and takes those to avoid last.

@@ -35,7 +35,8 @@ type oracle struct {
 	delivered map[commit]bool
 	complete  [hostCount]int64 // every commit of the host up to here is delivered
 
-	tally map[string]int
+	blamed map[model.NodeID]bool // ever declared down, or demoted
+	tally  map[string]int
 }
 
 // slot is where a seq's event is stored.
@@ -48,6 +49,7 @@ func newOracle() oracle {
 	return oracle{
 		leaders: map[uint64]*sequencer{}, stored: map[model.Location]*batch{},
 		feed: map[model.Seq]slot{}, lost: map[model.Seq]slot{}, delivered: map[commit]bool{}, tally: map[string]int{},
+		blamed: map[model.NodeID]bool{},
 	}
 }
 
@@ -205,6 +207,11 @@ func (w *world) unfinished() string {
 		s := w.serverOf(id)
 		if !s.up() || s.sequencer.Core.Status().Recovering || s.sequencer.machine.Applied() != w.oracle.committed() {
 			return fmt.Sprintf("%d has not caught up", id)
+		}
+	}
+	for _, n := range leader.sequencer.machine.Summary().View.Nodes {
+		if exists := w.serverOf(n.ID) != nil || n.Roles == model.Ingest; exists && (n.Down || n.Degraded != "") {
+			return fmt.Sprintf("a healthy node has no work: %+v", n)
 		}
 	}
 	extents, _ := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.Length > 0 })

@@ -46,6 +46,8 @@ func TestSabotageIsCaught(t *testing.T) {
 type sabotage struct {
 	logSkipsSync, storeSkipsSync          bool
 	skipRecovery, neverJump, sparesForget bool
+	hostsStay, nobodyIsLost               bool
+	disksSeemWell, noLookout              bool
 	anyOrder                              *renumbering
 	fence                                 fence.Policy
 }

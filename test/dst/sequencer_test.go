@@ -33,6 +33,7 @@ type sequencer struct {
 	resuming, resumed uint64
 	storePlans        *sequencers.StorePlans
 	gate              *gate
+	planner           *planner // nil unless the run is planned
 
 	writes    []core.Change
 	tasks     []core.Task
@@ -63,6 +64,9 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	q.every(dutyInterval, q.doDuties)
 	q.every(beatInterval, q.beat)
 	q.every(fence.TickInterval, q.tickFence)
+	if w.planned {
+		q.planner = startPlanner(q)
+	}
 	q.after(0, func() {})
 	return q
 }

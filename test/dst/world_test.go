@@ -33,6 +33,8 @@ type world struct {
 	oracle  oracle
 
 	directoryDownUntil time.Duration
+	// planned has the leader's real planning decide on nodes, hosts, copies and voters.
+	planned bool
 }
 
 // violation is the panic of a broken promise.
@@ -48,15 +50,25 @@ func must(err error) {
 
 // simulate runs one seed's faults to the end, or to the first violation.
 func simulate(seed uint64, s sabotage, trace io.Writer) (*world, error) {
+	return play(seed, s, trace, (*world).endureFaults)
+}
+
+// simulatePlanned is the same under the leader's real planning.
+func simulatePlanned(seed uint64, s sabotage, trace io.Writer) (*world, error) {
 	return play(seed, s, trace, func(w *world) {
-		w.build(pick(w, []int{3, 3, 5}))
-		w.nemesis.drawFaults()
-		w.cutDirectory()
-		w.runUntil(faultTime)
-		w.heal()
-		w.awaitRest()
-		w.audit()
+		w.planned = true
+		w.endureFaults()
 	})
+}
+
+func (w *world) endureFaults() {
+	w.build(pick(w, []int{3, 3, 5}))
+	w.nemesis.drawFaults()
+	w.cutDirectory()
+	w.runUntil(faultTime)
+	w.heal()
+	w.awaitRest()
+	w.audit()
 }
 
 func play(seed uint64, s sabotage, trace io.Writer, script func(*world)) (w *world, err error) {

@@ -3,9 +3,6 @@ package sequencer
 import (
 	"context"
 	"fmt"
-	"iter"
-	"maps"
-	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -13,35 +10,35 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// watchCopies calls placeCopies, which looks at every extent, only when it has work.
-// While the stores stay as they are, only an extent that has changed can need any.
 func (o *office) watchCopies() func() error {
-	var placed plan.Stores
-	var version uint64
+	var watch plan.CopyWatch
 	return func() error {
 		stores, catalog := o.stores(), o.state.Catalog()
-		superseded := slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool { return plan.Superseded(stores.View, n) })
-		if superseded || stores.View != placed.View || !maps.Equal(stores.Lost, placed.Lost) ||
-			len(stores.Repairs(collect(catalog.SealedSince(version)))) > 0 {
-			placed = plan.Stores{}
-			if err := o.placeCopies(); err != nil {
-				return err
-			}
+		if !watch.Due(stores, catalog) {
+			return nil
 		}
-		placed, version = stores, catalog.Version
+		if err := o.placeCopies(stores); err != nil {
+			return err
+		}
+		watch.Done(stores, catalog)
 		return nil
 	}
 }
 
-func collect(extents iter.Seq[*model.Extent]) (all []model.Extent) {
-	for e := range extents {
-		all = append(all, *e)
+func (o *office) placeCopies(stores plan.Stores) error {
+	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
+	forget, placements := stores.Copies(extents)
+	for _, id := range forget {
+		if _, err := o.commit(o.ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
+			return err
+		}
+		o.contacts.Forget(id)
 	}
-	return all
+	return o.place(o.ctx, placements)
 }
 
 func (o *office) openExtent(ctx context.Context, r *control.ExtentRequest) (*model.Extent, error) {
-	stores := o.writers.choose(o.stores(), r.Node, r.Avoid)
+	stores := o.writers.Choose(o.stores(), r.Node, r.Avoid)
 	if stores == nil {
 		return nil, control.ErrNoStores
 	}

@@ -46,7 +46,7 @@ func (o *office) room() plan.Room {
 	view := o.state.Summary().View
 	var stores []control.Vitals
 	for _, n := range view.Nodes {
-		if vitals := o.contacts.vitals(n.ID); view.Upgraded() && n.Takes(model.Store) && vitals.DiskTotal > 0 {
+		if vitals := o.contacts.Vitals(n.ID); view.Upgraded() && n.Takes(model.Store) && vitals.DiskTotal > 0 {
 			stores = append(stores, vitals)
 		}
 	}

@@ -12,77 +12,35 @@ import (
 )
 
 const (
-	watchInterval     = 25 * time.Millisecond
-	voterInterval     = 100 * time.Millisecond
-	creditInterval    = 250 * time.Millisecond
-	repairInterval    = time.Second
-	tickInterval      = time.Second
-	backlogInterval   = 2 * time.Second
-	rebalanceInterval = 5 * time.Second
-	maxPlacements     = 1000 // in one entry
+	watchInterval  = 25 * time.Millisecond
+	voterInterval  = 100 * time.Millisecond
+	creditInterval = 250 * time.Millisecond
+	repairInterval = time.Second
+	tickInterval   = time.Second
+	maxPlacements  = 1000 // in one entry
 )
-
-// lost names the nodes that are not expected back soon.
-func (o *office) lost(view *model.View) map[model.NodeID]bool {
-	contacts, unheard := o.contacts.all()
-	lost := map[model.NodeID]bool{}
-	for _, n := range view.Nodes {
-		silence := unheard
-		if c, heard := contacts[n.ID]; heard {
-			silence = c.Silence
-		}
-		if n.Down && (silence > o.RepairAfter || plan.Superseded(view, n)) {
-			lost[n.ID] = true
-		}
-	}
-	return lost
-}
 
 func (o *office) stores() plan.Stores {
 	view := o.state.Summary().View
-	stores := plan.Stores{View: view, Lost: o.lost(view), Free: map[model.NodeID]int64{}}
-	for _, n := range view.Nodes {
-		stores.Free[n.ID] = o.contacts.vitals(n.ID).DiskFree
-	}
-	return stores
+	contacts, unheard := o.contacts.All(time.Now())
+	return plan.NewStores(view, contacts, unheard, o.RepairAfter)
 }
 
 func (o *office) placeHosts() func() error {
-	planned := new(state.Summary)
-	rebalanceAt, shareAt, draining := time.Now().Add(rebalanceInterval), time.Now(), false
-	var capacities plan.Capacities
-	var hosts []plan.HostLoad
+	placer := plan.NewPlacer(time.Now())
+	hosts := func(yield func(plan.HostLoad) bool) {
+		o.state.EachHost(0, func(h model.Host) bool {
+			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load, Late: o.reports.get(h.ID).Sent.Late})
+		})
+	}
 	return func() error {
-		summary := o.state.Summary()
-		rebalance, share := time.Now().After(rebalanceAt), time.Now().After(shareAt)
-		if !rebalance && !share && summary.View == planned.View && summary.Unassigned == planned.Unassigned {
+		now, summary := time.Now(), o.state.Summary()
+		if !placer.Due(now, summary) {
 			return nil
 		}
-		planned = summary
-		trust := o.judge.trust(summary.View)
-		settled := plan.SettledReaders(summary.View, trust)
-		contacts, _ := o.contacts.all()
-		if rebalance {
-			rebalanceAt = time.Now().Add(rebalanceInterval)
-			capacities = capacities.Next(settled, contacts)
-			o.writers.learn(capacities)
-		}
-		hosts = hosts[:0]
-		o.state.EachHost(0, func(h model.Host) bool {
-			if !h.Banned {
-				hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load, Late: o.reports.get(h.ID).Sent.Late})
-			}
-			return true
-		})
-		moves := plan.Hosts(summary.View, hosts, func(id model.NodeID) float64 { return trust[id] }, capacities.Of, rebalance && !draining)
-		if share {
-			var shared []state.Assignment
-			shareAt = time.Now().Add(backlogInterval)
-			shared, draining = plan.ShareBacklog(settled, hosts, contacts)
-			if len(moves) == 0 {
-				moves = shared
-			}
-		}
+		contacts, _ := o.contacts.All(now)
+		moves := placer.Next(now, summary, hosts, o.judge.trust(summary.View), contacts)
+		o.writers.Learn(placer.Capacities())
 		if len(moves) == 0 {
 			return nil
 		}
@@ -97,7 +55,7 @@ func (o *office) seatVoters() error {
 		return nil // the view has yet to catch up with the voters
 	}
 	var want []consensus.Member
-	for _, n := range plan.Voters(summary.View, o.lost(summary.View)) {
+	for _, n := range plan.Voters(summary.View, o.stores().Lost) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {
@@ -110,35 +68,11 @@ func (o *office) seatVoters() error {
 	return err
 }
 
-func (o *office) placeCopies() error {
-	stores := o.stores()
-	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
-	if err := o.forgetSuperseded(stores.View, extents); err != nil {
-		return err
-	}
-	sealed := slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed })
-	return o.place(o.ctx, stores.Repairs(sealed))
-}
-
 func (o *office) place(ctx context.Context, placements []state.Placement) error {
 	for some := range slices.Chunk(placements, maxPlacements) {
 		if _, err := o.commit(ctx, &state.Command{Place: some}); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// forgetSuperseded drops the nodes that were replaced at their address, once nothing depends on them.
-func (o *office) forgetSuperseded(view *model.View, extents []model.Extent) error {
-	for _, n := range view.Nodes {
-		if n.Voter || !plan.Superseded(view, n) || slices.ContainsFunc(extents, func(e model.Extent) bool { return e.HeldBy(n.ID) }) {
-			continue
-		}
-		if _, err := o.commit(o.ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: n.ID}}); err != nil {
-			return err
-		}
-		o.contacts.forget(n.ID)
 	}
 	return nil
 }
@@ -158,7 +92,7 @@ func (o *office) grantCredit() func() error {
 		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds(), Edges: summary.View.Taking(model.Edge)}
 		shedding := false
 		for _, n := range summary.View.Nodes {
-			if vitals := o.contacts.vitals(n.ID); !n.Down {
+			if vitals := o.contacts.Vitals(n.ID); !n.Down {
 				shedding = shedding || vitals.Shedding
 				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.CreditUsed
 				traffic.Consumers, traffic.Live, traffic.Late = traffic.Consumers+vitals.Consumers, traffic.Live+vitals.Live, traffic.Late+vitals.Late

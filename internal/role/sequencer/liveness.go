@@ -26,11 +26,7 @@ type judge struct {
 func (j *judge) trust(view *model.View) map[model.NodeID]float64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	trust := make(map[model.NodeID]float64, len(view.Nodes))
-	for _, n := range view.Nodes {
-		trust[n.ID] = j.plan.Trust(n.ID)
-	}
-	return trust
+	return j.plan.Trusts(view)
 }
 
 func (j *judge) testRate(id model.NodeID) float64 {
@@ -57,7 +53,7 @@ func (s *Service) observe(leader model.NodeID) {
 	if !view.Upgraded() {
 		return
 	}
-	contacts, _ := s.contacts.all()
+	contacts, _ := s.contacts.All(time.Now())
 	s.judge.mu.Lock()
 	defer s.judge.mu.Unlock()
 	s.judge.plan.Observe(time.Now(), view, contacts, leader)
@@ -66,15 +62,11 @@ func (s *Service) observe(leader model.NodeID) {
 
 // watchNodes keeps the view in step with the heartbeats and the judge.
 func (o *office) watchNodes() func() error {
-	var trustFrom time.Time
-	looked := time.Now()
+	var lookout plan.Lookout
+	lookout.Looked(time.Now())
 	return func() error {
-		defer func() { looked = time.Now() }()
-		// If this process has stalled, the others' heartbeats are still in its sockets.
-		if time.Since(looked) > plan.DownAfter/2 {
-			trustFrom = time.Now().Add(plan.DownAfter / 2)
-		}
-		if time.Now().Before(trustFrom) {
+		defer func() { lookout.Looked(time.Now()) }()
+		if !lookout.Ready(time.Now()) {
 			return nil
 		}
 		o.membership.Lock()
@@ -104,7 +96,7 @@ func (o *office) changedNodes(view *model.View) []model.Node {
 	for _, v := range o.raft.Status().Voters {
 		voters = append(voters, v.ID)
 	}
-	contacts, unheard := o.contacts.all()
+	contacts, unheard := o.contacts.All(time.Now())
 	o.judge.mu.Lock()
 	defer o.judge.mu.Unlock()
 	return plan.Nodes(view, contacts, unheard, voters, &o.judge.plan)
@@ -125,7 +117,7 @@ func (o *office) logChange(view *model.View, n model.Node) {
 	switch {
 	case n.Degraded == old.Degraded || n.Down:
 	case n.Degraded != "":
-		o.Log.Warn("a node lags behind its peers, and is demoted", "addr", n.Addr, "cause", n.Degraded, "progress", o.contacts.vitals(n.ID).Progress)
+		o.Log.Warn("a node lags behind its peers, and is demoted", "addr", n.Addr, "cause", n.Degraded, "progress", o.contacts.Vitals(n.ID).Progress)
 	default:
 		o.Log.Info("a demoted node keeps up again", "addr", n.Addr)
 	}

@@ -59,7 +59,7 @@ func (o *office) countStatus() *control.ClusterStatus {
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	for _, n := range summary.View.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: census.Held[n.ID]})
 	}
 	return status
 }
@@ -98,6 +98,6 @@ func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, e
 		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, extents, hosts, n.Voter)
 	}
 	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
-	o.contacts.forget(*id)
+	o.contacts.Forget(*id)
 	return &control.None{}, err
 }

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -33,7 +34,7 @@ type office struct {
 	recentStatus recentStatus
 	tasks        tasks
 	diskShares   diskShares
-	writers      writers
+	writers      plan.Writers
 	storePlans   StorePlans
 	traffic      atomic.Pointer[recentTraffic]
 	grant        atomic.Pointer[grant]

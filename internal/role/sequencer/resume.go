@@ -41,13 +41,13 @@ func (o *office) disksAreCurrent() bool {
 	voters := o.raft.Status().Voters
 	for {
 		heard, sure := 0, 0
-		contacts, _ := o.contacts.all()
+		contacts, _ := o.contacts.All(time.Now())
 		for _, voter := range voters {
 			if _, ok := contacts[voter.ID]; !ok {
 				continue
 			}
 			heard++
-			if !o.contacts.vitals(voter.ID).MayBeOld {
+			if !o.contacts.Vitals(voter.ID).MayBeOld {
 				sure++
 			}
 		}

@@ -25,6 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -72,7 +73,7 @@ type Service struct {
 	Config
 	state    *state.Machine
 	raft     *consensus.Node
-	contacts *contacts
+	contacts *plan.Heartbeats
 	judge    judge
 	metrics  *metrics
 	office   atomic.Pointer[office]
@@ -92,7 +93,7 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())
 	}
-	s := &Service{Config: cfg, state: machine, raft: raft, contacts: newContacts()}
+	s := &Service{Config: cfg, state: machine, raft: raft, contacts: plan.NewHeartbeats(time.Now())}
 	s.metrics = newMetrics(s)
 	s.handleCalls()
 	return s, nil
@@ -144,7 +145,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
 	summary := s.state.Summary()
 	pulse := control.Pulse{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
 	if !pulse.Removed {
-		s.contacts.record(beat)
+		s.contacts.Record(beat, time.Now())
 	}
 	if o != nil && o.ctx.Err() == nil {
 		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds

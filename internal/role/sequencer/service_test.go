@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -82,11 +84,26 @@ func TestDrainAndRemoveRefuseWhatIsNeeded(t *testing.T) {
 
 func TestExtentThatLacksAStoreGetsOneThoughNoStoreHasChanged(t *testing.T) {
 	r := newSealedRig(t)
-	id := collect(r.state.Catalog().SealedSince(0))[0].ID
-	time.Sleep(2 * repairInterval) // the first round looks at every extent anyway
-	_, err := r.office.Load().commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
+	o, id := r.office.Load(), collect(r.state.Catalog().SealedSince(0))[0].ID
+	var watch plan.CopyWatch
+	stores := o.stores()
+	watch.Done(stores, r.state.Catalog())
+	require.False(t, watch.Due(stores, r.state.Catalog()))
+
+	// Under a view without its store, the extent stays misplaced whatever the leader does meanwhile.
+	elsewhere := plan.Stores{View: &model.View{Nodes: []model.Node{{ID: 3, Roles: model.Store}}}}
+	watch.Done(elsewhere, r.state.Catalog())
+	_, err := o.commit(t.Context(), &state.Command{Place: []state.Placement{{Extent: id, Stores: []model.NodeID{2}}}})
 	require.NoError(t, err)
+	require.True(t, watch.Due(elsewhere, r.state.Catalog()))
 	r.eventually(func() bool { return slices.Equal(r.state.StoresOf(id), []model.NodeID{r.Self.ID}) })
+}
+
+func collect(extents iter.Seq[*model.Extent]) (all []model.Extent) {
+	for e := range extents {
+		all = append(all, *e)
+	}
+	return all
 }
 
 func TestFullDiskPushesBackAndRecovers(t *testing.T) {

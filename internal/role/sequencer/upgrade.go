@@ -4,6 +4,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"time"
 )
 
 // upgrade raises the cluster's version to the highest that every member can apply.
@@ -16,7 +17,7 @@ func (o *office) upgrade() error {
 		return nil
 	}
 	common := model.NewestVersion
-	contacts, _ := o.contacts.all()
+	contacts, _ := o.contacts.All(time.Now())
 	for _, n := range summary.View.Nodes {
 		if n.ID == o.Self.ID {
 			continue
@@ -24,7 +25,7 @@ func (o *office) upgrade() error {
 		if contacts[n.ID].Silence > plan.DownAfter {
 			return nil
 		}
-		common = min(common, o.contacts.vitals(n.ID).Version)
+		common = min(common, o.contacts.Vitals(n.ID).Version)
 	}
 	if common <= summary.View.ClusterVersion {
 		return nil

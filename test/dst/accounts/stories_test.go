@@ -26,6 +26,12 @@ func TestStories(t *testing.T) {
 			a.home.write(a)
 			a.home.reset()
 		},
+		"an account that has sent nothing is deleted during a takedown": func(w *world, a *account) {
+			w.spawn(w.life, func() { _, _ = w.leader.lookUp(a.did) })
+			a.home.write(a)
+			w.takeDown(a, 5*time.Second)
+			a.repo().status = model.Deleted
+		},
 		"a list is compared while the account is inactive": func(w *world, a *account) {
 			w.postAndWait(a)
 			a.home.write(a)

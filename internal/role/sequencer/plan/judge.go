@@ -185,6 +185,15 @@ func (j *Judge) Trust(id model.NodeID) float64 {
 	return min(1, float64(j.at.Sub(r.since))/float64(rampRests*r.rest()))
 }
 
+// Trusts returns the Trust of every member.
+func (j *Judge) Trusts(view *model.View) map[model.NodeID]float64 {
+	trust := make(map[model.NodeID]float64, len(view.Nodes))
+	for _, n := range view.Nodes {
+		trust[n.ID] = j.Trust(n.ID)
+	}
+	return trust
+}
+
 // TestRates says how many bytes a second each node under test is to send, receive and sync: about what
 // it would in its roles. Idle, a machine with a narrow link or a weak disk looks as good as any.
 func (j *Judge) TestRates(view *model.View, contacts map[model.NodeID]Contact) map[model.NodeID]float64 {

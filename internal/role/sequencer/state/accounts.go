@@ -176,7 +176,8 @@ func (m *Machine) takeDown(did string, down bool) {
 		m.announce(a)
 	}
 	// Nothing was checked meanwhile, and lists were compared without it.
-	if !down && a.Mark == 0 && a.Home != 0 && m.upgraded() {
+	if h := m.byName[a.Identity.Host]; !down && a.Mark == 0 && h != nil && m.upgraded() {
+		m.moveHome(a, h)
 		m.mark(a, "its takedown was reversed")
 	}
 }

@@ -1,4 +1,4 @@
-package sequencer
+package plan
 
 import (
 	"testing"
@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
 func TestWritersThatAskTogetherShareTheStoresEvenly(t *testing.T) {
@@ -14,11 +13,11 @@ func TestWritersThatAskTogetherShareTheStoresEvenly(t *testing.T) {
 	for id := range model.NodeID(15) {
 		view.Nodes = append(view.Nodes, model.Node{ID: id + 1, Roles: model.Ingest | model.Store})
 	}
-	var w writers
+	var w Writers
 	for round := range 4 {
 		burden := map[model.NodeID]int{}
 		for _, n := range view.Nodes {
-			for _, store := range w.choose(plan.Stores{View: view}, n.ID, nil) {
+			for _, store := range w.Choose(Stores{View: view}, n.ID, nil) {
 				burden[store]++
 			}
 		}

@@ -1,27 +1,28 @@
-package sequencer
+package plan
 
 import (
 	"sync"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
-// writers remembers where each node was last told to write. The state would not do:
+// Writers remembers where each node was last told to write. The state would not do:
 // nodes that ask at the same moment would all find the same stores idle.
-type writers struct {
+type Writers struct {
 	mu         sync.Mutex
 	latest     map[model.NodeID][]model.NodeID
-	capacities plan.Capacities
+	capacities Capacities
 }
 
-func (w *writers) learn(capacities plan.Capacities) {
+// Learn takes the readers' capacities.
+func (w *Writers) Learn(capacities Capacities) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.capacities = capacities
 }
 
-func (w *writers) choose(stores plan.Stores, writer model.NodeID, avoid []model.NodeID) []model.NodeID {
+// Choose returns the stores for a writer's next extent, or nil if there are too few.
+func (w *Writers) Choose(stores Stores, writer model.NodeID, avoid []model.NodeID) []model.NodeID {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	others := map[model.NodeID][]model.NodeID{}

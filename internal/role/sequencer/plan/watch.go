@@ -1,0 +1,80 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// Lookout keeps a leader that has stalled from judging the others, whose heartbeats are then still in its sockets.
+type Lookout struct{ looked, trustFrom time.Time }
+
+// Ready reports whether silences can be believed now.
+func (l *Lookout) Ready(now time.Time) bool {
+	if now.Sub(l.looked) > DownAfter/2 {
+		l.trustFrom = now.Add(DownAfter / 2)
+	}
+	return !now.Before(l.trustFrom)
+}
+
+// Looked notes the beginning of a term, and the end of each look.
+func (l *Lookout) Looked(now time.Time) { l.looked = now }
+
+// NewStores describes the stores. A node is lost once it has been down for patience, or another has its address.
+func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, patience time.Duration) Stores {
+	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}}
+	for _, n := range view.Nodes {
+		c, heard := contacts[n.ID]
+		if !heard {
+			c.Silence = unheard
+		}
+		if n.Down && (c.Silence > patience || Superseded(view, n)) {
+			stores.Lost[n.ID] = true
+		}
+		stores.Free[n.ID] = c.Vitals.DiskFree
+	}
+	return stores
+}
+
+// CopyWatch says when every extent must be looked at. While the stores stay as they are,
+// only one that has changed can need new copies. The zero value is due.
+type CopyWatch struct {
+	placed  Stores
+	version uint64
+}
+
+// Due reports whether there is work. It goes on doing so until Done.
+func (w *CopyWatch) Due(stores Stores, catalog state.Catalog) bool {
+	var changed []model.Extent
+	if stores.View == w.placed.View && maps.Equal(stores.Lost, w.placed.Lost) {
+		for e := range catalog.SealedSince(w.version) {
+			changed = append(changed, *e)
+		}
+		superseded := slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool { return Superseded(stores.View, n) })
+		if !superseded && len(stores.Repairs(changed)) == 0 {
+			w.version = catalog.Version
+			return false
+		}
+	}
+	w.placed = Stores{}
+	return true
+}
+
+// Done says that the work for which Due was asked is in the log.
+func (w *CopyWatch) Done(stores Stores, catalog state.Catalog) {
+	w.placed, w.version = stores, catalog.Version
+}
+
+// Copies returns the nodes to forget, which were replaced at their address and on
+// which nothing depends any more, and the new placements of sealed extents.
+func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placements []state.Placement) {
+	for _, n := range s.View.Nodes {
+		if !n.Voter && Superseded(s.View, n) && !slices.ContainsFunc(extents, func(e model.Extent) bool { return e.HeldBy(n.ID) }) {
+			forget = append(forget, n.ID)
+		}
+	}
+	return forget, s.Repairs(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
+}

@@ -1,0 +1,173 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const (
+	watchInterval = 50 * ms
+	repairAfter   = 4 * time.Second
+	diskFree      = 1 << 30
+)
+
+// planner gives the leader's real decisions their clock, in the runs where those replace the random ones.
+type planner struct {
+	*sequencer
+	heartbeats *plan.Heartbeats
+	judge      plan.Judge
+
+	// The rest belongs to a term.
+	term    uint64
+	lookout plan.Lookout
+	placer  *plan.Placer
+	copies  plan.CopyWatch
+	writers *plan.Writers
+	// busy has the duties whose commands are on their way through the log.
+	busy map[string]bool
+}
+
+func startPlanner(q *sequencer) *planner {
+	p, s := &planner{sequencer: q, heartbeats: plan.NewHeartbeats(q.world.clock())}, q.server
+	q.sendHeartbeats(model.Node{ID: s.ID, Addr: s.Addr, Roles: model.Store | model.Sequencer}, func() time.Duration {
+		if q.world.sabotage.disksSeemWell {
+			return ms
+		}
+		return s.diskLatency()
+	})
+	q.every(watchInterval, p.watch)
+	return p
+}
+
+func (p *process) sendHeartbeats(self model.Node, diskWait func() time.Duration) {
+	w, started := p.world, p.world.now
+	p.every(control.HeartbeatInterval, func() {
+		progress := control.Progress{Uptime: w.now - started, Disk: diskWait()}
+		beat := &control.Heartbeat{Node: self, Clock: w.clock(), Vitals: control.Vitals{DiskFree: diskFree, Progress: progress}}
+		for _, s := range w.servers {
+			// Only a voter can come to lead.
+			if slices.Contains(w.nemesis.plan.voters, s.ID) || s.up() && s.sequencer.Core.Leading() != 0 {
+				p.sendTo(s, func() { s.sequencer.planner.heartbeats.Record(beat, w.clock()) })
+			}
+		}
+	})
+}
+
+func (p *planner) watch() {
+	now, summary := p.world.clock(), p.machine.Summary()
+	contacts, unheard := p.heartbeats.All(now)
+	if term := p.Core.Leading(); !p.serves() || term != p.term {
+		p.judge.Observe(now, summary.View, contacts, 0)
+		if p.serves() {
+			p.term, p.placer, p.copies, p.writers, p.busy = term, plan.NewPlacer(now), plan.CopyWatch{}, new(plan.Writers), map[string]bool{}
+			p.lookout.Looked(now)
+		}
+		return
+	}
+	p.judge.Observe(now, summary.View, contacts, p.node)
+	if !p.busy["nodes"] {
+		p.watchNodes(summary.View, contacts, unheard)
+	}
+	if !p.busy["hosts"] && p.placer.Due(now, summary) && !p.world.sabotage.hostsStay {
+		p.placeHosts(summary, contacts)
+	}
+}
+
+func (p *planner) commit(duty string, command state.Command, applied func()) {
+	busy := p.busy
+	busy[duty] = true
+	p.world.oracle.tally["planned "+duty]++
+	p.propose(command, func(state.Result) { busy[duty] = false; applied() })
+}
+
+func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Contact, unheard time.Duration) {
+	w := p.world
+	looked := func() { p.lookout.Looked(w.clock()) }
+	defer looked()
+	if !p.lookout.Ready(w.clock()) && !w.sabotage.noLookout {
+		return
+	}
+	var voters []model.NodeID
+	for _, m := range p.Core.Status().Voters {
+		voters = append(voters, m.ID)
+	}
+	if changed := plan.Nodes(view, contacts, unheard, voters, &p.judge); len(changed) > 0 {
+		w.tracef("%d sets nodes: %+v", p.node, changed)
+		p.commit("nodes", state.Command{SetNodes: changed}, func() { looked(); w.oracle.noteVerdicts(changed) })
+	} else if self, _ := view.Node(p.node); self.Relieved.Has(model.Sequencer) {
+		_, _ = p.Core.HandOver()
+	}
+}
+
+func (p *planner) placeHosts(summary *state.Summary, contacts map[model.NodeID]plan.Contact) {
+	var hosts []plan.HostLoad
+	for _, h := range p.hosts() {
+		hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load})
+	}
+	if moves := p.placer.Next(p.world.clock(), summary, slices.Values(hosts), p.judge.Trusts(summary.View), contacts); len(moves) > 0 {
+		p.commit("hosts", state.Command{Assign: moves}, func() {})
+	}
+	p.writers.Learn(p.placer.Capacities())
+}
+
+func (p *planner) stores() plan.Stores {
+	contacts, unheard := p.heartbeats.All(p.world.clock())
+	patience := repairAfter
+	if p.world.sabotage.nobodyIsLost {
+		patience = time.Hour
+	}
+	return plan.NewStores(p.machine.Summary().View, contacts, unheard, patience)
+}
+
+func (p *planner) ready() bool { return p.term == p.Core.Leading() }
+
+// doDuties does what the leader does more seldom.
+func (p *planner) doDuties() {
+	stores, catalog := p.stores(), p.machine.Catalog()
+	if !p.busy["copies"] && p.copies.Due(stores, catalog) {
+		extents, _ := p.machine.Extents(func(*model.Extent) bool { return true })
+		forget, placements := stores.Copies(extents)
+		for _, id := range forget {
+			p.commit("removal", state.Command{RemoveNode: &state.RemoveNode{ID: id}}, func() { p.heartbeats.Forget(id) })
+		}
+		if done := func() { p.copies.Done(stores, catalog) }; len(placements) > 0 {
+			p.commit("copies", state.Command{Place: placements}, done)
+		} else {
+			done()
+		}
+	}
+	if self, _ := stores.View.Node(p.node); self.Voter && self.Addr == p.server.Addr && p.world.nemesis.plan.reached {
+		p.seat(plan.Voters(stores.View, stores.Lost))
+	}
+}
+
+// seat tells the nemesis of the new voters first, since it must not take data from too few.
+func (p *planner) seat(nodes []model.Node) {
+	n := &p.world.nemesis
+	next := &wish{fewest: min(len(nodes), n.fewestVoters())}
+	for _, node := range nodes {
+		if p.world.serverOf(node.ID) == nil {
+			return // the view does not show yet that it is gone
+		}
+		next.voters = append(next.voters, node.ID)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(next.voters)), slices.Sorted(slices.Values(n.plan.voters))) {
+		p.world.tracef("%d wants the voters %d", p.node, next.voters)
+		p.world.oracle.tally["planned voters"]++
+		n.plan = next
+	}
+}
+
+func (o *oracle) noteVerdicts(nodes []model.Node) {
+	for _, n := range nodes {
+		if n.Down || n.Degraded != "" {
+			o.blamed[n.ID] = true
+			o.tally["verdict"]++
+		}
+	}
+}
