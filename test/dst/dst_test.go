@@ -29,11 +29,7 @@ func runSeeds(t *testing.T, count uint64, simulate func(uint64, sabotage, io.Wri
 	for seed := *first; seed < *first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			out := io.Discard
-			if *trace {
-				out = t.Output()
-			}
-			w, err := simulate(seed, sabotage{}, out)
+			w, err := simulate(seed, sabotage{}, output(t))
 			if err != nil {
 				t.Fatalf("%v\nRepeat it with: go test ./test/dst -run %s -first %d -seeds 1 -events", err, name, seed)
 			}
@@ -45,6 +41,13 @@ func runSeeds(t *testing.T, count uint64, simulate func(uint64, sabotage, io.Wri
 			tally["term"] += len(w.oracle.leaders)
 		})
 	}
+}
+
+func output(t *testing.T) io.Writer {
+	if *trace {
+		return t.Output()
+	}
+	return io.Discard
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {

@@ -52,10 +52,21 @@ func (p *process) sendHeartbeats(self model.Node, diskWait func() time.Duration)
 		for _, s := range w.servers {
 			// Only a voter can come to lead.
 			if slices.Contains(w.nemesis.plan.voters, s.ID) || s.up() && s.sequencer.Core.Leading() != 0 {
-				p.sendTo(s, func() { s.sequencer.planner.heartbeats.Record(beat, w.clock()) })
+				p.sendTo(s, func() { s.sequencer.planner.hear(beat) })
 			}
 		}
 	})
+}
+
+// hear takes a heartbeat. One that has waited in a socket is not read at once.
+func (p *planner) hear(beat *control.Heartbeat) {
+	w := p.world
+	record := func() { p.heartbeats.Record(beat, w.clock()) }
+	if w.now == p.pausedUntil {
+		p.after(w.between(50*ms, 200*ms), record)
+	} else {
+		record()
+	}
 }
 
 func (p *planner) watch() {
@@ -73,7 +84,7 @@ func (p *planner) watch() {
 	if !p.busy["nodes"] {
 		p.watchNodes(summary.View, contacts, unheard)
 	}
-	if !p.busy["hosts"] && p.placer.Due(now, summary) && !p.world.sabotage.hostsStay {
+	if !p.busy["hosts"] && p.placer.Due(now, summary) && (!p.world.sabotage.hostsStay || summary.Bounds.Head == 0) {
 		p.placeHosts(summary, contacts)
 	}
 }

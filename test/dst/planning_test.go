@@ -62,12 +62,17 @@ func TestPlanning(t *testing.T) {
 				w.build(3)
 				w.runFor(5*time.Second, 6*time.Second)
 				culprit := c.story(w)
-				if delete(w.oracle.blamed, culprit); len(w.oracle.blamed) > 0 {
+				// A server may also crash while it takes a snapshot.
+				maps.DeleteFunc(w.oracle.blamed, func(id model.NodeID, _ bool) bool {
+					s := w.serverOf(id)
+					return id == culprit || s != nil && s.crashed
+				})
+				if len(w.oracle.blamed) > 0 {
 					failf("wrong verdict: on %d", slices.Sorted(maps.Keys(w.oracle.blamed)))
 				}
 			}
 			for seed := *first; seed < *first+max(*seeds/6, 1); seed++ {
-				_, err := play(seed, sabotage{}, io.Discard, script)
+				_, err := play(seed, sabotage{}, output(t), script)
 				require.NoError(t, err)
 			}
 			var err error

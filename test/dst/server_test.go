@@ -30,6 +30,7 @@ type server struct {
 	keepsUnsynced        bool
 	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
+	crashed              bool // ever
 	// mayBeOld is set from a start on a copy, or after a long stop, until a leader answers.
 	mayBeOld, forceAlone bool
 
@@ -94,7 +95,7 @@ func (s *server) crash() {
 		testkit.Tear(after.store, s.disks.store, storeDir, s.world.rand)
 	}
 	s.halt()
-	s.disks = after
+	s.disks, s.crashed = after, true
 	s.world.after(s.restartDelay, func() { s.start(false) })
 }
 

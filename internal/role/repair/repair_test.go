@@ -147,8 +147,9 @@ func TestOfflineHostIsAskedNothing(t *testing.T) {
 	repo, _ := w.add("alice", 0)
 	w.do(func() { w.progress.Connected = false })
 	w.repairer.Watch(w.host)
-	time.Sleep(500 * time.Millisecond)
+	w.await(func() bool { return w.looks >= 3 }) // the host's marks have had their turn, and another
 	w.do(func() {
+		require.Zero(t, w.markedPages)
 		require.Empty(t, w.calls)
 		w.progress.Connected = true
 	})

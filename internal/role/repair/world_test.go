@@ -35,15 +35,16 @@ type world struct {
 	repairer *Repairer
 	host     model.Host
 
-	mu       sync.Mutex
-	repos    map[string]*atptest.Account
-	accounts map[string]*model.Account
-	progress model.StreamProgress
-	hostSeq  int64
-	methods  map[string]http.HandlerFunc // replace the honest ones
-	calls    map[string]int
-	findings []model.Finding
-	compared uint32
+	mu                 sync.Mutex
+	repos              map[string]*atptest.Account
+	accounts           map[string]*model.Account
+	progress           model.StreamProgress
+	hostSeq            int64
+	methods            map[string]http.HandlerFunc // replace the honest ones
+	calls              map[string]int
+	findings           []model.Finding
+	compared           uint32
+	looks, markedPages int // how often it has asked for the stream's progress, and for marked accounts
 }
 
 func newWorld(t *testing.T) *world {
@@ -63,7 +64,7 @@ func newWorld(t *testing.T) *world {
 		Dir: t.TempDir(), Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}),
 		Verifier: verify.New(), Log: slog.New(slog.DiscardHandler),
 		Progress: func(model.HostID) (p model.StreamProgress, ok bool) {
-			w.do(func() { p = w.progress })
+			w.do(func() { p, w.looks = w.progress, w.looks+1 })
 			return p, true
 		},
 	})
@@ -133,6 +134,7 @@ func (w *world) serveControl(network *rpc.Network) {
 		return accounts
 	})
 	handle(w, network, control.Marked, func(q control.AccountsOfHost) (page []model.Account) {
+		w.markedPages++
 		for _, did := range slices.Sorted(maps.Keys(w.accounts)) {
 			if a := w.accounts[did]; a.Mark != 0 && did > q.After && len(page) < q.Limit {
 				page = append(page, *a)
