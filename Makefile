@@ -14,8 +14,9 @@ shifted:
 demo: build
 	@exec $(SIMULATE) scenarios/demo.yaml
 
+# The tests of the built program mostly wait, so they start first and run four at a time, whatever the cores.
 test:
-	go test ./...
+	go test -parallel 4 ./test/blackbox ./...
 
 # The fixed benchmark. Its figures come last.
 bench: build
