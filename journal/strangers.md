@@ -29,7 +29,7 @@ A limit on each host's rate, from free room over retention, needs no memory of u
 Instead each host's use is estimated with one decaying number, kept in the sequencer's state, and compared with what is free once that is under a fifth.
 The first limit, all that is free, failed: ten equal floods left an eleventh of a 1 GB disk, the rewrite into segments found it full, and the feed stopped. A quarter of what is free passes the same scenario.
 
-A ban frees nothing, since the stored events have seqs. The remedy is that the disk never fills.
+A ban frees nothing, since the stored events have seqs. The remedy is that the disk never fills. [Shares](disk-shares.md) have since replaced this rule.
 
 ## Pings
 
