@@ -1,4 +1,4 @@
-# The drain of a backlog gives the capacity of 12 machines. Each edge serves one shard, so that no consumer is the limit.
+# The drain of a backlog gives the capacity of 12 machines. The consumers take shards, so that none of them is the limit.
 # No host is large, since one host is read by one node.
 name: capacity-12
 network: {hosts: 4000, accounts: 100000, largest_host: 2000, replay_memory: 6GiB, replay_disk: 0, tls: true}
@@ -10,6 +10,6 @@ relay:
     - {count: 3, cores: 2, roles: [sequencer]}
     - {count: 7, cores: 2, roles: [ingest, store]}
     - {count: 2, cores: 2, roles: [edge]}
-machines: {network: 3, consumers: 2}
-consumers: [{name: shard, count: 2, shards: 2}]
+machines: {network: 2, consumers: 3}
+consumers: [{name: shard, count: 6, shards: 6}]
 expect: {replays: 0}

@@ -1,4 +1,4 @@
-# The drain of a backlog gives the capacity of 6 machines. Each edge serves one shard, so that no consumer is the limit.
+# The drain of a backlog gives the capacity of 6 machines. The consumers take shards, so that none of them is the limit.
 # No host is large, since one host is read by one node.
 name: capacity-6
 network: {hosts: 4000, accounts: 100000, largest_host: 2000, replay_memory: 6GiB, replay_disk: 0, tls: true}

@@ -90,8 +90,7 @@ func (r *ranking) patience(lane rpc.Lane, size uint32) time.Duration {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// If most reads are that slow, the reader's own link is full, and hedges would double what it carries.
-	return max(min(max(4*r.usual, minLivePatience)+time.Duration(size)*timePerByte, maxLivePatience), 2*r.usual)
+	return min(max(4*r.usual, minLivePatience)+time.Duration(size)*timePerByte, maxLivePatience)
 }
 
 func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
@@ -104,7 +103,7 @@ func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 		defer r.mu.Unlock()
 		delete(r.shunned, a.store) // it beat any hedge
 		if lane != rpc.Bulk {
-			r.usual += (min(a.took, 2*maxLivePatience) - r.usual) / 16
+			r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
 		}
 	}
 }

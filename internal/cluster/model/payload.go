@@ -7,7 +7,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 )
@@ -19,7 +19,7 @@ type Payload []byte
 
 const (
 	payloadHeader = 12
-	// compressed is set in the offset of the seq if the frame is an S2 block, whose length the header then gives.
+	// compressed is set in the offset of the seq if the frame is a MinLZ block, whose length the header then gives.
 	compressed = 1 << 31
 	// A frame that would shrink more stays plain, since readers bound their memory by the bytes stored.
 	maxShrink = 2
@@ -54,13 +54,14 @@ func (p Payload) Append(ev *event.Event, now time.Time) Payload {
 // so that a store can leave some out without decoding any. Scratch is memory to reuse.
 func (p Payload) Compress(start int, scratch *[]byte) Payload {
 	header, frame := p[start:], p[start+payloadHeader:]
-	*scratch = s2.Encode((*scratch)[:cap(*scratch)], frame)
-	if size := len(*scratch); size >= len(frame) || size*maxShrink < len(frame) {
+	packed, err := minlz.Encode((*scratch)[:cap(*scratch)], frame, minlz.LevelFastest)
+	*scratch = packed
+	if err != nil || len(packed) >= len(frame) || len(packed)*maxShrink < len(frame) {
 		return p
 	}
-	binary.LittleEndian.PutUint32(header, uint32(len(*scratch)))
+	binary.LittleEndian.PutUint32(header, uint32(len(packed)))
 	binary.LittleEndian.PutUint32(header[4:], binary.LittleEndian.Uint32(header[4:])|compressed)
-	return append(p[:start+payloadHeader], *scratch...)
+	return append(p[:start+payloadHeader], packed...)
 }
 
 // Skip returns the first event's shard key, and the other events.
@@ -89,10 +90,10 @@ func (p Payload) Next() (StoredEvent, Payload, error) {
 }
 
 func expand(packed []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(packed); err != nil || size > maxShrink*len(packed) {
+	if size, err := minlz.DecodedLen(packed); err != nil || size > maxShrink*len(packed) {
 		return nil, ErrBadPayload
 	}
-	return s2.Decode(nil, packed)
+	return minlz.Decode(nil, packed)
 }
 
 // Narrow returns a copy in which the events outside a cover have no frame. They

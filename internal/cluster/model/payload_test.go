@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -49,13 +49,18 @@ func TestCompressedPayloadsGiveTheSameEvents(t *testing.T) {
 }
 
 func TestBadCompressedFramesAreRefused(t *testing.T) {
+	encode := func(frame []byte) []byte {
+		block, err := minlz.Encode(nil, frame, minlz.LevelFastest)
+		require.NoError(t, err)
+		return block
+	}
 	for name, bad := range map[string]struct {
 		block []byte
 		slot  uint32
 	}{
-		"not S2":                {[]byte("\x09\xff\xff\xff\xff"), 0},
-		"too large when whole":  {s2.Encode(nil, bytes.Repeat([]byte{1}, 1<<20)), 0},
-		"the seq is beyond it ": {s2.Encode(nil, []byte("frame")), 6},
+		"not a block":          {[]byte("\x09\xff\xff\xff\xff"), 0},
+		"too large when whole": {encode(bytes.Repeat([]byte{1}, 1<<20)), 0},
+		"the seq is beyond it": {encode([]byte("frame")), 6},
 	} {
 		p, err := binary.Append(nil, binary.LittleEndian, [3]uint32{uint32(len(bad.block)), 1<<31 | bad.slot})
 		require.NoError(t, err)

@@ -69,7 +69,8 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 			if err != nil || seq > plan.Last {
 				break
 			}
-			first, key := rest, uint32(0)
+			first := rest
+			var key uint32
 			key, rest, err = rest.Skip()
 			if err != nil || seq <= plan.After || !cover.Has(key) {
 				continue
