@@ -13,6 +13,8 @@ type Progress struct {
 	CPU    float64 // the share of its cores that is busy
 	Load   float64 // the same, over a few seconds
 	Intake float64 // bytes a second from hosts
+	// Settling is how much longer the node expects to be strained by many hosts that it has just been given.
+	Settling time.Duration
 
 	Disk    time.Duration // for a sync
 	Batches time.Duration // for the receipt of a batch

@@ -109,6 +109,7 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 		reading, stop := context.WithCancel(ctx)
 		h = newHost(s, assigned, stop)
 		s.hosts.put(h)
+		s.gauges.addHost()
 		r := newReader(h, assigned)
 		s.readers.Go(func() { r.run(ctx, reading) })
 	default:

@@ -14,6 +14,8 @@ import (
 const (
 	// DownAfter leaves time, within two seconds, to dial a dead node's hosts elsewhere.
 	DownAfter = 600 * time.Millisecond
+	// settlingDownAfter takes its place while the cluster is settling.
+	settlingDownAfter = 5 * time.Second
 	// maxSkew is well within the five minutes by which a rev may lie ahead.
 	maxSkew = time.Minute
 )
@@ -32,14 +34,17 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	if !anyHeard(contacts) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	usual := usualSkew(contacts)
+	usual, patience := usualSkew(contacts), DownAfter
+	if settling(contacts) {
+		patience = settlingDownAfter
+	}
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.Silence <= DownAfter {
 			n = c.Node
 			n.Down, n.Draining, n.BadClock = false, old.Draining, usual != nil && (c.Skew-*usual).Abs() > maxSkew
-		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
+		} else if heard && c.Silence > patience || !heard && (unheard > patience || addressTaken(contacts, old.Addr)) {
 			n.Down = true
 		}
 		n.Voter = slices.Contains(voters, n.ID)
@@ -61,6 +66,17 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		}
 	}
 	return changed
+}
+
+// settling reports whether some node is dialling thousands of hosts. That delays and drops packets, the leader's too.
+// To take a node's hosts away for it would only start more dialling, and the nodes would fail in turn without end.
+func settling(contacts map[model.NodeID]Contact) bool {
+	for _, c := range contacts {
+		if c.Vitals.Progress.Settling > c.Silence {
+			return true
+		}
+	}
+	return false
 }
 
 func anyHeard(contacts map[model.NodeID]Contact) bool {
