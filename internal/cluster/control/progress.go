@@ -15,6 +15,7 @@ type Progress struct {
 	Intake float64 // bytes a second from hosts
 	// Settling is how much longer the node expects to be strained by many hosts that it has just been given.
 	Settling time.Duration
+	Sockets  int // for hosts, in all
 
 	Disk    time.Duration // for a sync
 	Batches time.Duration // for the receipt of a batch

@@ -50,7 +50,7 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	progress.Batches, progress.Outside, progress.Intake = g.batches.Read(recentBatch), g.reach.Wait(time.Now()), g.intake
-	progress.Settling = g.settling.Left(time.Now())
+	progress.Settling, progress.Sockets = g.settling.Left(time.Now()), in.config.Sockets.Size()
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {

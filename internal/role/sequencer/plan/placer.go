@@ -41,6 +41,7 @@ func (p *Placer) Next(now time.Time, summary *state.Summary, hosts iter.Seq[Host
 		p.rebalanceAt, p.capacities = now.Add(rebalanceInterval), p.capacities.Next(settled, contacts)
 	}
 	moves := Hosts(summary.View, p.hosts, func(id model.NodeID) float64 { return trust[id] }, p.capacities.Of, rebalance && !p.draining)
+	moves = FitSockets(summary.View, p.hosts, moves, contacts)
 	if !now.After(p.shareAt) {
 		return moves
 	}
