@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
-	"sort"
+	"hash/maphash"
+	"math/bits"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/hashes"
@@ -17,7 +17,10 @@ import (
 type Archive struct {
 	Root cid.CID
 
-	blocks []Block // sorted by compareLinks
+	blocks []Block
+	// table has the blocks' numbers, from 1, by the hash of their links. Most of it is empty.
+	// A map would take longer to fill and to clear than a commit's few blocks take to hash.
+	table []uint32
 	// lastBytes tells which values a link's last byte takes. Most look-ups are
 	// for absent tree nodes, and end here.
 	lastBytes [256]bool
@@ -81,23 +84,24 @@ func (a *Archive) split(data []byte) error {
 	return nil
 }
 
-// index checks the blocks against their sums, and sorts them.
+// index checks the blocks against their sums, and enters them in the table.
 func (a *Archive) index(sums []hashes.Sum) error {
+	a.table = append(a.table, make([]uint32, 4<<bits.Len(uint(len(a.blocks))))...)
 	for i := range a.blocks {
 		block := &a.blocks[i]
 		if err := block.check(sums[i]); err != nil {
 			return err
 		}
 		a.lastBytes[block.Link[len(block.Link)-1]] = true
+		*a.slot(block.Link) = uint32(i + 1)
 	}
-	slices.SortFunc(a.blocks, func(x, y Block) int { return compareLinks(x.Link, y.Link) })
 	return nil
 }
 
 // Reset empties the archive and lets go of the bytes that it points into.
 func (a *Archive) Reset() {
 	clear(a.blocks)
-	*a = Archive{blocks: a.blocks[:0]}
+	*a = Archive{blocks: a.blocks[:0], table: a.table[:0]}
 }
 
 // Len returns the number of blocks, duplicates included.
@@ -105,12 +109,26 @@ func (a *Archive) Len() int { return len(a.blocks) }
 
 // Find returns the block that a link of any kind names.
 func (a *Archive) Find(link cid.Link) ([]byte, bool) {
-	// Unlike slices.BinarySearchFunc, this lets the link stay on the caller's stack.
-	i, ok := sort.Find(len(a.blocks), func(i int) int { return compareLinks(link, a.blocks[i].Link) })
-	if !ok {
+	if len(a.table) == 0 {
 		return nil, false
 	}
-	return a.blocks[i].Data, true
+	number := *a.slot(link)
+	if number == 0 {
+		return nil, false
+	}
+	return a.blocks[number-1].Data, true
+}
+
+var tableSeed = maphash.MakeSeed()
+
+// slot returns the place in the table that has the link, or else the empty one where it belongs.
+func (a *Archive) slot(link cid.Link) *uint32 {
+	for i := maphash.Bytes(tableSeed, link); ; i++ {
+		slot := &a.table[i&uint64(len(a.table)-1)]
+		if *slot == 0 || bytes.Equal(a.blocks[*slot-1].Link, link) {
+			return slot
+		}
+	}
 }
 
 // Get returns a CBOR block.
@@ -119,14 +137,6 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 		return nil, false
 	}
 	return a.Find(c.Append(make([]byte, 0, cid.BinarySize)))
-}
-
-// compareLinks looks at the last byte first, since links share their first ones.
-func compareLinks(a, b cid.Link) int {
-	if order := cmp.Compare(a[len(a)-1], b[len(b)-1]); order != 0 {
-		return order
-	}
-	return bytes.Compare(a, b)
 }
 
 func cutSection(data []byte) (section, rest []byte, err error) {

@@ -60,6 +60,8 @@ type Entry struct {
 	Key   []byte
 	Value cid.Link
 	Right Subtree
+
+	rightEnd int // the offset in the node's block just past the link to Right
 }
 
 // Node is one decoded block of a tree.
@@ -67,6 +69,8 @@ type Node struct {
 	Height  int
 	Left    Subtree
 	Entries []Entry
+
+	block []byte // that it was decoded from; nil once more than a child's CID has changed
 }
 
 // Child returns the subtree before entry i, or after the last entry.
@@ -216,7 +220,7 @@ func (d *Decoder) parse(block []byte) (Node, error) {
 		s.Expect(encodedPrefix)
 		shared := s.Uint()
 		s.Expect(encodedRight)
-		right := s.NullableCID()
+		right, rightEnd := s.NullableCID(), s.Offset()
 		s.Expect(encodedValue)
 		value := s.Link()
 		if s.Failed() {
@@ -228,7 +232,7 @@ func (d *Decoder) parse(block []byte) (Node, error) {
 		start := len(d.keys)
 		d.keys = append(append(d.keys, key[:shared]...), suffix...)
 		key = d.keys[start:]
-		d.entries = append(d.entries, Entry{Key: key, Value: value, Right: Subtree{CID: right}})
+		d.entries = append(d.entries, Entry{Key: key, Value: value, Right: Subtree{CID: right}, rightEnd: rightEnd})
 	}
 	s.Expect(encodedLeft)
 	left := s.NullableCID()
@@ -237,7 +241,7 @@ func (d *Decoder) parse(block []byte) (Node, error) {
 	}
 	// One spare entry lets an insertion stay in place without touching the next node.
 	d.entries = append(d.entries, Entry{})
-	return Node{Left: Subtree{CID: left}, Entries: d.entries[first : first+count : first+count+1]}, nil
+	return Node{Left: Subtree{CID: left}, Entries: d.entries[first : first+count : first+count+1], block: block}, nil
 }
 
 // checkKey judges a key given as a prefix of the one before it and a suffix.
@@ -287,6 +291,27 @@ func (n *Node) place(at Position) error {
 
 // appendTo appends the node's encoding. Every child must have its CID.
 func (n *Node) appendTo(dst []byte) []byte {
+	if n.block == nil {
+		return n.encode(dst)
+	}
+	// Only canonical blocks are decoded, so this one needs just its children's new CIDs.
+	dst = append(dst, n.block...)
+	block := dst[len(dst)-len(n.block):]
+	n.Left.patch(block)
+	for i := range n.Entries {
+		n.Entries[i].Right.patch(block[:n.Entries[i].rightEnd])
+	}
+	return dst
+}
+
+// patch writes the CID of a subtree that may have been edited into the link that ends an encoding.
+func (s *Subtree) patch(encoded []byte) {
+	if s.node != nil {
+		*(*cid.CID)(encoded[len(encoded)-len(s.CID):]) = *s.CID
+	}
+}
+
+func (n *Node) encode(dst []byte) []byte {
 	dst = cbor.AppendArray(append(dst, encodedEntries...), len(n.Entries))
 	var previous []byte
 	for i := range n.Entries {

@@ -114,9 +114,14 @@ func (t *Tree) set(s *Subtree, levels int, key []byte, value cid.Link) (old cid.
 	if found {
 		old = n.Entries[i].Value
 	}
+	hadChild := !n.Child(i).isEmpty()
 	switch {
 	case levels > 0:
 		old, err = t.set(n.Child(i), levels-1, key, value)
+		if hadChild && !n.Child(i).isEmpty() {
+			*s = Subtree{node: n} // which keeps its block
+			return old, err
+		}
 	case found && value != nil:
 		n.Entries[i].Value = value
 	case found:
@@ -188,6 +193,7 @@ func (t *Tree) subtree(left Subtree, entries []Entry) Subtree {
 
 // edited returns the subtree of a changed node, pruned if nothing is left in it.
 func edited(n *Node) Subtree {
+	n.block = nil
 	if len(n.Entries) == 0 && n.Left.isEmpty() {
 		return Subtree{}
 	}
