@@ -28,7 +28,7 @@ type Sum = [sha256.Size]byte
 // Batch collects messages.
 type Batch struct {
 	padded [lanes][maxBlocks * sha256.BlockSize]byte
-	state  [8][lanes]uint32
+	state  [lanes]Sum
 	blocks [lanes]uint32
 
 	messages [][]byte
@@ -92,10 +92,7 @@ func (b *Batch) pass(group []int) {
 	}
 	compress(&b.state, &b.padded, &b.blocks, uint64(b.blocks[0]))
 	for lane, i := range group {
-		sum, s := &b.sums[i], &b.state
-		for word := 0; word < len(s); word += 2 {
-			binary.BigEndian.PutUint64(sum[4*word:], uint64(s[word][lane])<<32|uint64(s[word+1][lane]))
-		}
+		b.sums[i] = b.state[lane]
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"math/big"
 
 	"github.com/mmcloughlin/avo/attr"
@@ -42,8 +43,8 @@ func (e emitter) compress() {
 	e.Function("compress")
 	e.Attributes(attr.NOSPLIT)
 	e.Pragma("noescape")
-	e.Doc("compress hashes so many blocks of each lane, and reads the longest count of them from all.")
-	e.SignatureExpr("func(state *[8][16]uint32, padded *[16][2048]byte, blocks *[16]uint32, longest uint64)")
+	e.Doc("compress hashes so many blocks of each lane, and reads the longest count of them from all. It leaves the sums in state.")
+	e.SignatureExpr("func(state *[16][32]byte, padded *[16][2048]byte, blocks *[16]uint32, longest uint64)")
 	load := func(name string) reg.Register { return e.Load(e.Param(name), e.GP64()) }
 	state, padded, blocks, longest := Mem{Base: load("state")}, load("padded"), Mem{Base: load("blocks")}, load("longest")
 
@@ -81,6 +82,7 @@ func (e emitter) compress() {
 	e.INCQ(done)
 	e.CMPQ(done, longest)
 	e.JB(LabelRef("block"))
+	e.storeSums(state, bigEndian)
 	e.VZEROUPPER()
 	e.RET()
 }
@@ -92,6 +94,24 @@ func (e emitter) loadBlocks(padded, bigEndian Mem) (rows [16]reg.VecVirtual) {
 		e.VMOVDQU32(padded.Offset(i*laneBytes), rows[i])
 		e.VPSHUFB(bigEndian, rows[i], rows[i])
 	}
+	return e.transpose(rows)
+}
+
+// storeSums turns the state, which has a row for each word, into a sum for each lane.
+func (e emitter) storeSums(state, bigEndian Mem) {
+	var rows [16]reg.VecVirtual
+	for i := range 8 {
+		rows[i] = e.ZMM()
+		e.VMOVDQU32(state.Offset(i*vectorBytes), rows[i])
+		e.VPSHUFB(bigEndian, rows[i], rows[i])
+		rows[i+8] = rows[i]
+	}
+	for lane, sum := range e.transpose(rows) {
+		e.VMOVDQU32(sum.AsY(), state.Offset(lane*sha256.Size))
+	}
+}
+
+func (e emitter) transpose(rows [16]reg.VecVirtual) [16]reg.VecVirtual {
 	quarters := func(pick U8) func(...Op) { return func(ops ...Op) { e.VSHUFI32X4(append([]Op{pick}, ops...)...) } }
 	// Each step weaves two rows together, in pieces of growing size.
 	for _, step := range []struct {

@@ -25,8 +25,8 @@ func (m *multiplier) fits(digits, window int) bool {
 	return m.size[0]&1 == 1 && length <= digits*window
 }
 
-func (m *multiplier) word(i int) uint64 {
-	if i < len(m.size) {
+func (m *multiplier) word(i uint) uint64 {
+	if i < uint(len(m.size)) {
 		return m.size[i]
 	}
 	return 0
@@ -37,13 +37,12 @@ func (m *multiplier) word(i int) uint64 {
 // With B = 2^window, an odd k below B^digits is the sum of (2*b[i] - (B-1)) * B^i,
 // where b[i] are the plain digits of (k - 1 + B^digits) / 2.
 func (m *multiplier) digit(i, digits, window int) (index uint64, negative bool) {
-	word, shift := (i*window+1)/64, (i*window+1)%64
+	word, shift := uint(i*window+1)/64, uint(i*window+1)%64
 	plain := m.word(word)>>shift | m.word(word+1)<<(64-shift)
 	half := uint64(1) << (window - 1)
-	if plain&half != 0 || i == digits-1 {
-		return plain & (half - 1), m.negative
-	}
-	return ^plain & (half - 1), !m.negative
+	// No branch, since it would be guessed wrongly half of the time.
+	low := uint64(bit(plain&half == 0) & bit(i != digits-1))
+	return (plain ^ -low) & (half - 1), m.negative != (low == 1)
 }
 
 // equation holds what multiplies the generator and the key, to give the point whose x is r.
