@@ -112,3 +112,6 @@ func (k Key) String() string {
 	}
 	return didKeyPrefix + "z" + base58.Encode(append([]byte(multicodecs[k[0]]), k[1:]...))
 }
+
+// IsP256 reports a key on the curve that few accounts use.
+func (k Key) IsP256() bool { return k[0] == tagP256 }

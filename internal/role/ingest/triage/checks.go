@@ -1,6 +1,10 @@
 package triage
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/sig/lanes"
+)
 
 const (
 	// A group keeps one core busy for about a millisecond.
@@ -10,6 +14,8 @@ const (
 	fewestItems = 16
 	// lateTurn gives late events one turn in so many while live ones wait.
 	lateTurn = 8
+	// maxPassed is how many items may pass one that waits for others on its curve.
+	maxPassed = 1024
 
 	// A host whose refused events pass 1 MB a second for long is served with the late ones.
 	wastePerByte = time.Microsecond
@@ -22,6 +28,9 @@ type checkQueue struct {
 	live, late fifo[*Source]
 	items      int
 	turn       int
+	// One signature on P-256, the rare curve, costs as much as a full set of lanes, so those of small, late events are gathered.
+	gathered      []*Item
+	gatheredSince int // the turn
 }
 
 func (q *checkQueue) add(it *Item, now time.Time) {
@@ -56,6 +65,36 @@ func (q *checkQueue) next(now time.Time) *Item {
 	return it
 }
 
+// fill takes items until a group has the size wanted, and no lane of the common curve is empty.
+func (q *checkQueue) fill(wanted int, now time.Time) []*Item {
+	group := make([]*Item, 0, wanted+2*lanes.Width)
+	for size := 0; q.items > 0 && (len(group) < wanted || len(group)%lanes.Width > 0) && size < groupBytes; {
+		switch it := q.next(now); {
+		case it.Source.dropped:
+		case it.Late && it.key.IsP256() && it.Cost <= groupBytes/groupItems*2:
+			group = append(group, q.gather(it)...)
+		default:
+			size += it.Cost
+			group = append(group, it)
+		}
+	}
+	if q.items == 0 || q.turn-q.gatheredSince > maxPassed {
+		group, q.gathered = append(group, q.gathered...), nil
+	}
+	return group
+}
+
+// gather returns nothing until it has a full set of lanes.
+func (q *checkQueue) gather(it *Item) (full []*Item) {
+	if len(q.gathered) == 0 {
+		q.gatheredSince = q.turn
+	}
+	if q.gathered = append(q.gathered, it); len(q.gathered) == lanes.Width {
+		full, q.gathered = q.gathered, nil
+	}
+	return full
+}
+
 // NextChecks returns a group of items for one of so many workers to Verify, or
 // nil. Groups are small while there is little to do, so that it is done in parallel.
 func (c *Core) NextChecks(workers int, now time.Time) []*Item {
@@ -63,13 +102,7 @@ func (c *Core) NextChecks(workers int, now time.Time) []*Item {
 	if q.items == 0 {
 		return nil
 	}
-	group := make([]*Item, 0, min(groupItems, fewestItems*(1+q.items/workers/fewestItems)))
-	for size := 0; q.items > 0 && len(group) < cap(group) && size < groupBytes; {
-		if it := q.next(now); !it.Source.dropped {
-			group = append(group, it)
-			size += it.Cost
-		}
-	}
+	group := q.fill(min(groupItems, fewestItems*(1+q.items/workers/fewestItems)), now)
 	if len(group) == 0 {
 		return nil
 	}
