@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 // consumer reads the feed, and holds each event against what the hosts and the directory really did.
@@ -34,12 +35,30 @@ func (c *consumer) store(at model.Location, payload []*frame) {
 	c.stored[at] = payload
 }
 
+// noteModeration keeps the model's own record of the operator's decisions, as they enter the log.
+func (w *world) noteModeration(c *state.Command) {
+	switch m := c.Moderate; {
+	case c.TakeDown != nil:
+		for _, did := range c.TakeDown.DIDs {
+			if a, down := w.account(did), !c.TakeDown.Undo; down && !a.takenDown || !down && a.withHost {
+				a.takenDown, a.withHost, a.faulty = down, down, true
+			}
+		}
+	case m != nil && m.Action == control.TakeDownAccount:
+		a := w.account(m.Subject)
+		a.takenDown, a.withHost = !m.Undo, false
+	case m != nil && m.Action == control.DropBacklog:
+		w.blame(w.hostNamed(m.Subject))
+	}
+}
+
 // read takes the events of a command that was asked for at a moment.
 func (c *consumer) read(asked time.Duration) {
 	_, records, _, err := c.leader.Order(c.seq, math.MaxInt)
 	must(err)
 	for _, r := range records {
-		if c.seq = r.Last(); r.Inline != nil {
+		c.seq = r.Last()
+		if r.Inline != nil {
 			c.receive(c.ownFrame(r.Inline, asked))
 			continue
 		}
@@ -92,7 +111,8 @@ func (c *consumer) receive(f *frame) {
 	case signed != nil && !follows(f, a.heard.head):
 		failf("broken chain: %s, after %s", what, a.heard.head.block)
 	}
-	if a.heard.any = true; signed != nil {
+	a.heard.any = true
+	if signed != nil {
 		a.heard.head = signed
 	} else if f.Kind == event.Account {
 		a.heard.status = status
@@ -108,7 +128,8 @@ func (w *world) awaitRest() {
 	const quiet = 45 * time.Second
 	for began, troubled := w.now, w.now; w.now < troubled+quiet; w.runUntil(w.now + 5*time.Second) {
 		if problem := w.unfinished(); problem != "" {
-			if troubled = w.now; w.now > began+restTime {
+			troubled = w.now
+			if w.now > began+restTime {
 				failf("incomplete: %s", problem)
 			}
 		}
@@ -141,6 +162,8 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 	r, heard := a.repo(), a.heard
 	_, crawled := w.leader.Host(a.home.name)
 	switch {
+	case a.withHost:
+		return "" // it has left the host that was taken down, and stays down
 	case !w.settled(a) || a.takenDown:
 		return "is still changing"
 	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):
@@ -172,7 +195,8 @@ func (w *world) audit() {
 		for _, a := range hosted {
 			want.Accounts, want.Held, want.Marked = want.Accounts+oneIf(a.HostStatus != model.Deleted), want.Held+oneIf(a.Held), want.Marked+oneIf(a.Mark != 0)
 		}
-		if want.Accounts += w.sabotage.miscount; h.Accounts != want.Accounts || h.Held != want.Held || h.Marked != want.Marked {
+		want.Accounts += w.sabotage.miscount
+		if h.Accounts != want.Accounts || h.Held != want.Held || h.Marked != want.Marked {
 			failf("miscounted: %s has %d accounts, %d held and %d marked, and counts %+v", h.Name, want.Accounts, want.Held, want.Marked, h)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -34,6 +35,14 @@ var faults = []fault{
 		a.home.sendCommit(a, second)
 		a.home.sendCommit(a, first)
 	}},
+	{"cached answers", harmless, func(w *world, a *account) {
+		h, answer := a.home, a.home.answer(a.did)
+		h.cached[a.did] = answer
+		w.after(w.between(0, policy.StreamLag*3/4), func() { delete(h.cached, a.did) })
+	}},
+	{"ban", harmless, func(w *world, a *account) {
+		w.moderate(control.Moderation{Action: control.BanHost, Subject: a.home.name}, w.spell())
+	}},
 	{"replay", harmless, func(w *world, a *account) {
 		w.replay(a.home, func(f *frame) { a.home.stream = append(a.home.stream, f) })
 	}},
@@ -53,6 +62,7 @@ var faults = []fault{
 	{"new leader", harmless, func(w *world, _ *account) { w.leader.fail() }},
 	{"directory down", harmless, func(w *world, _ *account) { w.leader.directoryDownUntil = w.now + w.spell() }},
 
+	{"late commit", loud, (*world).sendLate}, // it counts as lost if the stream or the feed stalls meanwhile
 	{"gap", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 1+w.rand.IntN(3)) }},
 	{"gap in a burst", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 3*state.ReleaseStep) }},
 	{"invalid frame", loud, func(_ *world, a *account) {
@@ -74,6 +84,8 @@ var faults = []fault{
 	{"takedown", loud, func(w *world, a *account) {
 		w.moderate(control.Moderation{Action: control.TakeDownAccount, Subject: a.did}, w.spell())
 	}},
+	{"takedown of a host", loud, func(w *world, a *account) { w.takeDownHost(a.home) }},
+	{"dispute", loud, func(w *world, a *account) { a.disputedUntil = w.now + w.spell() }},
 	{"limit", loud, func(w *world, a *account) { w.limit(a.home) }},
 	{"lost stream", loud, func(w *world, a *account) {
 		w.loseStream(a.home, (*host).reset)
@@ -81,7 +93,6 @@ var faults = []fault{
 	{"short window", loud, func(w *world, a *account) { w.loseStream(a.home, func(h *host) { h.expired = h.seq }) }},
 	{"dropped backlog", loud, func(w *world, a *account) {
 		if !w.lossWouldBeMissed(a.home) {
-			w.blame(a.home)
 			w.leader.apply(&state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: a.home.name}}, w.now)
 		}
 	}},
@@ -89,7 +100,8 @@ var faults = []fault{
 	{"lost commit", silent, func(_ *world, a *account) { a.home.write(a) }},
 	{"lost deactivation", silent, func(w *world, a *account) { w.deactivate(a, false, w.chance(0.5)) }},
 	{"deletion", silent, func(w *world, a *account) {
-		if a.repo().status = model.Deleted; w.chance(0.5) {
+		a.repo().status = model.Deleted
+		if w.chance(0.5) {
 			a.home.sendStatus(a)
 		}
 	}},
@@ -144,6 +156,12 @@ func (w *world) post(a *account, commits int) {
 	}
 }
 
+func (w *world) sendLate(a *account) {
+	h, late := a.home, a.home.write(a)
+	w.post(a, 1)
+	w.after(w.between(0, policy.StreamLag*3/4), func() { h.sendCommit(a, late) })
+}
+
 // replay sends the last few of a host's events again, in their order.
 func (w *world) replay(h *host, send func(*frame)) {
 	for _, f := range h.stream[max(0, len(h.stream)-1-w.rand.IntN(8)):] {
@@ -153,11 +171,13 @@ func (w *world) replay(h *host, send func(*frame)) {
 
 // deactivate takes an account away for a while. If its return goes unannounced, it writes.
 func (w *world) deactivate(a *account, announced, returnAnnounced bool) {
-	if a.repo().status = deactivated; announced {
+	a.repo().status = deactivated
+	if announced {
 		a.home.sendStatus(a)
 	}
 	w.after(w.spell(), func() {
-		if a.repo().status = (model.Status{}); returnAnnounced {
+		a.repo().status = model.Status{}
+		if returnAnnounced {
 			a.home.sendStatus(a)
 		} else {
 			w.post(a, 1)
@@ -190,7 +210,9 @@ func (w *world) changeIdentity(a *account, to *host) {
 	to.repos[a.did], a.home = &repo{head: a.repo().head, key: w.newKey()}, to
 	w.tracef("%s goes to %s, which is published in %v", a, to.name, lag)
 	w.publish(a, a.identity(), lag)
-	if w.chance(0.5) {
+	if w.chance(0.2) {
+		w.deactivate(a, w.chance(0.5), true) // the new host activates it later
+	} else if w.chance(0.5) {
 		to.sendStatus(a)
 		to.send(event.Event{Kind: event.Identity, DID: a.did})
 		to.sendSync(a)
@@ -220,6 +242,30 @@ func (w *world) moderate(decision control.Moderation, lasting time.Duration) {
 		w.leader.commit(&state.Command{Moderate: &decision})
 		w.sleep(lasting)
 		w.leader.commit(&state.Command{Moderate: &undo})
+	})
+}
+
+// takeDownHost gives the commands of "hosts takedown", and later of "hosts restore".
+func (w *world) takeDownHost(h *host) {
+	known, crawled := w.leader.Host(h.name)
+	if !crawled {
+		return
+	}
+	w.spawn(w.life, func() {
+		moderate := func(action control.Action, undo bool) {
+			w.leader.commit(&state.Command{Moderate: &control.Moderation{Action: action, Subject: h.name, Undo: undo}})
+		}
+		takeDown := func(undo bool) {
+			hosted, err := w.leader.Hosted(&control.AccountsOfHost{Host: known.ID, Limit: accountCount})
+			must(err)
+			w.leader.commit(&state.Command{TakeDown: &state.HostTakedown{DIDs: didsOf(hosted), Undo: undo}})
+		}
+		moderate(control.BanHost, false)
+		moderate(control.DropBacklog, false)
+		takeDown(false)
+		w.sleep(w.spell())
+		takeDown(true)
+		moderate(control.BanHost, true)
 	})
 }
 

@@ -47,7 +47,8 @@ type host struct {
 	world  *world
 	name   string
 	repos  map[string]*repo
-	stream []*frame // in the order of sending
+	cached map[string]policy.Answer // given for a moment in place of the true ones
+	stream []*frame                 // in the order of sending
 	// seq is the last that was given, and those up to expired have left the stream.
 	seq, expired int64
 	// restarts ends the connections when it changes.
@@ -71,13 +72,16 @@ type account struct {
 	// leftToSweep is set if its host listed it before the directory named that host.
 	leftToSweep bool
 	takenDown   bool // as the log has it
-	clockBack   time.Duration
-	heard       heard
+	withHost    bool // it was taken down with its host
+	// Until disputedUntil, the fence cannot vouch for its events.
+	disputedUntil time.Duration
+	clockBack     time.Duration
+	heard         heard
 }
 
 func (w *world) build() {
 	for i := range hostCount {
-		w.hosts = append(w.hosts, &host{world: w, name: fmt.Sprintf("host%d.test", i+1), repos: map[string]*repo{}, omitsSince: w.chance(0.25)})
+		w.hosts = append(w.hosts, &host{world: w, name: fmt.Sprintf("host%d.test", i+1), repos: map[string]*repo{}, cached: map[string]policy.Answer{}, omitsSince: w.chance(0.25)})
 	}
 	for i := range accountCount {
 		a := &account{did: "did:plc:" + strings.Repeat(string(rune('a'+i)), 24), home: w.hosts[i%(hostCount-1)]}
@@ -200,6 +204,9 @@ func (h *host) indexAfter(cursor int64) int {
 }
 
 func (h *host) answer(did string) policy.Answer {
+	if answer, ok := h.cached[did]; ok {
+		return answer
+	}
 	switch r := h.repos[did]; {
 	case r == nil || r.head == nil:
 		return policy.Answer{Status: model.Deleted}

@@ -145,7 +145,8 @@ func (s *session) storedIdentities(dids []string) (answer []control.StoredIdenti
 // submit takes the batches that are ready through the stores and the fence. Some go twice.
 func (s *session) submit() {
 	batches := s.batches
-	if s.batches = nil; len(batches) == 0 {
+	s.batches = nil
+	if len(batches) == 0 {
 		return
 	}
 	var messages []*model.Batch
@@ -159,7 +160,8 @@ func (s *session) submit() {
 			for i, message := range messages {
 				s.leader.awaited.Note(message.Claims, s.clock())
 				result := s.leader.apply(&state.Command{Batch: message}, s.now)
-				if receipts[i] = result.Receipt; !errors.Is(result.Err, control.ErrSessionOver) {
+				receipts[i] = result.Receipt
+				if !errors.Is(result.Err, control.ErrSessionOver) {
 					must(result.Err)
 				}
 			}
@@ -173,7 +175,10 @@ func (s *session) submit() {
 func (s *session) store(batch *triage.Batch) *model.Batch {
 	message := &model.Batch{Node: s.node, Session: s.id, Number: batch.Number, Progress: batch.Progress}
 	var payload []*frame
-	for _, it := range batch.Items {
+	for i, it := range batch.Items {
+		if it.Err == nil && s.now < s.account(it.Event.DID).disputedUntil {
+			message.Disputed = append(message.Disputed, i)
+		}
 		message.Claims, message.Ops = append(message.Claims, it.Claim()), append(message.Ops, 1)
 		if it.Err == nil {
 			payload = append(payload, s.frames[it])
@@ -256,7 +261,8 @@ func (r *reader) connect() {
 // take reports whether the connection goes on.
 func (r *reader) take(f *frame) bool {
 	action := r.tracker.Frame(&f.Event, r.clock())
-	if r.idleSince = r.clock(); action != stream.Take {
+	r.idleSince = r.clock()
+	if action != stream.Take {
 		f = nil
 	}
 	r.pass(f)

@@ -67,9 +67,7 @@ func (l *leader) start() {
 // apply puts a command in the log, which was asked for at a moment, and shows the consumer what comes of it.
 func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	c.At = l.world.clock()
-	if m := c.Moderate; m != nil && m.Action == control.TakeDownAccount {
-		l.world.account(m.Subject).takenDown = !m.Undo
-	}
+	l.world.noteModeration(c)
 	l.world.sabotage.command(l, c)
 	entry := consensus.Entry{Index: uint64(len(l.log) + 1), Data: c.Encode()}
 	l.log, entry.Local = append(l.log, entry), c
@@ -168,6 +166,9 @@ func (l *leader) conclude(f model.Finding) (account model.Account) {
 	l.serve(func() {
 		asked, term := w.now, l.term
 		l.passFence()
+		if a := w.account(f.Basis.DID); a.disputedUntil > 0 && f.Basis.Parked > 0 {
+			_, _ = l.lookUp(a.did) // an answer releases what a dispute has parked
+		}
 		for more := true; more; more = more && term == l.term {
 			result := l.apply(&state.Command{Conclude: &f}, asked)
 			account, more = result.Account, result.More
@@ -216,7 +217,7 @@ func (l *leader) doDuties() {
 		}
 	}
 	for _, h := range l.hosts() {
-		if h.Node == 0 {
+		if h.Node == 0 && !h.Banned {
 			l.assign(h)
 		}
 		if h.Releasable() > 0 && !w.sabotage.noRelease {
@@ -238,7 +239,8 @@ func (l *leader) checkAwaited(did string, claimants []model.HostID) {
 	case err != nil:
 		l.awaited.Changed(did)
 	case known && slices.Contains(claimants, host.ID):
-		if l.awaited.Forget(did); a.Head.Rev == 0 && a.Mark == 0 {
+		l.awaited.Forget(did)
+		if a.Head.Rev == 0 && a.Mark == 0 {
 			l.commit(&state.Command{Suspect: &control.Suspicion{Host: host.ID, DIDs: []string{did}, Reason: "awaited"}})
 		}
 	}

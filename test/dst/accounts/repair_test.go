@@ -111,7 +111,8 @@ func (p *repairer) listen(probe policy.Probe) policy.Sighting {
 
 // call asks the host something.
 func (p *repairer) call(ask func()) error {
-	if p.sleep(p.latency()); !p.host.up() {
+	p.sleep(p.latency())
+	if !p.host.up() {
 		return errOffline
 	}
 	ask()
@@ -145,7 +146,8 @@ func (j *job) run() {
 }
 
 func (j *job) reread() error {
-	if j.facts.Current = j.read(j.did); j.facts.Current.Mark == 0 || j.facts.Current.Identity.Host != j.host.name {
+	j.facts.Current = j.read(j.did)
+	if j.facts.Current.Mark == 0 || j.facts.Current.Identity.Host != j.host.name {
 		return errGone
 	}
 	return nil
@@ -225,7 +227,8 @@ func (j *job) fetch() (model.Finding, error) {
 		return model.Finding{}, err
 	}
 	basis, began := &j.facts.Current, j.now
-	if j.facts.Now = j.clock(); policy.Judge(&j.facts).Action != policy.Resync {
+	j.facts.Now = j.clock()
+	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errors.New("it changed while it waited")
 	}
 	var exported repo
@@ -307,7 +310,8 @@ func (p *repairer) sweepIfDue() {
 	}
 	suspects := p.unlisted(list)
 	for _, l := range differing {
-		if suspects = append(suspects, l.before.DID); l.before.Identity.Host == record.Name {
+		suspects = append(suspects, l.before.DID)
+		if l.before.Identity.Host == record.Name {
 			continue
 		}
 		identity, err := p.leader.lookUp(l.before.DID)

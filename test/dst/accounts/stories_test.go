@@ -32,11 +32,25 @@ func TestStories(t *testing.T) {
 			w.takeDown(a, 5*time.Second)
 			a.repo().status = model.Deleted
 		},
+		"a stream is lost during the takedown of an account that is not known yet": func(w *world, a *account) {
+			w.postAndWait(w.accounts[hostCount-1])
+			w.takeDown(a, time.Minute)
+			a.home.write(a)
+			a.home.reset()
+		},
+		"commits that come a little late need no resync": func(w *world, a *account) {
+			a.faulty = false
+			for range 10 {
+				w.postAndWait(a)
+				w.sendLate(a)
+				w.runUntil(w.now + 10*time.Second)
+			}
+		},
 		"a list is compared while the account is inactive": func(w *world, a *account) {
 			w.postAndWait(a)
 			a.home.write(a)
-			w.setStatus(a, deactivated)
 			a.home.reset()
+			w.setStatus(a, deactivated)
 			w.runUntil(w.now + time.Minute)
 			w.setStatus(a, model.Status{})
 		},

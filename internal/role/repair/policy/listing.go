@@ -6,7 +6,7 @@ import "driftwood.example/driftwood/internal/cluster/model"
 // account with no head here matters only if it wrote after the host was added.
 func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	switch {
-	case a.Mark != 0 || a.TakenDown:
+	case a.Mark != 0 || a.TakenDown && (a.Identity.Exists() || !a.Resolved.IsZero()): // only one whose host is known is checked when it is restored
 		return false
 	case a.Head.Rev == 0 && a.StatusSeq == 0:
 		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
