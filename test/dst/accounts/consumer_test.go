@@ -25,7 +25,7 @@ type consumer struct {
 type heard struct {
 	head   *commit
 	status model.Status
-	any    bool
+	any    bool // a commit or a status
 }
 
 func (c *consumer) store(at model.Location, payload []*frame) {
@@ -111,7 +111,7 @@ func (c *consumer) receive(f *frame) {
 	case signed != nil && !follows(f, a.heard.head):
 		failf("broken chain: %s, after %s", what, a.heard.head.block)
 	}
-	a.heard.any = true
+	a.heard.any = a.heard.any || f.Kind != event.Identity
 	if signed != nil {
 		a.heard.head = signed
 	} else if f.Kind == event.Account {

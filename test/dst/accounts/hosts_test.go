@@ -69,7 +69,7 @@ type account struct {
 	namings []naming // the last may not be published yet
 	// faulty is set by any fault for which the relay may resync it.
 	faulty bool
-	// leftToSweep is set if its host listed it before the directory named that host.
+	// leftToSweep is set if it had no commit on the feed when its host listed it as inactive, or before the directory named that host.
 	leftToSweep bool
 	takenDown   bool // as the log has it
 	withHost    bool // it was taken down with its host

@@ -298,6 +298,11 @@ func (p *repairer) sweepIfDue() {
 		p.awaitCaughtUp()
 	}
 	list := p.readList()
+	for _, l := range list {
+		if a := p.account(l.before.DID); reset && l.Status.Inactive && a.heard.head == nil {
+			a.leftToSweep = true
+		}
+	}
 	differing := slices.DeleteFunc(slices.Clone(list), func(l listed) bool { return !policy.Suspect(&l.before, l.Answer, record) })
 	p.noteListed(slices.DeleteFunc(slices.Clone(list), func(l listed) bool {
 		return policy.Suspect(&l.before, l.Answer, record) || !policy.Unnoted(&l.before, l.Answer) || l.before.Identity.Host != record.Name

@@ -46,6 +46,25 @@ func TestStories(t *testing.T) {
 				w.runUntil(w.now + 10*time.Second)
 			}
 		},
+		"a cached answer hides a commit that was refused": func(w *world, a *account) {
+			w.postAndWait(a)
+			h := a.home
+			h.cached[a.did] = h.answer(a.did)
+			refused := h.write(a)
+			refused.invalid = true
+			h.sendCommit(a, refused)
+			w.runUntil(w.now + 1500*ms)
+			clear(h.cached)
+		},
+		"a resync overtakes the commit that shows an activation": func(w *world, a *account) {
+			w.postAndWait(a)
+			missed := a.home.write(a)
+			a.home.reset()
+			w.runUntil(w.now + time.Minute)
+			w.setStatus(a, deactivated)
+			a.repo().status = model.Status{}
+			a.home.sendCommit(a, missed)
+		},
 		"a list is compared while the account is inactive": func(w *world, a *account) {
 			w.postAndWait(a)
 			a.home.write(a)

@@ -160,6 +160,9 @@ func (c *Case) judgeSameHead() Decision {
 	if c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Repeated {
 		return postpone("the host's head is older than commits that it has sent")
 	}
+	if c.Basis.Refused && !c.Repeated {
+		return postpone("the host's head may be older than the event that was refused")
+	}
 	return conclude(model.InStep)
 }
 

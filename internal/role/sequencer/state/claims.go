@@ -108,8 +108,12 @@ func (m *Machine) followLostStart(a open, c *model.Claim) {
 func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 	if a.hasHead() && c.Head.Rev <= a.Head.Rev {
 		// An old rev in a new event is a replay, or the first sign of a rewind.
-		if c.Head != a.Head && a.LastCommit.sameStream(c) && c.HostSeq > a.LastCommit.Seq {
+		// A resync may have overtaken it, and it is then the only sign that the account is active again.
+		switch {
+		case c.Head != a.Head && a.LastCommit.precedes(c):
 			m.mark(a, "the host sent a rev that is not above the last one")
+		case a.HostStatus.Inactive && a.LastNotice.precedes(c) && m.upgraded():
+			m.mark(a, "the host sent a commit while the account was inactive")
 		}
 		return model.Replayed
 	}
@@ -158,5 +162,7 @@ func (m *Machine) accept(a open, c *model.Claim, at spot) {
 func sightingOf(c *model.Claim) sighting {
 	return sighting{Host: c.Host, Epoch: c.Epoch, Seq: c.HostSeq, Time: c.Time}
 }
+
+func (s sighting) precedes(c *model.Claim) bool { return s.sameStream(c) && c.HostSeq > s.Seq }
 
 func (s sighting) sameStream(c *model.Claim) bool { return s.Host == c.Host && s.Epoch == c.Epoch }
