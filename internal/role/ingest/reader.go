@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
@@ -24,6 +26,7 @@ type reader struct {
 	hasSlot bool // for a socket
 	backoff stream.Backoff
 	pace    stream.Pace
+	large   *rate.Limiter        // nil until the host sends a large frame
 	passed  model.StreamPosition // the last position that the loop was told
 	claimed model.StreamPosition // by earlier readers
 
@@ -279,8 +282,13 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 // pass hands an item to the loop, once there is credit and memory for it.
 func (r *reader) pass(ctx context.Context, it *triage.Item) error {
 	// What is read a second time reaches no consumer, and live events wait behind it.
-	if it.Late && it.Event != nil && !r.claimed.Covers(it.Position) {
-		r.awaitCredit(ctx, it)
+	if it.Event != nil && !r.claimed.Covers(it.Position) {
+		if it.Late {
+			r.awaitCredit(ctx, it)
+		}
+		if err := r.paceLarge(ctx, it.Cost); err != nil {
+			return err
+		}
 	}
 	if err := r.pay(ctx, it); err != nil {
 		return err

@@ -124,7 +124,7 @@ type chargedHost struct {
 }
 
 func diskWarning(room plan.Room, share model.DiskShare, largest []chargedHost) string {
-	if len(largest) == 0 || !room.Worrying(share, largest[0].charge) {
+	if len(largest) == 0 || share.Free == 0 || !room.Worrying(share, largest[0].charge) {
 		return ""
 	}
 	var named []string
