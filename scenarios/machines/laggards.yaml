@@ -8,8 +8,8 @@ relay:
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
     - {count: 3, cores: 4, roles: [ingest, sequencer]}
-    - {count: 4, cores: 2, roles: [store]}
-    - {count: 4, cores: 4, roles: [edge]}
+    - {count: 4, cores: 4, roles: [store]}
+    - {count: 8, cores: 4, roles: [edge]}
 machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 13}

@@ -76,7 +76,7 @@ type consumer struct {
 func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	c.messages = render.Stream{Cache: c.edge.renderings, Form: c.form, Shard: c.shard, Filter: new(filter.Filter), Untimed: bounds.Untimed}
 	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
-	c.chooseCompression(false)
+	c.chooseCompression(false, false)
 	c.show()
 	pings := time.NewTicker(c.pingInterval())
 	defer pings.Stop()
@@ -131,7 +131,8 @@ func (c *consumer) step(ctx context.Context) error {
 	}
 	start := time.Now()
 	sent, err := c.write(ctx)
-	c.chooseCompression(found.more || found.InHistory)
+	// Nobody shares a replay's compression, which costs more than the bytes that it saves on a link with room.
+	c.chooseCompression(found.more || found.InHistory, found.InHistory && c.edge.strained.Load() && sent.prompt)
 	switch {
 	case err != nil:
 		return err

@@ -20,19 +20,20 @@ const (
 	declineDeflate
 )
 
-// chooseCompression turns permessage-deflate on or off between two writes.
-func (c *consumer) chooseCompression(behind bool) {
-	if c.deflate != deflateIfNeeded || c.edge.config.AlwaysDeflate || c.form.Compression == render.Uncompressed {
+// chooseCompression turns permessage-deflate on or off between two writes. Behind says that there is
+// more to send, and spare that compressing it would take time from live consumers.
+func (c *consumer) chooseCompression(behind, spare bool) {
+	if c.form.Compression == render.Uncompressed || c.form.Compression == render.Zstd {
 		return
 	}
-	now := time.Now()
-	if behind && c.deflating.Due(now) {
+	now, asked := time.Now(), c.deflate != deflateIfNeeded || c.edge.config.AlwaysDeflate
+	if behind && !asked && c.deflating.Due(now) {
 		limit := c.socket.Bottleneck(now)
 		link, reader := limit == socket.Network || limit == socket.SendBuffer, limit == socket.Reader || limit == socket.ReceiveBuffer
 		c.deflating.Observe(now, time.Duration(c.logTime.Load()), link, reader)
 	}
 	form := c.form
-	if !c.deflating.On(now) {
+	if spare || !asked && !c.deflating.On(now) {
 		form.Compression = render.Uncompressed
 	}
 	if form != c.messages.Form {

@@ -109,6 +109,7 @@ type Edge struct {
 	trimmed     atomic.Int64
 	children    atomic.Int64
 	offHead     atomic.Int64 // consumers that are stalled or in history
+	strained    atomic.Bool  // history is held at the least rate that laggards are owed
 	vitals      atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex

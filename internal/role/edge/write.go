@@ -18,9 +18,12 @@ func (c *consumer) write(ctx context.Context) (sent, error) {
 	return c.complete(ctx, n, err)
 }
 
+const promptWrite = 20 * time.Millisecond
+
 type sent struct {
 	block.Progress
-	whole bool // the socket took the batch at once
+	whole  bool // the socket took the batch at once
+	prompt bool // the write hardly waited for the peer
 }
 
 // complete takes the outcome of an offer, ends the message in which it stopped,
@@ -44,7 +47,7 @@ func (c *consumer) complete(ctx context.Context, n int, failure error) (sent, er
 		return sent{}, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
 	}
 	c.timing.wrote(time.Now(), seen, c.pause())
-	return sent{progress, whole}, c.advance(progress, waits)
+	return sent{progress, whole, waits.Total < promptWrite}, c.advance(progress, waits)
 }
 
 // advance records a write, and judges the consumer's speed.

@@ -16,6 +16,8 @@ const (
 	openingRate = 256 << 20
 	growth, cut = 1.15, 0.7
 	smoothing   = 0.1
+	// strainPeriods outlast the relief that the edge gets by sparing itself.
+	strainPeriods = 100
 	// While laggards read, what is usual is learnt over minutes, lest it include them.
 	quietLearning, busyLearning = 0.05, 0.001
 )
@@ -33,11 +35,16 @@ type Budget struct {
 	rate, feedRate float64
 	// The mean of Load.Delay when history is not the cause, and its mean deviation.
 	usual, jitter float64
+	strained      int // periods for which it still counts as that
 }
+
+// Strained reports that history has lately delayed live consumers even at its least rate.
+func (b *Budget) Strained() bool { return b.strained > 0 }
 
 // Observe returns the bytes a second that all laggards together may read.
 func (b *Budget) Observe(load Load) float64 {
 	b.feedRate += smoothing * (load.FeedRate - b.feedRate)
+	b.strained = max(b.strained-1, 0)
 	if load.Live == 0 {
 		b.rate = openingRate
 		return math.MaxFloat64
@@ -59,6 +66,8 @@ func (b *Budget) Observe(load Load) float64 {
 	default:
 		b.rate = min(b.rate*growth, max(2*load.HistoryRate, openingRate))
 	}
-	b.rate = max(b.rate, minRate, catchUp*b.feedRate*float64(load.Laggards))
+	if floor := max(minRate, catchUp*b.feedRate*float64(load.Laggards)); b.rate < floor {
+		b.rate, b.strained = floor, strainPeriods
+	}
 	return b.rate
 }
