@@ -122,6 +122,21 @@ func TestBudgetDoesNotBlameHistoryForNoiseThatWasThereBefore(t *testing.T) {
 	require.Equal(t, 2e9, load.HistoryRate)
 }
 
+func TestBudgetIsStrainedOnlyAtItsFloorAndForAWhile(t *testing.T) {
+	var budget Budget
+	observe := func(periods, laggards int, delay time.Duration) bool {
+		for range periods {
+			budget.Observe(Load{Live: 60, Laggards: laggards, Delay: delay, FeedRate: 5e6, HistoryRate: 1e9})
+		}
+		return budget.Strained()
+	}
+	require.False(t, observe(50, 0, time.Millisecond))
+	require.False(t, observe(50, 10, time.Millisecond))
+	require.True(t, observe(20, 10, 100*time.Millisecond))
+	require.True(t, observe(strainPeriods/2, 10, time.Millisecond))
+	require.False(t, observe(strainPeriods, 10, time.Millisecond))
+}
+
 func TestBudgetIsOpenWithoutLiveConsumers(t *testing.T) {
 	low, _ := settle(Load{Laggards: 1}, 0)
 	require.Equal(t, math.MaxFloat64, low)
