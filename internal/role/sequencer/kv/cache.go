@@ -16,6 +16,8 @@ const (
 	shards = 64
 	// chunk is how many slots a shard takes at a time.
 	chunk = 256
+	// usualWarm is how many keys Warm handles without allocating.
+	usualWarm = 64
 )
 
 // slot takes 256 bytes, and holds a key and then its value.
@@ -57,7 +59,8 @@ type shard struct {
 type Cache struct {
 	place     func(key []byte) uint32
 	seed      maphash.Seed
-	count     int // of buckets
+	count     int          // of buckets
+	mapped    sync.RWMutex // is taken before any shard, and keeps the pages in place
 	buckets   pages[bucket]
 	slots     pages[slot]
 	taken     atomic.Uint32 // slots
@@ -89,22 +92,33 @@ func (c *Cache) locate(key []byte) (number int, unlocked cursor) {
 }
 
 // Warm has the processor fetch the keys' rows together, which spares each Get or Set two waits for memory.
+// No lock is taken between two fetches, since it would wait for the first.
 func (c *Cache) Warm(keys [][]byte) {
-	each := func(fetch func(b *bucket, tag uint8)) {
-		for _, key := range keys {
-			number, at := c.locate(key)
-			if at.Lock(); c.buckets != nil {
-				fetch(&c.buckets[number], at.tag)
-			}
-			at.Unlock()
-		}
+	c.mapped.RLock()
+	defer c.mapped.RUnlock()
+	if c.buckets == nil {
+		return
 	}
-	each(func(b *bucket, _ uint8) { prefetch.Value(b) })
-	each(func(b *bucket, tag uint8) {
-		if way := bytes.IndexByte(b.tags[:b.length()], tag); way >= 0 {
-			prefetch.Value(&c.slots[b.slots[way]])
+	places := make([]cursor, 0, usualWarm)
+	for _, key := range keys {
+		number, at := c.locate(key)
+		at.bucket = &c.buckets[number]
+		places = append(places, at)
+	}
+	for _, at := range places {
+		prefetch.Value(at.bucket)
+	}
+	rows := make([]*slot, 0, usualWarm)
+	for _, at := range places {
+		at.Lock()
+		if way := bytes.IndexByte(at.tags[:at.length()], at.tag); way >= 0 {
+			rows = append(rows, &c.slots[at.slots[way]])
 		}
-	})
+		at.Unlock()
+	}
+	for _, row := range rows {
+		prefetch.Value(row)
+	}
 }
 
 func (c *Cache) seek(key []byte) cursor {
@@ -203,6 +217,8 @@ func (c *Cache) Reset() error {
 func (c *Cache) Close() error { return c.replace(nil, nil) }
 
 func (c *Cache) replace(buckets pages[bucket], slots pages[slot]) error {
+	c.mapped.Lock()
+	defer c.mapped.Unlock()
 	now := c.committed.Add(1)
 	for i := range c.shards {
 		s := &c.shards[i]
