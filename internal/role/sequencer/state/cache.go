@@ -132,13 +132,12 @@ func (m *Machine) shareAccounts() {
 	dids := slices.AppendSeq(make([]string, 0, len(m.dirty.accounts)), maps.Keys(m.dirty.accounts))
 	rows := make([][]byte, len(dids))
 	_ = inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) error {
-		var key []byte
 		buffer := make([]byte, 0, (to-from)*usualRowBytes)
-		for i := from; i < to; i++ {
-			key, buffer = accountTable.appendName(key[:0], dids[i]), m.dirty.accounts[dids[i]].appendTo(buffer[len(buffer):])
+		m.eachWarmKey(dids, from, to, func(i int, key []byte) {
+			buffer = m.dirty.accounts[dids[i]].appendTo(buffer[len(buffer):])
 			m.cache.Set(key, buffer)
 			rows[i] = buffer
-		}
+		})
 		return nil
 	})
 	m.unflushed.Lock()
