@@ -116,9 +116,10 @@ func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (contr
 	return o.beginDraft(ctx, state.Draft{Segment: cut.Segment, Writer: r.Node})
 }
 
-// abandonDrafts gives up what a store has left unwritten.
+// abandonDrafts gives up what a store has left unwritten, and what keeps full stores from rewriting.
 func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replacing bool) error {
-	for _, id := range upkeep.Unwritten(o.state.Summary().Drafts, writer, replacing) {
+	summary := o.state.Summary()
+	for _, id := range append(upkeep.Unwritten(summary.Drafts, writer, replacing), upkeep.InTheWay(summary)...) {
 		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
 			return err
 		}
@@ -128,7 +129,7 @@ func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replaci
 
 func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
 	d.Stores = o.stores().NewSegment(d.Writer)
-	if !slices.Contains(d.Stores, d.Writer) {
+	if !slices.Contains(d.Stores, d.Writer) || upkeep.TooEarly(o.state.Summary(), &d) {
 		return control.Task{}, nil
 	}
 	// The store may hang up meanwhile, and the next draft must still be chosen with this one in view.
