@@ -8,7 +8,7 @@ Until the last section, each figure is one run.
 With signatures at a few microseconds, 24 machines drained 32,700 commits/s and 12 drained 16,300, in layouts where edges also read and stored. That was no shortage of cores but a collapse:
 
 - Each node took 48 MiB of backlog on its way, which is three seconds of its work. Events waited 1.8 s for their receipts.
-- Stores did not answer within 400 ms, and writers gave up on them 124 times. Nodes were declared down 14 times, and their hosts dialled again: 22,665 connections for 4,000 hosts.
+- Stores did not answer within 400 ms, and writers gave up on them 124 times in the first minute. Readers were declared down 14 times in it, and their hosts dialled again: 22,665 connections for 4,000 hosts.
 - Edges fell out of the second that stores keep in memory. Each of eight then had every record read from disk for its own shard, which took a quarter of the stores' time.
 - The backlog credit did not help. A host needs no credit to stay as far behind as it is, and the simulator makes its backlog at about 100,000 commits/s. A real cluster that is offered more than it can carry is in the same place.
 
@@ -31,11 +31,17 @@ So links cost several times what verifying does, and a packet costs as much as 2
 | One system call for each of gRPC's writes, by gathering TLS records | The table above | Yes |
 | A window for backlog that shrinks while the node's writes, or its own edge, wait over 120 ms more than usual | With the gathering, and edges on machines of their own: 55,600/s on 24. No node was declared down, and writers gave up on a store 13 times. The mixed 12 drained 21,700/s | Yes |
 | A root edge that needs half the feed or less no longer races other roots | Each rival then fetched that shard too: three of six edges took in 150 to 170 MB/s to serve 57 | Yes |
-| Each frame compressed by itself with S2, in the stored payload | Three quarters of the size, for 5 to 7 µs and 2 µs to decode. It spares five ends of links and three disks, and a store still cuts shards out without decoding | Yes, in a cluster |
+| Each frame compressed by itself, in the stored payload | Three quarters of the size, for 5 µs and 2 µs to decode, with S2 or with MinLZ, which succeeds it and is used. It spares five ends of links and three disks, and a store still cuts shards out without decoding | Yes, in a cluster |
 | S2 over 25 frames; zstd on each frame | 0.68 for 8 µs; 0.73 for 56 µs | No: the first must be decoded to be cut |
-| The segments' codec | Half the size, for 32 µs and 10 to decode (on a loaded machine). Against S2 that spares an estimated 65 µs of links and disks for 35 more, before stores decode and encode again for each shard | No; not built |
-| Batches 60 ms apart, not 20, while three quarters of a node's events are backlog | With the race and S2: 24 machines peaked at 95,000/s, and 12 at 45,000/s. Live events on such a node wait up to 40 ms longer | Yes |
-| Writers placed by where each was last sent, and by capacity | They all asked at once, and got the same two stores. One took in 170 MB/s while others took 20 | Yes |
-| Readers with spare time take hosts that are behind from full ones | Past events say nothing of the backlog that is left: nodes stood idle for 4 to 8 s while others were full | Yes |
+| The segments' codec | Half the size, for 32 µs and 10 to decode (on a loaded machine). Against MinLZ that spares an estimated 65 µs of links and disks for 35 more, before stores decode and encode again for each shard | No; not built |
+| Batches 60 ms apart, not 20, while three quarters of a node's events are backlog | With the two above: 24 machines peaked at 95,000/s, and 12 at 45,000/s. Live events on such a node wait up to 40 ms longer | Yes |
+| Writers placed by where each was last sent, and by capacity | They all asked at once, and got the same two stores. One took in 170 MB/s while others took 20. With this, and new hosts spread by number: 74,900/s on 24, and 36,800 on 12 | Yes |
+| Readers with spare time take hosts that are behind from full ones | Past events say nothing of the backlog that is left: nodes stood idle for 4 to 8 s while others were full. With it: 85,200/s on 24, and 39,800 on 12 | Yes |
+| Voters of 4 cores that also read and store, among 24 | 34,800/s. At the drain's start the log's syncs stalled for 500 ms, leadership moved twice, the credit began again at 2,000/s, and edges were declared down. The cause of the stall was not found | No: give a large cluster's voters no other role |
 | A plain stream in place of gRPC, or no TLS between nodes | Of a reader's own time, gRPC's copies and framing are about 7%, and all encryption, the hosts' too, 7%. Its own time is under half of its machine's | No; not built |
 | Writing only the two copies that must sync | It would spare two ends, but any store's stall would then stall the feed | No; not built |
+
+## A wrong guess
+With two edges and one consumer on each, an edge sometimes took in twice its share, and 12 machines drained only about 29,000/s. Hedged reads were blamed, and made more patient. It happened again.
+That consumer was getting about 90 MB/s, as the other got 140. It fell out of the ring, and its edge read everything a second time as history. The change to hedging was taken back,
+and the scenario now has six consumers on three machines. The credit, which should have slowed the drain for it, does not hold in these runs, as said above.
