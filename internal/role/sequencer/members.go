@@ -19,6 +19,7 @@ const statusReuse = 50
 type recentStatus struct {
 	sync.Mutex
 	status *control.ClusterStatus
+	view   *model.View // a change of members shows at once, since commands look for their own
 	until  time.Time
 }
 
@@ -26,8 +27,8 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 	recent := &o.recentStatus
 	recent.Lock()
 	defer recent.Unlock()
-	if began := time.Now(); !began.Before(recent.until) {
-		recent.status = o.countStatus()
+	if began, view := time.Now(), o.state.Summary().View; !began.Before(recent.until) || view != recent.view {
+		recent.status, recent.view = o.countStatus(), view
 		recent.until = began.Add(min(statusReuse*time.Since(began), time.Second))
 	}
 	return recent.status, nil
