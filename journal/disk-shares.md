@@ -40,3 +40,5 @@ At a68f3f3, one run each. The node had `--memory 1GiB` and shared 3 cores with t
 |---|---|---|---|---|---|
 | `large-records` | 300 MB/s for 15 s | 1 GB | 179 MB | 99 ms | 439 MB |
 | `small-disk` | 300 MB/s for 5 s | 300 MB | 53 MB | 34 ms | 321 MB |
+
+`large-records-many`, with ten floods, gave 544 ms and then 54 ms. In the first run's bad second a separate process's syncs took 150 to 250 ms each, so the machine's shared disk had stalled.
