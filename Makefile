@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench bench-full bench-tune faults strangers interop upgrade lint release dist
+.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -27,7 +27,7 @@ bench: build
 RELAY ?= bin/driftwood
 IMPORTED ?= $(RELAY).imported
 LISTEN ?= 127.77.0.1:4000
-bench-full bench-tune: build
+bench-full bench-segments bench-tune: build
 	@bin/driftsim run --relay-bin $(RELAY) --imported $(IMPORTED) --listen $(LISTEN) --load-seed $$(date +%s) $(FLAGS) scenarios/$@.yaml
 
 # Real processes that fail under load. Every scenario runs, even after one has failed.
