@@ -258,6 +258,11 @@ func (a *account) hasCommits() bool {
 
 func (h *history) blame(rule Rule, a *account, format string, args ...any) {
 	h.findings.Add(rule, "%v: "+format, append([]any{label{h, a}}, args...)...)
+	trouble := "none"
+	if len(a.faults) > 0 {
+		trouble = a.faults[0].Kind
+	}
+	h.findings.countTrouble(rule, trouble)
 }
 
 // label names an account and its troubles. It is only spelled out for the few examples.

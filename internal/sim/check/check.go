@@ -45,6 +45,8 @@ type Violation struct {
 	Rule     Rule     `json:"rule"`
 	Count    int      `json:"count"`
 	Examples []string `json:"examples"`
+	// Troubles counts the breaches that concern an account, by what was done to it. A few examples could hide the rarer kinds.
+	Troubles map[string]int `json:"troubles,omitempty"`
 }
 
 // Findings collects violations. It is safe for concurrent use, and its zero value is empty.
@@ -65,6 +67,18 @@ func (f *Findings) Add(rule Rule, format string, args ...any) {
 	if v.Count++; v.Count <= maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
+	f.byRule[rule] = v
+}
+
+// countTrouble follows the Add of a breach that concerns an account.
+func (f *Findings) countTrouble(rule Rule, trouble string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	v := f.byRule[rule]
+	if v.Troubles == nil {
+		v.Troubles = map[string]int{}
+	}
+	v.Troubles[trouble]++
 	f.byRule[rule] = v
 }
 

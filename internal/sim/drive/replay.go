@@ -35,6 +35,10 @@ func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records
 	if last == 0 || count == 0 {
 		return nil, nil, nil
 	}
+	if r.allExpired(witnesses) {
+		r.say("not replaying the log, which has expired during the wait")
+		return nil, nil, nil
+	}
 	read := func(name, edge string, cursor, after, until int64) *consumer.Record {
 		return worker.Range{Name: name, Cursor: cursor, After: after, Until: until, Patience: expect.Settle}.Read(ctx, []string{edge})
 	}
@@ -65,6 +69,13 @@ func (r *run) replay(ctx context.Context, witnesses []*consumer.Record) (records
 		read("a cursor from the future", edges[0], last+farAhead, 0, 0),
 		read("an old cursor", edges[0], first, 0, min(last, first+probeLength)),
 	), replays, nil
+}
+
+// allExpired reports that even the last event is older than the retention, so that a replay would wait for it in vain.
+func (r *run) allExpired(witnesses []*consumer.Record) bool {
+	return !slices.ContainsFunc(witnesses, func(w *consumer.Record) bool {
+		return time.Since(time.UnixMicro(w.LastMark.Time-w.Clock)) < r.Scenario.Relay.Retention
+	})
 }
 
 // replayInStretches shares the log out among the consumers' machines, since one link would take minutes over it.

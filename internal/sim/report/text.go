@@ -64,6 +64,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	for _, v := range r.Violations {
 		line("violation: %s: %d\n    %s", v.Rule, v.Count, strings.Join(v.Examples, "\n    "))
+		if len(v.Troubles) > 0 {
+			line("    by trouble: %s", strings.TrimPrefix(fmt.Sprint(v.Troubles), "map"))
+		}
 	}
 	if len(r.Violations) == 0 {
 		line("checker: clean")

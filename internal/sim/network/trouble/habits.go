@@ -92,10 +92,10 @@ func forgeHighS(a *actor, fork *accounts.Session, w *accounts.Write) {
 	w.Spoil = func(c *repo.Commit) { c.Signature = a.stage.Store.Shared.Ring.HighS(fork.Key, c.Signature) }
 }
 
-// alterRecord changes the last letter of the record's text, which stands just before its $type.
+// alterRecord changes the byte that stands just before the record's $type.
 func alterRecord(_ *actor, _ *accounts.Session, w *accounts.Write) {
 	w.Ops = 1
-	w.SpoilBlocks = func(blocks []byte) { blocks[bytes.LastIndex(blocks, []byte("\x65$type"))-1] = 'z' }
+	w.SpoilBlocks = func(blocks []byte) { blocks[bytes.LastIndex(blocks, []byte("\x65$type"))-1] ^= 1 }
 }
 
 func hideOp(_ *actor, _ *accounts.Session, w *accounts.Write) {
