@@ -30,8 +30,10 @@ type nemesis struct {
 	owed     uint64
 	// Stores lose data once in a run: an open extent is not repaired until it is sealed.
 	storeLost bool
-	destroyed []model.NodeID
-	join      []string // if set, the list that every server starts with
+	// sparesInstalls keeps a story of one fault free of others.
+	sparesInstalls bool
+	destroyed      []model.NodeID
+	join           []string // if set, the list that every server starts with
 }
 
 // wish is the operator's plan for the group.
@@ -150,7 +152,7 @@ func (n *nemesis) crash(s *server) bool {
 
 // mayInterrupt crashes some servers while they install a snapshot.
 func (n *nemesis) mayInterrupt(s *server) {
-	if n.world.now < faultTime && n.world.chance(0.3) {
+	if n.world.now < faultTime && !n.sparesInstalls && n.world.chance(0.3) {
 		n.arm(s)
 		s.fuse = 1 + n.world.rand.IntN(6)
 		n.world.oracle.tally["interrupted install"]++

@@ -58,15 +58,11 @@ func TestPlanning(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			script := func(w *world) {
-				w.planned = true
+				w.planned, w.nemesis.sparesInstalls = true, true
 				w.build(3)
 				w.runFor(5*time.Second, 6*time.Second)
 				culprit := c.story(w)
-				// A server may also crash while it takes a snapshot.
-				maps.DeleteFunc(w.oracle.blamed, func(id model.NodeID, _ bool) bool {
-					s := w.serverOf(id)
-					return id == culprit || s != nil && s.crashed
-				})
+				delete(w.oracle.blamed, culprit)
 				if len(w.oracle.blamed) > 0 {
 					failf("wrong verdict: on %d", slices.Sorted(maps.Keys(w.oracle.blamed)))
 				}

@@ -30,7 +30,6 @@ type server struct {
 	keepsUnsynced        bool
 	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
-	crashed              bool // ever
 	// mayBeOld is set from a start on a copy, or after a long stop, until a leader answers.
 	mayBeOld, forceAlone bool
 
@@ -95,7 +94,7 @@ func (s *server) crash() {
 		testkit.Tear(after.store, s.disks.store, storeDir, s.world.rand)
 	}
 	s.halt()
-	s.disks, s.crashed = after, true
+	s.disks = after
 	s.world.after(s.restartDelay, func() { s.start(false) })
 }
 
