@@ -37,10 +37,19 @@ func TestAgreesWithIndigo(t *testing.T) {
 			if step%20 == 0 {
 				require.Equal(t, indigoRoot(t, model), tree.Root().String())
 			}
+			if rapid.IntRange(0, 9).Draw(t, "reload") == 0 { // since a decoded node is patched, not encoded
+				require.NoError(t, tree.Load(tree.Root(), blockMap(tree.Encode())))
+			}
 		}
 		require.Equal(t, indigoRoot(t, model), tree.Root().String())
 	})
 }
+
+type blockMap map[cid.CID][]byte
+
+func (m blockMap) Len() int { return len(m) }
+
+func (m blockMap) Get(c *cid.CID) ([]byte, bool) { return m[*c], m[*c] != nil }
 
 func indigoRoot(t require.TestingT, records map[string]gocid.Cid) string {
 	tree, err := indigo.LoadTreeFromMap(records)
@@ -65,7 +74,7 @@ func FuzzDecodeTakesOneEncodingOnly(f *testing.F) {
 			require.ErrorIs(t, err, ErrInvalid)
 			return
 		}
-		require.Equal(t, block, node.appendTo(nil))
+		require.Equal(t, block, node.encode(nil))
 		require.True(t, slices.IsSortedFunc(node.Entries, func(a, b Entry) int { return strings.Compare(string(a.Key), string(b.Key)) }))
 	})
 }
