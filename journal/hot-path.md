@@ -68,12 +68,45 @@ A quiet Zen 3, which has no AVX-512, ran `make bench-tune` on 8 cores:
 
 Both benchmarks at first lost their oldest commits, since the simulated hosts keep only three quarters of `replay_memory`.
 
+## A second pass
+
+A new profile, with 15 M accounts, found no large cost to remove. Clearing fresh memory was under 2% and the collector 1.5%, so payloads and blocks are still not reused:
+that would risk a wrong byte for little. Pebble already has no log and no compression. Shares below are of a drain's profile, since whole runs vary by more than any one step.
+
+| Step | Before | After |
+|---|---|---|
+| A node that changes only in a child's CID is copied and patched, and a commit's blocks are found by hash, not sorted: trees and blocks | 27.6% | 24.6% |
+| A backlog's P-256 signatures are gathered into eights, and a multiplier's digits need no branch: signatures | 16.8% | 14.1% |
+| The account cache takes no lock between two prefetches, and prefetches before it sets rows too | 3.7% | 1.0% |
+
+The first two rows' "before" is from 3 M accounts. Transposing SHA-256 sums in the kernel gained about 1% of the checks, which is within the noise.
+
+`bench-full` with 400 hosts, on 8 cores with 4 for the simulator, alternately, at load averages of 12 to 19, all clean. "After" is `9782b33`:
+
+| | Commits/s | CPU a commit |
+|---|---|---|
+| Before | 107,300, 104,300, 103,400 | 68.3, 71.0, 72.6 µs |
+| After | 111,300, 113,300, 100,800 | 65.8, 65.0, 71.4 µs |
+| After, `bench-segments`, one run at a load average of 32 | 104,500 | 73.3 µs |
+
+So this pass gained about 5% of CPU. In the last row rewriting took only 6% of the drain's CPU and went on after it, so that row is not the cost of rewriting every commit.
+
+These were tried once each, gained nothing, and were dropped:
+
+- Syncing the state after 64 MB of entries, not 16. Compactions stayed at 3%, and the larger memtable made inserts slower. An aged store may differ.
+- A backlog window of 20 MB, not 48, or batches of 768 KB, not 2 MB, to keep frames in the processor's cache.
+- Prefetching a whole group's events, and decoding nodes in place.
+- klauspost/crc32, whose CRC-32C runs at the standard library's 18.6 GB/s.
+
+Hashing only the keys next to an edit was not tried, since it would accept trees that are refused today.
+A probe of the store's pattern of writes and syncs gave 1.6 to 2.0 GB/s, with or without reserving the file first; 190,000 commits/s need 1.06 GB/s.
+One drain, just after an import had been copied, used only 5.4 cores and gave 85,000/s.
+
 ## What is left
 
-A drain's profile is now flat: signatures about 15%, trees 17%, blocks 8%, reading under TLS 11%, the sequencer and Pebble 13%, ingest's loop 5%, writing to consumers 5%, packing 4%.
+A drain's profile is flat: trees 18%, signatures 14%, blocks 7%, reading and parsing under TLS 15%, the sequencer and Pebble 13%, ingest's loop 5%, writing to consumers 5%, packing 4%.
 No stage that runs on one goroutine has over 5%, so none should limit 8 cores.
-With 15 M accounts, Pebble's compactions take 7% of the drain, and 13% of the seconds at 6,000/s that follow it.
+With 15 M accounts, Pebble's compactions take 3 to 7% of the drain, and 13% of the seconds at 6,000/s that follow it.
 
 At 6,000/s the Go scheduler takes 18%, readers 14% and the two syncs 9%. Each frame wakes a thread, which reads its socket twice. Reading all sockets once a round
-from one goroutine would avoid most of that, and was not tried. Nor were these: patching a child's CID into a node's old bytes, gathering P-256 keys into groups of their own,
-and a coder for tree nodes in segments.
+from one goroutine would avoid most of that, and was not tried. Nor was a coder for tree nodes in segments.
