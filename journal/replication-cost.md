@@ -45,3 +45,31 @@ So links cost several times what verifying does, and a packet costs as much as 2
 With two edges and one consumer on each, an edge sometimes took in twice its share, and 12 machines drained only about 29,000/s. Hedged reads were blamed, and made more patient. It happened again.
 That consumer was getting about 90 MB/s, as the other got 140. It fell out of the ring, and its edge read everything a second time as history. The change to hedging was taken back,
 and the scenario now has six consumers on three machines. The credit, which should have slowed the drain for it, does not hold in these runs, as said above.
+
+## The next limit
+- **The readers' cores, and in them the links.** Readers were 80 to 100% busy at every size. Of such a machine, about 35% was the relay's own code, 13% its system calls, 34% the tunnel and the kernel's other work, and 15% time taken by the host.
+  Verifying is a third of the relay's part. Links with less cost for each byte would help more than any change to the relay that was found.
+- **Then the leader.** On 24 machines its 4 cores were 49 to 63% busy, which points to about 170,000/s. On 12, its 2 cores were 64 to 80% busy. Its profile is flat: applying takes 23%, system calls 13%,
+  and encoding and decoding 13%. Identity queries take 2.5%, and the fence is not in it. So claims were left as they were, and there is no case yet for a second group.
+- **Not the simulator.** In the runs below, the hosts' machines were at most 28% busy and the consumers' at most 45%.
+- The whole drain is slower than its middle. It begins with dialling 4,000 hosts, and ends with most readers idle, probably on the largest hosts, each of which one node must read.
+
+Two longer drains, of 65 and 80 s, were to show what rewriting costs. Both were invalid runs: the backlog outgrew the hosts' replay window, and they dropped 13% of it before it was read.
+The rest drained at a steady 13,800/s on 3 machines and 25,100/s on 6. A first series at 0696263 was stopped after one pair, for the wrong guess above. Its steady rates, old and new, were 11,600 and 12,900, 17,600 and 28,500, 29,600 and 31,300, and 63,800 and 92,000.
+
+Not done: three machines had seemed to lose a sixth between 8941c6c and 70814a4, and that was not traced. The layouts of the first section, where edges also read and store, were not run again on 12 and 24 with all the changes.
+
+## The final figures
+33520e3 against 8df9037, alternately on the same machines, both with libsecp256k1 built in. **8df9037 reads its hosts and serves its consumers under TLS. 33520e3 cannot, and ran without.**
+The mean frame was 5,519 to 5,583 bytes, there were 100,000 accounts, and the checker was clean in all 24 runs. *Steady* leaves out the first and last tenth of the commits.
+Rewriting into segments begins 40 s after an event, so it is hardly in these drains of 28 to 43 s.
+
+| Machines | Roles | 33520e3, steady | 8df9037, steady | 33520e3, whole drain | 8df9037, whole drain |
+|---|---|---|---|---|---|
+| 3 | All on each | 11,400, 12,600, 10,900 | 15,300, 13,500, 15,400 | 10,600, 11,700, 10,300 | 14,400, 13,100, 14,500 |
+| 6 | All read and store; 3 vote; 3 serve | 20,100, 21,900, 23,000 | 26,000, 26,000, 27,500 | 18,200, 19,300, 18,900 | 24,200, 23,800, 26,300 |
+| 12 | 3 vote; 7 read and store; 2 serve | 29,400, 34,300, 23,600 | 52,900, 50,000, 51,100 | 25,400, 26,800, 22,300 | 46,500, 40,400, 45,900 |
+| 24 | 3 vote, with 4 cores; 15 read and store; 6 serve | 55,900, 58,700, 63,200 | 94,600, 100,300, 111,000 | 45,800, 44,900, 49,400 | 70,800, 83,800, 91,500 |
+
+By the medians, each doubling gives 1.70, 1.96 and 1.96 times the steady rate, and 1.68, 1.90 and 1.83 times the whole drain's.
+The aims of 60,000/s on 12 and 120,000/s on 24 are missed, as is 1.8 times from 3 to 6.
