@@ -8,10 +8,12 @@ import (
 const (
 	// tolerance is how much later than usual live events may go out.
 	tolerance = 4 * time.Millisecond
-	// Laggards always get catchUp times the live feed each, so that they gain on
-	// it, and minRate between them.
+	// Laggards get catchUp times the live feed each, so that they gain on it, and always minRate between them.
 	catchUp = 2
 	minRate = 32 << 20
+	// While live events are overloadDelay late, the edge cannot do both, and that floor gives way.
+	overloadDelay       = 250 * time.Millisecond
+	floorCut, floorStep = 0.85, 0.005
 	// openingRate is what history may jump to before its effect has been seen.
 	openingRate = 256 << 20
 	growth, cut = 1.15, 0.7
@@ -30,12 +32,13 @@ type Load struct {
 }
 
 // Budget sets how fast history may flow: as fast as it can without delaying
-// live consumers, but always fast enough for laggards to catch up.
+// live consumers, and fast enough for laggards to catch up unless that overloads the edge.
 type Budget struct {
 	rate, feedRate float64
 	// The mean of Load.Delay when history is not the cause, and its mean deviation.
 	usual, jitter float64
-	strained      int // periods for which it still counts as that
+	yielded       float64 // the part of the floor that is given up
+	strained      int     // periods for which it still counts as that
 }
 
 // Strained reports that history has lately delayed live consumers even at its least rate.
@@ -66,7 +69,15 @@ func (b *Budget) Observe(load Load) float64 {
 	default:
 		b.rate = min(b.rate*growth, max(2*load.HistoryRate, openingRate))
 	}
-	if floor := max(minRate, catchUp*b.feedRate*float64(load.Laggards)); b.rate < floor {
+	switch {
+	case load.Laggards == 0:
+		b.yielded = 0
+	case load.Delay > overloadDelay:
+		b.yielded = 1 - (1-b.yielded)*floorCut
+	default:
+		b.yielded = max(b.yielded-floorStep, 0)
+	}
+	if floor := max(minRate, (1-b.yielded)*catchUp*b.feedRate*float64(load.Laggards)); b.rate < floor {
 		b.rate, b.strained = floor, strainPeriods
 	}
 	return b.rate
