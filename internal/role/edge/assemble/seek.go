@@ -27,7 +27,7 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 			if last := lastInRecords(reply, micros); last > middle {
 				low, found = last, last
 			} else {
-				high = middle
+				high = bounds.BeforeJumps(middle) // halving a jump would take dozens of calls
 			}
 		case micros < reply.Segment.FirstMicros:
 			high = min(middle, reply.Segment.After)
