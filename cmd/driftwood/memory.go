@@ -11,7 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
-const gcPercent = 150
+const gcPercent = 120
 
 // divideMemory turns --memory and --edge-cache, of which either may be 0, into a budget.
 func divideMemory(total, edgeCache byteSize) (memory.Budget, error) {
