@@ -59,7 +59,8 @@ func relayURLs(addresses []string) ([]string, error) {
 	schemes := map[string]string{"http": "http", "ws": "http", "https": "https", "wss": "https"}
 	var urls []string
 	for _, address := range addresses {
-		if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
+		address = strings.TrimSpace(address)
+		if !strings.Contains(address, "://") {
 			address = "http://" + address
 		}
 		parsed, err := url.Parse(address)

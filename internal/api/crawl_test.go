@@ -29,7 +29,8 @@ type crawlRig struct {
 func newCrawlRig(t *testing.T, changes ...func(*api.Config)) *crawlRig {
 	r := &crawlRig{rig: newRig(t, changes...)}
 	lead(r.rig, control.Admissible, func(name string) (none control.None, err error) {
-		if r.asked.Add(1); strings.HasPrefix(name, "banned") {
+		r.asked.Add(1)
+		if strings.HasPrefix(name, "banned") {
 			err = control.ErrHostBanned
 		}
 		return none, err

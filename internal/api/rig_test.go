@@ -42,8 +42,8 @@ func (operator) SkipRecovery() error               { return errors.New("nothing 
 func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	network := rpc.NewLone()
 	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion, Nodes: []model.Node{{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}}}
-	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
-		return &control.Pulse{Term: 1, Leading: true, View: view}, nil
+	control.Beat.Handle(network, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: view}, nil
 	})
 	client := control.NewClient(network, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
 	var running sync.WaitGroup

@@ -138,7 +138,7 @@ func (n *Node) watchPeers(ctx context.Context) error {
 		if conflict != nil {
 			n.Log.Error(conflict.Error())
 		}
-		if _, recent := n.control.Pulse(); !recent && ctx.Err() == nil {
+		if _, recent := n.control.LastReply(); !recent && ctx.Err() == nil {
 			n.Log.Warn(n.whyNoLeader().Error(), "unreachable", silent)
 		}
 	}
@@ -231,22 +231,22 @@ func (n *Node) feedLag() time.Duration {
 }
 
 // answerBeat lets any member point a newcomer to the voters.
-func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.Pulse, error) {
+func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
 	if beat.Cluster != n.cluster.Load() {
 		return nil, errors.New("a heartbeat from another cluster")
 	}
 	if err := n.admit(beat.Vitals.Version); err != nil {
 		return nil, err
 	}
-	pulse, view := control.Pulse{}, n.control.View()
+	beatReply, view := control.HeartbeatReply{}, n.control.View()
 	if service := n.sequencer.Load(); service != nil {
-		pulse = service.Beat(beat)
+		beatReply = service.Beat(beat)
 	}
-	if pulse.View == nil || pulse.View.Version < view.Version {
-		pulse.View = view
+	if beatReply.View == nil || beatReply.View.Version < view.Version {
+		beatReply.View = view
 	}
-	if pulse.View.Version <= beat.ViewVersion {
-		pulse.View = nil
+	if beatReply.View.Version <= beat.ViewVersion {
+		beatReply.View = nil
 	}
-	return &pulse, nil
+	return &beatReply, nil
 }

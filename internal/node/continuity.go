@@ -14,7 +14,7 @@ const stampInterval = time.Second
 // once a leader serves, for that has made the seq jump if the folder may have been an old copy.
 func (n *Node) stampFolder(ctx context.Context) error {
 	return n.onChange(ctx, stampInterval, func() error {
-		if _, led := n.control.Pulse(); led {
+		if _, led := n.control.LastReply(); led {
 			n.mayBeOld.Store(false)
 		}
 		if !n.mayBeOld.Load() {
@@ -31,11 +31,11 @@ func (n *Node) watchLog(ctx context.Context) error {
 		if n.edge != nil {
 			seen = max(seen, n.edge.Newest())
 		}
-		pulse, _ := n.control.Pulse()
+		beatReply, _ := n.control.LastReply()
 		if n.control.Outlived(seen) {
 			return errors.New("the sequencers have gone back to older disks while this node ran: start it again")
 		}
-		seen = pulse.Bounds.Head
+		seen = beatReply.Bounds.Head
 		return nil
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // Health returns an error while the node cannot serve, and a warning while it serves with a caveat.
 func (n *Node) Health() (warning string, err error) {
-	pulse, recent := n.control.Pulse()
+	beatReply, recent := n.control.LastReply()
 	view := n.control.View()
 	self, member := view.Node(n.self.ID)
 	replaced := func(old model.Node) bool { return old.Voter && old.Addr == self.Addr && old.ID != self.ID }
@@ -22,7 +22,7 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the node is in no cluster yet: for a new one, run driftwood cluster init; otherwise its log says why --join leads to none")
 	case !recent:
 		return "", n.whyNoLeader()
-	case !member || self.Down || !pulse.Formed:
+	case !member || self.Down || !beatReply.Formed:
 		return "", errors.New("the node is joining the cluster")
 	case slices.ContainsFunc(view.Nodes, replaced):
 		return "", errors.New("the node is replacing a lost voter: restart no other voter until that is done")
@@ -34,21 +34,21 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
-	case pulse.Held:
-		warning = "the feed waits for the directory, while history is served: " + pulse.DirectoryProblem
-	case pulse.DirectoryProblem != "":
-		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + pulse.DirectoryProblem
+	case beatReply.Held:
+		warning = "the feed waits for the directory, while history is served: " + beatReply.DirectoryProblem
+	case beatReply.DirectoryProblem != "":
+		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + beatReply.DirectoryProblem
 	case self.Degraded != "":
 		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
-	case pulse.OfflineHosts:
+	case beatReply.OfflineHosts:
 		warning = "no host is connected, so no event comes in"
-	case pulse.DiskWarning != "":
-		warning = pulse.DiskWarning
-	case pulse.NoHosts:
+	case beatReply.DiskWarning != "":
+		warning = beatReply.DiskWarning
+	case beatReply.NoHosts:
 		warning = wire.NoHostsYet
 	case n.ingest != nil:
 		warning = n.ingest.Warning()

@@ -108,7 +108,7 @@ func (n *Node) startRoles(front, intake, core *stage) {
 
 // handOver waits until the cluster has moved this node's hosts, writes and leadership elsewhere.
 func (n *Node) handOver() {
-	_, connected := n.control.Pulse()
+	_, connected := n.control.LastReply()
 	if !connected || !slices.ContainsFunc(n.control.View().Nodes, func(other model.Node) bool { return other.ID != n.self.ID && !other.Down }) {
 		return
 	}

@@ -68,7 +68,8 @@ func (c *clusterInit) Run(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
 	for why := c.ailment(ctx); why != ""; why = c.ailment(ctx) {
-		if meter.update("waiting for the node to serve: %s", why); !wait.Sleep(waiting, pollEvery) {
+		meter.update("waiting for the node to serve: %s", why)
+		if !wait.Sleep(waiting, pollEvery) {
 			meter.clear()
 			c.warn("the node does not serve yet: %s", why)
 			break

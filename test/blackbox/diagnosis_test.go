@@ -20,7 +20,8 @@ import (
 func awaitText(t *testing.T, want string, read func() string) (text string) {
 	t.Helper()
 	harness.Await(t, func() error {
-		if text = read(); !strings.Contains(text, want) {
+		text = read()
+		if !strings.Contains(text, want) {
 			return fmt.Errorf("%q is not in %s", want, text)
 		}
 		return nil

@@ -42,7 +42,8 @@ func TestHabitsOfRealHostsCostNoValidCommit(t *testing.T) {
 	var late *atptest.Commit
 	for i := range 10 {
 		c := bridge.Post()
-		switch c.Message.Since = nil; i {
+		c.Message.Since = nil
+		switch i {
 		case 2:
 			late = c
 		case 3:

@@ -44,7 +44,8 @@ func (w *listedWorld) start(flags ...string) (*harness.Node, *harness.Feed) {
 
 func (w *listedWorld) awaitListed(relay *harness.Node, count int) (listed map[string]harness.ListedRepo) {
 	harness.Await(w.t, func() error {
-		if listed = relay.ListRepos(w.t); len(listed) != count {
+		listed = relay.ListRepos(w.t)
+		if len(listed) != count {
 			return fmt.Errorf("%d accounts are listed, not %d", len(listed), count)
 		}
 		return nil

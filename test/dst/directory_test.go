@@ -26,8 +26,8 @@ func changes(after, through int64) (published []state.IdentityChange) {
 	for seq := after + 1; seq <= through; seq++ {
 		if seq%moveEvery == 0 {
 			published = append(published,
-				state.IdentityChange{DID: movedDID(seq), Identity: model.Identity{Host: "host2.test", Key: signingKey}, Create: true, Fed: true},
-				state.IdentityChange{DID: movedDID(seq + moveEvery), Identity: model.Identity{Host: "host1.test", Key: signingKey}, Create: true, Fed: true})
+				state.IdentityChange{DID: movedDID(seq), Identity: model.Identity{Host: "host2.test", Key: signingKey}, Create: true, FromFeed: true},
+				state.IdentityChange{DID: movedDID(seq + moveEvery), Identity: model.Identity{Host: "host1.test", Key: signingKey}, Create: true, FromFeed: true})
 		}
 	}
 	return published

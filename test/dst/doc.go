@@ -2,7 +2,7 @@
 //
 // It runs the real consensus core and log, the sequencer's state machine and fence, the
 // writer's placement of extents and the stores' files, in one goroutine, over
-// simulated messages, clocks and disks. Hosts, the directory, ingest and the leader's duties are
+// simulated messages, clocks and disks. Hosts, the directory, ingest and the leader's tasks are
 // small stand-ins. In the planned runs, the leader's real planning decides who is down or lags, who
 // votes, who reads each host and where copies go. Package accounts has the faults of hosts, and
 // package window the segments. A failure prints its seed, which repeats it exactly:

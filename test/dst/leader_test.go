@@ -12,7 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-const dutyInterval, beatInterval = 100 * ms, 100 * ms
+const taskInterval, beatInterval = 100 * ms, 100 * ms
 
 // toLeader runs serve on each server that believes it leads, if the message gets there.
 func (p *process) toLeader(serve func(*sequencer)) {
@@ -107,8 +107,8 @@ func (q *sequencer) confirmed(read func()) {
 	})
 }
 
-// doDuties is the least that a leader must do to keep the cluster going.
-func (q *sequencer) doDuties() {
+// doTasks is the least that a leader must do to keep the cluster going.
+func (q *sequencer) doTasks() {
 	term := q.Core.Leading()
 	if !q.serves() {
 		return
@@ -126,7 +126,7 @@ func (q *sequencer) doDuties() {
 		q.placeCopies()
 	case q.planner.ready():
 		q.addHosts()
-		q.planner.doDuties()
+		q.planner.doTasks()
 	}
 	wish := q.world.nemesis.plan
 	if done, _ := q.Core.Reconfigure(term, q.world.members(wish.voters)); done {
@@ -182,7 +182,7 @@ func (q *sequencer) placeCopies() {
 	}
 }
 
-// moveCopy places a sealed extent on other stores, which leaves stray copies on the old ones.
+// moveCopy places a sealed extent on other stores, which leaves unplaced copies on the old ones.
 func (q *sequencer) moveCopy() bool {
 	whole, _ := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Whole) == model.Copies })
 	if len(whole) == 0 || !q.serves() {

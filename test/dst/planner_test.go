@@ -28,7 +28,7 @@ type planner struct {
 	placer  *plan.Placer
 	copies  plan.CopyWatch
 	writers *plan.Writers
-	// busy has the duties whose commands are on their way through the log.
+	// busy has the tasks whose commands are on their way through the log.
 	busy map[string]bool
 }
 
@@ -89,11 +89,11 @@ func (p *planner) watch() {
 	}
 }
 
-func (p *planner) commit(duty string, command state.Command, applied func()) {
+func (p *planner) commit(task string, command state.Command, applied func()) {
 	busy := p.busy
-	busy[duty] = true
-	p.world.oracle.tally["planned "+duty]++
-	p.propose(command, func(state.Result) { busy[duty] = false; applied() })
+	busy[task] = true
+	p.world.oracle.tally["planned "+task]++
+	p.propose(command, func(state.Result) { busy[task] = false; applied() })
 }
 
 func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Contact, unheard time.Duration) {
@@ -137,8 +137,8 @@ func (p *planner) stores() plan.Stores {
 
 func (p *planner) ready() bool { return p.term == p.Core.Leading() }
 
-// doDuties does what the leader does more seldom.
-func (p *planner) doDuties() {
+// doTasks does what the leader does more seldom.
+func (p *planner) doTasks() {
 	stores, catalog := p.stores(), p.machine.Catalog()
 	if !p.busy["copies"] && p.copies.Due(stores, catalog) {
 		extents, _ := p.machine.Extents(func(*model.Extent) bool { return true })

@@ -59,7 +59,8 @@ func growAndGoBack(join ...int) func(*world) {
 			w.nemesis.join = append(w.nemesis.join, w.servers[i].Addr)
 		}
 		for _, s := range w.servers {
-			if s.restartDelay = w.between(3*time.Second, 5*time.Second); s == a || s == spare {
+			s.restartDelay = w.between(3*time.Second, 5*time.Second)
+			if s == a || s == spare {
 				s.restartDelay = w.between(0, 200*ms)
 			}
 			s.crash()
@@ -101,7 +102,8 @@ func restoreOne(w *world) {
 	w.stopAll()
 	clear(w.network.cutUntil)
 	for _, s := range w.servers {
-		if s.forceAlone = s == survivor; !s.forceAlone {
+		s.forceAlone = s == survivor
+		if !s.forceAlone {
 			s.disks.log, s.disks.state = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		}
 	}

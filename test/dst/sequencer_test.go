@@ -61,7 +61,7 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	}
 	w.oracle.checkOrder(q)
 	q.every(core.TickInterval, q.Core.Tick)
-	q.every(dutyInterval, q.doDuties)
+	q.every(taskInterval, q.doTasks)
 	q.every(beatInterval, q.beat)
 	q.every(fence.TickInterval, q.tickFence)
 	if w.planned {
@@ -83,10 +83,12 @@ func (q *sequencer) settle() {
 			q.sendTo(to, func() { to.sequencer.Core.Receive(e) })
 		}
 	}
-	if q.writes = append(q.writes, out.Write...); len(q.writes) > 0 && !q.writing {
+	q.writes = append(q.writes, out.Write...)
+	if len(q.writes) > 0 && !q.writing {
 		q.write(len(q.writes))
 	}
-	if q.tasks = append(q.tasks, out.Apply...); len(q.tasks) > 0 && !q.applying {
+	q.tasks = append(q.tasks, out.Apply...)
+	if len(q.tasks) > 0 && !q.applying {
 		q.applying = true
 		q.after(q.applyLatency(), q.apply)
 	}
@@ -189,7 +191,8 @@ func (q *sequencer) receiveSnapshot(head core.Transfer, data []byte) bool {
 		return false
 	}
 	q.world.nemesis.mayInterrupt(q.server)
-	if q.inboxBusy = q.Core.Offer(head); !q.inboxBusy {
+	q.inboxBusy = q.Core.Offer(head)
+	if !q.inboxBusy {
 		must(q.Inbox.Clear())
 	}
 	return true

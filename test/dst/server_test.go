@@ -114,7 +114,8 @@ func (s *server) faulty(fs vfs.FS) vfs.FS {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
-		if s.fuse--; s.fuse == 0 {
+		s.fuse--
+		if s.fuse == 0 {
 			panic(powerCut{s})
 		}
 		if op.Kind != errorfs.OpRemove && op.Kind != errorfs.OpFileClose && s.world.now < s.fullUntil && s.world.chance(0.5) {

@@ -55,7 +55,7 @@ func (st *store) askForPlan() {
 func (st *store) follow(report *control.StoreReport, next *control.StorePlan) {
 	st.plan = next.Complete(st.plan)
 	findings := stores.Review(st.node, st.plan, st.disk.Copies())
-	for _, id := range stores.Released(report.Strays, findings.Report.Strays, st.plan.Keep) {
+	for _, id := range stores.Released(report.Unplaced, findings.Report.Unplaced, st.plan.Keep) {
 		must(st.disk.Remove(id))
 		st.world.oracle.tally["released copy"]++
 	}

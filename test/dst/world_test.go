@@ -174,7 +174,8 @@ func (p *process) every(period time.Duration, run func()) {
 func (w *world) runUntil(end time.Duration) {
 	for len(w.events) > 0 && w.events[0].at <= end {
 		e := heap.Pop(&w.events).(event)
-		switch w.now = e.at; {
+		w.now = e.at
+		switch {
 		case e.process != nil && e.process.dead:
 		case e.process != nil && e.process.pausedUntil > w.now:
 			e.at = e.process.pausedUntil

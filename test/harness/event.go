@@ -78,7 +78,8 @@ func Decode(frame []byte) (Event, error) {
 	default:
 		return e, fmt.Errorf("not an event: %.200q", frame)
 	}
-	if e.Type = header.T; err == nil && e.HasHead() {
+	e.Type = header.T
+	if err == nil && e.HasHead() {
 		e.Head, err = readHead(e.Blocks)
 	}
 	return e, err

@@ -49,7 +49,8 @@ func (f *Feed) read(conn io.ReadWriter) {
 			e, err = Decode(frame)
 		}
 		f.mu.Lock()
-		if f.ended = err; err == nil {
+		f.ended = err
+		if err == nil {
 			f.history = append(f.history, e)
 		}
 		close(f.changed)

@@ -43,7 +43,8 @@ func (h History) Check() error {
 		if e.Seq <= seq {
 			return fmt.Errorf("%v follows seq %d", e, seq)
 		}
-		if seq = e.Seq; !e.HasHead() {
+		seq = e.Seq
+		if !e.HasHead() {
 			continue
 		}
 		switch last, known := heads[e.DID]; {

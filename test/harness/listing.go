@@ -39,7 +39,8 @@ func (l *Lister) Omit(t *testing.T, frame, export []byte) { l.whole.Send(t, fram
 func (l *Lister) RunEmpty(empty bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.empty = nil; empty {
+	l.empty = nil
+	if empty {
 		l.empty = newHost()
 	}
 }

@@ -89,7 +89,8 @@ func (h *Host) Send(t *testing.T, frame, export []byte) Event {
 	require.NoError(t, err)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.sent = append(h.sent, e); export != nil {
+	h.sent = append(h.sent, e)
+	if export != nil {
 		h.exports[e.DID] = export
 	}
 	h.streams.Wake()

@@ -48,7 +48,7 @@ func (a *API) explainAccount(ctx context.Context, did string) (any, error) {
 
 func (a *API) evidence(ctx context.Context, host string) (explain.Evidence, error) {
 	e := explain.Evidence{Now: time.Now(), HostName: host, View: a.Control.View()}
-	e.Pulse, _ = a.Control.Pulse()
+	e.HeartbeatReply, _ = a.Control.LastReply()
 	policy, err := web.Ask(ctx, a.Control, control.GetPolicy, control.None{})
 	if err != nil {
 		return e, err

@@ -29,7 +29,8 @@ func capacity(room []int64, copies int) int64 {
 	var total int64
 	largest := 0
 	for i, size := range room {
-		if total += size; size > room[largest] {
+		total += size
+		if size > room[largest] {
 			largest = i
 		}
 	}

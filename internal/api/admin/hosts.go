@@ -110,7 +110,8 @@ func (a *API) eachHost(ctx context.Context, query control.HostQuery, visit func(
 				return nil
 			}
 		}
-		if query.After = page.Next; page.Next == 0 {
+		query.After = page.Next
+		if page.Next == 0 {
 			return nil
 		}
 	}

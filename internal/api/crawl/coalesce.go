@@ -36,7 +36,8 @@ func (c *coalescer) crawl(ctx context.Context, host string) error {
 func (c *coalescer) join(host string) (g *group, first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if first = c.open == nil || len(c.open.hosts) == control.MaxPage; first {
+	first = c.open == nil || len(c.open.hosts) == control.MaxPage
+	if first {
 		c.open = &group{sent: make(chan struct{})}
 	}
 	c.open.hosts = append(c.open.hosts, host)

@@ -31,7 +31,7 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 		f.add(r.Fetched > 0, "Fetched", "%s", humanize.Bytes(uint64(r.Fetched)))
 		f.add(r.LastError != "", "Last attempt", "%s (%d so far)", r.LastError, r.Attempts)
 	}
-	f.add(e.Pulse.DirectoryProblem != "", "Directory", "%s", e.Pulse.DirectoryProblem)
+	f.add(e.HeartbeatReply.DirectoryProblem != "", "Directory", "%s", e.HeartbeatReply.DirectoryProblem)
 	return e.judgeAccount(a).explain(a.DID, f)
 }
 
@@ -85,7 +85,7 @@ func (e Evidence) judgeHomeless(a *model.Account) verdict {
 	switch {
 	case !a.Resolved.IsZero():
 		return verdict{false, "The directory gives no usable host and signing key for this DID.", "Its events are refused until its DID document names both."}
-	case e.Pulse.DirectoryProblem != "":
+	case e.HeartbeatReply.DirectoryProblem != "":
 		return verdict{false, "The account is new to this relay, and the directory does not answer.", "Any events of it wait, and flow once the directory answers."}
 	}
 	return verdict{false, "This relay has accepted no event of the account.",

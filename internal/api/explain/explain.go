@@ -15,13 +15,13 @@ import (
 
 // Evidence is what the relay knows of a host and of itself.
 type Evidence struct {
-	Now      time.Time
-	HostName string
-	Host     *control.HostInfo // nil if unknown
-	Repair   *wire.Repair      // of the account in question, if any
-	Policy   control.Policy
-	Pulse    control.Pulse
-	View     *model.View
+	Now            time.Time
+	HostName       string
+	Host           *control.HostInfo // nil if unknown
+	Repair         *wire.Repair      // of the account in question, if any
+	Policy         control.Policy
+	HeartbeatReply control.HeartbeatReply
+	View           *model.View
 }
 
 // verdict is the first thing that stands in the way, or that nothing does.

@@ -38,7 +38,7 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		{false, "domains unban example.com", func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"example.com"} }},
 		{false, "hosts unban " + name, func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"ample.com"} }},
 		{false, "closed to new hosts", func(w *world) { w.Host, w.Policy.CrawlClosed = nil, true }},
-		{false, "feed is held", func(w *world) { w.Pulse.Held = true }},
+		{false, "feed is held", func(w *world) { w.HeartbeatReply.Held = true }},
 		{false, "offline: timed out. It is dialled again 5 minutes from now", func(w *world) {
 			w.Host.Report, w.Mark = model.HostReport{Problem: "timed out", NextDial: now.Add(5 * time.Minute)}, 1
 		}},

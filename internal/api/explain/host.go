@@ -31,7 +31,7 @@ func Host(e Evidence) wire.Explanation {
 		f.add(h.Report.Connected && h.Report.Problem != "", "Last problem", "%s", h.Report.Problem)
 		f.add(refusal.Reason != "", "Last refused", "%s (%s, %s)", refusal.Reason, cmp.Or(refusal.DID, "no account"), e.when(refusal.At))
 	}
-	f.add(e.Pulse.DirectoryProblem != "", "Directory", "%s", e.Pulse.DirectoryProblem)
+	f.add(e.HeartbeatReply.DirectoryProblem != "", "Directory", "%s", e.HeartbeatReply.DirectoryProblem)
 	v := e.judgeHost()
 	if e.Host == nil {
 		v.next += " If this is an account's handle, give its DID instead."
@@ -52,7 +52,7 @@ func (e Evidence) judgeHost() verdict {
 		return verdict{false, name + " is unknown to this relay.", "It is read once it calls requestCrawl, or you run `driftwood hosts add " + name + "`."}
 	case h.Banned:
 		return verdict{false, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
-	case e.Pulse.Held:
+	case e.HeartbeatReply.Held:
 		return verdict{false, "The whole feed is held, because the directory does not answer.", "Events flow again, with none lost, once it does."}
 	case e.View.LacksStores():
 		return verdict{false, "The whole feed has stopped, because too few stores are up and have room on their disks.",

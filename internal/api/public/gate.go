@@ -76,7 +76,8 @@ func (g *gate) leave(client netip.Addr) {
 	defer g.mu.Unlock()
 	group := edge.AddressGroup(client)
 	g.inside--
-	if g.byAddress[group]--; g.byAddress[group] == 0 {
+	g.byAddress[group]--
+	if g.byAddress[group] == 0 {
 		delete(g.byAddress, group)
 	}
 }

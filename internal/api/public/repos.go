@@ -47,7 +47,8 @@ func (a *API) listRepos(r *http.Request) (any, error) {
 		if page, err = web.Ask(r.Context(), a.Control, control.ListAccounts, query); err != nil {
 			return nil, err
 		}
-		if query.After = page.Next; len(page.Accounts) > 0 || page.Next == "" {
+		query.After = page.Next
+		if len(page.Accounts) > 0 || page.Next == "" {
 			break
 		}
 	}

@@ -20,15 +20,15 @@ const (
 func (s *Survey) Run(ctx context.Context) {
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
 		s.history.add(s.sample())
-		if _, recent := s.config.Control.Pulse(); recent {
+		if _, recent := s.config.Control.LastReply(); recent {
 			s.led.Store(new(time.Now()))
 		}
 	}
 }
 
 func (s *Survey) sample() sample {
-	pulse, _ := s.config.Control.Pulse()
-	now := sample{at: time.Now(), head: pulse.Bounds.Head, refusals: map[string]int64{}}
+	beatReply, _ := s.config.Control.LastReply()
+	now := sample{at: time.Now(), head: beatReply.Bounds.Head, refusals: map[string]int64{}}
 	families, _ := s.config.Metrics.Gather() // a collector that fails does not affect the others
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {

@@ -119,7 +119,7 @@ func (s *Survey) Silent(ctx context.Context) []string {
 
 // Leaderless is how long this node has not heard from a leader, to within a sample.
 func (s *Survey) Leaderless() time.Duration {
-	if _, recent := s.config.Control.Pulse(); recent {
+	if _, recent := s.config.Control.LastReply(); recent {
 		return 0
 	}
 	return time.Since(*s.led.Load())

@@ -141,7 +141,8 @@ func (a *Archive) Get(c *cid.CID) ([]byte, bool) {
 
 func cutSection(data []byte) (section, rest []byte, err error) {
 	size, width := sectionSize(data)
-	if data = data[width:]; width == 0 || size > uint64(len(data)) {
+	data = data[width:]
+	if width == 0 || size > uint64(len(data)) {
 		return nil, nil, fmt.Errorf("%w: a section is cut short or has a bad length", ErrMalformed)
 	}
 	return data[:size:size], data[size:], nil

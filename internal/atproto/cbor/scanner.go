@@ -64,7 +64,8 @@ func (s *Scanner) argument(want byte) int {
 
 func (s *Scanner) take(size int) []byte {
 	start := s.next
-	if s.next += size; s.Failed() {
+	s.next += size
+	if s.Failed() {
 		s.fail()
 		return nil
 	}

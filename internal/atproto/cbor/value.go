@@ -175,7 +175,8 @@ func (v Value) Items() iter.Seq[Value] {
 		_, rest, _ := v.content(majorArray)
 		for len(rest) > 0 {
 			var item Value
-			if item, rest, _ = Cut(rest); !yield(item) {
+			item, rest, _ = Cut(rest)
+			if !yield(item) {
 				return
 			}
 		}

@@ -193,7 +193,8 @@ func readTime(v cbor.Value) time.Time {
 
 func (ev *Event) readRevAndBlocks(f *fields, limit int) error {
 	text, _ := f.rev.Text()
-	if ev.Rev, _ = tid.Parse(text); ev.Rev == 0 {
+	ev.Rev, _ = tid.Parse(text)
+	if ev.Rev == 0 {
 		return invalid("rev")
 	}
 	blocks, ok := f.blocks.Bytes()
@@ -211,10 +212,12 @@ func (ev *Event) readCommit(f *fields) (err error) {
 	if err = ev.readRevAndBlocks(f, MaxCommitBlocks); err != nil {
 		return err
 	}
-	if ev.Commit = readCID(f.commit); ev.Commit.IsZero() {
+	ev.Commit = readCID(f.commit)
+	if ev.Commit.IsZero() {
 		return invalid("commit")
 	}
-	if ev.PrevData = readCID(f.prevData); ev.PrevData.IsZero() && f.prevData != nil {
+	ev.PrevData = readCID(f.prevData)
+	if ev.PrevData.IsZero() && f.prevData != nil {
 		return invalid("prevData")
 	}
 	// Some hosts write "" for null.

@@ -98,7 +98,8 @@ func (s *nodeStore) put(c cid.CID, block []byte, limit limits) error {
 		return fmt.Errorf("storing a node: %w", err)
 	}
 	s.slots[i] = slot{tag: s.tagOf(c), offset: uint32(offset / alignment)}
-	if s.count++; s.count > len(s.slots)/8*7 {
+	s.count++
+	if s.count > len(s.slots)/8*7 {
 		s.grow()
 	}
 	return nil

@@ -32,7 +32,8 @@ type spill struct {
 
 func (s *spill) append(fingerprint uint64, entry []byte) error {
 	part := &s.parts[fingerprint%partitions]
-	if part.tail = append(part.tail, entry...); len(part.tail) < chunkSize {
+	part.tail = append(part.tail, entry...)
+	if len(part.tail) < chunkSize {
 		return nil
 	}
 	chunk := part.tail

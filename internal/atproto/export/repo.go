@@ -106,7 +106,8 @@ func (r *Repo) addBlocks(ctx context.Context, reader *car.Reader) error {
 }
 
 func (r *Repo) addBlock(block car.Block, root cid.CID) error {
-	if r.blocks++; r.blocks > r.limits.blocks {
+	r.blocks++
+	if r.blocks > r.limits.blocks {
 		return fmt.Errorf("%w: over %d blocks", ErrTooLarge, r.limits.blocks)
 	}
 	if c, ok := block.Link.CID(); ok && (c == root || mayBeStructure(block.Data)) {

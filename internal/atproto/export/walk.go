@@ -78,7 +78,8 @@ func (w *walk) run(ctx context.Context, root cid.CID) error {
 }
 
 func (w *walk) visit(ctx context.Context, c cid.CID, at mst.Position, depth, parent int, check edges) error {
-	if w.visited++; w.visited%cancelInterval == 0 && ctx.Err() != nil {
+	w.visited++
+	if w.visited%cancelInterval == 0 && ctx.Err() != nil {
 		return ctx.Err()
 	}
 	self, node, err := w.load(c, at, depth)

@@ -111,7 +111,8 @@ func heightOf(digest *hashes.Sum) int {
 	zeros := 0
 	for rest := digest[:]; len(rest) > 0; rest = rest[8:] {
 		word := binary.BigEndian.Uint64(rest)
-		if zeros += bits.LeadingZeros64(word); word != 0 {
+		zeros += bits.LeadingZeros64(word)
+		if word != 0 {
 			break
 		}
 	}

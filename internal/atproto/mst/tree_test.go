@@ -27,7 +27,8 @@ func TestAgreesWithIndigo(t *testing.T) {
 			if held, ok := model[key]; ok {
 				want = held.Bytes()
 			}
-			if delete(model, key); rapid.Bool().Draw(t, "put") {
+			delete(model, key)
+			if rapid.Bool().Draw(t, "put") {
 				value = cid.Sum([]byte(strconv.Itoa(step))).Link()
 				model[key], _ = gocid.Cast(value)
 			}

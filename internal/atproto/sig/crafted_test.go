@@ -162,7 +162,8 @@ func TestCraftedSignaturesGetTheTextbooksVerdictOnEveryPath(t *testing.T) {
 		random.Shuffle(len(checks), func(i, j int) { checks[i], checks[j] = checks[j], checks[i] })
 		want := make([]bool, len(checks))
 		for i := range checks {
-			if want[i] = textbooks[checks[i].Key[0]-1].valid(&checks[i]); want[i] {
+			want[i] = textbooks[checks[i].Key[0]-1].valid(&checks[i])
+			if want[i] {
 				valid++
 			}
 		}

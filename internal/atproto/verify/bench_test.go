@@ -64,7 +64,8 @@ func timeFrames(b *testing.B, frames [][]byte, key sig.Key, check func([]verify.
 			b.Fatal(err)
 		}
 		total += len(frames[i%len(frames)])
-		if jobs = append(jobs, verify.Job{Event: ev, Key: key}); len(jobs) < cap(jobs) {
+		jobs = append(jobs, verify.Job{Event: ev, Key: key})
+		if len(jobs) < cap(jobs) {
 			continue
 		}
 		check(jobs, time.Now())

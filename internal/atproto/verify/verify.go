@@ -75,7 +75,8 @@ func (v *Verifier) openAll(jobs []Job, now time.Time) {
 	car.LoadAll(loads)
 	for i := range jobs {
 		job := &jobs[i]
-		if job.Err = loads[i].Err; job.Err == nil {
+		job.Err = loads[i].Err
+		if job.Err == nil {
 			job.Err = v.open(job, now)
 		}
 	}

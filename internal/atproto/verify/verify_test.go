@@ -76,7 +76,8 @@ func TestEachJobOfAGroupIsJudgedAlone(t *testing.T) {
 func drawWrites(t *rapid.T, live map[int]bool, span, round int) (writes []atptest.Write) {
 	for _, key := range rapid.SliceOfNDistinct(rapid.IntRange(0, span), 0, 40, rapid.ID).Draw(t, "keys") {
 		write := atptest.Write{Path: fmt.Sprint("a.b.c/", key)}
-		if live[key] = !live[key] || rapid.IntRange(0, 3).Draw(t, "update") == 0; live[key] {
+		live[key] = !live[key] || rapid.IntRange(0, 3).Draw(t, "update") == 0
+		if live[key] {
 			write.Record = atptest.Record(fmt.Sprint(key, round))
 		}
 		writes = append(writes, write)

@@ -60,7 +60,8 @@ func (p *Packer) Flags(fields ...*bool) {
 			bits |= 1 << i
 		}
 	}
-	if Number(p, &bits); p.reading {
+	Number(p, &bits)
+	if p.reading {
 		for i, field := range fields {
 			*field = bits&(1<<i) != 0
 		}
@@ -79,7 +80,8 @@ func (p *Packer) Fixed(field []byte) {
 // Text packs a string.
 func (p *Packer) Text(field *string) {
 	length := uint64(len(*field))
-	if Number(p, &length); p.reading {
+	Number(p, &length)
+	if p.reading {
 		*field = string(p.take(length))
 	} else {
 		p.data = append(p.data, *field...)
@@ -89,7 +91,8 @@ func (p *Packer) Text(field *string) {
 // Length packs the length of a list, whose items the caller packs next. Each must take a byte or more.
 func Length[List ~[]T, T any](p *Packer, list *List) {
 	length := uint64(len(*list))
-	switch Number(p, &length); {
+	Number(p, &length)
+	switch {
 	case !p.reading:
 	case length > uint64(len(p.data)):
 		p.data, p.failed = nil, true

@@ -51,7 +51,8 @@ func (l *list) Apply(entries []consensus.Entry) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		if l.state.Last = e.Index; e.Data != nil && !l.forgetful {
+		l.state.Last = e.Index
+		if e.Data != nil && !l.forgetful {
 			l.state.Items = append(l.state.Items, string(e.Data))
 		}
 		if index, ok := e.Local.(*uint64); ok {

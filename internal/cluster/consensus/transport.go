@@ -57,7 +57,8 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 		}
 		envelopes := make([]core.Envelope, len(*packets))
 		for i, p := range *packets {
-			if envelopes[i] = p.Envelope; p.Raft != nil {
+			envelopes[i] = p.Envelope
+			if p.Raft != nil {
 				envelopes[i].Raft = new(pb.Message)
 				if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
 					return err
@@ -79,7 +80,7 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 // among their Peers and would otherwise wait for it.
 func Abstain(net *rpc.Network, lastVoters func() []Member) {
 	messageStream(rpc.Control).Handle(net, func(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
-		back := link{route: route{lane: rpc.Control}, net: net}
+		back := peerStream{route: route{lane: rpc.Control}, net: net}
 		for {
 			packets, err := pipe.Recv()
 			if err != nil {
@@ -99,7 +100,7 @@ func Abstain(net *rpc.Network, lastVoters func() []Member) {
 type links struct {
 	ctx     context.Context
 	node    *Node
-	open    map[route]*link
+	open    map[route]*peerStream
 	running sync.WaitGroup
 }
 
@@ -108,8 +109,8 @@ type route struct {
 	lane rpc.Lane
 }
 
-// link is the ordered stream of one route.
-type link struct {
+// peerStream is the ordered stream of one route.
+type peerStream struct {
 	route
 	net    *rpc.Network
 	queue  *wait.Queue[core.Envelope]
@@ -122,7 +123,7 @@ type link struct {
 }
 
 func newLinks(ctx context.Context, n *Node) *links {
-	return &links{ctx: ctx, node: n, open: map[route]*link{}}
+	return &links{ctx: ctx, node: n, open: map[route]*peerStream{}}
 }
 
 func (ls *links) wait() { ls.running.Wait() }
@@ -149,7 +150,7 @@ func (ls *links) lost(e core.Envelope) {
 }
 
 // start also ends idle links, so that old addresses do not pile up.
-func (ls *links) start(r route) *link {
+func (ls *links) start(r route) *peerStream {
 	for old, l := range ls.open {
 		if time.Since(l.used) > linkIdleTime {
 			l.stop()
@@ -157,13 +158,14 @@ func (ls *links) start(r route) *link {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &link{route: r, net: ls.node.net, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
 			err := l.deliver(ctx, envelopes)
 			for _, e := range envelopes {
-				if l.queued.Add(-weigh(e)); err != nil {
+				l.queued.Add(-weigh(e))
+				if err != nil {
 					ls.lost(e)
 				}
 			}
@@ -172,10 +174,11 @@ func (ls *links) start(r route) *link {
 	return l
 }
 
-func (l *link) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {
+func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {
 	packets := make([]packet, len(envelopes))
 	for i, e := range envelopes {
-		if packets[i].Envelope = e; e.Raft != nil {
+		packets[i].Envelope = e
+		if e.Raft != nil {
 			if packets[i].Raft, err = proto.Marshal(e.Raft); err != nil {
 				return err
 			}
@@ -194,7 +197,7 @@ func (l *link) deliver(ctx context.Context, envelopes []core.Envelope) (err erro
 	return l.sendOrDrop(packets)
 }
 
-func (l *link) sendOrDrop(packets []packet) error {
+func (l *peerStream) sendOrDrop(packets []packet) error {
 	err := l.pipe.Send(&packets)
 	if err != nil {
 		l.release()

@@ -30,8 +30,8 @@ func (c *Client) Run(ctx context.Context) {
 				defer busy.Delete(addr)
 				attempt, cancel := context.WithTimeout(ctx, beatTimeout)
 				defer cancel()
-				if pulse, err := Beat.Call(attempt, c.net, addr, &beat); err == nil {
-					c.absorb(addr, *pulse)
+				if beatReply, err := Beat.Call(attempt, c.net, addr, &beat); err == nil {
+					c.absorb(addr, *beatReply)
 				}
 			})
 		}
@@ -67,24 +67,24 @@ func (c *Client) targets() ([]string, time.Duration) {
 	return slices.Compact(addrs), pause
 }
 
-func (c *Client) absorb(addr string, pulse Pulse) {
+func (c *Client) absorb(addr string, beatReply HeartbeatReply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	changed := pulse.Removed && !c.removed
-	c.removed = c.removed || pulse.Removed
-	if pulse.View != nil && pulse.View.Version > c.view.Version {
-		c.view, changed = pulse.View, true
+	changed := beatReply.Removed && !c.removed
+	c.removed = c.removed || beatReply.Removed
+	if beatReply.View != nil && beatReply.View.Version > c.view.Version {
+		c.view, changed = beatReply.View, true
 	}
-	c.outlived = c.outlived || c.contradicts(&pulse)
-	if pulse.Leading && (c.leader == nil || pulse.Term >= c.leader.term) {
-		if c.leader == nil || pulse.Term > c.leader.term {
+	c.outlived = c.outlived || c.contradicts(&beatReply)
+	if beatReply.Leading && (c.leader == nil || beatReply.Term >= c.leader.term) {
+		if c.leader == nil || beatReply.Term > c.leader.term {
 			if c.leader != nil {
 				c.leader.end()
 			}
-			office, end := context.WithCancel(context.Background())
-			c.leader, changed = &leader{addr: addr, term: pulse.Term, office: office, end: end}, true
+			leading, end := context.WithCancel(context.Background())
+			c.leader, changed = &leader{addr: addr, term: beatReply.Term, leading: leading, end: end}, true
 		}
-		c.pulse, c.heard = pulse, time.Now()
+		c.beatReply, c.heard = beatReply, time.Now()
 	}
 	if changed {
 		close(c.changed)

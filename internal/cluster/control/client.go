@@ -22,23 +22,23 @@ type Client struct {
 	heartbeat func() Heartbeat
 	seeds     []string
 
-	mu       sync.Mutex
-	view     *model.View
-	pulse    Pulse
-	heard    time.Time // from the leader
-	leader   *leader
-	removed  bool
-	outlived bool
-	changed  chan struct{}
+	mu        sync.Mutex
+	view      *model.View
+	beatReply HeartbeatReply
+	heard     time.Time // from the leader
+	leader    *leader
+	removed   bool
+	outlived  bool
+	changed   chan struct{}
 }
 
-// leader is one node's time in office. Calls to it are cancelled when it ends,
+// leader is one node's term as leader. Calls to it are cancelled when it ends,
 // so that a leader that hangs holds nothing up.
 type leader struct {
-	addr   string
-	term   uint64
-	office context.Context
-	end    context.CancelFunc
+	addr    string
+	term    uint64
+	leading context.Context
+	end     context.CancelFunc
 }
 
 // NewClient returns a client that finds the cluster through the seed addresses.
@@ -54,12 +54,12 @@ func (c *Client) View() *model.View {
 	return c.view
 }
 
-// Pulse returns the leader's last answer, and whether that is recent. If it is
+// LastReply returns the leader's last answer, and whether that is recent. If it is
 // not, the node is cut off or there is no leader.
-func (c *Client) Pulse() (pulse Pulse, recent bool) {
+func (c *Client) LastReply() (beatReply HeartbeatReply, recent bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.pulse, time.Since(c.heard) < cutOffAfter
+	return c.beatReply, time.Since(c.heard) < cutOffAfter
 }
 
 // Removed reports whether the cluster has removed this node.
@@ -109,7 +109,7 @@ func Open[Q, A any](ctx context.Context, c *Client, stream rpc.Stream[Q, A]) (*r
 	return stream.Open(attempt, c.net, addr)
 }
 
-// toLeader waits for a leader, and returns a context that ends with its office.
+// toLeader waits for a leader, and returns a context that ends with its term.
 func (c *Client) toLeader(ctx context.Context) (string, context.Context, context.CancelFunc, error) {
 	for {
 		c.mu.Lock()
@@ -117,7 +117,7 @@ func (c *Client) toLeader(ctx context.Context) (string, context.Context, context
 		c.mu.Unlock()
 		if l != nil {
 			attempt, cancel := context.WithCancel(ctx)
-			stop := context.AfterFunc(l.office, cancel)
+			stop := context.AfterFunc(l.leading, cancel)
 			return l.addr, attempt, func() { stop(); cancel() }, nil
 		}
 		select {

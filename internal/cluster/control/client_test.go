@@ -14,10 +14,10 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// voter answers heartbeats with the pulse that it is given.
+// voter answers heartbeats with the heartbeat reply that it is given.
 type voter struct {
 	*rpc.Network
-	pulse atomic.Pointer[Pulse]
+	beatReply atomic.Pointer[HeartbeatReply]
 }
 
 func newVoter(t *testing.T) *voter {
@@ -27,8 +27,8 @@ func newVoter(t *testing.T) *voter {
 	v.Network, err = rpc.New(listener, listener.Addr().String(), "a secret for the tests")
 	require.NoError(t, err)
 	t.Cleanup(v.Close)
-	v.pulse.Store(&Pulse{})
-	Beat.Handle(v.Network, func(context.Context, *Heartbeat) (*Pulse, error) { return v.pulse.Load(), nil })
+	v.beatReply.Store(&HeartbeatReply{})
+	Beat.Handle(v.Network, func(context.Context, *Heartbeat) (*HeartbeatReply, error) { return v.beatReply.Load(), nil })
 	return v
 }
 
@@ -43,15 +43,15 @@ func follow(t *testing.T, seed *voter) (context.Context, *Client) {
 
 func TestCallLeavesALeaderThatHangsForTheNext(t *testing.T) {
 	old, next := newVoter(t), newVoter(t)
-	old.pulse.Store(&Pulse{Term: 1, Leading: true, View: &model.View{Version: 1, Nodes: []model.Node{{ID: 2, Addr: next.Addr(), Voter: true}}}})
+	old.beatReply.Store(&HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, Nodes: []model.Node{{ID: 2, Addr: next.Addr(), Voter: true}}}})
 	ConfirmBounds.Handle(old.Network, func(ctx context.Context, _ *None) (*Bounds, error) {
-		next.pulse.Store(&Pulse{Term: 2, Leading: true})
+		next.beatReply.Store(&HeartbeatReply{Term: 2, Leading: true})
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	var inOffice atomic.Bool
+	var asLeader atomic.Bool
 	ConfirmBounds.Handle(next.Network, func(context.Context, *None) (*Bounds, error) {
-		if !inOffice.Swap(true) {
+		if !asLeader.Swap(true) {
 			return nil, ErrNotLeader
 		}
 		return &Bounds{Head: 7}, nil
@@ -64,7 +64,7 @@ func TestCallLeavesALeaderThatHangsForTheNext(t *testing.T) {
 
 func TestRefusalIsNotRepeated(t *testing.T) {
 	v := newVoter(t)
-	v.pulse.Store(&Pulse{Term: 1, Leading: true})
+	v.beatReply.Store(&HeartbeatReply{Term: 1, Leading: true})
 	Remove.Handle(v.Network, func(context.Context, *model.NodeID) (*None, error) { return nil, ErrUnsafe })
 	ctx, client := follow(t, v)
 	_, err := Call(ctx, client, Remove, new(model.NodeID))
@@ -74,11 +74,11 @@ func TestRefusalIsNotRepeated(t *testing.T) {
 
 func TestDeposedLeaderIsNotBelieved(t *testing.T) {
 	client := NewClient(nil, nil, nil)
-	client.absorb("new", Pulse{Term: 2, Leading: true, View: &model.View{Version: 9}})
-	client.absorb("old", Pulse{Term: 1, Leading: true, View: &model.View{Version: 8}})
+	client.absorb("new", HeartbeatReply{Term: 2, Leading: true, View: &model.View{Version: 9}})
+	client.absorb("old", HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 8}})
 	addr, _, cancel, err := client.toLeader(t.Context())
 	require.NoError(t, err)
 	defer cancel()
-	pulse, _ := client.Pulse()
-	require.Equal(t, []any{"new", uint64(2), uint64(9)}, []any{addr, pulse.Term, client.View().Version})
+	beatReply, _ := client.LastReply()
+	require.Equal(t, []any{"new", uint64(2), uint64(9)}, []any{addr, beatReply.Term, client.View().Version})
 }

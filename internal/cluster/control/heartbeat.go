@@ -12,7 +12,7 @@ const HeartbeatInterval = 100 * time.Millisecond
 
 // Beat tells a sequencer that a node is alive. Every voter keeps track, so that
 // a new leader knows at once who is gone.
-var Beat = rpc.Method[Heartbeat, Pulse]{Name: "sequencer.Beat"}
+var Beat = rpc.Method[Heartbeat, HeartbeatReply]{Name: "sequencer.Beat"}
 
 // Heartbeat is a node's account of itself.
 type Heartbeat struct {
@@ -38,7 +38,7 @@ type Vitals struct {
 	Room int64 `cbor:",omitempty"`
 	Audience
 	Progress Progress
-	// CreditUsed is set by an ingest node that uses all of Pulse.BacklogRate.
+	// CreditUsed is set by an ingest node that uses all of HeartbeatReply.BacklogRate.
 	CreditUsed bool `cbor:"Draining"`
 }
 
@@ -48,14 +48,14 @@ type Audience struct {
 	// Live ones have lately been at the head, and the Late ones among them are not now.
 	Live, Late int
 	// Lagging is set by an edge that is falling behind the head, or most of whose
-	// live consumers are. It makes the leader shrink Pulse.BacklogRate.
+	// live consumers are. It makes the leader shrink HeartbeatReply.BacklogRate.
 	Lagging bool
 	// Shedding is set while an edge sends consumers elsewhere.
 	Shedding bool
 }
 
-// Pulse is a sequencer's answer to a heartbeat.
-type Pulse struct {
+// HeartbeatReply is a sequencer's answer to a heartbeat.
+type HeartbeatReply struct {
 	Term    uint64
 	Leading bool
 	View    *model.View // only if it is newer than the node's

@@ -62,9 +62,9 @@ func (r *OrderReply) Check(after model.Seq) error {
 }
 
 // contradicts reports whether a leader has made a jump that one of the same or a later term knew nothing of.
-func (c *Client) contradicts(pulse *Pulse) bool {
-	jumps := pulse.Bounds.Jumps
-	return c.leader != nil && pulse.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.pulse.Bounds.Head
+func (c *Client) contradicts(beatReply *HeartbeatReply) bool {
+	jumps := beatReply.Bounds.Jumps
+	return c.leader != nil && beatReply.Term <= c.leader.term && len(jumps) > 0 && jumps[len(jumps)-1].Next-1 > c.beatReply.Bounds.Head
 }
 
 // Outlived reports whether the sequencers have gone back to before a leader that this client
@@ -72,6 +72,6 @@ func (c *Client) contradicts(pulse *Pulse) bool {
 func (c *Client) Outlived(seen model.Seq) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, lost := c.pulse.Bounds.Stranding(seen)
+	_, lost := c.beatReply.Bounds.Stranding(seen)
 	return lost || c.outlived
 }

@@ -40,7 +40,7 @@ var (
 	// Assignments waits up to a second for a change to a node's hosts.
 	Assignments = rpc.Method[AssignmentsRequest, AssignmentsReply]{Name: "sequencer.Assignments", Lane: rpc.Live}
 	// ReportHosts passes on the reports that changed. The leader keeps them in
-	// memory, so send them all again when Pulse.Term changes.
+	// memory, so send them all again when HeartbeatReply.Term changes.
 	ReportHosts = rpc.Method[[]model.HostReport, None]{Name: "sequencer.ReportHosts", Lane: rpc.Bulk}
 	// Identities returns stored identities at once, in the order asked.
 	Identities = rpc.Method[[]string, []StoredIdentity]{Name: "sequencer.Identities", Lane: rpc.Live}
@@ -127,12 +127,12 @@ type StoreReport struct {
 	Whole []model.ExtentID // sealed extents of which it now holds every byte, synced
 	Lost  []model.ExtentID // listed as whole, but missing, short or damaged
 	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
-	// Strays are the copies below that plan's Issued which it left out, in rising order.
-	Strays []model.ExtentID `cbor:",omitempty"`
+	// Unplaced are the copies below that plan's Issued which it left out, in rising order.
+	Unplaced []model.ExtentID `cbor:"Strays,omitempty"`
 }
 
 // StorePlan lists every extent whose Stores or Whole names the store. It may
-// delete the strays that it reported, unless they are in Extents or Keep.
+// delete the unplaced copies that it reported, unless they are in Extents or Keep.
 type StorePlan struct {
 	Extents []model.Extent
 	Issued  model.ExtentID   // the next id to be issued

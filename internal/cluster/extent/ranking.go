@@ -76,7 +76,8 @@ func (r *ranking) occupy(store model.NodeID) (release func()) {
 	add := func(n int) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.busy[store] += n; r.busy[store] == 0 {
+		r.busy[store] += n
+		if r.busy[store] == 0 {
 			delete(r.busy, store)
 		}
 	}

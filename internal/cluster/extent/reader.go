@@ -109,7 +109,7 @@ func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
 }
 
 // Records returns sound records with their headers, from the one at offset on:
-// at least one, and otherwise at most limit bytes. It serves repair, which knows
+// at least one, and otherwise at most limit bytes. It serves re-replication, which knows
 // no locations.
 func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
 	return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true})

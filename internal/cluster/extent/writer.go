@@ -40,7 +40,7 @@ type Writer struct {
 	// The rest belongs to Run. Other goroutines send it closures through events.
 	events  *wait.Queue[func(now time.Time)]
 	machine *placement.Machine[*Pending]
-	links   map[model.NodeID]*link
+	links   map[model.NodeID]*storeStream
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 }
@@ -82,7 +82,7 @@ func NewWriter(net *rpc.Network, cluster Cluster, issue Issuer, maxAge time.Dura
 		appends: wait.NewQueue[*Pending](),
 		events:  wait.NewQueue[func(time.Time)](),
 		machine: placement.New[*Pending](maxAge),
-		links:   map[model.NodeID]*link{},
+		links:   map[model.NodeID]*storeStream{},
 	}
 }
 

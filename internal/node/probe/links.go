@@ -44,14 +44,14 @@ func neighbours(self model.NodeID, view *model.View) (peers []model.Node) {
 	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
 }
 
-type link struct {
+type peerProbe struct {
 	addr string
 	stop context.CancelFunc
 	trip wait.Stopwatch
 	best atomic.Int64 // a time.Duration; 0 until there has been a round trip
 }
 
-func (l *link) delay() time.Duration {
+func (l *peerProbe) delay() time.Duration {
 	return max(0, l.trip.Read(recent)-time.Duration(l.best.Load()))
 }
 
@@ -68,14 +68,14 @@ func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, peer := range peers {
 		if p.links[peer.ID] == nil {
 			probing, stop := context.WithCancel(ctx)
-			l := &link{addr: peer.Addr, stop: stop}
+			l := &peerProbe{addr: peer.Addr, stop: stop}
 			p.links[peer.ID] = l
 			tasks.Go(func() { p.probeLink(probing, l) })
 		}
 	}
 }
 
-func (p *Probes) probeLink(ctx context.Context, l *link) {
+func (p *Probes) probeLink(ctx context.Context, l *peerProbe) {
 	const unknown = time.Hour
 	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
 	for last := time.Duration(0); ctx.Err() == nil; {
@@ -89,7 +89,8 @@ func (p *Probes) probeLink(ctx context.Context, l *link) {
 		}
 		bests[1], last = min(bests[1], took), took
 		l.best.Store(int64(min(bests[0], bests[1])))
-		if l.trip.Stop(); retried {
+		l.trip.Stop()
+		if retried {
 			l.trip.Reset() // the outage is over, and was reported while it lasted
 		}
 		wait.Sleep(ctx, pause-took)
@@ -97,7 +98,7 @@ func (p *Probes) probeLink(ctx context.Context, l *link) {
 }
 
 // roundTrip tries until it succeeds, so that a broken link is one whose delay grows.
-func (p *Probes) roundTrip(ctx context.Context, l *link, request *padding) (took time.Duration, retried bool) {
+func (p *Probes) roundTrip(ctx context.Context, l *peerProbe, request *padding) (took time.Duration, retried bool) {
 	for ; ; retried = true {
 		began := time.Now()
 		call, cancel := context.WithTimeout(ctx, echoTimeout)

@@ -37,14 +37,14 @@ type Probes struct {
 	disk    wait.Stopwatch
 
 	mu    sync.Mutex
-	links map[model.NodeID]*link
+	links map[model.NodeID]*peerProbe
 	cpu   machine.Meter
 }
 
 // New returns probes that answer their peers', and start with Run.
 func New(config Config) *Probes {
 	echo.Handle(config.Net, func(_ context.Context, request *padding) (*padding, error) { return request, nil })
-	return &Probes{config: config, started: time.Now(), links: map[model.NodeID]*link{}}
+	return &Probes{config: config, started: time.Now(), links: map[model.NodeID]*peerProbe{}}
 }
 
 // Run probes until ctx ends, and returns nil. A node with no peer to be compared with probes nothing.
@@ -78,9 +78,9 @@ func (p *Probes) Progress() control.Progress {
 // next returns the pause and the size of a probe that is one of so many side by side. Under test it carries all
 // that fell due while the last one took its time, so on a link or disk that cannot keep up each takes longer.
 func (p *Probes) next(interval, last time.Duration, of int) (time.Duration, int) {
-	pulse, heard := p.config.Control.Pulse()
-	if pulse.TestRate == 0 || !heard {
+	beatReply, heard := p.config.Control.LastReply()
+	if beatReply.TestRate == 0 || !heard {
 		return interval, 0
 	}
-	return testInterval, int(pulse.TestRate*min(max(last, testInterval), recent).Seconds()) / of
+	return testInterval, int(beatReply.TestRate*min(max(last, testInterval), recent).Seconds()) / of
 }

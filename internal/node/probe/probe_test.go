@@ -45,8 +45,8 @@ func TestProbesCarryATestLoadAndShowANarrowOrBrokenLink(t *testing.T) {
 		t.Cleanup(nets[i].Close)
 		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: nets[i].Addr(), Roles: model.Store})
 	}
-	control.Beat.Handle(nets[0], func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
-		return &control.Pulse{Leading: true, View: view, TestRate: 1e6}, nil
+	control.Beat.Handle(nets[0], func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return &control.HeartbeatReply{Leading: true, View: view, TestRate: 1e6}, nil
 	})
 	var carried atomic.Int64
 	var narrow atomic.Bool

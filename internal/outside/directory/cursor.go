@@ -6,26 +6,26 @@ import (
 	"time"
 )
 
-// place is a point in the feed: just after a seq or, in a directory that has no
+// position is a point in the feed: just after a seq or, in a directory that has no
 // seqs, just after a time. The zero value is the start of either kind.
-type place struct {
+type position struct {
 	Seq    int64 `json:"seq,omitempty"`
 	Millis int64 `json:"time,omitempty"` // of the last entry, in both kinds
 }
 
-func (e entry) place() place { return place{Seq: e.seq, Millis: e.millis} }
+func (e entry) position() position { return position{Seq: e.seq, Millis: e.millis} }
 
-func (p place) byTime() bool { return p.Seq == 0 && p.Millis != 0 }
+func (p position) byTime() bool { return p.Seq == 0 && p.Millis != 0 }
 
 // plus moves by seqs, or by milliseconds.
-func (p place) plus(n int64) place {
+func (p position) plus(n int64) position {
 	if p.byTime() {
-		return place{Millis: p.Millis + n}
+		return position{Millis: p.Millis + n}
 	}
-	return place{Seq: p.Seq + n}
+	return position{Seq: p.Seq + n}
 }
 
-func (p place) String() string {
+func (p position) String() string {
 	if p.byTime() {
 		return time.UnixMilli(p.Millis).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
@@ -35,7 +35,7 @@ func (p place) String() string {
 // cursor is the stored form of a place. Seqs mean nothing at another directory.
 type cursor struct {
 	Directory uint32 `json:"directory"`
-	place
+	position
 }
 
 func (c cursor) encode() string {
@@ -53,5 +53,5 @@ func decodeCursor(text string) (c cursor) {
 
 // Before returns a cursor that lies safely before a moment, at any directory.
 func Before(moment time.Time) string {
-	return cursor{place: place{Millis: moment.UnixMilli()}}.encode()
+	return cursor{position: position{Millis: moment.UnixMilli()}}.encode()
 }

@@ -70,7 +70,7 @@ func (x *exporter) probe(ctx context.Context) error {
 	if err := x.awaitTurn(ctx); err != nil {
 		return err
 	}
-	_, err := x.page(ctx, place{}, 1)
+	_, err := x.page(ctx, position{}, 1)
 	return err
 }
 
@@ -84,7 +84,7 @@ func isAbsent(err error) bool {
 }
 
 // page reads up to count entries, though older directories ignore the count. Await a turn first.
-func (x *exporter) page(ctx context.Context, after place, count int) ([]entry, error) {
+func (x *exporter) page(ctx context.Context, after position, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
 	body, err := x.client.trusted.Get(ctx, x.url+"/export?"+query.Encode(), maxPageBytes)
 	x.pause.extend(outbound.RetryAfter(err))
@@ -113,12 +113,12 @@ func (x *exporter) page(ctx context.Context, after place, count int) ([]entry, e
 type pager struct{ longest int }
 
 // next returns where to read on after a page, if the feed may have more.
-func (p *pager) next(after place, page []entry) (_ place, more bool) {
+func (p *pager) next(after position, page []entry) (_ position, more bool) {
 	if len(page) < max(p.longest, leastPageLimit) {
-		return place{}, false
+		return position{}, false
 	}
 	p.longest = len(page)
-	end := page[len(page)-1].place()
+	end := page[len(page)-1].position()
 	// The rest of a page's last millisecond may be on the next page.
 	if end.byTime() && end.Millis-1 > after.Millis {
 		end = end.plus(-1)
@@ -128,24 +128,24 @@ func (p *pager) next(after place, page []entry) (_ place, more bool) {
 
 // seek finds the place after the last entry older than a time, in a number of
 // requests that grows with the logarithm of the feed's length.
-func seek(millis int64, read func(after place, count int) ([]entry, error)) (place, error) {
+func seek(millis int64, read func(after position, count int) ([]entry, error)) (position, error) {
 	var (
-		found    place
+		found    position
 		stride   int64 // 0 reads a page, and any other probes that far ahead
 		overshot bool
 	)
 	for {
 		count := 1
-		if stride == 0 && found != (place{}) {
+		if stride == 0 && found != (position{}) {
 			count = pageSize
 		}
 		page, err := read(found.plus(stride), count)
 		if err != nil {
-			return place{}, err
+			return position{}, err
 		}
 		before := found
 		for i := 0; i < len(page) && page[i].millis < millis; i++ {
-			found = page[i].place()
+			found = page[i].position()
 		}
 		overshot = overshot || found == before
 		switch {

@@ -67,9 +67,9 @@ func (f *fakeFeed) count(counter *int) (n int) {
 }
 
 func (f *fakeFeed) line(n int64) string {
-	at, place := genesis.Add(time.Duration(n)*time.Minute), fmt.Sprintf(`"seq":%d`, n*f.spacing)
+	at, position := genesis.Add(time.Duration(n)*time.Minute), fmt.Sprintf(`"seq":%d`, n*f.spacing)
 	if f.perMilli > 0 {
-		at, place = genesis.Add(time.Duration(n/f.perMilli)*time.Millisecond), `"nullified":false`
+		at, position = genesis.Add(time.Duration(n/f.perMilli)*time.Millisecond), `"nullified":false`
 	}
 	if !f.madeAt.IsZero() {
 		at = f.madeAt
@@ -80,21 +80,23 @@ func (f *fakeFeed) line(n int64) string {
 	}
 	return fmt.Sprintf(`{%s,"did":"did:plc:%d","cid":"c%d","createdAt":%q,"operation":{"type":"plc_operation",`+
 		`"verificationMethods":{"atproto":%q},"services":{"atproto_pds":{"type":%q,"endpoint":"https://%d.example"}}}}`,
-		place, did, n, at.Format(time.RFC3339Nano), keyText, hostServiceType, n)
+		position, did, n, at.Format(time.RFC3339Nano), keyText, hostServiceType, n)
 }
 
 func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var status int
 	var delay time.Duration
 	f.change(func() {
-		switch delay = f.roundTrip; r.URL.Path {
+		delay = f.roundTrip
+		switch r.URL.Path {
 		case "/export":
 			f.polls++
 			status = cmp.Or(f.status, f.exportStatus)
 		case "/export/stream":
 			f.streams++
 			f.ops += f.atDial
-			if status = cmp.Or(f.status, f.streamStatus); !f.stream {
+			status = cmp.Or(f.status, f.streamStatus)
+			if !f.stream {
 				status = http.StatusNotFound
 			}
 		default:
@@ -102,7 +104,8 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			status = cmp.Or(f.status, http.StatusNotFound)
 		}
 	})
-	switch wait.Sleep(r.Context(), delay); {
+	wait.Sleep(r.Context(), delay)
+	switch {
 	case status != 0:
 		w.WriteHeader(status)
 	case r.URL.Path == "/export":

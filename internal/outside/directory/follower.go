@@ -27,7 +27,7 @@ const (
 type source struct {
 	*exporter
 	pager
-	at, emitted place
+	at, emitted position
 	seekTo      int64            // if not 0, at must first be found from this time
 	newest      int64            // the latest time on any of its entries
 	recent      map[string]int64 // times of the entries within overlap, by CID
@@ -57,7 +57,7 @@ type follower struct {
 	status, reported Status
 
 	poll    poll
-	link    *link // nil if there is no stream
+	link    *feedStream // nil if there is no stream
 	redial  time.Time
 	redials int
 }
@@ -67,8 +67,8 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 	for _, x := range c.exporters {
 		s := &source{exporter: x, recent: map[string]int64{}}
 		if x.id == saved.Directory {
-			s.at, s.emitted, s.newest = saved.place, saved.place, saved.Millis
-			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.place != place{}
+			s.at, s.emitted, s.newest = saved.position, saved.position, saved.Millis
+			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
 		}
@@ -142,9 +142,9 @@ func (f *follower) take(e entry) {
 	_, seen := s.recent[e.cid]
 	switch {
 	case e.seq > s.at.Seq:
-		s.at = e.place()
+		s.at = e.position()
 	case e.seq == 0 && !seen:
-		s.at = place{Millis: max(s.at.Millis, e.millis)}
+		s.at = position{Millis: max(s.at.Millis, e.millis)}
 		s.recent[e.cid] = e.millis
 	default:
 		return
@@ -202,7 +202,7 @@ func (f *follower) use(next *source) {
 	f.source.at = f.source.emitted
 	clear(f.source.recent)
 	clear(f.backlog)
-	if next.at == (place{}) && f.newest != 0 {
+	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()
 	}
 	f.source, f.poll, f.redial, f.redials = next, poll{}, time.Time{}, 0

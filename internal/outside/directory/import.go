@@ -15,17 +15,17 @@ const parallelPages = 8
 func (c *Client) Import(ctx context.Context, text string, emit func(Update) error) (err error) {
 	saved := decodeCursor(text)
 	if i := slices.IndexFunc(c.exporters, func(x *exporter) bool { return x.id == saved.Directory }); i >= 0 {
-		return c.exporters[i].importFrom(ctx, saved.place, emit)
+		return c.exporters[i].importFrom(ctx, saved.position, emit)
 	}
 	for _, x := range c.exporters {
-		if err = x.importFrom(ctx, place{}, emit); !isAbsent(err) {
+		if err = x.importFrom(ctx, position{}, emit); !isAbsent(err) {
 			break
 		}
 	}
 	return err
 }
 
-func (x *exporter) importFrom(ctx context.Context, after place, emit func(Update) error) error {
+func (x *exporter) importFrom(ctx context.Context, after position, emit func(Update) error) error {
 	var pager pager
 	for parallel := 1; ; {
 		pages, err := x.pages(ctx, after, parallel)
@@ -54,12 +54,13 @@ func (x *exporter) importFrom(ctx context.Context, after place, emit func(Update
 
 // pages makes n requests at once. A full page spans at least pageSize seqs, so full pages
 // leave nothing out, though they may overlap.
-func (x *exporter) pages(ctx context.Context, after place, n int) ([][]entry, error) {
+func (x *exporter) pages(ctx context.Context, after position, n int) ([][]entry, error) {
 	pages, errs := make([][]entry, n), make([]error, n)
 	var requests sync.WaitGroup
 	for i := range n {
 		requests.Go(func() {
-			if errs[i] = x.awaitSpareTurn(ctx); errs[i] == nil {
+			errs[i] = x.awaitSpareTurn(ctx)
+			if errs[i] == nil {
 				pages[i], errs[i] = x.page(ctx, after.plus(int64(i*pageSize)), pageSize)
 			}
 		})

@@ -29,8 +29,8 @@ type poll struct {
 	stop      context.CancelFunc // nil unless one runs
 	began     time.Time
 	took      time.Duration
-	more      bool  // the last page may not be the feed's last
-	next      place // where to read on, if so
+	more      bool     // the last page may not be the feed's last
+	next      position // where to read on, if so
 	preferred time.Time
 }
 
@@ -92,12 +92,12 @@ func (f *follower) gap(now time.Time) time.Duration {
 }
 
 // reader returns a function that reads a page in its turn, from any goroutine.
-func (f *follower) reader(ctx context.Context) func(place, int) ([]entry, error) {
+func (f *follower) reader(ctx context.Context) func(position, int) ([]entry, error) {
 	x, timeout := f.source.exporter, mostPollTimeout
 	if len(f.sources) > 1 {
 		timeout = min(timeout, pollTimeout<<min(f.source.failures, 8))
 	}
-	return func(after place, count int) ([]entry, error) {
+	return func(after position, count int) ([]entry, error) {
 		if err := x.awaitTurn(ctx); err != nil {
 			return nil, err
 		}
@@ -128,18 +128,18 @@ func (f *follower) owe(since time.Time) {
 	}
 }
 
-func (f *follower) sought(at place, err error, now time.Time) {
+func (f *follower) sought(at position, err error, now time.Time) {
 	f.poll.cancel()
 	if err != nil {
 		f.failed(err, now)
 		return
 	}
 	s := f.source
-	s.at, s.emitted, s.seekTo, s.newest = at, place{}, 0, at.Millis
+	s.at, s.emitted, s.seekTo, s.newest = at, position{}, 0, at.Millis
 	f.poll.more, f.poll.next = true, at
 }
 
-func (f *follower) polled(after place, page []entry, err error, now time.Time) {
+func (f *follower) polled(after position, page []entry, err error, now time.Time) {
 	f.poll.cancel()
 	if err != nil {
 		f.failed(err, now)
@@ -171,7 +171,7 @@ func (f *follower) polled(after place, page []entry, err error, now time.Time) {
 func (f *follower) failed(err error, now time.Time) {
 	s := f.source
 	s.failures++
-	s.absent = isAbsent(err) && s.at == place{}
+	s.absent = isAbsent(err) && s.at == position{}
 	s.retryAt = now.Add(max(outbound.RetryAfter(err), min(fastPollGap<<min(s.failures, 8), pollGap)))
 	f.poll.more = false
 	if !slices.ContainsFunc(f.sources, func(s *source) bool { return !s.absent }) && !f.status.Proven {

@@ -98,7 +98,8 @@ func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
 
 func (c *readAheadConn) take(p []byte) int {
 	n := copy(p, c.unread)
-	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+	c.unread = c.unread[n:]
+	if len(c.unread) == 0 {
 		c.release()
 	}
 	return n

@@ -175,7 +175,8 @@ func (s *Socket) Receive(grow Grow) (ws.OpCode, []byte, error) {
 			if err := s.fill(header, grow); err != nil {
 				return 0, nil, err
 			}
-			if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
+			s.kind = cmp.Or(s.kind, header.OpCode)
+			if header.Fin {
 				kind, message := s.kind, s.message
 				s.kind, s.message = ws.OpContinuation, nil
 				return kind, message, nil
@@ -209,7 +210,8 @@ func (s *Socket) fill(header ws.Header, grow Grow) (err error) {
 func (s *Socket) discard(header ws.Header) bool {
 	first := !s.skipping
 	s.skipping, s.skip, s.message = !header.Fin, header.Length, nil
-	if s.kind = cmp.Or(s.kind, header.OpCode); header.Fin {
+	s.kind = cmp.Or(s.kind, header.OpCode)
+	if header.Fin {
 		s.kind = ws.OpContinuation
 	}
 	return first

@@ -50,8 +50,8 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		random: rand.New(rand.NewPCG(1, 2)), view: &model.View{}, grown: make(chan struct{}),
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
-	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.Pulse {
-		return &control.Pulse{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load()), Shedding: l.shedding.Load()}
+	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.HeartbeatReply {
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load()), Shedding: l.shedding.Load()}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)
@@ -195,7 +195,8 @@ func (l *fakeLog) order(record model.OrderRecord) model.OrderRecord {
 	}
 	for i := range record.Skip + record.Count {
 		var stored model.StoredEvent
-		if stored, rest, _ = rest.Next(); i >= record.Skip {
+		stored, rest, _ = rest.Next()
+		if i >= record.Skip {
 			l.bounds.Head++
 			l.events = append(l.events, loggedEvent{l.bounds.Head, stored})
 		}

@@ -50,7 +50,8 @@ func fanOut(b *testing.B, e *testEdge, rate int) {
 	require.Eventually(b, func() bool {
 		sent = 0
 		for _, c := range e.Consumers() {
-			if sent += float64(c.Bytes); c.Cursor < e.log.head() {
+			sent += float64(c.Bytes)
+			if c.Cursor < e.log.head() {
 				return false
 			}
 		}

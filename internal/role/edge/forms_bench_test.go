@@ -51,7 +51,8 @@ func BenchmarkReplayOfEachForm(b *testing.B) {
 				if err == nil {
 					_, err = input.Discard(int(header.Length))
 				}
-				if bytes += header.Length; err != nil {
+				bytes += header.Length
+				if err != nil {
 					require.NoError(b, err)
 				}
 			}

@@ -84,8 +84,8 @@ func (c *consumer) describe() Consumer {
 // newest returns the head, and the log time of the newest event that it can find.
 func (e *Edge) newest() (model.Seq, time.Duration) {
 	span := e.feed.Check(time.Now()).Span
-	pulse, _ := e.config.Control.Pulse()
-	head := max(span.Last, pulse.Bounds.Head)
+	beatReply, _ := e.config.Control.LastReply()
+	head := max(span.Last, beatReply.Bounds.Head)
 	if span.Time == 0 && head > 0 { // no event has come since the feed started
 		ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
 		defer cancel()

@@ -68,7 +68,8 @@ func (r *roster) remove(c *consumer) {
 	defer r.mu.Unlock()
 	group := AddressGroup(c.address)
 	delete(r.consumers, c.id)
-	if r.byAddress[group]--; r.byAddress[group] == 0 {
+	r.byAddress[group]--
+	if r.byAddress[group] == 0 {
 		delete(r.byAddress, group)
 	}
 	r.count.Add(-1)

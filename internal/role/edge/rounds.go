@@ -113,7 +113,8 @@ func (s *seat) dismiss() {
 }
 
 func (s *seat) leave(resume func(context.Context) error) {
-	if s.resume = resume; resume == nil {
+	s.resume = resume
+	if resume == nil {
 		s.resume = context.Context.Err
 	}
 	close(s.left)

@@ -53,9 +53,9 @@ type watcher struct {
 // check updates the edge's health, and closes its consumers if that stays bad.
 func (w *watcher) check(now time.Time) {
 	status := w.feed.Check(now)
-	pulse, recent := w.config.Control.Pulse()
-	w.history.NoteRedactions(pulse.Bounds.Redactions)
-	w.trimmed.Store(max(w.trimmed.Load(), pulse.Bounds.Trimmed))
+	beatReply, recent := w.config.Control.LastReply()
+	w.history.NoteRedactions(beatReply.Bounds.Redactions)
+	w.trimmed.Store(max(w.trimmed.Load(), beatReply.Bounds.Trimmed))
 	self, _ := w.config.Control.View().Node(w.config.Self)
 	var problem error
 	switch {
@@ -66,7 +66,8 @@ func (w *watcher) check(now time.Time) {
 	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
 		problem = errCutOff
 	}
-	if w.failures++; problem == nil {
+	w.failures++
+	if problem == nil {
 		w.failures = 0
 	}
 	limit := failedChecks
@@ -75,7 +76,7 @@ func (w *watcher) check(now time.Time) {
 	}
 	w.setHealth(problem, w.failures >= limit)
 	if now.Sub(w.balanced) >= balanceInterval {
-		w.balance(now, status, pulse)
+		w.balance(now, status, beatReply)
 	}
 }
 
@@ -87,7 +88,7 @@ func (e *Edge) Measure(progress *control.Progress) {
 }
 
 // balance divides the edge between live consumers and laggards.
-func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse) {
+func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
 	var all census
 	var behind []*consumer
 	consumers, needed := w.roster.streaming(), status.Span.Last
@@ -109,11 +110,11 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 	w.feed.Keep(needed, w.config.SpareBytes/4*3)
 	w.metrics.renderings.Set(float64(w.renderings.Sweep(now, cmp.Or(needed, math.MaxInt64))))
 	reading := len(consumers) - all.stalled
-	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, pulse.EdgeShare))
+	w.shed(behind, w.shedder.Surplus(now, 2*len(behind) > reading, reading, beatReply.EdgeShare))
 	shedding := w.shedder.Shedding(now)
 	// Those who are shed may all try the same edge next. Their own takes them back, in case they know no other.
-	if pulse.Shedding && !shedding {
-		w.roster.share.Store(int64(pulse.EdgeShare))
+	if beatReply.Shedding && !shedding {
+		w.roster.share.Store(int64(beatReply.EdgeShare))
 	} else {
 		w.roster.share.Store(0)
 	}
@@ -137,7 +138,8 @@ func (w *watcher) balance(now time.Time, status feed.Status, pulse control.Pulse
 // shed closes up to surplus of the consumers that are falling behind. It takes the oldest first,
 // since those who know no other edge come back as the newest.
 func (w *watcher) shed(behind []*consumer, surplus int) {
-	if surplus = min(surplus, len(behind)); surplus == 0 {
+	surplus = min(surplus, len(behind))
+	if surplus == 0 {
 		return
 	}
 	w.config.Log.Info("closing some consumers, so that they move", "consumers", surplus, "cause", errCrowded)

@@ -60,10 +60,11 @@ func newBacklog(leader *control.Client) *backlog {
 }
 
 func (b *backlog) followLeader() {
-	pulse, _ := b.leader.Pulse()
-	b.limiter.SetLimit(rate.Limit(max(pulse.BacklogRate, 1)))
-	b.limiter.SetBurst(1 + int(pulse.BacklogRate/20))
-	if b.limited.Store(pulse.BacklogRate > 0); pulse.BacklogRate == 0 {
+	beatReply, _ := b.leader.LastReply()
+	b.limiter.SetLimit(rate.Limit(max(beatReply.BacklogRate, 1)))
+	b.limiter.SetBurst(1 + int(beatReply.BacklogRate/20))
+	b.limited.Store(beatReply.BacklogRate > 0)
+	if beatReply.BacklogRate == 0 {
 		b.releaseAll()
 	}
 }

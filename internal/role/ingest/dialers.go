@@ -23,9 +23,9 @@ const (
 
 // dialers lets hosts dial in the order in which they ask, which at first is
 // busiest first. Hosts of each standing queue apart, so none waits for a worse one.
-type dialers [stream.Standings]lane
+type dialers [stream.Standings]dialQueue
 
-type lane struct {
+type dialQueue struct {
 	slots *semaphore.Weighted
 	// With a penalty, a failed dial keeps its slot for all of slotTime. That caps
 	// failures, while hosts that answer pass at full speed.
@@ -36,7 +36,7 @@ type lane struct {
 func newDialers(cores int) *dialers {
 	var d dialers
 	for standing := range d {
-		d[standing] = lane{semaphore.NewWeighted(int64(doubtedSlotsPerCore * cores)), true, rate.NewLimiter(rate.Inf, 0)}
+		d[standing] = dialQueue{semaphore.NewWeighted(int64(doubtedSlotsPerCore * cores)), true, rate.NewLimiter(rate.Inf, 0)}
 	}
 	d[stream.Trusted].slots, d[stream.Trusted].penalty = semaphore.NewWeighted(trustedSlots), false
 	for _, standing := range []stream.Standing{stream.Lapsed, stream.Dead} {
@@ -46,7 +46,7 @@ func newDialers(cores int) *dialers {
 }
 
 // turn waits for a slot. Call done when the dial has ended.
-func (l *lane) turn(ctx context.Context) (done func(failed bool), err error) {
+func (l *dialQueue) turn(ctx context.Context) (done func(failed bool), err error) {
 	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -43,14 +43,14 @@ func (u *diskUse) change(before, after model.DiskUse, lifetimes model.Lifetimes)
 
 func (in *Ingest) diskLifetimes() model.Lifetimes {
 	self, _ := in.config.Control.View().Node(in.config.Self)
-	pulse, _ := in.config.Control.Pulse()
-	return model.Lifetimes{Kept: self.Retention, Recent: pulse.DiskShare.Recent}
+	beatReply, _ := in.config.Control.LastReply()
+	return model.Lifetimes{Kept: self.Retention, Recent: beatReply.DiskShare.Recent}
 }
 
 func newDiskShare(leader *control.Client) *diskShare {
-	pulse, _ := leader.Pulse()
+	beatReply, _ := leader.LastReply()
 	share := &diskShare{}
-	share.limit.Store(pulse.DiskShare.Limit())
+	share.limit.Store(beatReply.DiskShare.Limit())
 	return share
 }
 
@@ -58,8 +58,8 @@ func newDiskShare(leader *control.Client) *diskShare {
 func (s *session) shareDisk(ctx context.Context) error {
 	var share model.DiskShare
 	for decayed := time.Now(); ; {
-		pulse, _ := s.config.Control.Pulse()
-		share = share.Follow(pulse.DiskShare, s.disk.written.Swap(0), shareInterval)
+		beatReply, _ := s.config.Control.LastReply()
+		share = share.Follow(beatReply.DiskShare, s.disk.written.Swap(0), shareInterval)
 		s.disk.limit.Store(share.Limit())
 		if now := time.Now(); now.Sub(decayed) >= decayInterval {
 			lifetimes := s.diskLifetimes()

@@ -107,9 +107,9 @@ func answer[Q, A any](c *cluster, network *rpc.Network, method rpc.Method[Q, A],
 
 func (c *cluster) serve(network *rpc.Network) {
 	self := model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}
-	answer(c, network, control.Beat, func(control.Heartbeat) control.Pulse {
+	answer(c, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply {
 		view := &model.View{Version: uint64(1 + len(c.peers)), ClusterVersion: model.NewestVersion, SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
-		return control.Pulse{Term: 1, Leading: true, View: view, BacklogRate: c.backlogRate, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
+		return control.HeartbeatReply{Term: 1, Leading: true, View: view, BacklogRate: c.backlogRate, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
 	})
 	answer(c, network, control.BeginSession, func(model.NodeID) model.Session {
 		c.session, c.applied = c.session+1, 0
@@ -192,11 +192,13 @@ func (c *cluster) apply(batch *model.Batch) error {
 	payload := c.payloads[batch.Location]
 	delete(c.payloads, batch.Location)
 	for _, claim := range batch.Claims {
-		if c.claims = append(c.claims, claim); claim.Kind == model.ClaimRefusal {
+		c.claims = append(c.claims, claim)
+		if claim.Kind == model.ClaimRefusal {
 			continue
 		}
 		stored, rest, err := payload.Next()
-		if payload = rest; err != nil || stored.ShardKey != model.ShardKey(claim.DID) {
+		payload = rest
+		if err != nil || stored.ShardKey != model.ShardKey(claim.DID) {
 			c.t.Errorf("the claim for seq %d has no stored event", claim.HostSeq)
 		}
 	}

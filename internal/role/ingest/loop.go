@@ -34,7 +34,7 @@ type loop struct {
 
 	arrivals         *arrivals
 	checks, verified chan []*triage.Item
-	news             chan func(now time.Time) // anything rarer, to be run by the loop
+	actions          chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
 	idleLookers      chan *triage.Lookup
 
@@ -48,7 +48,7 @@ func newLoop(in *Ingest, verifiers, buffered int) *loop {
 		arrivals: newArrivals(),
 		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
-		news:     make(chan func(time.Time), maxLookups),
+		actions:  make(chan func(time.Time), maxLookups),
 		batches:  make(chan *triage.Batch, batchesBuffer),
 
 		idleLookers: make(chan *triage.Lookup),
@@ -76,11 +76,11 @@ func (l *loop) run(ctx context.Context) error {
 			l.takeArrivals(round)
 		case group := <-l.verified:
 			l.takeVerified(group, time.Now())
-		case apply := <-l.news:
+		case apply := <-l.actions:
 			apply(time.Now())
 		case <-ticker.C:
-			pulse, _ := l.config.Control.Pulse()
-			l.core.SetFollowed(!pulse.Unfollowed)
+			beatReply, _ := l.config.Control.LastReply()
+			l.core.SetFollowed(!beatReply.Unfollowed)
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
@@ -112,13 +112,13 @@ func (l *loop) takeArrivals(round *time.Timer) {
 }
 
 func (l *loop) drain() {
-	verified, news := len(l.verified), len(l.news)
+	verified, actions := len(l.verified), len(l.actions)
 	now := time.Now()
 	for range verified {
 		l.takeVerified(<-l.verified, now)
 	}
-	for range news {
-		(<-l.news)(now)
+	for range actions {
+		(<-l.actions)(now)
 	}
 }
 
@@ -193,7 +193,7 @@ func (l *loop) query(ctx context.Context, query *triage.Query) {
 	for {
 		answer, err := control.Call(ctx, l.config.Control, control.Identities, &query.DIDs)
 		if err == nil {
-			wait.Send(ctx, l.news, func(now time.Time) {
+			wait.Send(ctx, l.actions, func(now time.Time) {
 				l.queries--
 				l.core.Stored(query, *answer, now)
 			})
@@ -213,7 +213,7 @@ func (l *loop) lookUp(ctx context.Context, lookup *triage.Lookup) {
 		id, outcome = *answer, "answered"
 	}
 	l.metrics.lookups.WithLabelValues(outcome).Inc()
-	wait.Send(ctx, l.news, func(now time.Time) {
+	wait.Send(ctx, l.actions, func(now time.Time) {
 		l.lookups--
 		l.core.LookedUp(lookup, id, err, now)
 	})
@@ -234,7 +234,7 @@ func (l *loop) startBatches(now time.Time) time.Duration {
 // drop returns what triage.Core.Drop does, unless ctx ends first.
 func (l *loop) drop(ctx context.Context, source *triage.Source) (finished, read model.StreamPosition, err error) {
 	answer := make(chan [2]model.StreamPosition, 1)
-	wait.Send(ctx, l.news, func(time.Time) {
+	wait.Send(ctx, l.actions, func(time.Time) {
 		finished, read := l.core.Drop(source)
 		answer <- [2]model.StreamPosition{finished, read}
 	})

@@ -99,7 +99,7 @@ func (r *reader) read(ctx context.Context) {
 	}
 }
 
-func (r *reader) lane() *lane { return &r.session.dialers[r.backoff.Standing()] }
+func (r *reader) lane() *dialQueue { return &r.session.dialers[r.backoff.Standing()] }
 
 func (r *reader) awaitPace(ctx context.Context) {
 	if delay := r.lane().pace.Reserve().Delay(); delay > 0 {

@@ -34,15 +34,15 @@ func (s *session) watchConnections(ctx context.Context) error {
 func (s *session) reportHosts(ctx context.Context) error {
 	var informed uint64 // the term whose leader has every report
 	for wait.Sleep(ctx, reportInterval) {
-		pulse, _ := s.config.Control.Pulse()
+		beatReply, _ := s.config.Control.LastReply()
 		var reports []model.HostReport
 		now := time.Now()
 		for _, h := range s.hosts.all() {
-			if report := h.traffic.moveTo(h.addDiskUse(h.status.nextReport(now))); report != h.reported || report.Sent != (model.Traffic{}) || pulse.Term != informed {
+			if report := h.traffic.moveTo(h.addDiskUse(h.status.nextReport(now))); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
 				reports, h.reported = append(reports, report), report
 			}
 		}
-		informed = pulse.Term
+		informed = beatReply.Term
 		if len(reports) == 0 {
 			continue
 		}

@@ -99,7 +99,8 @@ func (s *submitter) packItems(items []*triage.Item, compress bool) ([]model.Clai
 			prefetch.Value(items[i+1].Event)
 			prefetch.Bytes(*items[i+1].Frame)
 		}
-		if claims[i] = it.Claim(); it.Err == nil {
+		claims[i] = it.Claim()
+		if it.Err == nil {
 			start := len(payload)
 			payload = payload.Append(it.Event, it.Read)
 			if compress {
@@ -192,7 +193,7 @@ func (s *submitter) receive(ctx context.Context, pipe *rpc.Pipe[model.Batch, mod
 		}
 		s.gauges.batches.Stop()
 		s.metrics.batches.Inc()
-		wait.Send(ctx, s.loop.news, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
+		wait.Send(ctx, s.loop.actions, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
 	}
 }
 

@@ -29,7 +29,8 @@ func (t *traffic) read(bytes int, late bool) {
 func (t *traffic) refuse(label string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.refused++; !slices.Contains(t.labels, label) {
+	t.refused++
+	if !slices.Contains(t.labels, label) {
 		t.labels = append(t.labels, label)
 	}
 }

@@ -61,7 +61,8 @@ func (w *lateWindow) Release(bytes int64) {
 func (w *lateWindow) resize(size int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch w.owed = w.most - size - w.kept; {
+	w.owed = w.most - size - w.kept
+	switch {
 	case w.owed < 0:
 		w.room.Release(-w.owed)
 		w.kept, w.owed = w.kept+w.owed, 0

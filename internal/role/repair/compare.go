@@ -105,7 +105,8 @@ func (c *comparison) markDiffering() error {
 	}
 	var dids, strangers []string
 	for i, repo := range c.differing.repos {
-		if dids = append(dids, repo.DID); c.differing.accounts[i].Identity.Host != c.name {
+		dids = append(dids, repo.DID)
+		if c.differing.accounts[i].Identity.Host != c.name {
 			strangers = append(strangers, repo.DID)
 		}
 	}

@@ -31,23 +31,23 @@ const (
 
 var errTrickle = errors.New("the export arrives too slowly")
 
-// lane is a fetch's hold on a small or a large slot.
-type lane struct {
+// fetchSlot is a fetch's hold on a small or a large slot.
+type fetchSlot struct {
 	slots *semaphore.Weighted
 	large bool
 }
 
-func (r *Repairer) enterLane(ctx context.Context, large bool) (*lane, error) {
-	l := &lane{slots: r.fetchSlots, large: large}
+func (r *Repairer) enterLane(ctx context.Context, large bool) (*fetchSlot, error) {
+	l := &fetchSlot{slots: r.fetchSlots, large: large}
 	if large {
 		l.slots = r.largeSlots
 	}
 	return l, l.slots.Acquire(ctx, 1)
 }
 
-func (l *lane) leave() { l.slots.Release(1) }
+func (l *fetchSlot) leave() { l.slots.Release(1) }
 
-func (j *job) download(ctx context.Context, repo *export.Repo, lane *lane, since tid.TID) error {
+func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began := time.Now()
@@ -70,7 +70,7 @@ func (j *job) download(ctx context.Context, repo *export.Repo, lane *lane, since
 type meter struct {
 	ctx      context.Context
 	job      *job
-	lane     *lane
+	lane     *fetchSlot
 	body     io.Reader
 	watchdog *time.Timer
 	credit   time.Duration
@@ -86,7 +86,8 @@ func (m *meter) Read(p []byte) (int, error) {
 		leastRate = leastLargeRate
 	}
 	// A host may send the export's header long before its first block.
-	if m.credit += time.Duration(n)*(time.Second/leastRate) - time.Since(began); m.job.fetched.Load()+int64(n) > exportHeader {
+	m.credit += time.Duration(n)*(time.Second/leastRate) - time.Since(began)
+	if m.job.fetched.Load()+int64(n) > exportHeader {
 		m.credit = min(m.credit, stallLimit)
 	}
 	return n, cmp.Or(m.admit(n), err)
@@ -105,7 +106,7 @@ func (m *meter) admit(n int) error {
 			return errors.New("the export is large, and waits its turn behind other large ones")
 		}
 		m.lane.leave()
-		*m.lane = lane{slots: j.largeSlots, large: true}
+		*m.lane = fetchSlot{slots: j.largeSlots, large: true}
 	}
 	return j.exportRate.WaitN(m.ctx, n)
 }

@@ -48,7 +48,8 @@ func (h *host) learn(first []outbound.Repo, cursor string) {
 				return err
 			}
 			ok := h.persist(step)
-			if spare += confirmed - (asked - confirmed); !ok || spare < 0 {
+			spare += confirmed - (asked - confirmed)
+			if !ok || spare < 0 {
 				return false
 			}
 		}
@@ -80,7 +81,8 @@ func (h *host) learnSome(repos []outbound.Repo) (confirmed, asked int, err error
 			dids = append(dids, accounts[i].DID)
 		}
 	}
-	if confirmed, _ = h.lookUpAll(dids); confirmed > 0 || len(dids) < len(repos) {
+	confirmed, _ = h.lookUpAll(dids)
+	if confirmed > 0 || len(dids) < len(repos) {
 		err = h.noteListed(repos)
 	}
 	return confirmed, len(dids), err
@@ -117,7 +119,7 @@ func (h *host) lookUpAll(dids []string) (confirmed int, unanswered []string) {
 // awaitDirectory waits for a turn to look up an account that no event waits for.
 func (h *host) awaitDirectory() bool {
 	for h.lookupRate.Wait(h.ctx) == nil {
-		if pulse, _ := h.config.Control.Pulse(); pulse.DirectoryProblem == "" {
+		if beatReply, _ := h.config.Control.LastReply(); beatReply.DirectoryProblem == "" {
 			return true
 		}
 		wait.Sleep(h.ctx, mostRest)

@@ -212,7 +212,7 @@ func (d drip) Read(p []byte) (int, error) {
 func TestDownloadLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHost(New(Config{}), model.Host{})
-		read := func(rate int, size int64) (*lane, error) {
+		read := func(rate int, size int64) (*fetchSlot, error) {
 			ctx, cancel := context.WithCancelCause(t.Context())
 			defer cancel(nil)
 			lane, err := h.enterLane(ctx, false)

@@ -49,7 +49,8 @@ func (r *Repairer) Jobs() []Job {
 	limit := len(jobs) + maxListed
 	for _, did := range slices.Backward(r.histories.Keys()) {
 		if job, ok := r.postponed(did); ok {
-			if jobs = append(jobs, job); len(jobs) == limit {
+			jobs = append(jobs, job)
+			if len(jobs) == limit {
 				break
 			}
 		}

@@ -99,12 +99,13 @@ func (j *job) watchParked(ctx context.Context, cancel context.CancelCauseFunc) {
 	}
 }
 
-func (j *job) fetch(ctx context.Context, lane *lane) (model.Finding, error) {
+func (j *job) fetch(ctx context.Context, lane *fetchSlot) (model.Finding, error) {
 	// The queue may have been long enough for the gap to close.
 	if err := j.reread(ctx); err != nil {
 		return model.Finding{}, err
 	}
-	if j.facts.Now = time.Now(); policy.Judge(&j.facts).Action != policy.Resync {
+	j.facts.Now = time.Now()
+	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errors.New("the account changed while it waited to be fetched")
 	}
 	j.stage.Store(Fetching)
@@ -118,7 +119,7 @@ func (j *job) fetch(ctx context.Context, lane *lane) (model.Finding, error) {
 }
 
 // complete adds replies until one root is whole.
-func (j *job) complete(ctx context.Context, repo *export.Repo, lane *lane) (finding model.Finding, err error) {
+func (j *job) complete(ctx context.Context, repo *export.Repo, lane *fetchSlot) (finding model.Finding, err error) {
 	var since tid.TID
 	for range maxRounds {
 		if err := j.download(ctx, repo, lane, since); err != nil {

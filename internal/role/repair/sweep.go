@@ -107,7 +107,8 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 		if !h.persist(read) || p == nil || !visit(p) {
 			return false
 		}
-		if cursor = p.next; cursor == "" {
+		cursor = p.next
+		if cursor == "" {
 			return true
 		}
 		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.repos))*listedPause))

@@ -25,7 +25,7 @@ type recentTraffic struct {
 }
 
 // watchTraffic ranks the hosts, and warns of each flood once a window.
-func (o *office) watchTraffic() func() error {
+func (o *leadership) watchTraffic() func() error {
 	window, last := traffic.NewWindow(), time.Now()
 	warned, _ := simplelru.NewLRU[[2]string, time.Time](maxWarned, nil) // fails only for a size below 1
 	o.state.TakeArrivals()                                              // those came under earlier leaders
@@ -50,7 +50,7 @@ func (o *office) watchTraffic() func() error {
 }
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.
-func (o *office) reviewHosts() func() error {
+func (o *leadership) reviewHosts() func() error {
 	holding := map[model.HostID]bool{}
 	return func() error {
 		var changes state.HostChanges
@@ -60,7 +60,8 @@ func (o *office) reviewHosts() func() error {
 		holding = map[model.HostID]bool{}
 		o.state.EachHost(0, func(h model.Host) bool {
 			if h.Held > 0 {
-				if holding[h.ID] = true; !wasHolding[h.ID] && h.Releasable() == 0 {
+				holding[h.ID] = true
+				if !wasHolding[h.ID] && h.Releasable() == 0 {
 					full = append(full, h)
 				}
 			}
@@ -99,7 +100,7 @@ func didsOf(accounts []model.Account) (dids []string) {
 	return dids
 }
 
-func (o *office) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
+func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
 	if !o.state.Summary().View.Upgraded() {
 		return nil, control.ErrNotUpgraded
 	}

@@ -30,7 +30,7 @@ const (
 
 // admitter puts the hosts that accounts have moved to through the checks of a request to crawl.
 type admitter struct {
-	*office
+	*leadership
 	newHosts *rate.Limiter
 	running  chan struct{}
 
@@ -44,9 +44,9 @@ type attempt struct {
 	next    time.Time
 }
 
-// admitHosts returns a duty, whose checks are added to calls.
-func (o *office) admitHosts(calls *sync.WaitGroup) func() error {
-	a := &admitter{office: o, newHosts: rate.NewLimiter(control.NewHostRate, control.NewHostBurst), running: make(chan struct{}, max(files.Shares().Calls/4, 1))}
+// admitHosts returns a task, whose checks are added to calls.
+func (o *leadership) admitHosts(calls *sync.WaitGroup) func() error {
+	a := &admitter{leadership: o, newHosts: rate.NewLimiter(control.NewHostRate, control.NewHostBurst), running: make(chan struct{}, max(files.Shares().Calls/4, 1))}
 	if o.AllowPrivate {
 		a.newHosts.SetLimit(rate.Inf)
 	}
@@ -92,14 +92,15 @@ func (a *admitter) check(name string) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if <-a.running; a.tries[name] != nil {
+	<-a.running
+	if a.tries[name] != nil {
 		wait := min(max(3*a.tries[name].wait, firstRetry), longestRetry)
 		*a.tries[name] = attempt{wait: wait, next: time.Now().Add(wait)}
 	}
 }
 
 // expireDeadHosts forgets those that have no account, and have never answered.
-func (o *office) expireDeadHosts() error {
+func (o *leadership) expireDeadHosts() error {
 	var dead []model.Host
 	o.state.EachHost(0, func(h model.Host) bool {
 		if isDead(h, o.reports.get(h.ID), time.Now()) {
@@ -116,7 +117,7 @@ func isDead(h model.Host, report model.HostReport, now time.Time) bool {
 }
 
 // expire takes a page of hosts at most, and leaves the rest for the next time.
-func (o *office) expire(hosts []model.Host) error {
+func (o *leadership) expire(hosts []model.Host) error {
 	if len(hosts) == 0 || !o.state.Summary().View.Upgraded() {
 		return nil
 	}

@@ -26,7 +26,7 @@ func TestAHostThatIsMovedToIsAddedOnceItAnswers(t *testing.T) {
 	}})
 	require.Equal(t, model.Sequenced, <-r.send())
 	moved := state.IdentityChange{DID: alice.DID, Identity: model.Identity{Host: newHost, Key: alice.Key}}
-	_, err := r.office.Load().commit(t.Context(), &state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{moved}}})
+	_, err := r.leadership.Load().commit(t.Context(), &state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{moved}}})
 	require.NoError(t, err)
 	r.eventually(func() bool { return asked.Load() > 0 })
 	_, err = try(r, control.GetHost, newHost)

@@ -16,7 +16,7 @@ import (
 const awaitInterval = time.Second
 
 // watchAwaited has an account checked once the directory names a host whose events for it were refused.
-func (o *office) watchAwaited() error {
+func (o *leadership) watchAwaited() error {
 	followed := func(did string) bool { return o.fence.trust(did) == fence.Followed }
 	var checks errgroup.Group
 	checks.SetLimit(2 * awaited.MaxLookups)
@@ -26,7 +26,7 @@ func (o *office) watchAwaited() error {
 	return checks.Wait()
 }
 
-func (o *office) checkAwaited(did string, claimants []model.HostID, followed bool) error {
+func (o *leadership) checkAwaited(did string, claimants []model.HostID, followed bool) error {
 	if followed {
 		if changed, err := o.identities.recentChange(did); changed == nil {
 			return err

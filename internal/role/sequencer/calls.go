@@ -13,48 +13,48 @@ import (
 
 func (s *Service) handleCalls() {
 	control.Submit.Handle(s.Net, func(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
-		return s.inOffice(ctx, func(ctx context.Context, o *office) error { return o.submit(ctx, pipe) })
+		return s.asLeader(ctx, func(ctx context.Context, o *leadership) error { return o.submit(ctx, pipe) })
 	})
 	probeDirectory.Handle(s.Net, s.probeDirectory)
 
-	serve(s, control.BeginSession, (*office).beginSession)
-	serve(s, control.OpenExtent, (*office).openExtent)
-	serve(s, control.Assignments, (*office).assignments)
-	serve(s, control.ReportHosts, (*office).reportHosts)
-	serve(s, control.Identities, (*office).storedIdentities)
-	serve(s, control.Lookup, (*office).lookup)
-	serve(s, control.Dispute, (*office).dispute)
+	serve(s, control.BeginSession, (*leadership).beginSession)
+	serve(s, control.OpenExtent, (*leadership).openExtent)
+	serve(s, control.Assignments, (*leadership).assignments)
+	serve(s, control.ReportHosts, (*leadership).reportHosts)
+	serve(s, control.Identities, (*leadership).storedIdentities)
+	serve(s, control.Lookup, (*leadership).lookup)
+	serve(s, control.Dispute, (*leadership).dispute)
 
-	serve(s, control.Accounts, current((*office).accounts))
-	serve(s, control.Marked, (*office).marked)
-	serve(s, control.Hosted, (*office).hosted)
-	serve(s, control.Conclude, (*office).conclude)
-	serve(s, control.FirstParked, (*office).firstParked)
+	serve(s, control.Accounts, current((*leadership).accounts))
+	serve(s, control.Marked, (*leadership).marked)
+	serve(s, control.Hosted, (*leadership).hosted)
+	serve(s, control.Conclude, (*leadership).conclude)
+	serve(s, control.FirstParked, (*leadership).firstParked)
 	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
 	s.handleTaskCalls()
-	serve(s, control.PlanStore, (*office).planStore)
-	serve(s, control.ReadOrder, (*office).readCheckedOrder)
-	serve(s, control.ConfirmBounds, current((*office).confirmBounds))
+	serve(s, control.PlanStore, (*leadership).planStore)
+	serve(s, control.ReadOrder, (*leadership).readCheckedOrder)
+	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 
-	serve(s, control.Admissible, (*office).admissible)
-	serve(s, control.CrawlHosts, (*office).crawl)
-	serve(s, control.ImportSettings, (*office).importSettings)
-	serve(s, control.TakeDownHost, (*office).takeDownHost)
-	serve(s, control.GetHost, current((*office).getHost))
-	serve(s, control.ListHosts, current((*office).listHosts))
-	serve(s, control.ListAccounts, current((*office).listAccounts))
-	serve(s, control.ListTakedowns, current((*office).listTakedowns))
-	serve(s, control.GetPolicy, current((*office).policy))
-	serve(s, control.GetStatus, (*office).status)
-	serve(s, control.Drain, (*office).drain)
-	serve(s, control.Remove, (*office).remove)
+	serve(s, control.Admissible, (*leadership).admissible)
+	serve(s, control.CrawlHosts, (*leadership).crawl)
+	serve(s, control.ImportSettings, (*leadership).importSettings)
+	serve(s, control.TakeDownHost, (*leadership).takeDownHost)
+	serve(s, control.GetHost, current((*leadership).getHost))
+	serve(s, control.ListHosts, current((*leadership).listHosts))
+	serve(s, control.ListAccounts, current((*leadership).listAccounts))
+	serve(s, control.ListTakedowns, current((*leadership).listTakedowns))
+	serve(s, control.GetPolicy, current((*leadership).policy))
+	serve(s, control.GetStatus, (*leadership).status)
+	serve(s, control.Drain, (*leadership).drain)
+	serve(s, control.Remove, (*leadership).remove)
 	serveCommand(s, control.Moderate, func(r *control.Moderation) *state.Command { return &state.Command{Moderate: r} })
 }
 
-func (o *office) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
+func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
 	// Until the first voters are seated, a seq would rest on one disk.
 	err := o.await(ctx, func(s *state.Summary) bool {
 		n, member := s.View.Node(*node)
@@ -70,7 +70,7 @@ func (o *office) beginSession(ctx context.Context, node *model.NodeID) (*model.S
 	return &result.Session, nil
 }
 
-func (o *office) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
+func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for {
@@ -87,29 +87,29 @@ func (o *office) assignments(ctx context.Context, r *control.AssignmentsRequest)
 	}
 }
 
-func (o *office) accounts(_ context.Context, dids *[]string) (*[]model.Account, error) {
+func (o *leadership) accounts(_ context.Context, dids *[]string) (*[]model.Account, error) {
 	accounts, err := o.state.Accounts(*dids)
 	return &accounts, err
 }
 
-func (o *office) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+func (o *leadership) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
 	accounts, err := o.state.Marked(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
 }
 
-func (o *office) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
+func (o *leadership) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
 }
 
-func (o *office) firstParked(_ context.Context, did *string) (*control.ParkedCommit, error) {
+func (o *leadership) firstParked(_ context.Context, did *string) (*control.ParkedCommit, error) {
 	return o.state.FirstParked(*did)
 }
 
 // releasePause lets parked commits out at about 1,500 a second.
 const releasePause = 20 * time.Millisecond
 
-func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
+func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
@@ -124,6 +124,6 @@ func (o *office) conclude(ctx context.Context, f *model.Finding) (*model.Account
 	return &result.Account, nil
 }
 
-func (o *office) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
+func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
 	return new(o.order.offered(o.state.Summary().Bounds)), nil
 }

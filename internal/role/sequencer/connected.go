@@ -11,7 +11,7 @@ import (
 const reportsWithin = 2 * time.Second
 
 // watchConnected notes whether the relay reads no host at all.
-func (o *office) watchConnected() func() error {
+func (o *leadership) watchConnected() func() error {
 	began := time.Now()
 	return func() error {
 		none, offline := time.Since(began) > reportsWithin, false

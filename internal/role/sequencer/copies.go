@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-func (o *office) watchCopies() func() error {
+func (o *leadership) watchCopies() func() error {
 	var watch plan.CopyWatch
 	return func() error {
 		stores, catalog := o.stores(), o.state.Catalog()
@@ -25,7 +25,7 @@ func (o *office) watchCopies() func() error {
 	}
 }
 
-func (o *office) placeCopies(stores plan.Stores) error {
+func (o *leadership) placeCopies(stores plan.Stores) error {
 	extents, _ := o.state.Extents(func(*model.Extent) bool { return true })
 	forget, placements := stores.Copies(extents)
 	for _, id := range forget {
@@ -37,7 +37,7 @@ func (o *office) placeCopies(stores plan.Stores) error {
 	return o.place(o.ctx, placements)
 }
 
-func (o *office) openExtent(ctx context.Context, r *control.ExtentRequest) (*model.Extent, error) {
+func (o *leadership) openExtent(ctx context.Context, r *control.ExtentRequest) (*model.Extent, error) {
 	stores := o.writers.Choose(o.stores(), r.Node, r.Avoid)
 	if stores == nil {
 		return nil, control.ErrNoStores
@@ -49,7 +49,7 @@ func (o *office) openExtent(ctx context.Context, r *control.ExtentRequest) (*mod
 	return &result.Extent, nil
 }
 
-func (o *office) planStore(ctx context.Context, r *control.StoreReport) (*control.StorePlan, error) {
+func (o *leadership) planStore(ctx context.Context, r *control.StoreReport) (*control.StorePlan, error) {
 	// The store deletes what the plan leaves out, so a deposed leader must not answer.
 	err := o.term.Barrier(ctx)
 	if err == nil && len(r.Whole)+len(r.Lost) > 0 {

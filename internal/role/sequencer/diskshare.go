@@ -36,13 +36,13 @@ func (d *diskShares) share() model.DiskShare {
 	return model.DiskShare{}
 }
 
-func (d *diskShares) tell(pulse *control.Pulse) {
-	pulse.DiskShare = d.share()
-	pulse.DiskWarning, _ = d.warning.Load().(string)
+func (d *diskShares) tell(beatReply *control.HeartbeatReply) {
+	beatReply.DiskShare = d.share()
+	beatReply.DiskWarning, _ = d.warning.Load().(string)
 }
 
 // room is zero until every node reports its own.
-func (o *office) room() plan.Room {
+func (o *leadership) room() plan.Room {
 	view := o.state.Summary().View
 	var stores []control.Vitals
 	for _, n := range view.Nodes {
@@ -53,7 +53,7 @@ func (o *office) room() plan.Room {
 	return plan.MeasureRoom(stores, view.SyncCopies)
 }
 
-func (o *office) limitHosts() error {
+func (o *leadership) limitHosts() error {
 	if room := o.room(); room != (plan.Room{}) {
 		o.diskShares.free.Store(max(room.Free, 1))
 	}
@@ -64,7 +64,7 @@ func (o *office) limitHosts() error {
 }
 
 // stay is how long events take room on the stores.
-func (o *office) stay() time.Duration {
+func (o *leadership) stay() time.Duration {
 	summary := o.state.Summary()
 	if summary.Archive == 0 {
 		return o.retention()
@@ -80,7 +80,7 @@ func (o *office) stay() time.Duration {
 }
 
 // recordDiskUse keeps the readers' estimates in the state, so that they outlast a move or a restart.
-func (o *office) recordDiskUse() error {
+func (o *leadership) recordDiskUse() error {
 	if !o.state.Summary().View.Upgraded() {
 		return nil
 	}

@@ -21,7 +21,7 @@ const (
 
 // gate gives the fence its clock and its feed, and holds callers until it admits them.
 type gate struct {
-	o    *office
+	o    *leadership
 	feed *directory.Feed
 
 	mu      sync.Mutex
@@ -29,7 +29,7 @@ type gate struct {
 	changed chan struct{}
 }
 
-func newGate(o *office) *gate {
+func newGate(o *leadership) *gate {
 	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage}
 	g := &gate{o: o, fence: fence.New(policy), changed: make(chan struct{})}
 	g.feed = o.identities.follow(func(status directory.Status) {
@@ -109,7 +109,7 @@ func (g *gate) problem() (problem string, held bool) {
 	return g.fence.Problem()
 }
 
-func (o *office) dispute(_ context.Context, dids *[]string) (*control.None, error) {
+func (o *leadership) dispute(_ context.Context, dids *[]string) (*control.None, error) {
 	g, now := o.fence, time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -36,13 +36,13 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
 	require.Equal(t, model.Sequenced, <-r.send())
-	require.Contains(t, r.pulse().DirectoryProblem, "503")
-	require.False(t, r.pulse().Held)
+	require.Contains(t, r.beatReply().DirectoryProblem, "503")
+	require.False(t, r.beatReply().Held)
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 
 	r.directory.do(func() { r.directory.down = false })
-	r.eventually(func() bool { return r.pulse().DirectoryProblem == "" })
+	r.eventually(func() bool { return r.beatReply().DirectoryProblem == "" })
 	require.Equal(t, model.WrongHost, <-r.send())
 	r.eventually(func() bool { _, err := try(r, control.GetHost, newHost); return err == nil })
 }
@@ -56,7 +56,7 @@ func TestAnAccountThatAnotherHostSpokeForDoesNotFlow(t *testing.T) {
 	require.Equal(t, model.WrongHost, <-verdict)
 	require.NotZero(t, r.account(alice).Mark)
 	require.Zero(t, r.stored(alice).Fresh)
-	require.True(t, r.pulse().Unfollowed)
+	require.True(t, r.beatReply().Unfollowed)
 
 	r.directory.do(func() { r.directory.down = false })
 	r.eventually(func() bool { return r.stored(alice).Fresh > 0 })
@@ -68,7 +68,7 @@ func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
 	verdict := r.send()
-	r.eventually(func() bool { return r.pulse().Held })
+	r.eventually(func() bool { return r.beatReply().Held })
 	require.Empty(t, verdict)
 	r.directory.do(func() { r.directory.down = false })
 	require.Equal(t, model.WrongHost, <-verdict)
@@ -87,7 +87,7 @@ func TestLookupDoesNotUndoAChangeThatOvertookIt(t *testing.T) {
 	r.directory.do(func() {
 		r.directory.beforeAnswer = sync.OnceFunc(func() {
 			r.directory.publish(bob, newHost)
-			_ = r.office.Load().fence.pass(t.Context(), time.Now())
+			_ = r.leadership.Load().fence.pass(t.Context(), time.Now())
 		})
 	})
 	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)

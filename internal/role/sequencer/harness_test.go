@@ -84,7 +84,7 @@ func (r *rig) start() {
 	require.NoError(r.t, err)
 	service, err := Open(c)
 	require.NoError(r.t, err)
-	control.Beat.Handle(c.Net, func(_ context.Context, beat *control.Heartbeat) (*control.Pulse, error) {
+	control.Beat.Handle(c.Net, func(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
 		return new(service.Beat(beat)), nil
 	})
 	extents, err := store.Open(store.Config{Dir: "/extents", FS: r.storeDisk, Self: c.Self.ID, Net: c.Net, Control: c.Control, Log: quiet})
@@ -158,7 +158,7 @@ func (r *rig) send() <-chan model.Verdict {
 	return verdict
 }
 
-func (r *rig) pulse() control.Pulse {
+func (r *rig) beatReply() control.HeartbeatReply {
 	return r.Beat(&control.Heartbeat{Node: r.Self, Clock: time.Now()})
 }
 

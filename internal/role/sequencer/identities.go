@@ -24,7 +24,7 @@ const (
 // identities puts what the directory says into the log, in an order that never
 // lets an older answer replace a newer one.
 type identities struct {
-	o       *office
+	o       *leadership
 	awaited *awaited.Accounts
 
 	mu        sync.Mutex
@@ -40,7 +40,7 @@ type install struct {
 	proposal proposal
 }
 
-func newIdentities(o *office) *identities {
+func newIdentities(o *leadership) *identities {
 	return &identities{o: o, awaited: awaited.New(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
 }
 
@@ -80,7 +80,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity
 		}
-		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, Fed: true})
+		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true})
 	}
 	ids.flush(update.Cursor)
 	return group.proposal

@@ -25,7 +25,7 @@ func (d *fakeDirectory) moveBehindACache() {
 // readFeed returns once all that the directory has published is applied.
 func (r *rig) readFeed() {
 	call(r, control.ConfirmBounds, control.None{})
-	require.NoError(r.t, r.office.Load().fence.pass(r.t.Context(), time.Now()))
+	require.NoError(r.t, r.leadership.Load().fence.pass(r.t.Context(), time.Now()))
 	r.age(0)
 }
 
@@ -86,7 +86,7 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 	r.readFeed()
 	r.requireBobAt(newHost)
 	r.directory.do(func() { r.directory.feedDown = true })
-	r.eventually(r.office.Load().fence.inOutage)
+	r.eventually(r.leadership.Load().fence.inOutage)
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 	r.directory.cache(bob, newHost)
@@ -145,8 +145,8 @@ func TestWithNoFeedNoStoredIdentityServes(t *testing.T) {
 	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.noFeed = true })
 	require.Equal(t, model.Sequenced, <-r.send())
 	require.Zero(t, r.stored(alice).Fresh)
-	require.True(t, r.pulse().Unfollowed)
-	require.Empty(t, r.pulse().DirectoryProblem)
+	require.True(t, r.beatReply().Unfollowed)
+	require.Empty(t, r.beatReply().DirectoryProblem)
 
 	finding := model.Finding{Kind: model.StatusDiffers, Basis: r.account(alice), Status: model.Status{Inactive: true}}
 	r.directory.cache(alice, newHost)
@@ -165,7 +165,7 @@ func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
 	r.directory.cache(bob, newHost)
 	callers.Go(func() {
 		defer close(release)
-		ids := r.office.Load().identities
+		ids := r.leadership.Load().identities
 		r.eventually(func() bool { ids.mu.Lock(); defer ids.mu.Unlock(); return ids.lookups[bob.DID].next != nil })
 	})
 	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
@@ -184,9 +184,9 @@ func TestRefusedAccountIsCheckedOnceTheDirectoryNamesItsHost(t *testing.T) {
 				r.requireBobAt(test.before)
 			}
 			host := call(r, control.GetHost, oldHost).Host
-			awaited := r.office.Load().identities.awaited
+			awaited := r.leadership.Load().identities.awaited
 			awaited.Note(model.Claims{{Kind: model.ClaimRefusal, DID: bob.DID, Host: host.ID}}, time.Now())
-			require.NoError(t, r.office.Load().watchAwaited())
+			require.NoError(t, r.leadership.Load().watchAwaited())
 			require.Zero(t, r.account(bob).Mark)
 			r.directory.publish(bob, oldHost)
 			r.eventually(func() bool { return r.account(bob).Mark != 0 })

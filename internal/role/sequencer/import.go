@@ -7,7 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-func (o *office) importSettings(ctx context.Context, settings *control.Import) (*control.Crawled, error) {
+func (o *leadership) importSettings(ctx context.Context, settings *control.Import) (*control.Crawled, error) {
 	result, err := o.commit(ctx, &state.Command{Import: settings})
 	if err != nil {
 		return nil, err

@@ -18,18 +18,18 @@ func pageLimit(limit int) int {
 	return limit
 }
 
-func (o *office) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
+func (o *leadership) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
 	o.reports.put(*reports)
 	return &control.None{}, nil
 }
 
-func (o *office) describe(h model.Host) control.HostInfo {
+func (o *leadership) describe(h model.Host) control.HostInfo {
 	info := control.HostInfo{Host: h, Status: o.reports.status(&h), Report: o.reports.get(h.ID)}
 	info.Report.Connected = info.Report.Connected && !h.Banned
 	return info
 }
 
-func (o *office) getHost(_ context.Context, name *string) (*control.HostInfo, error) {
+func (o *leadership) getHost(_ context.Context, name *string) (*control.HostInfo, error) {
 	h, known := o.state.Host(*name)
 	if !known {
 		return nil, fmt.Errorf("host %s: %w", *name, control.ErrNotFound)
@@ -37,7 +37,7 @@ func (o *office) getHost(_ context.Context, name *string) (*control.HostInfo, er
 	return new(o.describe(h)), nil
 }
 
-func (o *office) listHosts(_ context.Context, q *control.HostQuery) (*control.HostPage, error) {
+func (o *leadership) listHosts(_ context.Context, q *control.HostQuery) (*control.HostPage, error) {
 	page, limit := new(control.HostPage), pageLimit(q.Limit)
 	var least *model.Host // a page of hosts at least as busy is in hand
 	keepBusiest := func() {
@@ -68,23 +68,23 @@ func (o *office) listHosts(_ context.Context, q *control.HostQuery) (*control.Ho
 	return page, nil
 }
 
-func (o *office) listAccounts(_ context.Context, p *control.Page) (*control.AccountPage, error) {
+func (o *leadership) listAccounts(_ context.Context, p *control.Page) (*control.AccountPage, error) {
 	return o.state.ListAccounts(&control.Page{After: p.After, Limit: pageLimit(p.Limit)})
 }
 
-func (o *office) listTakedowns(_ context.Context, p *control.Page) (*control.AccountPage, error) {
+func (o *leadership) listTakedowns(_ context.Context, p *control.Page) (*control.AccountPage, error) {
 	return o.state.Takedowns(&control.Page{After: p.After, Limit: pageLimit(p.Limit)})
 }
 
-func (o *office) policy(context.Context, *control.None) (*control.Policy, error) {
+func (o *leadership) policy(context.Context, *control.None) (*control.Policy, error) {
 	return new(o.state.Policy()), nil
 }
 
-func (o *office) admissible(_ context.Context, name *string) (*control.None, error) {
+func (o *leadership) admissible(_ context.Context, name *string) (*control.None, error) {
 	return &control.None{}, o.state.Admissible(*name)
 }
 
-func (o *office) crawl(ctx context.Context, c *control.Crawl) (*control.Crawled, error) {
+func (o *leadership) crawl(ctx context.Context, c *control.Crawl) (*control.Crawled, error) {
 	result, err := o.commit(ctx, &state.Command{Crawl: c})
 	if result == nil || (err != nil && len(c.Names) == 1) {
 		return nil, err

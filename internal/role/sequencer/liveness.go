@@ -39,7 +39,7 @@ func (j *judge) testRate(id model.NodeID) float64 {
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
 	for wait.Sleep(ctx, watchInterval) {
-		if s.office.Load() != nil {
+		if s.leadership.Load() != nil {
 			s.observe(s.Self.ID)
 		} else {
 			s.observe(0)
@@ -61,7 +61,7 @@ func (s *Service) observe(leader model.NodeID) {
 }
 
 // watchNodes keeps the view in step with the heartbeats and the judge.
-func (o *office) watchNodes() func() error {
+func (o *leadership) watchNodes() func() error {
 	var lookout plan.Lookout
 	lookout.Looked(time.Now())
 	return func() error {
@@ -91,7 +91,7 @@ func (o *office) watchNodes() func() error {
 	}
 }
 
-func (o *office) changedNodes(view *model.View) []model.Node {
+func (o *leadership) changedNodes(view *model.View) []model.Node {
 	var voters []model.NodeID
 	for _, v := range o.raft.Status().Voters {
 		voters = append(voters, v.ID)
@@ -102,14 +102,14 @@ func (o *office) changedNodes(view *model.View) []model.Node {
 	return plan.Nodes(view, contacts, unheard, voters, &o.judge.plan)
 }
 
-func (o *office) stepDown(after time.Duration) {
+func (o *leadership) stepDown(after time.Duration) {
 	time.Sleep(after)
 	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter/4)
 	defer cancel()
 	_ = o.term.HandOver(ctx) // the next look tries again
 }
 
-func (o *office) logChange(view *model.View, n model.Node) {
+func (o *leadership) logChange(view *model.View, n model.Node) {
 	old, known := view.Node(n.ID)
 	if !known || old.Down != n.Down || old.BadClock != n.BadClock {
 		o.Log.Info("node", "addr", n.Addr, "id", n.ID, "up", !n.Down, "wrong_clock", n.BadClock)

@@ -26,7 +26,7 @@ type lookup struct {
 	err      error
 }
 
-func (o *office) lookup(ctx context.Context, did *string) (*model.Identity, error) {
+func (o *leadership) lookup(ctx context.Context, did *string) (*model.Identity, error) {
 	ids, mine := o.identities, &lookup{done: make(chan struct{})}
 	ids.mu.Lock()
 	running, shared := ids.lookups[*did], false
@@ -123,7 +123,7 @@ func freshness(a *model.Account) time.Duration {
 	return model.IdentityLifetime - age
 }
 
-func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
+func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
 	accounts, err := o.state.Accounts(*dids)
 	lookupsFail := o.Directory.LookupsFail()
 	identities := read(o.fence, func(f *fence.Fence) []control.StoredIdentity {
@@ -146,7 +146,7 @@ func (o *office) storedIdentities(_ context.Context, dids *[]string) (*[]control
 
 // confirm hears the directory before a finding, which can put an event on the feed. If the
 // identity has changed, the state sees that the finding no longer holds.
-func (o *office) confirm(ctx context.Context, f *model.Finding) error {
+func (o *leadership) confirm(ctx context.Context, f *model.Finding) error {
 	if err := o.fence.pass(ctx, time.Now()); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ type recentStatus struct {
 	until  time.Time
 }
 
-func (o *office) status(context.Context, *control.None) (*control.ClusterStatus, error) {
+func (o *leadership) status(context.Context, *control.None) (*control.ClusterStatus, error) {
 	recent := &o.recentStatus
 	recent.Lock()
 	defer recent.Unlock()
@@ -34,7 +34,7 @@ func (o *office) status(context.Context, *control.None) (*control.ClusterStatus,
 	return recent.status, nil
 }
 
-func (o *office) countStatus() *control.ClusterStatus {
+func (o *leadership) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
@@ -65,7 +65,7 @@ func (o *office) countStatus() *control.ClusterStatus {
 	return status
 }
 
-func (o *office) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
+func (o *leadership) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
 	o.membership.Lock()
 	defer o.membership.Unlock()
 	view := o.state.Summary().View
@@ -73,7 +73,8 @@ func (o *office) drain(ctx context.Context, change *control.NodeChange) (*contro
 	if !member {
 		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
 	}
-	if n.Draining = !change.Undo; n.Draining {
+	n.Draining = !change.Undo
+	if n.Draining {
 		if reason := plan.Indispensable(view, n); reason != "" {
 			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)
 		}
@@ -82,7 +83,7 @@ func (o *office) drain(ctx context.Context, change *control.NodeChange) (*contro
 	return &control.None{}, err
 }
 
-func (o *office) remove(ctx context.Context, id *model.NodeID) (*control.None, error) {
+func (o *leadership) remove(ctx context.Context, id *model.NodeID) (*control.None, error) {
 	o.membership.Lock()
 	defer o.membership.Unlock()
 	summary := o.state.Summary()

@@ -39,7 +39,7 @@ func (s collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(claimsDesc, prometheus.CounterValue, float64(n), string(verdict))
 	}
 	leading := 0.0
-	if s.office.Load() != nil {
+	if s.leadership.Load() != nil {
 		leading = 1
 	}
 	out <- prometheus.MustNewConstMetric(leadingDesc, prometheus.GaugeValue, leading)

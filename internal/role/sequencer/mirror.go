@@ -17,7 +17,7 @@ const (
 )
 
 // importDirectory stores every identity in the directory, beside the relay's other work.
-func (o *office) importDirectory() error {
+func (o *leadership) importDirectory() error {
 	summary := o.state.Summary()
 	if !o.MirrorDirectory || summary.Import.Done != 0 || !summary.View.Upgraded() || !o.fence.current() {
 		return nil

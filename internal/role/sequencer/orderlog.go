@@ -32,7 +32,7 @@ const (
 // orderLog reads, trims and seals the order log. Its newest records are in the
 // state. Older ones give way to segments or, while rewriting lags, go to the stores in chunks.
 type orderLog struct {
-	o       *office
+	o       *leadership
 	reader  *extent.Reader
 	chunks  *lru.Cache[model.Location, []model.OrderRecord]
 	oldest  atomic.Int64             // the log time of the oldest record
@@ -40,12 +40,12 @@ type orderLog struct {
 	sealAt  uint64                   // until Summary.Records reaches this, there are too few to seal
 }
 
-func newOrderLog(o *office) *orderLog {
+func newOrderLog(o *leadership) *orderLog {
 	chunks, _ := lru.New[model.Location, []model.OrderRecord](cachedChunks) // fails only for a size below 1
 	return &orderLog{o: o, reader: extent.NewReader(o.Net, o.Control), chunks: chunks}
 }
 
-func (o *office) readOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+func (o *leadership) readOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
 	if r.Wait > 0 && o.state.Summary().Bounds.Head <= r.After {
 		waiting, cancel := context.WithTimeout(ctx, r.Wait)
 		_ = o.await(waiting, func(s *state.Summary) bool { return s.Bounds.Head > r.After }) // an empty reply says that it timed out
@@ -191,7 +191,8 @@ func (l *orderLog) seal() error {
 func firstChunk(records []model.OrderRecord) []model.OrderRecord {
 	inline := 0
 	for i := range records {
-		if inline += len(records[i].Inline); inline > maxChunkInline {
+		inline += len(records[i].Inline)
+		if inline > maxChunkInline {
 			return records[:i+1]
 		}
 	}

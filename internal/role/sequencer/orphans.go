@@ -7,13 +7,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (o *office) offerOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
-	return new(o.tasks.orphans.Offer(o.state, offered)), nil
+func (o *leadership) offerOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
+	return new(o.upkeepTasks.orphans.Offer(o.state, offered)), nil
 }
 
 // readOrphan returns nil unless the first event above after is to be read from an orphan.
-func (o *office) readOrphan(after model.Seq) *control.OrderReply {
-	orphan, stores := o.tasks.orphans.Find(o.state, after)
+func (o *leadership) readOrphan(after model.Seq) *control.OrderReply {
+	orphan, stores := o.upkeepTasks.orphans.Find(o.state, after)
 	if orphan == nil {
 		return nil
 	}

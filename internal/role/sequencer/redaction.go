@@ -16,7 +16,7 @@ import (
 // pagePause keeps the notices of a large host from queueing ahead of live events, here and at consumers.
 const pagePause = 100 * time.Millisecond
 
-func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
+func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
 	if !o.state.Summary().View.Upgraded() {
 		return nil, control.ErrNotUpgraded
 	}
@@ -30,7 +30,8 @@ func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control
 	if len(redaction.DIDs) == control.MaxPage {
 		reply.Next = redaction.DIDs[control.MaxPage-1]
 	}
-	if reply.Accounts = len(redaction.DIDs); reply.Accounts > 0 {
+	reply.Accounts = len(redaction.DIDs)
+	if reply.Accounts > 0 {
 		if _, err := o.commit(ctx, &state.Command{Redact: redaction}); err != nil {
 			return nil, err
 		}
@@ -40,7 +41,7 @@ func (o *office) redact(ctx context.Context, r *control.RedactRequest) (*control
 }
 
 // banAndList returns a page of a host's accounts. The ban keeps it from adding events or accounts behind the page.
-func (o *office) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
+func (o *leadership) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
 	host, known := o.state.Host(name)
 	if !known {
 		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
@@ -57,19 +58,19 @@ func (o *office) banAndList(ctx context.Context, name, after string) (dids []str
 	return didsOf(accounts), err
 }
 
-func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	o.tasks.drafting.Lock()
-	defer o.tasks.drafting.Unlock()
+func (o *leadership) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
+	o.upkeepTasks.drafting.Lock()
+	defer o.upkeepTasks.drafting.Unlock()
 	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
 		return control.Task{}, err
 	}
-	if outdated := o.tasks.orphans.Outdated(o.state); outdated != nil {
+	if outdated := o.upkeepTasks.orphans.Outdated(o.state); outdated != nil {
 		return o.beginDraft(ctx, upkeep.Replacement(outdated, r.Node))
 	}
-	o.tasks.mu.Lock()
-	replace, search := o.tasks.erasure.Next(o.state, r.Node, time.Now())
-	target := o.tasks.erasure.Target()
-	o.tasks.mu.Unlock()
+	o.upkeepTasks.mu.Lock()
+	replace, search := o.upkeepTasks.erasure.Next(o.state, r.Node, time.Now())
+	target := o.upkeepTasks.erasure.Target()
+	o.upkeepTasks.mu.Unlock()
 	if replace == nil {
 		return control.Task{Search: search, Redactions: target}, nil
 	}
@@ -77,10 +78,10 @@ func (o *office) nextErasure(ctx context.Context, r *control.TaskRequest) (contr
 }
 
 // watchErasure records when the bytes of redacted events have left every disk.
-func (o *office) watchErasure() error {
-	o.tasks.mu.Lock()
-	erased := o.tasks.erasure.Step(o.state, &o.tasks.archiving, o.storePlans.sent.Load())
-	o.tasks.mu.Unlock()
+func (o *leadership) watchErasure() error {
+	o.upkeepTasks.mu.Lock()
+	erased := o.upkeepTasks.erasure.Step(o.state, &o.upkeepTasks.archiving, o.storePlans.sent.Load())
+	o.upkeepTasks.mu.Unlock()
 	if erased == 0 {
 		return nil
 	}
@@ -92,12 +93,12 @@ func (o *office) watchErasure() error {
 }
 
 // noteDropped tells the erasure which dropped extents a store still has.
-func (o *office) noteDropped(r *control.StoreReport) {
-	dropped := slices.DeleteFunc(slices.Clone(r.Strays), func(id model.ExtentID) bool {
+func (o *leadership) noteDropped(r *control.StoreReport) {
+	dropped := slices.DeleteFunc(slices.Clone(r.Unplaced), func(id model.ExtentID) bool {
 		_, live := o.state.Extent(id)
 		return live
 	})
-	o.tasks.mu.Lock()
-	defer o.tasks.mu.Unlock()
-	o.tasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
+	o.upkeepTasks.mu.Lock()
+	defer o.upkeepTasks.mu.Unlock()
+	o.upkeepTasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
 }

@@ -30,7 +30,8 @@ func (r *hostReports) takeTraffic() traffic.ByHost {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sent := r.sent
-	if r.sent = nil; sent == nil {
+	r.sent = nil
+	if sent == nil {
 		return traffic.ByHost{}
 	}
 	return sent

@@ -18,7 +18,7 @@ const (
 
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
 // part of the log can have used unless most voters know their disks to be current.
-func (o *office) resumeSeq(current bool) error {
+func (o *leadership) resumeSeq(current bool) error {
 	summary := o.state.Summary()
 	next := max(summary.Bounds.Head+1, o.FirstSeq)
 	if !current {
@@ -35,7 +35,7 @@ func (o *office) resumeSeq(current bool) error {
 }
 
 // disksAreCurrent reports whether most voters vouch for their disks. One of them was then in every quorum.
-func (o *office) disksAreCurrent() bool {
+func (o *leadership) disksAreCurrent() bool {
 	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
 	defer cancel()
 	voters := o.raft.Status().Voters
@@ -61,7 +61,7 @@ func (o *office) disksAreCurrent() bool {
 }
 
 // readCheckedOrder keeps a hole in the order from passing for a jump.
-func (o *office) readCheckedOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+func (o *leadership) readCheckedOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
 	reply, err := o.readOrder(ctx, r)
 	if err != nil {
 		return nil, err

@@ -71,12 +71,12 @@ type Config struct {
 // Service is one node's sequencer.
 type Service struct {
 	Config
-	state    *state.Machine
-	raft     *consensus.Node
-	contacts *plan.Heartbeats
-	judge    judge
-	metrics  *metrics
-	office   atomic.Pointer[office]
+	state      *state.Machine
+	raft       *consensus.Node
+	contacts   *plan.Heartbeats
+	judge      judge
+	metrics    *metrics
+	leadership atomic.Pointer[leadership]
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
@@ -121,7 +121,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // HandOver passes leadership to another voter, if this node has it.
 func (s *Service) HandOver(ctx context.Context) error {
-	if o := s.office.Load(); o != nil {
+	if o := s.leadership.Load(); o != nil {
 		return o.term.HandOver(ctx)
 	}
 	return nil
@@ -139,23 +139,23 @@ func (s *Service) Waiting() string {
 func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }
 
 // Beat takes a heartbeat.
-func (s *Service) Beat(beat *control.Heartbeat) control.Pulse {
-	// The office comes first, so that the bounds of a leader's first pulse have the jump with which it began.
-	o := s.office.Load()
+func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
+	// The leadership comes first, so that the bounds of a leader's first heartbeat reply have the jump with which it began.
+	o := s.leadership.Load()
 	summary := s.state.Summary()
-	pulse := control.Pulse{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
-	if !pulse.Removed {
+	beatReply := control.HeartbeatReply{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
+	if !beatReply.Removed {
 		s.contacts.Record(beat, time.Now())
 	}
 	if o != nil && o.ctx.Err() == nil {
-		pulse.Term, pulse.Leading, pulse.Bounds = o.term.Number(), true, summary.Bounds
-		o.diskShares.tell(&pulse)
+		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
+		o.diskShares.tell(&beatReply)
 		grant := o.grant.Load()
-		pulse.Formed, pulse.BacklogRate, pulse.EdgeShare, pulse.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
-		pulse.TestRate = o.judge.testRate(beat.Node.ID)
-		pulse.NoHosts, pulse.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
-		pulse.DirectoryProblem, pulse.Held = o.fence.problem()
-		pulse.Unfollowed = !o.fence.current()
+		beatReply.Formed, beatReply.BacklogRate, beatReply.EdgeShare, beatReply.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
+		beatReply.TestRate = o.judge.testRate(beat.Node.ID)
+		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
+		beatReply.DirectoryProblem, beatReply.Held = o.fence.problem()
+		beatReply.Unfollowed = !o.fence.current()
 	}
-	return pulse
+	return beatReply
 }

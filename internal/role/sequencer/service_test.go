@@ -27,7 +27,7 @@ func newSealedRig(t *testing.T) *rig {
 
 func (r *rig) age(by time.Duration) {
 	call(r, control.ConfirmBounds, control.None{})
-	_, err := r.office.Load().commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
+	_, err := r.leadership.Load().commit(r.t.Context(), &state.Command{Tick: &state.Tick{Elapsed: by}})
 	require.NoError(r.t, err)
 }
 
@@ -84,7 +84,7 @@ func TestDrainAndRemoveRefuseWhatIsNeeded(t *testing.T) {
 
 func TestExtentThatLacksAStoreGetsOneThoughNoStoreHasChanged(t *testing.T) {
 	r := newSealedRig(t)
-	o, id := r.office.Load(), collect(r.state.Catalog().SealedSince(0))[0].ID
+	o, id := r.leadership.Load(), collect(r.state.Catalog().SealedSince(0))[0].ID
 	var watch plan.CopyWatch
 	stores := o.stores()
 	watch.Done(stores, r.state.Catalog())

@@ -24,42 +24,42 @@ type sentPlan struct {
 	extents     []*model.Extent // the catalog's, by id; it replaces one that changes
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
-	// offered has, for each of its strays, the plan that followed its first report of it.
+	// offered has, for each of its unplaced copies, the plan that followed its first report of it.
 	offered map[model.ExtentID]uint64
 }
 
-// Answer returns a store's next plan, and placements that take back the stray copies which
+// Answer returns a store's next plan, and placements that take back the unplaced copies which
 // the cluster needs. The machine must be current, and include the report.
 func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*control.StorePlan, []state.Placement) {
-	keep, takenBack := s.judgeStrays(machine, r)
+	keep, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
 	next := s.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued)
 	next.Keep = keep
 	return next, takenBack
 }
 
-func (s *StorePlans) judgeStrays(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, takenBack []state.Placement) {
-	if len(r.Strays) == 0 {
+func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, takenBack []state.Placement) {
+	if len(r.Unplaced) == 0 {
 		return nil, nil
 	}
 	checked := s.checks(r.Node) // first, so that the extents show what those checks found
 	var extents []model.Extent
-	for _, id := range r.Strays {
+	for _, id := range r.Unplaced {
 		if e, live := machine.Extent(id); live {
 			extents = append(extents, e)
 		}
 	}
-	return plan.Strays(machine.Summary().View, checked, r.Node, extents)
+	return plan.Unplaced(machine.Summary().View, checked, r.Node, extents)
 }
 
-// checks returns, as of now, whether a holder has looked at its disk since a store first reported a stray.
-func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, stray model.ExtentID) bool {
+// checks returns, as of now, whether a holder has looked at its disk since a store first reported an unplaced copy.
+func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, unplacedCopy model.ExtentID) bool {
 	last := map[model.NodeID]sentPlan{}
 	for id, sent := range s.last.Range {
 		last[id.(model.NodeID)] = *sent.(*sentPlan)
 	}
-	return func(holder model.NodeID, stray model.ExtentID) bool {
-		since, offered := last[store].offered[stray]
+	return func(holder model.NodeID, unplacedCopy model.ExtentID) bool {
+		since, offered := last[store].offered[unplacedCopy]
 		return offered && last[holder].answered > since
 	}
 }
@@ -79,7 +79,7 @@ func (s *StorePlans) next(r *control.StoreReport, held []*model.Extent, issued m
 		plan.Partial, had = true, *last.(*sentPlan)
 	}
 	sent := &sentPlan{tag: plan.Tag, number: s.sent.Add(1), extents: held, answered: had.number, offered: map[model.ExtentID]uint64{}}
-	for _, id := range r.Strays {
+	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
 	}
 	s.last.Store(r.Node, sent)

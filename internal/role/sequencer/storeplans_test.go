@@ -20,7 +20,8 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 	for step := range uint32(2000) {
 		for range random.IntN(4) {
 			id := random.IntN(len(byID))
-			if byID[id] = nil; random.IntN(2) == 0 {
+			byID[id] = nil
+			if random.IntN(2) == 0 {
 				byID[id] = &model.Extent{ID: model.ExtentID(id + 1), Length: step}
 			}
 		}
@@ -41,13 +42,13 @@ func TestPartialPlansAddUpThoughRepliesAreLostAndLeadersChange(t *testing.T) {
 	require.Greater(t, partial, 1000)
 }
 
-func TestOnlyAReportBegunAfterAStrayWasOfferedVouchesForIt(t *testing.T) {
+func TestOnlyAReportBegunAfterAnUnplacedCopyWasOfferedVouchesForIt(t *testing.T) {
 	const holder, returner = 1, 2
 	leader, tags := new(StorePlans), map[model.NodeID]uint64{}
-	report := func(store model.NodeID, strays ...model.ExtentID) {
-		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Strays: strays}, nil, 9).Tag
+	report := func(store model.NodeID, unplaced ...model.ExtentID) {
+		tags[store] = leader.next(&control.StoreReport{Node: store, Has: tags[store], Unplaced: unplaced}, nil, 9).Tag
 	}
-	checked := func(stray model.ExtentID) bool { return leader.checks(returner)(holder, stray) }
+	checked := func(unplacedCopy model.ExtentID) bool { return leader.checks(returner)(holder, unplacedCopy) }
 	report(holder)
 	report(holder)
 	report(returner)
@@ -79,7 +80,8 @@ func BenchmarkStorePlan(b *testing.B) {
 				report.Has = plans.next(report, held, n).Tag
 				for b.Loop() {
 					plan := plans.next(report, held, n)
-					if size = len(codec.Marshal(plan)); partial {
+					size = len(codec.Marshal(plan))
+					if partial {
 						report.Has = plan.Tag
 					}
 				}

@@ -21,7 +21,7 @@ type arrival struct {
 }
 
 // submit takes a session's batches through the fence and the log, in order.
-func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
+func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	arrivals, proposals := make(chan arrival, pipelineDepth), make(chan proposal, pipelineDepth)
@@ -71,7 +71,7 @@ func (o *office) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model
 	return context.Cause(ctx)
 }
 
-func (o *office) admit(ctx context.Context, next *arrival) error {
+func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	if err := o.fence.pass(ctx, next.at); err != nil {
 		return err
 	}

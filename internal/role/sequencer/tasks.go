@@ -1,205 +1,130 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
-const defaultRewriteAfter = 30 * time.Second
+const (
+	watchInterval  = 25 * time.Millisecond
+	voterInterval  = 100 * time.Millisecond
+	creditInterval = 250 * time.Millisecond
+	repairInterval = time.Second
+	tickInterval   = time.Second
+	maxPlacements  = 1000 // in one entry
+)
 
-// tasks hands the upkeep of the window to the stores. The drafts are in the state, and the rest is found again by each leader.
-type tasks struct {
-	drafting sync.Mutex // held from the choice of a draft to its commit
-	orphans  upkeep.Orphans
-
-	mu        sync.Mutex
-	erasure   upkeep.Erasure
-	archiving upkeep.Archiving
-	problems  map[problemKey]string
+func (o *leadership) stores() plan.Stores {
+	view := o.state.Summary().View
+	contacts, unheard := o.contacts.All(time.Now())
+	return plan.NewStores(view, contacts, unheard, o.RepairAfter)
 }
 
-const rewriting = "rewrite"
-
-type problemKey struct {
-	node model.NodeID
-	work string
-}
-
-func (s *Service) handleTaskCalls() {
-	serve(s, control.NextRewrite, whenUpgraded(rewriting, (*office).nextRewrite))
-	serve(s, control.NextErasure, whenUpgraded("erase", (*office).nextErasure))
-	serve(s, control.NextArchiving, whenUpgraded("archive", (*office).nextArchiving))
-	serve(s, control.FinishTask, (*office).finishTask)
-	serve(s, control.Garbage, current(func(o *office, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
-		return new(o.state.Garbage(*objects)), nil
-	}))
-	serve(s, control.OfferOrphans, current((*office).offerOrphans))
-	serve(s, control.SkipLost, (*office).skipLost)
-	serve(s, control.Redact, (*office).redact)
-	serve(s, control.ListRedactions, func(o *office, _ context.Context, after *uint64) (*[]model.Redaction, error) {
-		page, err := o.state.Redactions(*after)
-		return &page, err
-	})
-}
-
-// whenUpgraded notes the store's problem, and says where the segments of its next task are.
-func whenUpgraded(work string, next func(*office, context.Context, *control.TaskRequest) (control.Task, error)) func(*office, context.Context, *control.TaskRequest) (*control.Task, error) {
-	return func(o *office, ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
-		view := o.state.Summary().View
-		if _, member := view.Node(r.Node); !member || !view.Upgraded() {
-			return &control.Task{}, nil
+func (o *leadership) placeHosts() func() error {
+	placer := plan.NewPlacer(time.Now())
+	hosts := func(yield func(plan.HostLoad) bool) {
+		o.state.EachHost(0, func(h model.Host) bool {
+			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load, Late: o.reports.get(h.ID).Sent.Late})
+		})
+	}
+	return func() error {
+		now, summary := time.Now(), o.state.Summary()
+		if !placer.Due(now, summary) {
+			return nil
 		}
-		o.tasks.noteProblem(problemKey{r.Node, work}, r.Problem)
-		task, err := next(o, ctx, r)
-		if task.Stores = o.storesOf(task.Search); task.Upload != nil {
-			task.Stores[task.Upload.ID] = o.state.StoresOf(task.Upload.ID)
+		contacts, _ := o.contacts.All(now)
+		moves := placer.Next(now, summary, hosts, o.judge.trust(summary.View), contacts)
+		o.writers.Learn(placer.Capacities())
+		if len(moves) == 0 {
+			return nil
 		}
-		return &task, err
+		_, err := o.commit(o.ctx, &state.Command{Assign: moves})
+		return err
 	}
 }
 
-func (t *tasks) noteProblem(key problemKey, problem string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.problems == nil {
-		t.problems = map[problemKey]string{}
-	}
-	t.problems[key] = problem
-}
-
-func (o *office) storesOf(segments []model.Segment) map[model.ExtentID][]model.NodeID {
-	stores := map[model.ExtentID][]model.NodeID{}
-	for _, s := range segments {
-		if !s.Archived {
-			stores[s.ID] = o.state.StoresOf(s.ID)
-		}
-	}
-	return stores
-}
-
-// rewriteAfter is also the most log time that a segment spans, by which its events outlive the retention.
-func (o *office) rewriteAfter() time.Duration {
-	return min(cmp.Or(o.RewriteAfter, defaultRewriteAfter), max(o.retention()/10, time.Second))
-}
-
-func (o *office) nextRewrite(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	o.tasks.drafting.Lock()
-	defer o.tasks.drafting.Unlock()
-	if err := o.abandonDrafts(ctx, r.Node, false); err != nil {
-		return control.Task{}, err
-	}
-	cut := upkeep.NewCut(o.state.Summary(), o.rewriteAfter(), r.FrameBytes)
-	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
-		_, records, err := o.order.read(ctx, cut.Segment.Last, limit)
-		if err != nil {
-			// The order records of an orphan's events may be gone as well.
-			orphan, _ := o.tasks.orphans.Find(o.state, cut.Segment.Last)
-			if orphan == nil {
-				return control.Task{}, err
-			}
-			cut.AddOrphan(orphan)
-		}
-		more = cut.Add(records)
-	}
-	if cut.Segment.Last == cut.Segment.After {
-		return control.Task{}, nil
-	}
-	return o.beginDraft(ctx, state.Draft{Segment: cut.Segment, Writer: r.Node})
-}
-
-// abandonDrafts gives up what a store has left unwritten, and what keeps full stores from rewriting.
-func (o *office) abandonDrafts(ctx context.Context, writer model.NodeID, replacing bool) error {
+func (o *leadership) seatVoters() error {
 	summary := o.state.Summary()
-	for _, id := range append(upkeep.Unwritten(summary.Drafts, writer, replacing), upkeep.InTheWay(summary)...) {
-		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
+	if self, _ := summary.View.Node(o.Self.ID); !self.Voter || self.Addr != o.Self.Addr {
+		return nil // the view has yet to catch up with the voters
+	}
+	var want []consensus.Member
+	for _, n := range plan.Voters(summary.View, o.stores().Lost) {
+		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
+	}
+	if len(want) == 0 {
+		return nil
+	}
+	done, err := o.term.Reconfigure(o.ctx, want)
+	if done && !summary.Formed {
+		_, err = o.commit(o.ctx, &state.Command{Formed: true})
+	}
+	return err
+}
+
+func (o *leadership) place(ctx context.Context, placements []state.Placement) error {
+	for some := range slices.Chunk(placements, maxPlacements) {
+		if _, err := o.commit(ctx, &state.Command{Place: some}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *office) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
-	d.Stores = o.stores().NewSegment(d.Writer)
-	if !slices.Contains(d.Stores, d.Writer) || upkeep.TooEarly(o.state.Summary(), &d) {
-		return control.Task{}, nil
-	}
-	// The store may hang up meanwhile, and the next draft must still be chosen with this one in view.
-	result, err := o.commit(o.ctx, &state.Command{Segment: &state.SegmentChange{Begin: &d}})
-	if err != nil {
-		return control.Task{}, err
-	}
-	return control.Task{Write: &result.Segment}, ctx.Err()
+// grant is what the leader tells the nodes of the traffic. HeartbeatReply describes the fields.
+type grant struct {
+	backlogRate float64
+	edgeShare   int
+	shedding    bool
 }
 
-func (o *office) skipLost(ctx context.Context, _ *control.None) (*control.None, error) {
-	failing := false
-	o.tasks.mu.Lock()
-	for key, problem := range o.tasks.problems {
-		failing = failing || (key.work == rewriting && problem != "")
+func (o *leadership) grantCredit() func() error {
+	head, at := o.state.Summary().Bounds.Head, time.Now()
+	credit := plan.FirstCredit(head)
+	return func() error {
+		summary := o.state.Summary()
+		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds(), Edges: summary.View.Taking(model.Edge)}
+		shedding := false
+		for _, n := range summary.View.Nodes {
+			if vitals := o.contacts.Vitals(n.ID); !n.Down {
+				shedding = shedding || vitals.Shedding
+				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.CreditUsed
+				traffic.Consumers, traffic.Live, traffic.Late = traffic.Consumers+vitals.Consumers, traffic.Live+vitals.Live, traffic.Late+vitals.Late
+			}
+		}
+		credit = credit.Next(traffic)
+		head, at = summary.Bounds.Head, time.Now()
+		o.grant.Store(&grant{float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1)), traffic.Share(), shedding})
+		return nil
 	}
-	o.tasks.mu.Unlock()
-	if !failing {
-		return nil, fmt.Errorf("%w: no store reports that it cannot rewrite the log", control.ErrUnsafe)
-	}
-	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{SkipLost: true}})
-	return &control.None{}, err
 }
 
-func (o *office) nextArchiving(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	if r.Archive != 0 && r.Archive != o.state.Summary().Archive {
-		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}); err != nil {
-			return control.Task{}, err
+// keepTime advances log time by this process's monotonic clock, so that no
+// change of the wall clock can age the log.
+func (o *leadership) keepTime() func() error {
+	last := time.Now()
+	return func() error {
+		elapsed := time.Since(last)
+		last = last.Add(elapsed)
+		// A record made during a longer gap would look older than it is.
+		_, err := o.commit(o.ctx, &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, maxTick), Retention: o.retention()}})
+		return err
+	}
+}
+
+// retention is the longest that any sequencer was started with.
+func (o *leadership) retention() time.Duration {
+	retention := o.Self.Retention
+	for _, n := range o.state.Summary().View.Nodes {
+		if n.Voter {
+			retention = max(retention, n.Retention)
 		}
 	}
-	o.tasks.mu.Lock()
-	defer o.tasks.mu.Unlock()
-	return o.tasks.archiving.Next(o.state, r, o.rewriteAfter(), time.Now()), nil
-}
-
-func (o *office) finishTask(ctx context.Context, outcome *control.Outcome) (*control.None, error) {
-	if outcome.Written != nil || outcome.Uploaded != nil {
-		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive}
-		_, err := o.commit(ctx, &state.Command{Segment: change})
-		return &control.None{}, err
-	}
-	o.tasks.mu.Lock()
-	defer o.tasks.mu.Unlock()
-	o.tasks.erasure.Searched(outcome.Redactions, outcome.Searched)
-	o.tasks.archiving.Swept(outcome.Swept)
-	return &control.None{}, nil
-}
-
-func (o *office) windowStatus(summary *state.Summary) (status control.WindowStatus) {
-	o.state.EachSegment(0, func(s *model.Segment) bool {
-		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
-		if s.Archived {
-			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
-		}
-		return true
-	})
-	switch _, records, chunk, _ := o.state.Order(max(summary.Bounds.Rewritten, summary.Bounds.Trimmed), 1); {
-	case chunk != nil:
-		status.Waiting = summary.Now - chunk.Time
-	case len(records) > 0:
-		status.Waiting = max(summary.Now-records[0].Time, 0)
-	}
-	o.tasks.mu.Lock()
-	defer o.tasks.mu.Unlock()
-	for key, problem := range o.tasks.problems {
-		if n, member := summary.View.Node(key.node); member && !n.Down && problem != "" {
-			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
-		}
-	}
-	slices.Sort(status.Problems)
-	status.Erasing = o.tasks.erasure.Waiting()
-	return status
+	return retention
 }

@@ -9,7 +9,7 @@ import (
 
 // upgrade raises the cluster's version to the highest that every member can apply.
 // A member that is down holds it back, since it may return with any program.
-func (o *office) upgrade() error {
+func (o *leadership) upgrade() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
 	summary := o.state.Summary()

@@ -81,11 +81,11 @@ func background(tb testing.TB, run func(context.Context)) (stop func()) {
 func newCluster(tb testing.TB, stores int) *cluster {
 	c := &cluster{tb: tb, net: listen(tb, "127.0.0.1:0"), nodes: map[model.NodeID]*node{}, extents: map[model.ExtentID]*model.Extent{}}
 	c.view = model.View{Version: 1, ClusterVersion: model.NewestVersion, SyncCopies: min(max(stores, 1), 2)}
-	control.Beat.Handle(c.net, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
+	control.Beat.Handle(c.net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		view := c.view
-		return &control.Pulse{Term: 1, Leading: true, View: &view}, nil
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: &view}, nil
 	})
 	control.PlanStore.Handle(c.net, c.plan)
 	c.client = c.follow(c.net)

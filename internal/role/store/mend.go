@@ -16,7 +16,7 @@ const menders = 3
 func (s *Store) mendCopies(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute} // an outage fails thousands at once
 	for ctx.Err() == nil {
-		e, idle := s.chores.take(time.Now())
+		e, idle := s.workQueue.take(time.Now())
 		if idle != nil {
 			select {
 			case <-idle:
@@ -25,7 +25,7 @@ func (s *Store) mendCopies(ctx context.Context) {
 			continue
 		}
 		err := s.mend(ctx, e)
-		if s.chores.finish(e.ID, err, time.Now()) == maxMendPause && ctx.Err() == nil {
+		if s.workQueue.finish(e.ID, err, time.Now()) == maxMendPause && ctx.Err() == nil {
 			complaints.Do(func() { s.log.Warn("cannot complete a copy yet", "extent", e.ID, "error", err) })
 		}
 	}

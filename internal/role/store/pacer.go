@@ -24,7 +24,7 @@ const (
 	paceGrowth = 1.1
 )
 
-// pace decides how fast history and repair may use the disk. It halves what they
+// pace decides how fast history and re-replication may use the disk. It halves what they
 // get while live syncs are slow, and otherwise lets it grow.
 type pace struct {
 	rate     float64       // bytes a second

@@ -24,10 +24,10 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	// Repair queues apart, or dozens of replays would leave it almost nothing.
+	// Re-replication queues apart, or dozens of replays would leave it almost nothing.
 	turns := s.historyTurns
 	if request.Repair {
-		turns = s.repairTurns
+		turns = s.copyTurns
 	}
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err

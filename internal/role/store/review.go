@@ -28,10 +28,10 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 	}
 	for id := range copies {
 		if id < plan.Issued && !named[id] {
-			f.Report.Strays = append(f.Report.Strays, id)
+			f.Report.Unplaced = append(f.Report.Unplaced, id)
 		}
 	}
-	slices.Sort(f.Report.Strays)
+	slices.Sort(f.Report.Unplaced)
 	slices.SortStableFunc(f.Mend, func(a, b model.Extent) int { return cmp.Compare(len(a.Whole), len(b.Whole)) })
 	return f
 }
@@ -54,8 +54,8 @@ func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
 
 // Released returns the copies that two plans in a row did not name, unless they are to be kept.
 // The wait also lets reads finish that were sent here just before a copy moved.
-func Released(reported, strays, keep []model.ExtentID) []model.ExtentID {
-	return slices.DeleteFunc(slices.Clone(strays), func(id model.ExtentID) bool {
+func Released(reported, unplaced, keep []model.ExtentID) []model.ExtentID {
+	return slices.DeleteFunc(slices.Clone(unplaced), func(id model.ExtentID) bool {
 		_, twice := slices.BinarySearch(reported, id)
 		_, kept := slices.BinarySearch(keep, id)
 		return !twice || kept

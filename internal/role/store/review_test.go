@@ -32,7 +32,7 @@ func TestReviewOfOneSealedExtent(t *testing.T) {
 		plan := &control.StorePlan{Issued: 9, Extents: []model.Extent{{ID: 5, Sealed: true, Length: 100, Stores: c.stores, Whole: c.whole}}}
 		f := Review(1, plan, map[model.ExtentID]disk.Copy{5: c.held})
 		var got []string
-		for action, n := range map[string]int{"whole": len(f.Report.Whole), "lost": len(f.Report.Lost), "mend": len(f.Mend), "scrub": len(f.Scrub), "stray": len(f.Report.Strays)} {
+		for action, n := range map[string]int{"whole": len(f.Report.Whole), "lost": len(f.Report.Lost), "mend": len(f.Mend), "scrub": len(f.Scrub), "stray": len(f.Report.Unplaced)} {
 			if n > 0 {
 				got = append(got, action)
 			}
@@ -44,7 +44,7 @@ func TestReviewOfOneSealedExtent(t *testing.T) {
 func TestReviewSparesOpenExtentsAndThoseNewerThanThePlan(t *testing.T) {
 	plan := &control.StorePlan{Issued: 4, Extents: []model.Extent{{ID: 2, Stores: []model.NodeID{1}, Length: 50}}}
 	f := Review(1, plan, map[model.ExtentID]disk.Copy{1: {}, 2: {}, 3: {}, 4: {}, 5: {}})
-	require.Equal(t, Findings{Report: control.StoreReport{Node: 1, Strays: []model.ExtentID{1, 3}}}, f)
+	require.Equal(t, Findings{Report: control.StoreReport{Node: 1, Unplaced: []model.ExtentID{1, 3}}}, f)
 }
 
 func TestBulkWorkYieldsToSlowSyncsDownToAFloor(t *testing.T) {

@@ -31,7 +31,7 @@ func (s *Store) scrub(ctx context.Context) {
 	limiter := rate.NewLimiter(minScrubRate, scrubStep)
 	for rest := minScrubRest; ; {
 		// Listing before the rest spares the newest extents, which edges read from the page cache.
-		extents := s.chores.toScrub()
+		extents := s.workQueue.toScrub()
 		if !wait.Sleep(ctx, rest) {
 			return
 		}

@@ -49,21 +49,21 @@ type Usage = disk.Usage
 
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
-	self                      model.NodeID
-	control                   *control.Client
-	log                       *slog.Logger
-	disk                      *disk.Disk
-	recent                    *recent
-	reader                    *extent.Reader
-	pacer                     *pacer
-	historyTurns, repairTurns *semaphore.Weighted
-	chores                    *chores
-	orphans                   orphans // used only by followPlan
-	losses                    losses
-	metrics                   *metrics
-	stopped                   chan struct{}
-	failAfter                 time.Duration
-	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
+	self                    model.NodeID
+	control                 *control.Client
+	log                     *slog.Logger
+	disk                    *disk.Disk
+	recent                  *recent
+	reader                  *extent.Reader
+	pacer                   *pacer
+	historyTurns, copyTurns *semaphore.Weighted
+	workQueue               *workQueue
+	orphans                 orphans // used only by followPlan
+	losses                  losses
+	metrics                 *metrics
+	stopped                 chan struct{}
+	failAfter               time.Duration
+	troubled                atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -81,8 +81,8 @@ func Open(config Config) (*Store, error) {
 		reader:       extent.NewReader(config.Net, config.Control),
 		pacer:        newPacer(),
 		historyTurns: semaphore.NewWeighted(bulkReads),
-		repairTurns:  semaphore.NewWeighted(bulkReads),
-		chores:       newChores(),
+		copyTurns:    semaphore.NewWeighted(bulkReads),
+		workQueue:    newWorkQueue(),
 		stopped:      make(chan struct{}),
 		failAfter:    cmp.Or(config.FailAfter, defaultFailAfter),
 	}
@@ -93,7 +93,7 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-// Run repairs, scrubs and deletes copies until ctx ends. After that the store
+// Run re-replicates, scrubs and deletes copies until ctx ends. After that the store
 // refuses calls. Faults of the disk are logged and worked around, so it returns nil.
 func (s *Store) Run(ctx context.Context) error {
 	var workers sync.WaitGroup

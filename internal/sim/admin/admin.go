@@ -153,7 +153,8 @@ func (n Node) Hosts(ctx context.Context) (hosts []Host, err error) {
 		if err == nil {
 			err = json.Unmarshal(answer, &page)
 		}
-		if hosts = append(hosts, page.Hosts...); err != nil || page.Cursor == "" {
+		hosts = append(hosts, page.Hosts...)
+		if err != nil || page.Cursor == "" {
 			return hosts, err
 		}
 		query.Set("cursor", page.Cursor)

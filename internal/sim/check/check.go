@@ -64,7 +64,8 @@ func (f *Findings) Add(rule Rule, format string, args ...any) {
 	}
 	v := f.byRule[rule]
 	v.Rule = rule
-	if v.Count++; v.Count <= maxExamples {
+	v.Count++
+	if v.Count <= maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 	f.byRule[rule] = v

@@ -90,7 +90,8 @@ func (h *history) measureDrain(start, end int64) Drain {
 	}
 	slices.Sort(arrivals)
 	arrivals = arrivals[:sort.Search(len(arrivals), func(i int) bool { return arrivals[i] > last })]
-	if d.Commits = len(arrivals); d.Commits == 0 {
+	d.Commits = len(arrivals)
+	if d.Commits == 0 {
 		return d
 	}
 	d.FirstEvent, d.CaughtUp = since(arrivals[0]), since(last)

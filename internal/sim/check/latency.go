@@ -75,7 +75,8 @@ func (r *recorder) at(index int32) *hdrhistogram.Histogram {
 	if s := &r.series[index]; s != r.held {
 		r.release()
 		s.Lock()
-		if r.held = s; s.latencies == nil {
+		r.held = s
+		if s.latencies == nil {
 			s.latencies = newHistogram()
 		}
 	}

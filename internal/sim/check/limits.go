@@ -37,7 +37,8 @@ func (h *history) judgeLookups() {
 	allowed, troubled := map[uint32]uint32{}, map[uint32]bool{}
 	for i := range h.Ledger.Events {
 		if e := &h.Ledger.Events[i]; e.Kind == record.Identity {
-			if allowed[e.Account]++; h.Disturbed {
+			allowed[e.Account]++
+			if h.Disturbed {
 				allowed[e.Account]++
 			}
 		}
@@ -60,7 +61,8 @@ func (h *history) judgeMemory() {
 	from, end := (h.Start+trouble.Microseconds())/1e6, (h.Start+h.Scenario.Load.Length().Microseconds())/1e6
 	var before, after, peak int64
 	for second, bytes := range h.Memory {
-		switch peak = max(peak, bytes); {
+		peak = max(peak, bytes)
+		switch {
 		case second >= from && second < end: // the last second runs on into the replay
 			after = max(after, bytes)
 		case second < from && second >= from-baselineSeconds:

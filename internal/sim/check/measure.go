@@ -165,7 +165,8 @@ func (m *meter) timeLosses(live []*consumer.Record) {
 	for _, r := range live {
 		for _, e := range m.lost {
 			if t, counts := m.timing(e); counts && r.Spec.Shard.Index == 0 {
-				if all.add(t.second, never); t.small {
+				all.add(t.second, never)
+				if t.small {
 					small.add(t.second, never)
 				}
 			}

@@ -139,7 +139,8 @@ func (s *stream) join() ([]byte, error) {
 		case header.Fin && len(s.joined) == 0:
 			return payload, nil
 		default:
-			if s.joined = append(s.joined, payload...); header.Fin {
+			s.joined = append(s.joined, payload...)
+			if header.Fin {
 				return s.joined, nil
 			}
 		}

@@ -63,7 +63,8 @@ func (r *run) requestCrawl(ctx context.Context, host string) error {
 		if !answered || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests {
 			return err
 		}
-		if refusal = err; status.Code == http.StatusUnauthorized {
+		refusal = err
+		if status.Code == http.StatusUnauthorized {
 			refusal = fmt.Errorf("%w; set DRIFTWOOD_ADMIN_PASSWORD to the relay's", err)
 		}
 		return nil

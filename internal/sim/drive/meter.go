@@ -75,7 +75,8 @@ func (m *meter) read(ctx context.Context) cpuSeconds {
 		if spent < 0 { // it has restarted
 			spent = usage.CPU
 		}
-		if m.cpu.all += spent; m.nodes[i].Edge {
+		m.cpu.all += spent
+		if m.nodes[i].Edge {
 			m.cpu.edges += spent
 		}
 		m.last[i], m.peak[i], m.largest[now] = usage.CPU, max(m.peak[i], usage.Memory), max(m.largest[now], usage.Memory)

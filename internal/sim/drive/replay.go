@@ -128,7 +128,8 @@ func (r *run) survivingEdges(ctx context.Context) []string {
 		}
 		return edge, nil
 	})
-	if edges = slices.DeleteFunc(edges, func(edge string) bool { return edge == "" }); len(edges) == 0 {
+	edges = slices.DeleteFunc(edges, func(edge string) bool { return edge == "" })
+	if len(edges) == 0 {
 		return r.Edges
 	}
 	return edges

@@ -37,7 +37,8 @@ func StartChild(name string, cmd *exec.Cmd, logPath string, died func(error)) (*
 	c := &Child{process: cmd.Process, exited: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
-		if _ = cmd.Wait(); !c.expected.Load() {
+		_ = cmd.Wait()
+		if !c.expected.Load() {
 			text, _ := os.ReadFile(logPath) // the message is useful without it too
 			died(fmt.Errorf("%s ended unexpectedly (%v); the end of %s:\n%s", name, cmd.ProcessState, logPath, text[max(0, len(text)-logTail):]))
 		}

@@ -79,7 +79,8 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 		env, c.tlsFlags = append(env, files.Env()), files.Flags()
 	}
 	var rest []int
-	if rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs()); c.Pinned {
+	rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs())
+	if c.Pinned {
 		if err := pinSelf(rest); err != nil {
 			return err
 		}

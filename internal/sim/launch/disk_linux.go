@@ -39,7 +39,8 @@ func (d *disk) watch(start func() (*Child, error)) (*Child, error) {
 		}
 		defer unix.Close(listener)
 		child, err = start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			d.serve(listener, child.exited)
 		}
 	}()

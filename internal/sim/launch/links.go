@@ -111,7 +111,8 @@ func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bo
 				<-c.healed
 			}
 		}
-		if packets <- p; err != nil {
+		packets <- p
+		if err != nil {
 			return
 		}
 	}

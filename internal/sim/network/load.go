@@ -113,7 +113,8 @@ func (h *lagHistogram) quantile(q float64) time.Duration {
 	}
 	above := int64(float64(total) * (1 - q))
 	for i := len(h.counts) - 1; i >= 0; i-- {
-		if above -= h.counts[i].Load(); above < 0 {
+		above -= h.counts[i].Load()
+		if above < 0 {
 			return time.Duration(math.Pow(lagBucketRatio, float64(i))) * time.Microsecond
 		}
 	}

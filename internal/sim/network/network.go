@@ -99,7 +99,8 @@ func (n *Network) build(ctx context.Context) error {
 		return err
 	}
 	var anyFree bool
-	if n.activity, anyFree = layout.NewActivity(plan.Layout, n.scenario, plan.Free); !anyFree {
+	n.activity, anyFree = layout.NewActivity(plan.Layout, n.scenario, plan.Free)
+	if !anyFree {
 		return errNoWriter
 	}
 	hosts, err := hostAddresses(plan, n.parts)

@@ -30,7 +30,8 @@ var clients = map[string]func(*Group, context.Context, net.Conn){
 		subscribe(conn, 1)
 		for answer, piece := "", make([]byte, 4096); !strings.Contains(answer, "OutdatedCursor") && !strings.HasSuffix(answer, "}\n"); {
 			n, err := conn.Read(piece)
-			if answer = string(piece[:n]); err != nil {
+			answer = string(piece[:n])
+			if err != nil {
 				return
 			}
 		}

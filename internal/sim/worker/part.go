@@ -97,7 +97,8 @@ func (p *Part) begin(ctx context.Context, start time.Time) error {
 		err := p.Run(ctx, start)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.status.Done = true; err != nil && ctx.Err() == nil {
+		p.status.Done = true
+		if err != nil && ctx.Err() == nil {
 			p.status.Failure = err.Error()
 		}
 	})

@@ -118,7 +118,7 @@ func (l *leader) hosts() (hosts []model.Host) {
 
 func (l *leader) published(a *account, identity model.Identity) {
 	w, now := l.world, l.world.now
-	l.unfollowed = append(l.unfollowed, change{state.IdentityChange{DID: a.did, Identity: identity, Fed: true}, now})
+	l.unfollowed = append(l.unfollowed, change{state.IdentityChange{DID: a.did, Identity: identity, FromFeed: true}, now})
 	w.after(w.spell()/10, func() { l.follow(now) })
 }
 

@@ -183,7 +183,8 @@ func (j *job) decide() (decision policy.Decision, err error) {
 	}
 	for err == nil {
 		facts.Now = j.clock()
-		if decision = policy.Judge(facts); decision.Action != policy.Wait {
+		decision = policy.Judge(facts)
+		if decision.Action != policy.Wait {
 			break
 		}
 		if facts.Evidence, err = j.awaitEvidence(asked, probeAt, facts.Evidence, min(max(200*ms, j.clock().Sub(asked)), time.Minute)); err == nil {

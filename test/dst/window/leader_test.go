@@ -81,7 +81,9 @@ func handle[Q, A any](net *rpc.Network, method rpc.Method[Q, A], answer func(*Q)
 
 func (l *leader) listen() {
 	net := rpc.NewLone()
-	handle(net, control.Beat, func(*control.Heartbeat) (control.Pulse, error) { return control.Pulse{Term: 1, Leading: true}, nil })
+	handle(net, control.Beat, func(*control.Heartbeat) (control.HeartbeatReply, error) {
+		return control.HeartbeatReply{Term: 1, Leading: true}, nil
+	})
 	handle(net, control.ReadOrder, l.readOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
@@ -190,7 +192,7 @@ func (l *leader) tick() {
 	l.apply(state.Command{Tick: tick})
 	l.world.sealExtent()
 	sealed, _ := l.Extents(func(e *model.Extent) bool { return e.Sealed })
-	if placements := (plan.Stores{View: l.Summary().View}).Repairs(sealed); len(placements) > 0 {
+	if placements := (plan.Stores{View: l.Summary().View}).Rereplicate(sealed); len(placements) > 0 {
 		l.apply(state.Command{Place: placements})
 	}
 	if erased := l.erasure.Step(l, &l.archiving, l.plans); erased > 0 {

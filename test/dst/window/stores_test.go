@@ -170,11 +170,11 @@ func (s *store) followPlan() {
 	plan.Extents, plan.Issued = l.Extents(func(e *model.Extent) bool { return e.HeldBy(s.id) })
 	l.plans++
 	findings := stores.Review(s.id, &plan, d.Copies())
-	l.erasure.Reported(s.id, l.plans, findings.Report.Strays)
+	l.erasure.Reported(s.id, l.plans, findings.Report.Unplaced)
 	l.apply(state.Command{Copies: &findings.Report})
 	s.doing = "copying"
 	defer func() { s.doing = "" }()
-	for _, id := range findings.Report.Strays {
+	for _, id := range findings.Report.Unplaced {
 		if s.world.random.IntN(2) == 0 {
 			_ = d.Remove(id) // the next plan finds it again
 		}

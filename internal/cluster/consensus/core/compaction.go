@@ -59,7 +59,7 @@ func (c *Core) Synced(index uint64) {
 
 func (c *Core) neededByFollowers() uint64 {
 	needed := c.last.Index
-	if c.office.term == 0 {
+	if c.leadership.term == 0 {
 		return needed
 	}
 	for id, p := range c.progress() {
@@ -80,10 +80,10 @@ func (c *Core) baseAt(index uint64) Base {
 // the snapshot is of no use any more.
 func (c *Core) Describe(to Member, index uint64) (Transfer, bool) {
 	c.advance()
-	if c.office.term == 0 || index < c.log.baseIndex() {
+	if c.leadership.term == 0 || index < c.log.baseIndex() {
 		return Transfer{}, false
 	}
-	transfer := Transfer{From: c.Self, To: to, Term: c.office.term, Base: c.baseAt(index)}
+	transfer := Transfer{From: c.Self, To: to, Term: c.leadership.term, Base: c.baseAt(index)}
 	return transfer, has(transfer.Base.Membership.all(), to.ID)
 }
 

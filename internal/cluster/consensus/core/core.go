@@ -74,7 +74,7 @@ type Core struct {
 
 	election   election
 	recovery   recovery
-	office     office
+	leadership leadership
 	compaction compaction
 }
 
@@ -132,7 +132,7 @@ func (c *Core) Tick() {
 	c.now++
 	c.tickRecovery()
 	c.tickElection()
-	c.tickOffice()
+	c.tickLeadership()
 	c.forgetPeers()
 	c.considerSync()
 }
@@ -223,7 +223,7 @@ func (c *Core) stalled() bool { return len(c.writes) > 0 && c.now-c.writes[0].is
 func (c *Core) apply(m *pb.Message) {
 	task := Task{Entries: m.GetEntries(), done: m.GetResponses()}
 	for _, e := range task.Entries {
-		task.Proposals = append(task.Proposals, c.office.claim(e))
+		task.Proposals = append(task.Proposals, c.leadership.claim(e))
 		if next, ok := membershipIn(e); ok {
 			c.adopt(next)
 		}
@@ -250,7 +250,7 @@ func (c *Core) Applied(task Task) {
 			p.Done(nil)
 		}
 	}
-	c.openOffice(last)
+	c.openLeadership(last)
 	c.releaseBarriers()
 	c.compaction.unsynced += sizeOf(task.Entries)
 	c.considerSync()

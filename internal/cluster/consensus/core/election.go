@@ -126,6 +126,6 @@ func (c *Core) raiseTerm(term uint64) {
 
 // renewTerm makes a leader stand again at once, as if it had handed over to itself.
 func (c *Core) renewTerm() {
-	c.raiseTerm(c.office.term + 1)
+	c.raiseTerm(c.leadership.term + 1)
 	c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID))})
 }

@@ -33,7 +33,8 @@ func (c *Core) Receive(e Envelope) {
 		c.takeAnswer(e.From, *e.Answer)
 	case e.Lost != 0:
 		// Raft lowers its record of a follower only with a new term.
-		if c.followLeadership(); e.Lost == c.office.term {
+		c.followLeadership()
+		if e.Lost == c.leadership.term {
 			c.Log.Warn("a member has lost log entries; starting a new term to send them again", "member", e.From)
 			c.renewTerm()
 		}

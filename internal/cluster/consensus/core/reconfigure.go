@@ -41,7 +41,7 @@ func (c *Core) Reconfigure(term uint64, want []Member) (done bool, err error) {
 // ones committed. Until then the group can bear no more loss than they could.
 func (c *Core) settled() bool {
 	progress := c.progress()
-	return isQuorum(c.membership.Voters, func(id model.NodeID) bool { return progress[id].Match >= c.office.inherited })
+	return isQuorum(c.membership.Voters, func(id model.NodeID) bool { return progress[id].Match >= c.leadership.inherited })
 }
 
 func validate(want []Member) error {
@@ -107,7 +107,7 @@ func (c *Core) adopt(next Membership) {
 	for _, change := range c.membership.changesTo(next) {
 		c.raft.ApplyConfChange(change)
 	}
-	c.membership, c.office.inherited = next, c.raft.BasicStatus().GetCommit()
+	c.membership, c.leadership.inherited = next, c.raft.BasicStatus().GetCommit()
 	c.confirmAlone()
 }
 
@@ -133,5 +133,5 @@ func sameMembers(a, b []Member) bool {
 // caughtUp reports whether a node is healthy, and at most a moment behind.
 func (c *Core) caughtUp(id model.NodeID) bool {
 	p := c.progress()[id]
-	return c.healthy(id) && p.State == tracker.StateReplicate && p.Match >= max(c.office.recentCommits[0], c.membership.Index)
+	return c.healthy(id) && p.State == tracker.StateReplicate && p.Match >= max(c.leadership.recentCommits[0], c.membership.Index)
 }

@@ -75,7 +75,8 @@ func (s *storage) tail(bytes int) uint64 {
 	entries, err := s.Entries(base+1, index+1, ^uint64(0))
 	check(err)
 	for ; index > base; index-- {
-		if bytes -= sizeOf(entries[index-base-1 : index-base]); bytes < 0 {
+		bytes -= sizeOf(entries[index-base-1 : index-base])
+		if bytes < 0 {
 			break
 		}
 	}

@@ -82,7 +82,8 @@ func (l *Log) load() (stored core.Stored, err error) {
 	newest := numbers[len(numbers)-1]
 	last, err := l.read(newest)
 	if err == nil && len(last.bodies) == 0 { // a crash came as the segment was begun
-		if newest--; newest == 0 {
+		newest--
+		if newest == 0 {
 			return stored, nil
 		}
 		last, err = l.read(newest)
@@ -91,7 +92,7 @@ func (l *Log) load() (stored core.Stored, err error) {
 		return stored, err
 	}
 	if len(last.bodies) == 0 {
-		return stored, l.damaged(place{newest, 0})
+		return stored, l.damaged(position{newest, 0})
 	}
 	oldest := last.bodies[len(last.bodies)-1].Oldest
 	for number := oldest; number <= newest; number++ {
@@ -103,7 +104,7 @@ func (l *Log) load() (stored core.Stored, err error) {
 	return stored, l.trim(&stored)
 }
 
-func (l *Log) damaged(at place) error {
+func (l *Log) damaged(at position) error {
 	return fmt.Errorf("%w: %s at byte %d", ErrDamaged, l.path(at.segment), at.offset)
 }
 
@@ -122,7 +123,7 @@ func (l *Log) read(number uint64) (c contents, err error) {
 		return c, err
 	}
 	for {
-		at := place{number, c.length}
+		at := position{number, c.length}
 		h, ok := headerAt(data, at)
 		if ok && h.version > version {
 			return c, fmt.Errorf("%w: %s has version %d", ErrNewer, l.path(number), h.version)
@@ -148,10 +149,10 @@ func (l *Log) replay(stored *core.Stored, number uint64) error {
 		return err
 	}
 	if len(c.bodies) == 0 {
-		return l.damaged(place{number, 0})
+		return l.damaged(position{number, 0})
 	}
 	if len(l.segments) > 0 && c.bodies[0].Previous != l.length {
-		return l.damaged(place{number - 1, l.length})
+		return l.damaged(position{number - 1, l.length})
 	}
 	s := segment{number: number}
 	for _, b := range c.bodies {

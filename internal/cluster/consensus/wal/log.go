@@ -76,11 +76,12 @@ func (l *Log) Write(changes []core.Change) error {
 	}
 	needed := l.neededAfter(b.Changes)
 	b.Oldest = needed[0].number
-	record := encodeRecord(place{needed[len(needed)-1].number, l.length}, l.durable, b)
+	record := encodeRecord(position{needed[len(needed)-1].number, l.length}, l.durable, b)
 	if err := writeRecord(l.file, record, l.length, sync); err != nil {
 		return err
 	}
-	if l.length += len(record); sync {
+	l.length += len(record)
+	if sync {
 		l.durable = l.length
 	}
 	l.note(b.Changes, needed)
@@ -147,7 +148,7 @@ func (l *Log) beginSegment() error {
 		next.number = l.segments[n-1].number + 1
 	}
 	segments := append(slices.Clip(l.segments), next)
-	record := encodeRecord(place{next.number, 0}, 0, body{
+	record := encodeRecord(position{next.number, 0}, 0, body{
 		Oldest: segments[0].number, Previous: l.length, Changes: []change{{Base: &l.base, State: &l.state}},
 	})
 	file, err := l.createSegment(l.path(next.number))
@@ -178,7 +179,8 @@ func (l *Log) release(number uint64) {
 }
 
 func (l *Log) createSegment(path string) (vfs.File, error) {
-	if l.reserve(); !l.hasSpare {
+	l.reserve()
+	if !l.hasSpare {
 		return l.fs.Create(path, vfs.WriteCategoryUnspecified)
 	}
 	l.hasSpare = false
@@ -196,7 +198,8 @@ func (l *Log) reserve() {
 		return
 	}
 	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if l.hasSpare = err == nil; l.hasSpare {
+	l.hasSpare = err == nil
+	if l.hasSpare {
 		_ = file.Preallocate(0, int64(l.segmentBytes))
 		_ = file.Close()
 	}
@@ -205,7 +208,8 @@ func (l *Log) reserve() {
 // Close releases the log's file.
 func (l *Log) Close() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	l.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

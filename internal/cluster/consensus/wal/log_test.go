@@ -80,7 +80,8 @@ func TestAPowerCutAtAnyStepKeepsWhatWasWritten(t *testing.T) {
 			var crashed *vfs.MemFS
 			fuse := random.IntN(80)
 			log, found := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if fuse--; fuse < 0 && crashed == nil {
+				fuse--
+				if fuse < 0 && crashed == nil {
 					crashed = fs.CrashClone(vfs.CrashCloneCfg{})
 					testkit.Tear(crashed, fs, testDir, random)
 				}
@@ -212,7 +213,7 @@ func TestAMissingSegmentIsFound(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	fs, log := sealed(t)
-	_, err := log.file.WriteAt(header{version: version + 1}.encode(place{3, log.length}), int64(log.length))
+	_, err := log.file.WriteAt(header{version: version + 1}.encode(position{3, log.length}), int64(log.length))
 	require.NoError(t, err)
 	_, _, err = Open(fs, testDir, testSegment)
 	require.ErrorIs(t, err, ErrNewer)

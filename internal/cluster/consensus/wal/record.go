@@ -61,23 +61,23 @@ func (e entry) raft() *pb.Entry {
 	return &pb.Entry{Term: new(e.Term), Index: new(e.Index), Type: e.Type.Enum(), Data: e.Data}
 }
 
-// place is where a record begins.
-type place struct {
+// position is where a record begins.
+type position struct {
 	segment uint64
 	offset  int
 }
 
-func (p place) checksum(head []byte) uint32 {
+func (p position) checksum(head []byte) uint32 {
 	where := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, p.segment), uint64(p.offset))
 	return crc32.Update(crc32.Checksum(head, castagnoli), castagnoli, where)
 }
 
-func encodeRecord(at place, durable int, b body) []byte {
+func encodeRecord(at position, durable int, b body) []byte {
 	data := codec.Marshal(b)
 	return append(header{version, uint32(len(data)), uint32(durable), crc32.Checksum(data, castagnoli)}.encode(at), data...)
 }
 
-func (h header) encode(at place) []byte {
+func (h header) encode(at position) []byte {
 	head := []byte(magic)
 	for _, field := range []uint32{h.version, h.length, h.durable, h.checksum} {
 		head = binary.LittleEndian.AppendUint32(head, field)
@@ -85,7 +85,7 @@ func (h header) encode(at place) []byte {
 	return binary.LittleEndian.AppendUint32(head, at.checksum(head))
 }
 
-func headerAt(segment []byte, at place) (header, bool) {
+func headerAt(segment []byte, at position) (header, bool) {
 	head := segment[at.offset:]
 	if len(head) < headerSize {
 		return header{}, false
@@ -95,7 +95,7 @@ func headerAt(segment []byte, at place) (header, bool) {
 }
 
 // bodyAt returns the body that follows a header, if it is whole.
-func (h header) bodyAt(segment []byte, at place) ([]byte, bool) {
+func (h header) bodyAt(segment []byte, at position) ([]byte, bool) {
 	rest := segment[at.offset+headerSize:]
 	if int(h.length) > len(rest) {
 		return nil, false
@@ -105,7 +105,7 @@ func (h header) bodyAt(segment []byte, at place) ([]byte, bool) {
 
 // wasDurable reports whether a later record shows that the bytes at bad had been
 // synced. That tells damage from a write that a crash cut short.
-func wasDurable(segment []byte, bad place) bool {
+func wasDurable(segment []byte, bad position) bool {
 	for at := bad; ; at.offset++ {
 		skip := bytes.Index(segment[at.offset:], []byte(magic))
 		if skip < 0 {

@@ -164,8 +164,11 @@ func (m *Machine[T]) confirm(now time.Time) {
 			if now.Sub(r.placedAt) > m.patience/4 {
 				m.calmSince = now
 			}
-		} else if r.offset = 0; r.extent == nil && m.current != nil {
-			return // place is about to give it the current extent
+		} else {
+			r.offset = 0
+			if r.extent == nil && m.current != nil {
+				return // place is about to give it the current extent
+			}
 		}
 		if r.extent != nil {
 			m.reported = r.extent.ID

@@ -145,7 +145,8 @@ func (w *world) answerIssue() {
 			stores = append(stores, n.ID)
 		}
 	}
-	if w.asked = nil; len(stores) < w.view.SyncCopies {
+	w.asked = nil
+	if len(stores) < w.view.SyncCopies {
 		w.machine.IssueFailed(w.now)
 		return
 	}

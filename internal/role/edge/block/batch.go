@@ -122,7 +122,8 @@ func (b *Batch) TakeRest(other *Batch, after model.Seq) {
 	b.Reset(Position{Through: after})
 	p := &b.whole
 	for _, r := range other.runs {
-		if r.from = max(r.from, r.block.FirstAbove(after)); r.from >= r.to {
+		r.from = max(r.from, r.block.FirstAbove(after))
+		if r.from >= r.to {
 			continue
 		}
 		b.see(r.block)

@@ -92,7 +92,8 @@ func (f *Feed) count(selection model.Selection, change int) {
 		cover = model.Cover{{}}
 	}
 	for _, shard := range cover {
-		if f.readers[shard] += change; f.readers[shard] == 0 {
+		f.readers[shard] += change
+		if f.readers[shard] == 0 {
 			delete(f.readers, shard)
 		}
 	}

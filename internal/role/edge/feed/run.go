@@ -72,7 +72,7 @@ func (r *run) follow(ctx context.Context) {
 func (r *run) watch(ctx context.Context) {
 	now := time.Now()
 	refitted, view := r.refit(now), r.Assembler.Control.View()
-	pulse, _ := r.Assembler.Control.Pulse()
+	beatReply, _ := r.Assembler.Control.LastReply()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if refitted || r.view != nil && view.Upgraded() != r.view.Upgraded() {
@@ -84,8 +84,8 @@ func (r *run) watch(ctx context.Context) {
 	}
 	r.dropFailed(now)
 	r.open(ctx, now)
-	r.state.Behind, r.state.Stuck = r.lag.Observe(now, pulse.Bounds.Head, max(r.reached, r.ring.Span().Last))
-	behind, _ := r.sourceLag.Observe(now, pulse.Bounds.Head, r.streams[r.route.Source()].Sent)
+	r.state.Behind, r.state.Stuck = r.lag.Observe(now, beatReply.Bounds.Head, max(r.reached, r.ring.Span().Last))
+	behind, _ := r.sourceLag.Observe(now, beatReply.Bounds.Head, r.streams[r.route.Source()].Sent)
 	r.route.Observe(now, behind, func(source tree.Source) tree.Stream { return r.streams[source].Stream })
 	r.open(ctx, now)
 	r.state.Source = r.route.Source()

@@ -52,8 +52,8 @@ func newCache(t *testing.T) (*Cache, *slowLog) {
 
 func cacheOf(t *testing.T, log assemble.Stores, order func(after model.Seq) *control.OrderReply) *Cache {
 	net := rpc.NewLone()
-	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.Pulse, error) {
-		return &control.Pulse{Term: 1, Leading: true}, nil
+	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return &control.HeartbeatReply{Term: 1, Leading: true}, nil
 	})
 	control.ReadOrder.Handle(net, func(_ context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
 		return order(r.After), nil

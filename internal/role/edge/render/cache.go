@@ -58,7 +58,8 @@ func (c *Cache) claim(k key) *entry {
 	if e == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if e = c.entries[k]; e == nil {
+		e = c.entries[k]
+		if e == nil {
 			e = &entry{key: k}
 			c.entries[k] = e
 		}

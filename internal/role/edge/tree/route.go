@@ -108,7 +108,8 @@ func (r *Route) considerRace(lags bool, now time.Time) {
 	}
 	switch {
 	case count > 1 && lags && sinceRace >= r.pause:
-		if r.rival = (r.rival + 1) % count; r.rival == r.source {
+		r.rival = (r.rival + 1) % count
+		if r.rival == r.source {
 			r.rival = (r.rival + 1) % count
 		}
 	case r.source != 0 && !lags && min(sinceRace, now.Sub(r.since)) >= max(r.absence, minAbsence):

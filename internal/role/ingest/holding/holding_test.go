@@ -22,7 +22,8 @@ func newRig(t *testing.T, holdings ...int64) *rig {
 			r.evicted = append(r.evicted, i)
 			r.holders[i].Add(-r.holders[i].held.Load())
 		})
-		if r.holders = append(r.holders, h); !h.TryTake(bytes) {
+		r.holders = append(r.holders, h)
+		if !h.TryTake(bytes) {
 			h.Add(bytes)
 		}
 	}

@@ -14,7 +14,8 @@ func TestReachTimesSilenceOnlyWhileProbesFail(t *testing.T) {
 		for range looks {
 			now = now.Add(LookInterval)
 			if reach.Look(now, frames) {
-				if probes++; reachable {
+				probes++
+				if reachable {
 					reach.Reached(now)
 				}
 			}

@@ -110,7 +110,8 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 
 // Unreadable takes a message that is no frame. The first few end the connection.
 func (t *Tracker) Unreadable() Action {
-	if t.strikes++; t.strikes <= poisonTries {
+	t.strikes++
+	if t.strikes <= poisonTries {
 		return Redial
 	}
 	if t.strikes == poisonTries+1 {
@@ -144,10 +145,10 @@ func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 
 // belowCursor passes doubtful events on, since the sequencer knows a replay.
 func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
-	switch news := ev.Time.After(t.newest); {
+	switch later := ev.Time.After(t.newest); {
 	case !t.joined && ev.Seq == t.dialled:
 		return Skip // some hosts start at the cursor, not after it
-	case !news:
+	case !later:
 	case !t.joined:
 		t.newest = ev.Time
 		t.restart()

@@ -39,7 +39,8 @@ type Waits struct {
 
 // Step resizes the window. What a write takes at best is no queue, or a slow disk would starve.
 func (w *Window) Step(waits Waits) {
-	if w.steps++; w.steps%bestSteps == 0 {
+	w.steps++
+	if w.steps%bestSteps == 0 {
 		w.best, w.bestBefore = 0, w.best
 	}
 	w.best = leastKnown(w.best, waits.Stored)

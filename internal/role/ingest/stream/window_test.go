@@ -16,7 +16,8 @@ func drainThrough(capacity float64, latency time.Duration) (worst time.Duration,
 	w, waits := NewWindow(mostWindow), []time.Duration{latency, latency, latency}
 	for step := range steps {
 		wait := max(latency, time.Duration(float64(w.Size())/capacity*float64(time.Second)))
-		if waits = append(waits, wait); step >= steps/2 {
+		waits = append(waits, wait)
+		if step >= steps/2 {
 			worst, rate = max(worst, wait), rate+float64(w.Size())/wait.Seconds()/(steps/2)
 		}
 		w.Step(Waits{Stored: waits[step], Storing: waits[step], Full: true})

@@ -59,7 +59,8 @@ func (b *batcher) add(it *Item, now time.Time) {
 	if it.Late {
 		b.late++
 	}
-	if b.bytes += it.Cost; b.bytes >= batchBytes {
+	b.bytes += it.Cost
+	if b.bytes >= batchBytes {
 		b.close(now)
 	}
 }
@@ -69,7 +70,8 @@ func (b *batcher) close(now time.Time) {
 	batch := &Batch{Number: b.number, Items: b.items}
 	batch.Progress, batch.sources = make([]model.HostProgress, 0, len(b.moved)), b.moved[:0]
 	for _, s := range b.moved {
-		if s.moved = false; !s.dropped {
+		s.moved = false
+		if !s.dropped {
 			batch.Progress = append(batch.Progress, model.HostProgress{Host: s.ID, Assignment: s.Assignment, Position: s.ledger.finished()})
 			batch.sources = append(batch.sources, s)
 		}

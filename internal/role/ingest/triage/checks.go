@@ -55,7 +55,8 @@ func (q *checkQueue) enrol(s *Source, now time.Time) {
 
 func (q *checkQueue) next(now time.Time) *Item {
 	rota := &q.live
-	if q.turn++; q.live.len() == 0 || q.turn%lateTurn == 0 && q.late.len() > 0 {
+	q.turn++
+	if q.live.len() == 0 || q.turn%lateTurn == 0 && q.late.len() > 0 {
 		rota = &q.late
 	}
 	s := rota.pop()
@@ -89,7 +90,8 @@ func (q *checkQueue) gather(it *Item) (full []*Item) {
 	if len(q.gathered) == 0 {
 		q.gatheredSince = q.turn
 	}
-	if q.gathered = append(q.gathered, it); len(q.gathered) == lanes.Width {
+	q.gathered = append(q.gathered, it)
+	if len(q.gathered) == lanes.Width {
 		full, q.gathered = q.gathered, nil
 	}
 	return full

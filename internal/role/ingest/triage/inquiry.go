@@ -233,7 +233,8 @@ func (c *Core) NextLookup(now time.Time) *Lookup {
 // LookedUp takes the outcome of a lookup. An error means that there was no answer.
 func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.Time) {
 	l, s := lookup.line, lookup.line.source
-	if s.running--; s.dropped {
+	s.running--
+	if s.dropped {
 		return
 	}
 	l.stall.looked, l.stall.looking = now, false

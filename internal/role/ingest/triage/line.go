@@ -65,7 +65,8 @@ func (it *Item) enter(next stage) {
 		it.line.doubted--
 		it.Source.doubted -= it.Cost
 	}
-	if it.stage = next; next == doubted {
+	it.stage = next
+	if next == doubted {
 		it.line.doubted++
 		it.Source.doubted += it.Cost
 	}

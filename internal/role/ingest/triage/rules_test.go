@@ -210,10 +210,12 @@ func TestFloodsDoNotKeepAHostPaused(t *testing.T) {
 			h.cost = 20_000
 			for i := range 5000 {
 				did := fmt.Sprint("did:plc:", i%accounts)
-				if w.know(did, h, key2); i%accounts%2 == 0 {
+				w.know(did, h, key2)
+				if i%accounts%2 == 0 {
 					w.know(did, elsewhere, key1)
 				}
-				if h.commit(did, key1); h.paused {
+				h.commit(did, key1)
+				if h.paused {
 					w.pass(time.Second)
 					require.False(t, h.paused)
 				} else if i%100 == 0 {

@@ -111,7 +111,8 @@ func (q *fifo[T]) push(value T) { q.values = append(q.values, value) }
 
 func (q *fifo[T]) pop() (value T) {
 	value, q.values[0] = q.values[0], value
-	if q.values = q.values[1:]; len(q.values) == 0 {
+	q.values = q.values[1:]
+	if len(q.values) == 0 {
 		q.values = nil
 	}
 	return value

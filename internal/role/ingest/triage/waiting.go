@@ -122,7 +122,8 @@ func (c *Core) Tick(now time.Time) {
 				visits++
 				c.visit(l, now)
 			}
-			if l.listed = l.stall != nil; l.listed {
+			l.listed = l.stall != nil
+			if l.listed {
 				s.stalls.push(l)
 			}
 		}
@@ -184,7 +185,8 @@ func (c *Core) trim(l *line, now time.Time) {
 	}
 	kept, cut := 0, false
 	l.items = slices.DeleteFunc(l.items, func(it *Item) bool {
-		if kept += it.Cost; kept <= c.buffer.accountShare()/2 || it.stage != unchecked {
+		kept += it.Cost
+		if kept <= c.buffer.accountShare()/2 || it.stage != unchecked {
 			return false
 		}
 		if !cut {

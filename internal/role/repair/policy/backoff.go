@@ -9,8 +9,8 @@ import (
 const (
 	leastPause = 250 * time.Millisecond
 	// An account is checked again within the first after a new cause, and within the second without one.
-	mostPauseAfterNews = time.Minute
-	mostPause          = time.Hour
+	mostPauseAfterChange = time.Minute
+	mostPause            = time.Hour
 )
 
 // Spell is a run of trouble. Pauses grow to a quarter of its age, so the work of
@@ -22,7 +22,8 @@ type Spell struct {
 
 // Again counts another occurrence, and returns the pause that should follow it.
 func (s *Spell) Again(now time.Time, most time.Duration) time.Duration {
-	if s.Repeats++; s.Repeats == 1 {
+	s.Repeats++
+	if s.Repeats == 1 {
 		s.began = now
 	}
 	return min(max(leastPause, now.Sub(s.began)/4), leastPause<<min(s.Repeats-1, 20), most)
@@ -41,18 +42,18 @@ type History struct {
 	NoExportSince time.Time
 	NextTry       time.Time
 
-	nextAfterNews, forgetAt time.Time
-	identity                model.Identity
-	mark                    uint64
-	answer                  Answer
-	answered                time.Time
-	changed                 bool
+	nextAfterChange, forgetAt time.Time
+	identity                  model.Identity
+	mark                      uint64
+	answer                    Answer
+	answered                  time.Time
+	changed                   bool
 }
 
 // Due reports whether a marked account may be checked now.
 func (h *History) Due(a *model.Account, now time.Time) bool {
-	news := a.Mark != h.mark || a.Identity != h.identity
-	return !now.Before(h.NextTry) || (news && !now.Before(h.nextAfterNews))
+	changed := a.Mark != h.mark || a.Identity != h.identity
+	return !now.Before(h.NextTry) || (changed && !now.Before(h.nextAfterChange))
 }
 
 // Begin starts a check, and a new spell if the account has been well for a while.
@@ -76,8 +77,8 @@ func (h *History) End(basis *model.Account, problem string, fetching time.Durati
 	pause, rest := h.Again(now, mostPause), 2*fetching
 	h.Problem, h.identity, h.mark = problem, basis.Identity, basis.Mark
 	h.NextTry = now.Add(max(pause, rest))
-	h.nextAfterNews = now.Add(max(min(pause, mostPauseAfterNews), rest))
-	h.forgetAt = h.nextAfterNews.Add(mostPauseAfterNews / 2)
+	h.nextAfterChange = now.Add(max(min(pause, mostPauseAfterChange), rest))
+	h.forgetAt = h.nextAfterChange.Add(mostPauseAfterChange / 2)
 	if problem == "" {
 		h.answered = time.Time{}
 	}

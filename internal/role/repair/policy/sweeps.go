@@ -29,7 +29,8 @@ type Sweeps struct {
 // NewSweeps plans a host's sweeps. One that has never had any is due at once.
 func NewSweeps(host model.Host, interval time.Duration, now time.Time) Sweeps {
 	s := Sweeps{interval: interval, phase: xxhash.Sum64String(host.Name)}
-	if s.next = s.turnAfter(now); !host.Swept && interval > 0 {
+	s.next = s.turnAfter(now)
+	if !host.Swept && interval > 0 {
 		s.next = now
 	}
 	return s

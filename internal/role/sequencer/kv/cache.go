@@ -123,7 +123,8 @@ func (c *Cache) Warm(keys [][]byte) {
 
 func (c *Cache) seek(key []byte) cursor {
 	number, at := c.locate(key)
-	if at.Lock(); c.buckets == nil {
+	at.Lock()
+	if c.buckets == nil {
 		return at
 	}
 	at.bucket = &c.buckets[number]

@@ -71,9 +71,9 @@ func (s Stores) NewSegment(writer model.NodeID) []model.NodeID {
 	return s.NewExtent(writer, nil, nil)
 }
 
-// Repairs returns new placements for the sealed extents that lack a store, or
+// Rereplicate returns new placements for the sealed extents that lack a store, or
 // have one that is lost, failing, draining, or too full to finish its copy.
-func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
+func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placement) {
 	nodes := make(map[model.NodeID]model.Node, len(s.View.Nodes))
 	for _, n := range s.View.Nodes {
 		nodes[n.ID] = n
@@ -92,7 +92,8 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 			}
 		}
 		for i := 0; i < len(spare) && len(good) < model.Copies; i++ {
-			if turn++; !slices.Contains(good, spare[turn%len(spare)]) {
+			turn++
+			if !slices.Contains(good, spare[turn%len(spare)]) {
 				good = append(good, spare[turn%len(spare)])
 			}
 		}
@@ -109,10 +110,10 @@ func (s Stores) Repairs(extents []model.Extent) (placements []state.Placement) {
 	return placements
 }
 
-// Strays judges a store's copies of extents that are not placed on it. It must keep one until every
+// Unplaced judges a store's copies of extents that are not placed on it. It must keep one until every
 // store that should have the extent is known to, and is given the extent if too few others can serve it.
 // Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
-func Strays(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
+func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
 	serves := func(id model.NodeID) bool {
 		n, member := view.Node(id)
 		return member && n.Serves()

@@ -58,7 +58,8 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 	known := j.records
 	j.at, j.records = now, make(map[model.NodeID]*record, len(view.Nodes))
 	for _, n := range view.Nodes {
-		if j.records[n.ID] = known[n.ID]; known[n.ID] == nil {
+		j.records[n.ID] = known[n.ID]
+		if known[n.ID] == nil {
 			j.records[n.ID] = new(record)
 			j.records[n.ID].adopt(n.Degraded, now)
 		}

@@ -57,7 +57,8 @@ func (c *court) step() {
 		}
 		contact := Contact{Node: model.Node{ID: n.ID, Addr: n.Addr, Roles: n.Roles}, Vitals: control.Vitals{Progress: progress}}
 		c.report(n.ID, &contact)
-		if c.contacts[n.ID] = contact; n.Voter {
+		c.contacts[n.ID] = contact
+		if n.Voter {
 			voters = append(voters, n.ID)
 		}
 	}

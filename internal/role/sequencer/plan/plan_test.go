@@ -136,11 +136,11 @@ func TestNewExtent(t *testing.T) {
 	require.Nil(t, s.NewExtent(4, nil, nil), "one store cannot make two copies")
 }
 
-func TestRepairs(t *testing.T) {
+func TestRereplicate(t *testing.T) {
 	s := Stores{View: cluster(4, 0), Lost: map[model.NodeID]bool{1: true}}
 	s.View.Nodes[0].Down = true
 	repair := func(stores, whole ids) []state.Placement {
-		return s.Repairs([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
+		return s.Rereplicate([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
 	}
 	require.Empty(t, repair(ids{2, 3, 4}, nil))
 	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
@@ -156,7 +156,7 @@ func TestRepairs(t *testing.T) {
 	require.Contains(t, Indispensable(s.View, s.View.Nodes[1]), "1 working store nodes, and needs 2")
 }
 
-func TestStrayIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
+func TestAnUnplacedCopyIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
 	view := cluster(7, 0)
 	view.Nodes[3].Down, view.Nodes[4].Failing = true, true
 	checked := func(holder model.NodeID, _ model.ExtentID) bool { return holder != 6 }
@@ -174,7 +174,7 @@ func TestStrayIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
 		"placed here meanwhile":      {stores: ids{4, 7}, whole: ids{4}, keep: true},
 		"open in the restored state": {stores: ids{1, 2, 3}, open: true, keep: true},
 	} {
-		keep, placements := Strays(view, checked, 7, []model.Extent{{ID: 9, Sealed: !c.open, Stores: c.stores, Whole: c.whole}})
+		keep, placements := Unplaced(view, checked, 7, []model.Extent{{ID: 9, Sealed: !c.open, Stores: c.stores, Whole: c.whole}})
 		require.Equal(t, c.keep, slices.Contains(keep, 9), name)
 		if c.placed == nil {
 			require.Empty(t, placements, name)
@@ -261,7 +261,7 @@ func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	s.View.Nodes[0].Failing = true
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
 	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
-	require.ElementsMatch(t, ids{2, 3, 4}, s.Repairs(extents)[0].Stores)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.Rereplicate(extents)[0].Stores)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }
 

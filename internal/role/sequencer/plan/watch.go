@@ -54,7 +54,7 @@ func (w *CopyWatch) Due(stores Stores, catalog state.Catalog) bool {
 			changed = append(changed, *e)
 		}
 		superseded := slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool { return Superseded(stores.View, n) })
-		if !superseded && len(stores.Repairs(changed)) == 0 {
+		if !superseded && len(stores.Rereplicate(changed)) == 0 {
 			w.version = catalog.Version
 			return false
 		}
@@ -76,5 +76,5 @@ func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placement
 			forget = append(forget, n.ID)
 		}
 	}
-	return forget, s.Repairs(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
+	return forget, s.Rereplicate(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
 }

@@ -14,7 +14,7 @@ import (
 func TestFeedsWordOnAnyDIDIsKeptForAMinuteOrTwo(t *testing.T) {
 	r := newRig(t)
 	feed := func(identity model.Identity) {
-		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, Fed: true}}}})
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, FromFeed: true}}}})
 	}
 	expectAfter := func(elapsed time.Duration, want *model.Identity) {
 		r.must(Command{Tick: &Tick{Elapsed: elapsed}})

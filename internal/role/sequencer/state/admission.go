@@ -32,7 +32,8 @@ type hostCensus struct {
 }
 
 func (c *hostCensus) add(h *hostRow, delta int) {
-	if c.count[h.Admission] += delta; h.Admission != vacant {
+	c.count[h.Admission] += delta
+	if h.Admission != vacant {
 		return
 	}
 	if i, found := slices.BinarySearch(c.vacant, h.ID); found {
@@ -131,7 +132,8 @@ func (m *Machine) enrol(name string, cursor int64, as admission) *hostRow {
 	}
 	h.Name, h.Added, h.DomainBanned = name, m.at.UTC(), m.domainBanned(name)
 	m.inheritLimits(h)
-	if m.byName[name] = h; h.silent() {
+	m.byName[name] = h
+	if h.silent() {
 		h.Position.Cursor, m.dirty.progress[h] = cursor, true
 	}
 	m.setAdmission(h, as)

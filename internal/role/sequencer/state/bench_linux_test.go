@@ -123,7 +123,8 @@ func (p *population) applyAll(b *testing.B, w workload, entries <-chan consensus
 			group = append(group, <-entries)
 		}
 		require.NoError(b, p.Apply(group))
-		if unsynced += len(group) * len(first.Data); unsynced >= core.DefaultRetention.SyncEvery && syncs.TryGo(sync) {
+		unsynced += len(group) * len(first.Data)
+		if unsynced >= core.DefaultRetention.SyncEvery && syncs.TryGo(sync) {
 			unsynced = 0
 		}
 	}

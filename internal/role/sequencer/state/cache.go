@@ -32,7 +32,8 @@ func (m *Machine) readAccounts(dids []string) ([]account, error) {
 	err := inParallel(len(dids), cacheGrain, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
 		var row []byte
 		m.eachWarmKey(dids, from, to, func(i int, key []byte) {
-			if row, cached[i] = m.cache.Get(row[:0], key); len(row) > 0 && err == nil {
+			row, cached[i] = m.cache.Get(row[:0], key)
+			if len(row) > 0 && err == nil {
 				err = accounts[i].decode(row)
 			}
 		})
@@ -149,7 +150,8 @@ func (m *Machine) shareAccounts() {
 
 // inParallel divides n items into at most so many runs, each of at least grain.
 func inParallel(n, grain, runs int, run func(from, to int) error) error {
-	if runs = min(n/grain, runs); runs <= 1 {
+	runs = min(n/grain, runs)
+	if runs <= 1 {
 		return run(0, n)
 	}
 	var group errgroup.Group

@@ -13,27 +13,27 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// shelf is one order in which extents are listed.
-type shelf uint8
+// extentList is one order in which extents are listed.
+type extentList uint8
 
 const (
-	openShelf    shelf = iota // those that are not sealed
-	sealedShelf               // the rest, by the version of their last change
-	expiryShelf               // the sealed ones that hold no segment, by their last seq
-	surplusShelf              // those with more whole copies than they should have
-	storeShelf                // by each store that holds them
+	openList    extentList = iota // those that are not sealed
+	sealedList                    // the rest, by the version of their last change
+	expiryList                    // the sealed ones that hold no segment, by their last seq
+	surplusList                   // those with more whole copies than they should have
+	storeList                     // by each store that holds them
 )
 
 type listing struct {
-	shelf shelf
-	rank  uint64
-	id    model.ExtentID
+	list extentList
+	rank uint64
+	id   model.ExtentID
 }
 
 func (a listing) compare(b listing) int {
 	switch {
-	case a.shelf != b.shelf:
-		return cmp.Compare(a.shelf, b.shelf)
+	case a.list != b.list:
+		return cmp.Compare(a.list, b.list)
 	case a.rank != b.rank:
 		return cmp.Compare(a.rank, b.rank)
 	}
@@ -53,18 +53,18 @@ func (f *filing) listings(all []listing) []listing {
 		return all
 	}
 	if f.Sealed {
-		all = append(all, listing{sealedShelf, f.version, f.ID})
+		all = append(all, listing{sealedList, f.version, f.ID})
 	} else {
-		all = append(all, listing{openShelf, 0, f.ID})
+		all = append(all, listing{openList, 0, f.ID})
 	}
 	if f.Sealed && !f.segment {
-		all = append(all, listing{expiryShelf, uint64(f.lastSeq), f.ID})
+		all = append(all, listing{expiryList, uint64(f.lastSeq), f.ID})
 	}
 	if len(f.Whole) > len(f.Stores) {
-		all = append(all, listing{surplusShelf, 0, f.ID})
+		all = append(all, listing{surplusList, 0, f.ID})
 	}
 	for _, store := range f.Holders() {
-		all = append(all, listing{storeShelf, uint64(store), f.ID})
+		all = append(all, listing{storeList, uint64(store), f.ID})
 	}
 	return all
 }
@@ -77,7 +77,7 @@ type Catalog struct {
 	tree    *btreemap.BTreeMap[listing, *filing]
 }
 
-func (c Catalog) walk(s shelf, from, through uint64) iter.Seq[*model.Extent] {
+func (c Catalog) walk(s extentList, from, through uint64) iter.Seq[*model.Extent] {
 	return func(yield func(*model.Extent) bool) {
 		for _, f := range c.tree.Ascend(btreemap.GE(listing{s, from, 0}), btreemap.LE(listing{s, through, math.MaxUint64})) {
 			if !yield(&f.Extent) {
@@ -88,16 +88,16 @@ func (c Catalog) walk(s shelf, from, through uint64) iter.Seq[*model.Extent] {
 }
 
 // Open yields the extents that are not sealed, by id.
-func (c Catalog) Open() iter.Seq[*model.Extent] { return c.walk(openShelf, 0, 0) }
+func (c Catalog) Open() iter.Seq[*model.Extent] { return c.walk(openList, 0, 0) }
 
 // HeldBy yields the extents of which a store has a copy or should have one, by id.
 func (c Catalog) HeldBy(store model.NodeID) iter.Seq[*model.Extent] {
-	return c.walk(storeShelf, uint64(store), uint64(store))
+	return c.walk(storeList, uint64(store), uint64(store))
 }
 
 // SealedSince yields the sealed extents that have changed after a version.
 func (c Catalog) SealedSince(version uint64) iter.Seq[*model.Extent] {
-	return c.walk(sealedShelf, version+1, math.MaxUint64)
+	return c.walk(sealedList, version+1, math.MaxUint64)
 }
 
 // All yields every extent, in no useful order.
@@ -164,7 +164,8 @@ func (c *Catalog) file(e *extentRow, exists bool) {
 	c.Version++
 	var buffers [2][8]listing
 	old := e.filed.listings(buffers[0][:0])
-	if e.filed, e.unfiled = nil, false; exists {
+	e.filed, e.unfiled = nil, false
+	if exists {
 		e.filed = &filing{e.Extent, e.LastSeq, c.Version, e.Segment}
 	}
 	current := e.filed.listings(buffers[1][:0])

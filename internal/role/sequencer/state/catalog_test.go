@@ -95,7 +95,8 @@ func TestOrderIsWholeWhereverItsRecordsAre(t *testing.T) {
 	for name, forget := range map[string]int{"in the store and the tail": 2, "in neither until a flush": 3} {
 		r := newRig(t)
 		for n := range 4 {
-			if r.submit(r.claim(model.ClaimIdentity, alice)); n == 1 {
+			r.submit(r.claim(model.ClaimIdentity, alice))
+			if n == 1 {
 				require.NoError(t, r.flush())
 			}
 		}

@@ -82,7 +82,7 @@ type IdentityChange struct {
 	DID      string
 	Identity model.Identity
 	Create   bool
-	Fed      bool // it comes from the change feed
+	FromFeed bool // it comes from the change feed
 }
 
 // Placement says where a sealed extent's copies belong.

@@ -109,10 +109,10 @@ func without[T comparable](list []T, item T) []T {
 func (m *Machine) tendExtents(retention time.Duration) {
 	m.fileChanges()
 	catalog := m.Catalog()
-	for surplus := range catalog.walk(surplusShelf, 0, 0) {
+	for surplus := range catalog.walk(surplusList, 0, 0) {
 		m.dropSurplus(m.extents[surplus.ID])
 	}
-	for expired := range catalog.walk(expiryShelf, 0, uint64(max(m.totals.Trimmed, m.totals.Rewritten))) {
+	for expired := range catalog.walk(expiryList, 0, uint64(max(m.totals.Trimmed, m.totals.Rewritten))) {
 		if e := m.extents[expired.ID]; e.Pins <= 0 || m.totals.Now-e.Used >= retention+pinLimit || m.overridesPins(e, retention) {
 			m.deleteExtent(e.ID)
 		}

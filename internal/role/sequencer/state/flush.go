@@ -53,7 +53,8 @@ func (m *Machine) endWrite() error {
 	}
 	m.storeAccounts()
 	m.storeDirty()
-	if m.check(m.write.Commit()); m.failure != nil {
+	m.check(m.write.Commit())
+	if m.failure != nil {
 		return m.failure
 	}
 	m.write, m.writeBytes = nil, 0

@@ -34,7 +34,8 @@ func (m *Machine) assigned(node model.NodeID, id model.HostID, assignment uint32
 func (m *Machine) indexHost(h *hostRow) {
 	m.hosts = append(m.hosts, h)
 	m.inheritLimits(h)
-	if m.census.add(h, +1); h.Admission != vacant {
+	m.census.add(h, +1)
+	if h.Admission != vacant {
 		m.byName[h.Name] = h
 	}
 }
@@ -54,7 +55,7 @@ func (m *Machine) discoverHost(name string) *hostRow {
 
 func (m *Machine) changeHost(h *hostRow) {
 	m.dirty.settings[h] = true
-	m.news.add(h, m.totals.Applied)
+	m.changes.add(h, m.totals.Applied)
 }
 
 func (h *hostRow) banned() bool { return h.Banned || h.DomainBanned }

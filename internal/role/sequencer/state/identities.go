@@ -25,12 +25,12 @@ func (m *Machine) installIdentities(ids *Identities) {
 	}
 	for i := range ids.Changes {
 		change := &ids.Changes[i]
-		if change.Fed {
+		if change.FromFeed {
 			m.noteChange(change)
 		}
 		a := m.account(change.DID)
 		// A mirror keeps tombstones too, so that the import does not undo one.
-		create := change.Create && (change.Identity.Exists() || change.Fed && m.upgraded())
+		create := change.Create && (change.Identity.Exists() || change.FromFeed && m.upgraded())
 		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
 			continue
 		}

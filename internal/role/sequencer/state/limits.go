@@ -37,7 +37,8 @@ func (m *Machine) limitDomain(mod *control.Moderation) error {
 		rule = rules[i]
 		rules = slices.Delete(rules, i, i+1)
 	}
-	if rule.Limits = m.changedLimits(rule.Limits, mod); rule.Limits != (model.Limits{}) {
+	rule.Limits = m.changedLimits(rule.Limits, mod)
+	if rule.Limits != (model.Limits{}) {
 		rules = slices.Insert(rules, i, rule)
 	}
 	if len(rules) > control.MaxDomainLimits {
@@ -51,7 +52,7 @@ func (m *Machine) limitDomain(mod *control.Moderation) error {
 		before := h.limits()
 		m.inheritLimits(h)
 		if h.limits().EventsPerSecond != before.EventsPerSecond {
-			m.news.add(h, m.totals.Applied)
+			m.changes.add(h, m.totals.Applied)
 		}
 	}
 	return nil

@@ -48,7 +48,7 @@ func (m *Machine) load() error {
 		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
 		return true
 	})
-	m.news = newHostNews(m.totals.Applied)
+	m.changes = newHostChanges(m.totals.Applied)
 	m.fileAll()
 	m.publish()
 	return err

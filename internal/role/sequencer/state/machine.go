@@ -41,7 +41,7 @@ type Machine struct {
 	segments []model.Segment // by seq
 	census   hostCensus
 	byName   map[string]*hostRow
-	news     hostNews
+	changes  hostChanges
 	tail     []model.OrderRecord // the newest records, for live readers
 	records  uint64              // made by this process
 	verdicts map[model.Verdict]uint64

@@ -71,7 +71,8 @@ func (m *Machine) indexed(prefix []byte, page *control.Page) (*control.AccountPa
 	}
 	var dids []string
 	err := m.db.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
-		if dids = append(dids, string(did)); len(dids) >= page.Limit {
+		dids = append(dids, string(did))
+		if len(dids) >= page.Limit {
 			reply.Next = string(did)
 		}
 		return reply.Next == "", nil
@@ -117,7 +118,8 @@ func (m *Machine) eachHost(kind admission, after model.HostID, visit func(model.
 	for next, more := int(after), true; more; {
 		m.mu.RLock()
 		for range hostsPerLock {
-			if more = next < len(m.hosts) && (m.hosts[next].Admission != kind || visit(m.hosts[next].export(m.totals.Now))); !more {
+			more = next < len(m.hosts) && (m.hosts[next].Admission != kind || visit(m.hosts[next].export(m.totals.Now)))
+			if !more {
 				break
 			}
 			next++

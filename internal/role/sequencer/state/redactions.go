@@ -47,7 +47,7 @@ func (m *Machine) Redactions(after uint64) (page []model.Redaction, err error) {
 
 // Unrewritten counts the extents up to an id that hold events as ingest wrote them, or order records.
 func (c Catalog) Unrewritten(through model.ExtentID) (count int) {
-	for _, s := range []shelf{openShelf, expiryShelf} {
+	for _, s := range []extentList{openList, expiryList} {
 		for e := range c.walk(s, 0, 1<<63) {
 			if e.ID <= through && e.Length > 0 {
 				count++

@@ -42,7 +42,7 @@ func (m *Machine) publish() {
 	t, old := &m.totals, m.Summary()
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
-		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.news.version, Unassigned: m.news.unassigned(),
+		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.changes.version, Unassigned: m.changes.unassigned(),
 		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),
@@ -65,7 +65,8 @@ func (m *Machine) publish() {
 	if old == nil {
 		return
 	}
-	if close(old.Outdated); old.HostsOutdated != s.HostsOutdated {
+	close(old.Outdated)
+	if old.HostsOutdated != s.HostsOutdated {
 		close(old.HostsOutdated)
 	}
 }

@@ -22,7 +22,8 @@ func (m *Machine) takeDownWithHost(t *HostTakedown) (changed int) {
 			continue
 		}
 		m.takeDown(did, !t.Undo)
-		if a.WithHost = !t.Undo; a.WithHost && a.Parked > 0 {
+		a.WithHost = !t.Undo
+		if a.WithHost && a.Parked > 0 {
 			m.dropParked(a)
 		}
 		changed++

@@ -20,7 +20,8 @@ type ByHost map[model.HostID]model.Traffic
 
 // Add adds a multiple of t.
 func (b ByHost) Add(id model.HostID, t model.Traffic, times int64) {
-	if b[id] = b[id].Plus(t, times); b[id] == (model.Traffic{}) {
+	b[id] = b[id].Plus(t, times)
+	if b[id] == (model.Traffic{}) {
 		delete(b, id)
 	}
 }

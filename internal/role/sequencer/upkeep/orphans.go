@@ -14,7 +14,7 @@ import (
 // Orphans are segment files that the state does not name, and that hold some of its events in a
 // newer form than it knows of. After a restore they may be the only copies. No seq is used twice,
 // so any file of this cluster has the right event for a seq. An orphan is read in place of the
-// older form until its events are in a new segment, and is then deleted like any other stray.
+// older form until its events are in a new segment, and is then deleted like any other unplaced copy.
 //
 // The zero value is a new leader's. It is safe for concurrent use.
 type Orphans struct {

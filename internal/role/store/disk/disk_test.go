@@ -145,7 +145,8 @@ func TestPowerLossKeepsWhatWasSyncedAndTheRestMends(t *testing.T) {
 			var err error
 			_, whole, err = d.Mend(model.Extent{ID: id, Length: s.length()}, s.fetch)
 			require.NoError(t, err)
-			if synced = max(synced, d.Copies()[id].Sound); rng.IntN(4) == 0 {
+			synced = max(synced, d.Copies()[id].Sound)
+			if rng.IntN(4) == 0 {
 				d = crash()
 			}
 		}

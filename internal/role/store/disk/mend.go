@@ -27,7 +27,8 @@ func (d *Disk) Mend(wanted model.Extent, fetch Fetch) (n int, whole bool, err er
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if whole = e.Sound >= wanted.Length; whole {
+	whole = e.Sound >= wanted.Length
+	if whole {
 		e.Damaged, e.poisoned = false, false
 	}
 	return n, whole, nil
@@ -58,7 +59,7 @@ func (d *Disk) mendAt(e *entry, before entry, wanted model.Extent, fetch Fetch) 
 }
 
 func (d *Disk) fetchSound(e entry, wanted model.Extent, limit uint32, fetch Fetch) ([]byte, error) {
-	fits := d.canRepair
+	fits := d.canRereplicate
 	if wanted.ReportsDue != 0 { // a first copy, for which a new segment waits
 		fits = d.CanRewrite
 	}

@@ -101,9 +101,9 @@ func (d *Disk) CanRewrite(n uint32) bool {
 	return 2*int64(n) <= d.space.unused()
 }
 
-// canRepair reports whether a repair may take n more bytes. It must not be what
+// canRereplicate reports whether re-replication may take n more bytes. It must not be what
 // makes the store refuse live writes.
-func (d *Disk) canRepair(n uint32) bool {
+func (d *Disk) canRereplicate(n uint32) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return int64(n) <= d.space.room()-d.space.margin()

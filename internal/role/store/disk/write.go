@@ -43,7 +43,8 @@ func (o *output) write(offset uint32, parts ...[]byte) error {
 	done, err := writeTogether(o.file, parts, offset)
 	for _, part := range parts {
 		written := min(done, len(part))
-		if done -= written; written < len(part) && err == nil {
+		done -= written
+		if written < len(part) && err == nil {
 			_, err = o.file.WriteAt(part[written:], int64(offset)+int64(written))
 		}
 		offset += uint32(len(part))
@@ -119,7 +120,8 @@ func (d *Disk) Create(id model.ExtentID) (*Appender, error) {
 func (d *Disk) ensure(id model.ExtentID) (e *entry, isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if e = d.entries[id]; e != nil {
+	e = d.entries[id]
+	if e != nil {
 		return e, false
 	}
 	d.entries[id] = &entry{id: id}
@@ -173,7 +175,8 @@ func (a *Appender) Sync() (uint32, error) {
 		a.failed.Store(true)
 		return 0, err
 	}
-	if a.synced = end; end-a.evicted >= 2*cachedTail {
+	a.synced = end
+	if end-a.evicted >= 2*cachedTail {
 		// From the start, since a large page that straddled the last range was kept.
 		a.evicted = end - cachedTail
 		evict(a.out.file, 0, a.evicted)

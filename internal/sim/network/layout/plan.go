@@ -117,7 +117,8 @@ func (p *Plan) pickAccounts(s *scenario.Scenario, random *rand.Rand) error {
 			usable = !struck
 		}
 		for usable := strike.Kind == "web"; !usable; {
-			if rank--; rank < 0 {
+			rank--
+			if rank < 0 {
 				return fmt.Errorf("misbehaviour %s: network.accounts is too small: each strike takes an account of its own on a healthy host", strike.Name())
 			}
 			strike.Account = Shuffle(s.LoadSeed(), uint64(rank), p.Accounts())

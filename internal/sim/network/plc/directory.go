@@ -167,7 +167,8 @@ func (d *Directory) resolve(w http.ResponseWriter, r *http.Request) {
 func (d *Directory) lookUp(did string) (Identity, bool) {
 	account, known := record.PLCAccount(did)
 	var id Identity
-	if known = known && uint64(account) < d.accounts; known {
+	known = known && uint64(account) < d.accounts
+	if known {
 		id, _ = d.genesis(account)
 	}
 	d.mu.Lock()

@@ -42,7 +42,8 @@ func (s *Stage) actor(ctx context.Context, strike layout.Strike, start time.Time
 
 // perform runs one part of a script, at a time from the start of the load.
 func (a *actor) perform(at time.Duration, part func(*actor)) error {
-	if a.sleepUntil(a.start.Add(at)); a.err == nil {
+	a.sleepUntil(a.start.Add(at))
+	if a.err == nil {
 		part(a)
 	}
 	if a.err != nil {

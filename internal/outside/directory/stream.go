@@ -29,12 +29,12 @@ const (
 
 var errStalled = errors.New("the stream lacks an operation that /export has")
 
-// link is one connection to /export/stream.
+// feedStream is one connection to /export/stream.
 //
 // A directory answers pings while it replays a backlog, and also when its stream has stalled.
 // So a pong ends a round trip only while the link has lately been checked by a poll, and has
 // delivered all that the polls have.
-type link struct {
+type feedStream struct {
 	close           context.CancelFunc
 	socket          *outbound.Socket // nil until it is open
 	opened, checked time.Time
@@ -48,7 +48,7 @@ type link struct {
 	excused  time.Time // the follower was not listening until then
 }
 
-func (l *link) unanswered() time.Time {
+func (l *feedStream) unanswered() time.Time {
 	switch {
 	case len(l.pings) == 0:
 		return time.Time{}
@@ -59,7 +59,7 @@ func (l *link) unanswered() time.Time {
 }
 
 // excuse overlooks a long time in which the follower could not listen.
-func (l *link) excuse(from, to time.Time) {
+func (l *feedStream) excuse(from, to time.Time) {
 	if to.Sub(from) > pongPatience/4 {
 		l.excused, l.behind = to, time.Time{}
 	}
@@ -154,7 +154,7 @@ func (f *follower) streamed(e entry, now time.Time) {
 func (f *follower) dial(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	x, after := f.source.exporter, f.source.at
-	f.link = &link{close: cancel, seq: after.Seq}
+	f.link = &feedStream{close: cancel, seq: after.Seq}
 	go func() {
 		err := f.readStream(ctx, x, after)
 		f.send(ctx, func(now time.Time) { f.dropLink(err, now) })
@@ -162,7 +162,7 @@ func (f *follower) dial(ctx context.Context) {
 }
 
 // readStream runs beside the follower, and touches it only through events.
-func (f *follower) readStream(ctx context.Context, x *exporter, after place) error {
+func (f *follower) readStream(ctx context.Context, x *exporter, after position) error {
 	socket, err := f.client.trusted.OpenSocket(ctx, x.url+"/export/stream?cursor="+after.String())
 	if err != nil {
 		return err

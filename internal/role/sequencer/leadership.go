@@ -15,8 +15,8 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// office is this node's time as leader. All that it holds is lost with the term.
-type office struct {
+// leadership is this node's time as leader. All that it holds is lost with the term.
+type leadership struct {
 	*Service
 	ctx        context.Context
 	term       *consensus.Term
@@ -32,7 +32,7 @@ type office struct {
 	noHosts      atomic.Bool
 	offlineHosts atomic.Bool
 	recentStatus recentStatus
-	tasks        tasks
+	upkeepTasks  upkeepTasks
 	diskShares   diskShares
 	writers      plan.Writers
 	storePlans   StorePlans
@@ -44,20 +44,20 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
-	o := &office{Service: s, ctx: ctx, term: term}
+	o := &leadership{Service: s, ctx: ctx, term: term}
 	if o.prepare() != nil {
 		return
 	}
 	o.identities, o.order = newIdentities(o), newOrderLog(o)
 	o.fence = newGate(o)
 	grantCredit := o.grantCredit()
-	_ = grantCredit() // it never fails, and no pulse may go out without a grant
+	_ = grantCredit() // it never fails, and no heartbeat reply may go out without a grant
 	s.Log.Info("leading", "term", term.Number())
 	s.observe(0) // the last leader's verdicts stand
-	s.office.Store(o)
+	s.leadership.Store(o)
 
-	var duties sync.WaitGroup
-	duties.Go(o.fence.run)
+	var tasks sync.WaitGroup
+	tasks.Go(o.fence.run)
 	for _, d := range []struct {
 		interval time.Duration
 		do       func() error
@@ -67,7 +67,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
 		{repairInterval, o.watchCopies()},
-		{admitInterval, o.admitHosts(&duties)},
+		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
 		{roomInterval, o.limitHosts},
 		{tickInterval, o.recordDiskUse},
@@ -82,17 +82,17 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{tickInterval, o.order.seal},
 		{tickInterval, o.watchErasure},
 	} {
-		duties.Go(func() { o.every(d.interval, d.do) })
+		tasks.Go(func() { o.every(d.interval, d.do) })
 	}
-	duties.Wait()
-	s.office.Store(nil)
+	tasks.Wait()
+	s.leadership.Store(nil)
 	o.calls.Lock()
 	defer o.calls.Unlock()
 	s.Log.Info("no longer leading", "term", term.Number())
 }
 
 // prepare records what must precede the first batch.
-func (o *office) prepare() error {
+func (o *leadership) prepare() error {
 	current := o.disksAreCurrent()
 	if err := o.upgrade(); err != nil {
 		return err
@@ -106,13 +106,13 @@ func (o *office) prepare() error {
 	return o.resumeSeq(current)
 }
 
-// every repeats a duty until the term ends. A duty that fails is tried again the next time.
-func (o *office) every(interval time.Duration, duty func() error) {
+// every repeats a task until the term ends. A task that fails is tried again the next time.
+func (o *leadership) every(interval time.Duration, task func() error) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for o.ctx.Err() == nil {
-		if err := duty(); err != nil && o.ctx.Err() == nil && !errors.Is(err, control.ErrNotLeader) {
-			o.Log.Warn("a duty of the leader failed", "problem", err)
+		if err := task(); err != nil && o.ctx.Err() == nil && !errors.Is(err, control.ErrNotLeader) {
+			o.Log.Warn("a task of the leader failed", "problem", err)
 		}
 		select {
 		case <-o.ctx.Done():
@@ -128,7 +128,7 @@ type proposal struct {
 }
 
 // propose appends a command. Commands apply in the order of the calls.
-func (o *office) propose(c *state.Command) proposal {
+func (o *leadership) propose(c *state.Command) proposal {
 	c.At = time.Now().UTC().Round(0)
 	return proposal{c, o.term.Propose(c.Encode(), c)}
 }
@@ -140,12 +140,12 @@ func (p proposal) wait(ctx context.Context) (*state.Result, error) {
 	return &p.command.Result, p.command.Result.Err
 }
 
-func (o *office) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
+func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
 	return o.propose(c).wait(ctx)
 }
 
 // await returns once the state satisfies a condition, or with ctx's error.
-func (o *office) await(ctx context.Context, ready func(*state.Summary) bool) error {
+func (o *leadership) await(ctx context.Context, ready func(*state.Summary) bool) error {
 	for summary := o.state.Summary(); !ready(summary); summary = o.state.Summary() {
 		select {
 		case <-summary.Outdated:
@@ -156,9 +156,9 @@ func (o *office) await(ctx context.Context, ready func(*state.Summary) bool) err
 	return nil
 }
 
-// inOffice runs a call under a context that also ends with the term.
-func (s *Service) inOffice(ctx context.Context, call func(context.Context, *office) error) error {
-	o := s.office.Load()
+// asLeader runs a call under a context that also ends with the term.
+func (s *Service) asLeader(ctx context.Context, call func(context.Context, *leadership) error) error {
+	o := s.leadership.Load()
 	if o == nil || !o.calls.TryRLock() {
 		return control.ErrNotLeader
 	}
@@ -177,9 +177,9 @@ func (s *Service) inOffice(ctx context.Context, call func(context.Context, *offi
 }
 
 // serve answers a method while this node leads.
-func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*office, context.Context, *Q) (*A, error)) {
+func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*leadership, context.Context, *Q) (*A, error)) {
 	method.Handle(s.Net, func(ctx context.Context, request *Q) (reply *A, err error) {
-		err = s.inOffice(ctx, func(ctx context.Context, o *office) error {
+		err = s.asLeader(ctx, func(ctx context.Context, o *leadership) error {
 			reply, err = answer(o, ctx, request)
 			return err
 		})
@@ -189,8 +189,8 @@ func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*office, c
 
 // current makes a query reflect all that was committed before it. A leader that
 // was paused or cut off may not know yet that it has been replaced.
-func current[Q, A any](query func(*office, context.Context, *Q) (*A, error)) func(*office, context.Context, *Q) (*A, error) {
-	return func(o *office, ctx context.Context, request *Q) (*A, error) {
+func current[Q, A any](query func(*leadership, context.Context, *Q) (*A, error)) func(*leadership, context.Context, *Q) (*A, error) {
+	return func(o *leadership, ctx context.Context, request *Q) (*A, error) {
 		if err := o.term.Barrier(ctx); err != nil {
 			return nil, err
 		}
@@ -200,7 +200,7 @@ func current[Q, A any](query func(*office, context.Context, *Q) (*A, error)) fun
 
 // serveCommand answers a method by committing one command.
 func serveCommand[Q any](s *Service, method rpc.Method[Q, control.None], command func(*Q) *state.Command) {
-	serve(s, method, func(o *office, ctx context.Context, request *Q) (*control.None, error) {
+	serve(s, method, func(o *leadership, ctx context.Context, request *Q) (*control.None, error) {
 		_, err := o.commit(ctx, command(request))
 		return &control.None{}, err
 	})

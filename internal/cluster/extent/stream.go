@@ -9,8 +9,8 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// link is a writer's stream to one store. It outlasts extents.
-type link struct {
+// storeStream is a writer's stream to one store. It outlasts extents.
+type storeStream struct {
 	store   model.Node
 	outbox  *wait.Queue[*AppendRequest]
 	cancel  context.CancelFunc
@@ -19,7 +19,7 @@ type link struct {
 
 func (w *Writer) dial(ctx context.Context, store model.Node) {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &link{store: store, outbox: wait.NewQueue[*AppendRequest](), cancel: cancel}
+	l := &storeStream{store: store, outbox: wait.NewQueue[*AppendRequest](), cancel: cancel}
 	l.outbox.Put(&AppendRequest{Store: store.ID})
 	w.links[store.ID] = l
 	w.workers.Go(func() {
@@ -31,7 +31,7 @@ func (w *Writer) dial(ctx context.Context, store model.Node) {
 	})
 }
 
-func (w *Writer) hangUp(l *link, reason string) {
+func (w *Writer) hangUp(l *storeStream, reason string) {
 	if l.greeted { // or else each try at a dead store would be logged
 		w.log.Warn("writing goes on without a store", "store", l.store.ID, "addr", l.store.Addr, "reason", reason)
 	}
@@ -40,7 +40,7 @@ func (w *Writer) hangUp(l *link, reason string) {
 }
 
 // report has Run apply an event, unless it has hung up the link by then.
-func (w *Writer) report(l *link, event func(now time.Time)) {
+func (w *Writer) report(l *storeStream, event func(now time.Time)) {
 	w.events.Put(func(now time.Time) {
 		if w.links[l.store.ID] == l {
 			event(now)
@@ -49,7 +49,7 @@ func (w *Writer) report(l *link, event func(now time.Time)) {
 }
 
 // converse passes on the store's answers until the stream fails.
-func (w *Writer) converse(ctx context.Context, l *link) error {
+func (w *Writer) converse(ctx context.Context, l *storeStream) error {
 	pipe, err := AppendCall.Open(ctx, w.net, l.store.Addr)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (w *Writer) converse(ctx context.Context, l *link) error {
 	}
 }
 
-func (l *link) transmit(ctx context.Context, pipe *rpc.Pipe[AppendRequest, Synced]) {
+func (l *storeStream) transmit(ctx context.Context, pipe *rpc.Pipe[AppendRequest, Synced]) {
 	for {
 		select {
 		case <-l.outbox.Ready:

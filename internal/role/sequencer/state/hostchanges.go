@@ -7,35 +7,35 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// hostNews remembers, for each node, when the hosts that it reads or has read
+// hostChanges remembers, for each node, when the hosts that it reads or has read
 // last changed. Telling a node what is new then takes no look at other nodes' hosts.
-type hostNews struct {
+type hostChanges struct {
 	from, version uint64 // it covers the entries after from
-	byNode        map[model.NodeID]*nodeNews
+	byNode        map[model.NodeID]*nodeChanges
 }
 
-type nodeNews struct {
+type nodeChanges struct {
 	version uint64
 	changed map[*hostRow]uint64
 }
 
-func newHostNews(applied uint64) hostNews {
-	return hostNews{from: applied, version: applied, byNode: map[model.NodeID]*nodeNews{}}
+func newHostChanges(applied uint64) hostChanges {
+	return hostChanges{from: applied, version: applied, byNode: map[model.NodeID]*nodeChanges{}}
 }
 
-func (n *hostNews) add(h *hostRow, index uint64) {
-	news := n.byNode[h.Node]
-	if news == nil {
-		news = &nodeNews{changed: map[*hostRow]uint64{}}
-		n.byNode[h.Node] = news
+func (n *hostChanges) add(h *hostRow, index uint64) {
+	changes := n.byNode[h.Node]
+	if changes == nil {
+		changes = &nodeChanges{changed: map[*hostRow]uint64{}}
+		n.byNode[h.Node] = changes
 	}
-	n.version, news.version, news.changed[h] = index, index, index
+	n.version, changes.version, changes.changed[h] = index, index, index
 }
 
 // unassigned is the last entry that changed a host which no node reads.
-func (n *hostNews) unassigned() uint64 {
-	if news := n.byNode[0]; news != nil {
-		return news.version
+func (n *hostChanges) unassigned() uint64 {
+	if changes := n.byNode[0]; changes != nil {
+		return changes.version
 	}
 	return 0
 }
@@ -55,12 +55,12 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 			reply.Gone = append(reply.Gone, h.ID)
 		}
 	}
-	if r.Since == 0 || r.Since < m.news.from {
+	if r.Since == 0 || r.Since < m.changes.from {
 		for _, h := range m.hosts {
 			report(h)
 		}
-	} else if news := m.news.byNode[r.Node]; news != nil && news.version > r.Since {
-		for h, index := range news.changed {
+	} else if changes := m.changes.byNode[r.Node]; changes != nil && changes.version > r.Since {
+		for h, index := range changes.changed {
 			if index > r.Since {
 				report(h)
 			}

@@ -15,10 +15,10 @@ import (
 // in it may or may not commit.
 var ErrTermOver = errors.New("this node's term as leader is over")
 
-// office is what a node keeps while raft has it as leader. It opens once all
+// leadership is what a node keeps while raft has it as leader. It opens once all
 // earlier entries are applied. Once closed it never opens again, so no proposal
 // commits after one that was dropped.
-type office struct {
+type leadership struct {
 	term         uint64 // 0 if the node is not the leader
 	open, closed bool
 	// proposals are in the log, in this order, and not yet handed to the machine.
@@ -39,15 +39,15 @@ type barrier struct {
 
 // Leading returns the term in which the node takes proposals, or 0.
 func (c *Core) Leading() uint64 {
-	if c.office.open {
-		return c.office.term
+	if c.leadership.open {
+		return c.leadership.term
 	}
 	return 0
 }
 
 func (c *Core) leads(term uint64) bool {
 	c.followLeadership()
-	return c.office.open && c.office.term == term
+	return c.leadership.open && c.leadership.term == term
 }
 
 func (c *Core) followLeadership() {
@@ -55,17 +55,17 @@ func (c *Core) followLeadership() {
 	if status := c.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		term = status.GetTerm()
 	}
-	if term != c.office.term {
-		c.office.close()
-		c.office = office{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
+	if term != c.leadership.term {
+		c.leadership.close()
+		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
 	}
 }
 
-func (c *Core) openOffice(applied Position) {
-	c.office.open = c.office.open || applied.Term == c.office.term && !c.office.closed
+func (c *Core) openLeadership(applied Position) {
+	c.leadership.open = c.leadership.open || applied.Term == c.leadership.term && !c.leadership.closed
 }
 
-func (o *office) close() {
+func (o *leadership) close() {
 	for _, p := range o.proposals {
 		p.Done(ErrTermOver)
 	}
@@ -76,7 +76,7 @@ func (o *office) close() {
 }
 
 // claim returns the proposal that a committed entry came from, if there is one.
-func (o *office) claim(e *pb.Entry) *Proposal {
+func (o *leadership) claim(e *pb.Entry) *Proposal {
 	if len(o.proposals) == 0 || e.GetType() != pb.EntryNormal {
 		return nil
 	}
@@ -97,13 +97,13 @@ func (c *Core) Propose(term uint64, proposals ...*Proposal) {
 	for i, p := range proposals {
 		entries[i] = &pb.Entry{Data: p.Data}
 	}
-	c.office.proposals = append(c.office.proposals, proposals...)
+	c.leadership.proposals = append(c.leadership.proposals, proposals...)
 	c.propose(entries...)
 }
 
 func (c *Core) propose(entries ...*pb.Entry) {
 	if c.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(c.Self.ID)), Entries: entries}) != nil {
-		c.office.close()
+		c.leadership.close()
 	}
 }
 
@@ -114,18 +114,18 @@ func (c *Core) Barrier(term uint64, done func(error)) {
 		done(ErrTermOver)
 		return
 	}
-	c.office.serial++
-	c.office.barriers = append(c.office.barriers, barrier{serial: c.office.serial, done: done})
+	c.leadership.serial++
+	c.leadership.barriers = append(c.leadership.barriers, barrier{serial: c.leadership.serial, done: done})
 	c.askQuorum()
 }
 
 func (c *Core) askQuorum() {
-	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.office.term), c.office.serial))
+	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.leadership.term), c.leadership.serial))
 }
 
 // confirmAlone asks again for barriers that wait for a voter who has just left.
 func (c *Core) confirmAlone() {
-	if len(c.office.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
+	if len(c.leadership.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
 		c.askQuorum()
 	}
 }
@@ -133,8 +133,8 @@ func (c *Core) confirmAlone() {
 func (c *Core) confirmBarriers(reads []raft.ReadState) {
 	for _, read := range reads {
 		term, serial := binary.BigEndian.Uint64(read.RequestCtx), binary.BigEndian.Uint64(read.RequestCtx[8:])
-		barriers := c.office.barriers
-		if term != c.office.term || len(barriers) == 0 || serial < barriers[0].serial {
+		barriers := c.leadership.barriers
+		if term != c.leadership.term || len(barriers) == 0 || serial < barriers[0].serial {
 			continue
 		}
 		for i := int(serial - barriers[0].serial); i >= 0 && barriers[i].index == 0; i-- {
@@ -145,16 +145,16 @@ func (c *Core) confirmBarriers(reads []raft.ReadState) {
 }
 
 func (c *Core) releaseBarriers() {
-	o := &c.office
+	o := &c.leadership
 	for len(o.barriers) > 0 && o.barriers[0].index != 0 && o.barriers[0].index <= c.applied {
 		o.barriers[0].done(nil)
 		o.barriers = o.barriers[1:]
 	}
 }
 
-func (c *Core) tickOffice() {
+func (c *Core) tickLeadership() {
 	c.followLeadership()
-	o := &c.office
+	o := &c.leadership
 	if o.term == 0 {
 		return
 	}
@@ -181,9 +181,10 @@ const hurryTicks = 4
 // hurrySuccessor has the successor stand with the log that it has. It wins if that is
 // as long as most voters', and what it lacks is then not committed.
 func (c *Core) hurrySuccessor() {
-	if c.office.handing++; c.office.handing%hurryTicks == 0 && c.now < c.election.restUntil {
+	c.leadership.handing++
+	if c.leadership.handing%hurryTicks == 0 && c.now < c.election.restUntil {
 		to := c.raft.BasicStatus().LeadTransferee
-		c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(to), Term: new(c.office.term)})
+		c.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.Self.ID)), To: new(to), Term: new(c.leadership.term)})
 	}
 }
 
@@ -194,7 +195,7 @@ var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
 // for a while. Call it until it is done. The only voter is done at once.
 func (c *Core) HandOver() (done bool, err error) {
 	c.followLeadership()
-	if c.office.term == 0 || c.membership.soleVoter(c.Self.ID) {
+	if c.leadership.term == 0 || c.membership.soleVoter(c.Self.ID) {
 		return true, nil
 	}
 	if !c.transfer(c.membership.Voters) {

@@ -9,9 +9,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// chores hands the newest findings to the menders and the scrubber. It is safe
+// workQueue hands the newest findings to the menders and the scrubber. It is safe
 // for concurrent use.
-type chores struct {
+type workQueue struct {
 	mu       sync.Mutex
 	findings Findings
 	next     int // in findings.Mend
@@ -31,11 +31,11 @@ const (
 	maxMendPause = 15 * time.Second
 )
 
-func newChores() *chores {
-	return &chores{busy: map[model.ExtentID]bool{}, setbacks: map[model.ExtentID]setback{}, changed: make(chan struct{})}
+func newWorkQueue() *workQueue {
+	return &workQueue{busy: map[model.ExtentID]bool{}, setbacks: map[model.ExtentID]setback{}, changed: make(chan struct{})}
 }
 
-func (c *chores) set(findings Findings) {
+func (c *workQueue) set(findings Findings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.findings, c.next = findings, 0
@@ -50,7 +50,7 @@ func (c *chores) set(findings Findings) {
 
 // take returns a copy to mend, which the caller must finish, or else a channel
 // that is closed when there may be one.
-func (c *chores) take(now time.Time) (model.Extent, <-chan struct{}) {
+func (c *workQueue) take(now time.Time) (model.Extent, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.next < len(c.findings.Mend) {
@@ -65,7 +65,7 @@ func (c *chores) take(now time.Time) (model.Extent, <-chan struct{}) {
 }
 
 // finish returns how long the copy is now left alone: 0 after a success.
-func (c *chores) finish(id model.ExtentID, err error, now time.Time) time.Duration {
+func (c *workQueue) finish(id model.ExtentID, err error, now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.busy, id)
@@ -78,19 +78,19 @@ func (c *chores) finish(id model.ExtentID, err error, now time.Time) time.Durati
 	return pause
 }
 
-func (c *chores) mending(id model.ExtentID) bool {
+func (c *workQueue) mending(id model.ExtentID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.busy[id]
 }
 
-func (c *chores) backlog() int {
+func (c *workQueue) backlog() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.findings.Mend)
 }
 
-func (c *chores) toScrub() []model.Extent {
+func (c *workQueue) toScrub() []model.Extent {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.findings.Scrub)

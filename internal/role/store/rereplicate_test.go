@@ -68,7 +68,7 @@ func TestCopyMovesToANewStoreAndTheOldOneIsDeleted(t *testing.T) {
 	require.Empty(t, names)
 }
 
-func TestRepairDoesNotQueueBehindReplays(t *testing.T) {
+func TestRereplicationDoesNotQueueBehindReplays(t *testing.T) {
 	t.Parallel()
 	c, id, _ := sealedCluster(t, 4)
 	c.nodes[2].stop()

@@ -55,12 +55,12 @@ func (r *rig) apply(c Command) Result {
 	return c.Result
 }
 
-// longestLock is the usual length of the longest wait for the machine's lock during a duty.
-func (r *rig) longestLock(duty func()) time.Duration {
+// longestLock is the usual length of the longest wait for the machine's lock during a task.
+func (r *rig) longestLock(task func()) time.Duration {
 	waits := make([]time.Duration, 11)
 	for i := range waits {
 		done := make(chan struct{}, 1)
-		go func() { duty(); done <- struct{}{} }()
+		go func() { task(); done <- struct{}{} }()
 		for free := time.Now(); len(done) == 0; {
 			if r.mu.TryLock() {
 				free = time.Now()
@@ -73,29 +73,29 @@ func (r *rig) longestLock(duty func()) time.Duration {
 	return waits[len(waits)/2]
 }
 
-// BenchmarkDuties times what a leader does again and again, and for how long that could hold up Apply.
-func BenchmarkDuties(b *testing.B) {
+// BenchmarkLeaderTasks times what a leader does again and again, and for how long that could hold up Apply.
+func BenchmarkLeaderTasks(b *testing.B) {
 	for _, extents := range []int{64_000, 640_000} {
 		b.Run(fmt.Sprint(extents), func(b *testing.B) {
 			r := newLargeRig(b, extents)
-			for _, duty := range r.duties() {
-				b.Run(duty.name, func(b *testing.B) {
+			for _, task := range r.tasks() {
+				b.Run(task.name, func(b *testing.B) {
 					for b.Loop() {
-						duty.do()
+						task.do()
 					}
-					b.ReportMetric(float64(r.longestLock(duty.do).Microseconds()), "µs-locked")
+					b.ReportMetric(float64(r.longestLock(task.do).Microseconds()), "µs-locked")
 				})
 			}
 		})
 	}
 }
 
-type duty struct {
+type task struct {
 	name string
 	do   func()
 }
 
-func (r *rig) duties() []duty {
+func (r *rig) tasks() []task {
 	identities := &Identities{}
 	for n := range maxUnflushedAccounts {
 		identities.Changes = append(identities.Changes, IdentityChange{DID: fmt.Sprintf("did:plc:%024d", n*7919), Identity: model.Identity{Host: hostNames[hostA]}, Create: true})
@@ -104,7 +104,7 @@ func (r *rig) duties() []duty {
 	for n := range model.ExtentID(1000) {
 		placements = append(placements, Placement{Extent: n*10 + 1, Stores: []model.NodeID{1, 2, 3}})
 	}
-	return []duty{
+	return []task{
 		{"tick", func() { r.apply(Command{Tick: &Tick{Elapsed: time.Millisecond}}) }},
 		{"store-plan", func() { _ = slices.Collect(r.Catalog().HeldBy(1)) }},
 		{"open-extents", func() { _ = slices.Collect(r.Catalog().Open()) }},

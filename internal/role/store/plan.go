@@ -29,8 +29,8 @@ func (s *Store) followPlan(ctx context.Context) {
 			copies := s.disk.Copies()
 			findings := Review(s.self, plan, copies)
 			s.losses.review(s.self, plan, copies, time.Now())
-			s.chores.set(findings)
-			s.remove(ctx, s.withoutOrphans(ctx, Released(report.Strays, findings.Report.Strays, plan.Keep)))
+			s.workQueue.set(findings)
+			s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, plan.Keep)))
 		} else if ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}
@@ -53,7 +53,7 @@ func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*cont
 
 func (s *Store) remove(ctx context.Context, released []model.ExtentID) {
 	for _, id := range released {
-		if s.chores.mending(id) || ctx.Err() != nil {
+		if s.workQueue.mending(id) || ctx.Err() != nil {
 			continue
 		}
 		if err := s.disk.Remove(id); err != nil {
