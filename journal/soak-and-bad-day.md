@@ -16,7 +16,6 @@ Every relay node was a virtual machine with 4 cores (AMD EPYC, family 26, with A
 | Soak 2, 6 min | 2804cae | 1.5 M | About 25 | **Failed**, with 2.2 M events: 46 lost, 2 forged and 2 needless resyncs (see below). Worst-10-s p99 206 s. Once the log had expired, a takedown was needed to end the last replay |
 | Bad day 2, 39 consumers | 2804cae | 1.5 M | All, with silenced machines for destroyed ones | **Failed.** p99 50 s during a flood, and the feed stood still for minutes on full stores. Stopped |
 | Bad day 3, 300 consumers | 2804cae and fixes 1 to 3 | 15 M | All, the bad link for 95 s | **Failed.** Live p50 5 s under the laggards. The spare had no room for the state, so the cluster waited for its dead voter after the power cut. Stopped |
-RUNS
 
 ## What broke
 
@@ -38,6 +37,7 @@ Two guesses were wrong. The kernel's memory for TCP was never short. And the 50 
 ## What is still open
 
 - **The checker cannot pass a soak whose faults come from outside.** `migrate/move_back` commits at the second host, and moves back 2 s later. A relay that is down or behind then refuses that commit, as P3 says it will. The checker excuses this only in outages that it knows of. It was not loosened.
+- **Two edges of 4 cores cannot carry the mixed crowd.** Each sends about 450 MB/s with its cores full. Once the third was destroyed all consumers fell behind, and after the power cut the backlog's credit stayed at its floor. The eight-machine layout needs a fourth edge or larger ones.
 - A flood of frames under 32 KiB still has no limit by default.
 - A store may fill a disk that a spare sequencer shares. The spare then cannot take a state of 2.9 GB, and never votes.
 - Three nodes of 4 cores that do everything gain only a few thousand commits a second on a backlog, so one fault in 9 s is more than they recover from.
