@@ -70,7 +70,8 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		return !n.Down && ago > sameFault && ago < unrestLasts
 	})
 	for id, l := range late {
-		if j.records[id].cause == "" {
+		// Everyone waits for the leader, so only a sign of overload buys it time.
+		if j.records[id].cause == "" && (id != leader || contacts[id].Vitals.Progress.CPU > busyCPU) {
 			late[id] = lateness{l.cause, l.weight / float64(1+2*unrest)}
 		}
 	}

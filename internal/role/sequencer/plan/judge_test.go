@@ -270,6 +270,16 @@ func TestEachDemotionMakesTheNextSlower(t *testing.T) {
 	require.Greater(t, c.until(t, 3*time.Second, 1, 2), 2*first)
 }
 
+func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(2, time.Second)
+	c.until(t, 5*time.Second, 2)
+	c.heal()
+	c.until(t, 20*time.Second)
+	c.slowLinks(1, time.Second)
+	c.until(t, time.Second, 1)
+}
+
 func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(3, time.Second)
