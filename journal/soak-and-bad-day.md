@@ -13,9 +13,14 @@ Every relay node was a virtual machine with 4 cores (AMD EPYC, family 26, with A
 |---|---|---|---|---|
 | Soak 1, 6 min | 5fe9e35 | 1.5 M | About 25 | **Failed.** The nodes declared each other down without end: term 106, and 1.3 M events behind a minute after the load. Stopped with no verdict |
 | Bad day 1, 39 consumers | 5fe9e35 | 1.5 M | To the third lost machine | **Failed.** A flood filled the disks, and the same cascade followed the first lost machine: 38 terms in a minute. Stopped |
-| Soak 2, 6 min | 2804cae | 1.5 M | About 25 | **Failed**, with 2.2 M events: 46 lost, 2 forged and 2 needless resyncs (see below). Worst-10-s p99 206 s. Once the log had expired, a takedown was needed to end the last replay |
+| Soak 2, 6 min | 2804cae | 1.5 M | About 28 | **Failed**, with 2.2 M events: 46 lost, 2 forged and 2 needless resyncs (see below). Worst-10-s p99 206 s. Once the log had expired, a takedown was needed to end the last replay |
 | Bad day 2, 39 consumers | 2804cae | 1.5 M | All, with silenced machines for destroyed ones | **Failed.** p99 50 s during a flood, and the feed stood still for minutes on full stores. Stopped |
 | Bad day 3, 300 consumers | 2804cae and fixes 1 to 3 | 15 M | All, the bad link for 95 s | **Failed.** Live p50 5 s under the laggards. The spare had no room for the state, so the cluster waited for its dead voter after the power cut. Stopped |
+| Soak 3, 15 min | As bad day 3 | 15 M | About 50 | **Failed**, with 5.5 M events: 48 lost (the five examples are all `move_back`), and 2 commits thrown away by a resync. The stores were full from 200 s on, with 3 GB of state beside them, so the delay grew to 429 s. Peak memory 8.2 GB |
+| Soak 4, 10 min | 7f821a4 before its rebase, with fixes 1 to 4 and 7 | 1.5 M | About 30 | **Failed**, with 3.7 M events, only on `move_back`: 14 lost and 2 needless resyncs. p50 0.6 s, worst-10-s p99 69 s. Memory stayed under 4.6 GB, and extents between 3.3 and 5.2 GB |
+| Bad day 4, 300 consumers | 38f4d3d before its rebase, with all fixes but 6 | 1.5 M | All | **Failed** P4, with 3.3 M events. Until the edge was destroyed p99 was mostly under 1.4 s, and 5.8 s at worst. Then it reached 324 s, and 4 consumers fell out of the window. The drain took 416 s. Two flooding hosts lost 4 commits, and the run is invalid since hosts overran their replay window. The wait for missing events was 1 minute in place of 10 |
+
+No relay process ended by itself in the logs that were kept, and no verdict found a repeated event, a difference between consumers, or an event from an old host. No final replay read anything: in the soaks the log had expired during the wait for the missing events, and for the bad day the reason is unknown.
 
 ## What broke
 
@@ -36,6 +41,9 @@ Two guesses were wrong. The kernel's memory for TCP was never short. And the 50 
 
 ## What is still open
 
+- **A resync passed over two valid commits** in soak 3. Both followed a gap, 5 to 8 s before a power cut of all nodes, and were resynced 14 s after it. The cause is unknown.
+- **Hosts that repeated one large commit lost their later ones** in bad day 4. Most likely change 3 paces those repeats too, though they reach no consumer, until the host drops what follows.
+- Bad day 4 downloaded 40 GB of exports, where the one large repository has 2 GB. This was not looked into.
 - **The checker cannot pass a soak whose faults come from outside.** `migrate/move_back` commits at the second host, and moves back 2 s later. A relay that is down or behind then refuses that commit, as P3 says it will. The checker excuses this only in outages that it knows of. It was not loosened.
 - **Two edges of 4 cores cannot carry the mixed crowd.** Each sends about 450 MB/s with its cores full. Once the third was destroyed all consumers fell behind, and after the power cut the backlog's credit stayed at its floor. The eight-machine layout needs a fourth edge or larger ones.
 - A flood of frames under 32 KiB still has no limit by default.
