@@ -41,7 +41,7 @@ Two guesses were wrong. The kernel's memory for TCP was never short. And the 50 
 
 ## What is still open
 
-- **A resync passed over two valid commits** in soak 3. Both followed a gap, 5 to 8 s before a power cut of all nodes, and were resynced 14 s after it. The cause is unknown.
+- **A resync passed over two valid commits** in soak 3. Both followed a gap, 5 to 8 s before a power cut of all nodes, and were resynced 14 s after it. The likely cause, found by reading, is that a jump doubts parked commits until a store confirms them, and a resync passed over the doubted ones. It now waits for up to two minutes. A unit test shows that, and no soak has run since. A late commit that closes the gap in that time still drops the doubted ones behind it.
 - **Hosts that repeated one large commit lost their later ones** in bad day 4. Most likely change 3 paces those repeats too, though they reach no consumer, until the host drops what follows.
 - Bad day 4 downloaded 40 GB of exports, where the one large repository has 2 GB. This was not looked into.
 - **The checker cannot pass a soak whose faults come from outside.** `migrate/move_back` commits at the second host, and moves back 2 s later. A relay that is down or behind then refuses that commit, as P3 says it will. The checker excuses this only in outages that it knows of. It was not loosened.

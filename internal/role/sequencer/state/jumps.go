@@ -1,8 +1,10 @@
 package state
 
 import (
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -42,6 +44,18 @@ func (m *Machine) doubtPinned() {
 			m.changeExtent(e)
 		}
 	}
+}
+
+// confirmTime is how long after a jump the stores have to show that. A resync then goes on without the commits.
+const confirmTime = 2 * time.Minute
+
+var errUnconfirmed = errors.New("the stores have yet to confirm the account's parked commits")
+
+func (e *extentRow) unconfirmed() bool { return e != nil && e.Doubted && len(e.Whole) == 0 }
+
+func (m *Machine) awaitsStores() bool {
+	jumps := m.totals.Jumps
+	return len(jumps) > 0 && m.at.Sub(time.UnixMicro(jumps[len(jumps)-1].UntilMicros)) < confirmTime
 }
 
 // trimJumps forgets the jumps whose cursors have expired anyway.

@@ -88,3 +88,22 @@ func TestAnUnknownCommandOrFieldStopsTheVoter(t *testing.T) {
 		require.Equal(t, before, r.Applied())
 	}
 }
+
+func TestAfterAJumpAResyncWaitsForTheStoresToConfirmParkedCommits(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
+		pinned := r.extent
+		r.jumpTo(1000)
+		_, err := r.FirstParked(alice)
+		require.ErrorIs(t, err, errUnconfirmed)
+		if confirmed {
+			r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
+		} else {
+			r.at = r.at.Add(confirmTime)
+		}
+		first, err := r.FirstParked(alice)
+		require.NoError(t, err)
+		require.Equal(t, confirmed, first.Head.Rev != 0)
+	}
+}
