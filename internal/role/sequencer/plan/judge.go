@@ -70,8 +70,10 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		return !n.Down && ago > sameFault && ago < unrestLasts
 	})
 	for id, l := range late {
-		// Everyone waits for the leader, so only a sign of overload buys it time.
-		if j.records[id].cause == "" && (id != leader || contacts[id].Vitals.Progress.CPU > busyCPU) {
+		// Everyone waits for the leader, so only a sign of overload buys it time. A follower's
+		// count matters once it takes over, and then it must be as far along as the leader's was.
+		mayLead := id == leader || leader == 0
+		if j.records[id].cause == "" && (!mayLead || contacts[id].Vitals.Progress.CPU > busyCPU) {
 			late[id] = lateness{l.cause, l.weight / float64(1+2*unrest)}
 		}
 	}

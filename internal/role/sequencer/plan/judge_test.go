@@ -278,6 +278,15 @@ func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
 	c.until(t, 20*time.Second)
 	c.slowLinks(1, time.Second)
 	c.until(t, time.Second, 1)
+
+	c = newCourt(3, 1)
+	c.slowLinks(2, time.Second)
+	c.until(t, 5*time.Second, 2)
+	c.heal()
+	c.until(t, 20*time.Second)
+	c.slowLinks(1, time.Second)
+	c.run(500 * ms)
+	require.Equal(t, c.judge.debt(1), c.follower.debt(1), "a successor would convict it late")
 }
 
 func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
