@@ -110,3 +110,14 @@ With 15 M accounts, Pebble's compactions take 3 to 7% of the drain, and 13% of t
 
 At 6,000/s the Go scheduler takes 18%, readers 14% and the two syncs 9%. Each frame wakes a thread, which reads its socket twice. Reading all sockets once a round
 from one goroutine would avoid most of that, and was not tried. Nor was a coder for tree nodes in segments.
+
+## The final figures
+
+`make bench-full` at b2b1887 and 33520e3, alternately, on the idle Zen 5 machine. The table is in `docs/performance.md`: 98,900 to 113,600 commits/s at 65 to 76 µs under TLS,
+against 57,700 to 58,800 at 135 µs without TLS. So the drain is 1.7 to 1.95 times as fast, and the goal of 190,000 at 40 µs is missed. Without the vector paths it is 62,600 at 127 µs,
+so nearly all of the gain is theirs, and the rest paid for TLS. At 6,000/s a commit costs 317 to 365 µs, as before, against a goal of 120. The disk was not the limit: it took 1.8 GB/s of direct writes, and the drain wrote 0.6.
+
+Backlogs of 1 MB records were slower in their one pair of runs, 1,020/s against 1,200. The cause was not sought.
+
+On a processor without AVX-512, `make bench` was slower than at 33520e3 in all three pairs: medians of 65,800 against 75,500 commits/s, and 122 against 112 µs. The new program's runs also waited longer for their host's cores,
+and its quieter runs on another such machine gave 68,400 to 75,500. So there is no gain on those processors, and a loss of up to a tenth is not ruled out.
