@@ -1,0 +1,53 @@
+# The independent check
+
+## The problem
+
+The simulator's checker grew up with the relay, and may share its blind spots. So a model that wrote none of the relay listed the documents' promises and built a second recorder and judge.
+It has its own hosts, directory and consumers, uses indigo's verifier, and is not in this repository. Its author also fixed finding 2 below. Another model, which wrote none of the relay, repeated the check after the last fixes.
+
+## What it checks
+
+There are 27 checks, on both feeds: P1 to P5, completeness, needless `#sync`, filters, shards, compression, errors and close codes, redaction, and erasure by a search of disks and bucket.
+At each commit below, all 36 doctored records were caught, and every check caught one.
+
+The 14 scenarios kill, pause, cut off and slow nodes; wipe, fill and put back disks; stop the bucket and the directory; restore from backups; and upgrade from 33520e3.
+Each had one 4-core AMD EPYC VM, with 20 hosts, 1,500 accounts and 300 commits/s of 4 KB of blocks, for one to two minutes. The load is random, with no seed.
+A further run had three 2-core machines under TLS, with a partition of the leader and power cuts of one node and of all. The first of these had no partition.
+
+It does not check the target's scale or its 100 ms, `--memory`, strangers' limits, slow disks, a consumer that slips behind, hosts that reset or rewind, tombstones, `--directory-outage=flow` or `maxMessageSizeBytes`.
+
+## Every run of the repeat
+
+| Commit | Scenarios passed | Failed | Three machines |
+|---|---|---|---|
+| 6b2c2e0 | 12 of 14 | `slow` (5), `bucket` (6) | passed, p99 0.77 s |
+| 2f42128 | 11 of 14 | `slow` (5), `backup` and `backup-redact` (the checker, see below) | passed, 0.62 s |
+| 5952f55 | 12 of 14 | `slow` (5), `faults` (6) | passed, 0.77 s |
+| 5952f55, `slow` again | 5 of 5, and 3 of 3 with the follower slowed second | | |
+| 9d33955 | 12 of 14 | `bucket` and `faults` (6) | passed, 0.63 s |
+| 9d33955, `slow` again | 4 of 5, and 4 of 5 with the follower slowed second | one by (6), one by (5) | |
+
+The 25 runs at 9d33955 sent 490,967 events and judged 20.7 million messages on 24,175 connections. Only erasure and latency failed.
+
+## Findings
+
+| | What happened | State |
+|---|---|---|
+| 1 | A redacted account's new commits pass through the extents | Documented |
+| 2 | After a backup was put back, a time cursor among the lost events went on with no error | Fixed |
+| 3 | A backup from before a redaction named deleted objects, so most of the window was unreadable | Fixed |
+| 4 | One replay was closed with 1011, 0.7 s after a backup was put back | Documented, and not seen in the repeat |
+| 5 | Each demotion slowed the next for 30 s, so a node slowed 22 s after another broke P4 | Fixed for the leader. **Open for a follower** |
+| 6 | When a host moves to another node, its redacted account's earlier commits are read and stored again, even after the erasure has ended. None was served | Documented, **not fixed**. The check is unchanged, and fails |
+| 7 | With `--sweep-interval 10s`, a lost last commit was repaired after a median of about 60 s, and at worst 119 s | The promise was reworded |
+
+In finding 5, the leader's case had a p99 of 2.5 and 2.6 s. The first fix gave 1.5 to 2.03 s, because the leader's verdict on itself was not committed and its successor's count was still slowed.
+The second gave 1.2 to 1.6 s in six runs. A follower that is slowed second still gives 1.6 to 2.1 s.
+
+## Faults of the checker
+
+- `slow` once had its stalled consumers on the demoted node, which rightly closes them. They are now on a node that is never slowed, and must get `ConsumerTooSlow`.
+- `backup` took connections that saw their end 1 ms after the put-back for connections to the new process. The judge was corrected and the change reviewed, and the same record then passed.
+- `backup-redact` can pass 2 s, since its consumers share an address and so wait 5 s for a repeated `OutdatedCursor`, as documented. The check is unchanged.
+
+The judge accepts a notice in place of the error for a time cursor in whole milliseconds, as P5 allows. The cost is that one resuming cursor in a thousand is such a time by chance.
