@@ -65,16 +65,23 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		}
 	}
 	late := findLate(view, contacts, leader, j.debt)
-	unrest := count(view.Nodes, func(n model.Node) bool {
+	recent := func(n model.Node) bool {
 		ago := now.Sub(j.records[n.ID].demoted)
 		return !n.Down && ago > sameFault && ago < unrestLasts
-	})
+	}
+	unrest := count(view.Nodes, recent)
+	away := count(view.Nodes, func(n model.Node) bool { return recent(n) && j.records[n.ID].cause != "" })
 	for id, l := range late {
-		// Everyone waits for the leader, so only a sign of overload buys it time. A follower's
-		// count matters once it takes over, and then it must be as far along as the leader's was.
-		mayLead := id == leader || leader == 0
-		if j.records[id].cause == "" && (!mayLead || contacts[id].Vitals.Progress.CPU > busyCPU) {
+		if j.records[id].cause != "" {
+			continue
+		}
+		// A node with cores to spare is excused only while it carries a demoted one's work, and the leader not even
+		// then, since everyone waits for it. A follower's count matters once it takes over, so it keeps up with the leader's.
+		switch {
+		case contacts[id].Vitals.Progress.CPU > busyCPU:
 			late[id] = lateness{l.cause, l.weight / float64(1+2*unrest)}
+		case id != leader && leader != 0:
+			late[id] = lateness{l.cause, l.weight / float64(1+2*away)}
 		}
 	}
 	settled := !settling(contacts)

@@ -289,6 +289,16 @@ func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
 	require.Equal(t, c.judge.debt(1), c.follower.debt(1), "a successor would convict it late")
 }
 
+func TestADemotionThatHasEndedBuysAnIdleFollowerNoTime(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(2, time.Second)
+	first := c.until(t, 5*time.Second, 2)
+	c.heal()
+	c.until(t, 20*time.Second)
+	c.slowLinks(3, time.Second)
+	c.until(t, first+200*ms, 3)
+}
+
 func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(3, time.Second)
