@@ -37,12 +37,13 @@ The 25 runs at 9d33955 sent 490,967 events and judged 20.7 million messages on 2
 | 2 | After a backup was put back, a time cursor among the lost events went on with no error | Fixed |
 | 3 | A backup from before a redaction named deleted objects, so most of the window was unreadable | Fixed |
 | 4 | One replay was closed with 1011, 0.7 s after a backup was put back | Documented, and not seen in the repeat |
-| 5 | Each demotion slowed the next for 30 s, so a node slowed 22 s after another broke P4 | Fixed for the leader. **Open for a follower** |
+| 5 | Each demotion slowed the next for 30 s, so a node slowed 22 s after another broke P4 | Fixed |
 | 6 | When a host moves to another node, its redacted account's earlier commits are read and stored again, even after the erasure has ended. None was served | Documented, **not fixed**. The check is unchanged, and fails |
 | 7 | With `--sweep-interval 10s`, a lost last commit was repaired after a median of about 60 s, and at worst 119 s | The promise was reworded |
 
 In finding 5, the leader's case had a p99 of 2.5 and 2.6 s. The first fix gave 1.5 to 2.03 s, because the leader's verdict on itself was not committed and its successor's count was still slowed.
-The second gave 1.2 to 1.6 s in six runs. A follower that is slowed second still gives 1.6 to 2.1 s.
+The second gave 1.2 to 1.6 s in six runs. A follower that is slowed second still gave 1.6 to 2.1 s.
+The third, b3f56c5, excuses an idle node only while the earlier one is still demoted. Its author ran the same checker on one machine: 1.2 to 1.5 s in four runs with the follower second, and 0.7 to 1.3 s in three with the leader second. The other scenarios were not repeated on it.
 
 ## Faults of the checker
 
