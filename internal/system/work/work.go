@@ -1,0 +1,117 @@
+// Package work shares the cores among the jobs that compute. The scheduler treats all
+// goroutines alike, so a thousand runnable ones would delay a heartbeat by a thousand
+// turns. Here they wait without being runnable, and live events go first.
+package work
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// Class says how urgent a job is.
+type Class uint8
+
+const (
+	// Live is what a new event waits for.
+	Live Class = iota
+	// Dial is a handshake with a host.
+	Dial
+	// Upkeep frees room and repairs: rewriting, imports and exports.
+	Upkeep
+	// Replay serves consumers that are behind.
+	Replay
+	classes
+)
+
+// weights divide the time among the classes that wait, so that none starves.
+var weights = [classes]time.Duration{Live: 32, Dial: 16, Upkeep: 4, Replay: 1}
+
+var process = sync.OnceValue(func() *gate { return &gate{cores: runtime.GOMAXPROCS(0)} })
+
+// Do runs a job in a slot. It should take about a millisecond, and must not
+// wait for I/O, for another goroutine or for another slot.
+func Do(class Class, job func()) {
+	defer Enter(class).Leave()
+	job()
+}
+
+// Enter waits for a slot, for a job that cannot be one function.
+func Enter(class Class) Slot { return process().enter(class) }
+
+// Slot is the right to compute.
+type Slot struct {
+	gate  *gate
+	class Class
+	since time.Time
+}
+
+// Leave gives the slot back.
+func (s Slot) Leave() {
+	if s.gate.leave(s.class, time.Since(s.since)) {
+		// Without this, whatever else is runnable would wait for the scheduler's 10 ms.
+		runtime.Gosched()
+	}
+}
+
+// gate is a weighted fair queue: the class that has used the least of its weight goes next.
+type gate struct {
+	cores int
+
+	mu      sync.Mutex
+	busy    [classes]int
+	total   int
+	waiting [classes][]chan struct{}
+	used    [classes]time.Duration
+}
+
+func (g *gate) enter(class Class) Slot {
+	g.mu.Lock()
+	if g.hasRoom(class) {
+		g.admit(class)
+		g.mu.Unlock()
+	} else {
+		turn := make(chan struct{})
+		g.waiting[class] = append(g.waiting[class], turn)
+		g.mu.Unlock()
+		<-turn
+	}
+	return Slot{g, class, time.Now()}
+}
+
+// hasRoom keeps one core for live events and for all that takes no slot, such as system calls.
+func (g *gate) hasRoom(class Class) bool {
+	return g.total < g.cores && (class == Live || g.total-g.busy[Live] < max(1, g.cores-1))
+}
+
+func (g *gate) admit(class Class) {
+	g.busy[class]++
+	g.total++
+	// Use counts from that of the class that has the turn, so an idle class saves nothing up.
+	paid := g.used[class]
+	for c := range classes {
+		g.used[c] = max(0, g.used[c]-paid)
+	}
+}
+
+// leave reports whether every core was taken.
+func (g *gate) leave(class Class, took time.Duration) (full bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	full = g.total == g.cores
+	g.busy[class]--
+	g.total--
+	g.used[class] += took / weights[class]
+	next := classes
+	for c := range classes {
+		if len(g.waiting[c]) > 0 && g.hasRoom(c) && (next == classes || g.used[c] < g.used[next]) {
+			next = c
+		}
+	}
+	if next != classes {
+		close(g.waiting[next][0])
+		g.waiting[next] = g.waiting[next][1:]
+		g.admit(next)
+	}
+	return full
+}

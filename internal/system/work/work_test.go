@@ -1,0 +1,65 @@
+package work
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// crowd keeps the classes waiting for one core, and returns the time that each gets of it.
+func crowd(turns int, jobs map[Class]time.Duration) (got [classes]time.Duration) {
+	g := &gate{cores: 1}
+	running := g.enter(Replay).class
+	for range turns {
+		for class := range jobs {
+			g.waiting[class] = []chan struct{}{make(chan struct{})}
+		}
+		got[running] += jobs[running]
+		g.leave(running, jobs[running])
+		for class, busy := range g.busy {
+			if busy > 0 {
+				running = Class(class)
+			}
+		}
+	}
+	return got
+}
+
+func TestTimeIsSharedByWeightWhateverTheJobsLength(t *testing.T) {
+	got := crowd(100_000, map[Class]time.Duration{Live: 100 * time.Microsecond, Upkeep: 3 * time.Millisecond, Replay: time.Millisecond})
+	require.InEpsilon(t, 32, float64(got[Live])/float64(got[Replay]), 0.05)
+	require.InEpsilon(t, 4, float64(got[Upkeep])/float64(got[Replay]), 0.05)
+}
+
+func TestOneCoreIsKeptForLiveWork(t *testing.T) {
+	g := &gate{cores: 3}
+	g.enter(Replay)
+	g.enter(Upkeep)
+	require.False(t, g.hasRoom(Dial))
+	g.enter(Live)
+	require.False(t, g.hasRoom(Live))
+}
+
+func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
+	g := &gate{cores: 2}
+	var running, done atomic.Int64
+	var crowded atomic.Bool
+	var jobs sync.WaitGroup
+	for i := range 400 {
+		jobs.Go(func() {
+			defer g.enter(Class(i) % classes).Leave()
+			if running.Add(1) > 2 {
+				crowded.Store(true)
+			}
+			time.Sleep(10 * time.Microsecond)
+			running.Add(-1)
+			done.Add(1)
+		})
+	}
+	jobs.Wait()
+	require.False(t, crowded.Load())
+	require.EqualValues(t, 400, done.Load())
+}
