@@ -9,9 +9,14 @@ const (
 	Version1 ClusterVersion = 1
 	// Version2 records jumps of the seq, and is the first that is decoded strictly.
 	Version2 ClusterVersion = 2
+	// Version3 is the third release.
+	Version3 ClusterVersion = 3
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version2
+	NewestVersion = Version3
 )
+
+// Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
+func (v *View) Reached(version ClusterVersion) bool { return v.ClusterVersion >= version }
 
 // Upgraded reports whether the cluster is known to be at Version2 or later.
 func (v *View) Upgraded() bool { return v.ClusterVersion >= Version2 }

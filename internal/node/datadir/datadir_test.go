@@ -29,7 +29,7 @@ func TestRecordOutlivesACrashInItsNextSave(t *testing.T) {
 func TestFoldersThatAreRefusedAreLeftAsTheyWere(t *testing.T) {
 	for _, c := range []struct{ name, text, problem string }{
 		{"notes.txt", "mine", "not a driftwood data folder"},
-		{recordName, `{"format":3,"node":7}`, "run a newer driftwood"},
+		{recordName, `{"format": 99,"node":7}`, "run a newer driftwood"},
 		{recordName, `{"name":"a package"}`, "was not written by driftwood"},
 		{recordName, "", "cannot read"},
 	} {

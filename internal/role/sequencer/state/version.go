@@ -12,6 +12,10 @@ func (m *Machine) clusterVersion() model.ClusterVersion {
 	return max(m.totals.ClusterVersion, model.Version1)
 }
 
+// reached reports whether the entry being applied comes after the move to a version.
+// Entries before it must have the effect that they have in the older program.
+func (m *Machine) reached(version model.ClusterVersion) bool { return m.clusterVersion() >= version }
+
 // upgraded reports whether the entry being applied comes after the move to Version2.
 // Entries before it must have the effect that they have in a Version1 program.
 func (m *Machine) upgraded() bool { return m.clusterVersion() >= model.Version2 }
@@ -22,8 +26,8 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	}
 	if !m.upgraded() {
 		m.dateUntimed(gaps)
+		m.totals.Jumps, m.totals.UpgradedAfter = jumps, m.totals.Head
 	}
-	m.totals.Jumps, m.totals.UpgradedAfter = jumps, m.unrecorded()
 	m.totals.ClusterVersion, m.totals.ViewVersion = to, m.totals.Applied
 	m.storeFormat()
 }
