@@ -9,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -23,6 +24,11 @@ type host struct {
 	stop       context.CancelFunc
 	status     status
 	traffic    traffic
+
+	// These belong to the reader.
+	pace   stream.Pace
+	large  *rate.Limiter // nil until the host sends a large frame
+	listen time.Time     // since when it could have read a frame
 
 	limiter  atomic.Pointer[rate.Limiter] // nil if there is no limit
 	inFlight atomic.Int64                 // bytes
@@ -43,7 +49,8 @@ type host struct {
 func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
 	h := &host{
 		session: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
-		room: make(chan struct{}, 1), crawled: make(chan struct{}, 1),
+		listen: time.Now(),
+		room:   make(chan struct{}, 1), crawled: make(chan struct{}, 1),
 	}
 	h.holder = s.budget.held.NewHolder(func() { (*h.evict.Load())() })
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
@@ -69,7 +76,9 @@ func (h *host) update(assigned model.Host) {
 }
 
 // awaitRoom returns when the host's limits allow another frame to be read.
+// A reader calls it before each message, then count, and then admit if the loop must hear of it.
 func (h *host) awaitRoom(ctx context.Context) error {
+	defer func(began time.Time) { h.listen = h.listen.Add(time.Since(began)) }(time.Now())
 	if err := h.awaitDiskShare(ctx); err != nil {
 		return err
 	}
@@ -104,13 +113,42 @@ func (h *host) window() int64 {
 	return firstWindow
 }
 
-// pay takes an item's cost from the budgets. Release gives it back.
-func (h *host) pay(ctx context.Context, it *triage.Item) error {
-	err := h.session.budget.of(it.Late).Acquire(ctx, int64(it.Cost))
-	if err == nil {
-		h.inFlight.Add(int64(it.Cost))
+// count notes a message that has been read, of so many bytes.
+func (h *host) count(it *triage.Item, size int) {
+	it.Late = it.Event != nil && stream.Late(it.Event.Time, it.Read, it.Read.Sub(h.listen))
+	h.listen = it.Read
+	h.traffic.read(size, it.Late)
+	h.session.gauges.hear(h.name, size)
+	h.status.frame(it.Position, it.Event != nil, it.Late, it.Read)
+}
+
+// admit hands an item to the loop, once there is credit and memory for it. Release gives its cost back.
+func (h *host) admit(ctx context.Context, it *triage.Item) error {
+	// What is read a second time reaches no consumer, and live events wait behind it.
+	if it.Event != nil && !it.Source.Claimed().Covers(it.Position) {
+		if it.Late {
+			h.awaitCredit(ctx, it)
+		}
+		if err := h.paceLarge(ctx, it.Cost); err != nil {
+			return err
+		}
 	}
-	return err
+	if err := h.session.budget.of(it.Late).Acquire(ctx, int64(it.Cost)); err != nil {
+		return err
+	}
+	h.inFlight.Add(int64(it.Cost))
+	h.listen = time.Now()
+	h.session.loop.arrivals.put(it)
+	return nil
+}
+
+func (h *host) awaitCredit(ctx context.Context, it *triage.Item) {
+	backlog, sent := h.session.backlog, it.Event.Time
+	if !backlog.limited.Load() {
+		h.pace = stream.Pace{}
+	} else if patience := h.pace.Patience(it.Read.Sub(sent)); patience > 0 && backlog.wait(ctx, patience) {
+		h.pace.Credited(time.Since(sent))
+	}
 }
 
 func (h *host) Release(cost int, late bool) {

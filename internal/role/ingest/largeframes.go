@@ -18,16 +18,16 @@ const (
 
 // paceLarge spaces out a host's large frames while consumers are many or behind, as the backlog is.
 // Each byte goes to every consumer, so one host's flood of valid records would put them all behind.
-func (r *reader) paceLarge(ctx context.Context, size int) error {
+func (h *host) paceLarge(ctx context.Context, size int) error {
 	excess := min(size-usualFrame, largeBurst)
-	if excess <= 0 || !r.session.backlog.limited.Load() {
+	if excess <= 0 || !h.session.backlog.limited.Load() {
 		return nil
 	}
-	if r.large == nil {
-		r.large = rate.NewLimiter(largeRate, largeBurst)
+	if h.large == nil {
+		h.large = rate.NewLimiter(largeRate, largeBurst)
 	}
-	if r.large.Tokens() < float64(excess) {
-		r.status.holdBack()
+	if h.large.Tokens() < float64(excess) {
+		h.status.holdBack()
 	}
-	return r.large.WaitN(ctx, excess)
+	return h.large.WaitN(ctx, excess)
 }

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
@@ -25,15 +23,12 @@ type reader struct {
 	penalty stream.Penalty
 	hasSlot bool // for a socket
 	backoff stream.Backoff
-	pace    stream.Pace
-	large   *rate.Limiter        // nil until the host sends a large frame
 	passed  model.StreamPosition // the last position that the loop was told
 	claimed model.StreamPosition // by earlier readers
 
 	// The frame being read.
 	frame   *[]byte
 	charged int64 // to the holder, for it
-	arrived time.Time
 }
 
 func newReader(h *host, assigned model.Host) *reader {
@@ -133,7 +128,6 @@ func (r *reader) connect(ctx context.Context) (stream.Attempt, error) {
 
 	opened, from := time.Now(), r.passed.Cursor
 	r.status.connect(conn, opened)
-	r.pace = stream.Pace{}
 	grow := func(begun []byte, size int) ([]byte, error) { return r.grow(ctx, begun, size) }
 	err = r.open(ctx, opened)
 	for err == nil {
@@ -174,8 +168,7 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.
 func (r *reader) grow(ctx context.Context, begun []byte, size int) ([]byte, error) {
 	if begun == nil {
-		r.arrived = time.Now()
-		r.status.begin(receiving, r.arrived)
+		r.status.begin(receiving, time.Now())
 	} else if err := r.charge(ctx, int64(size)); err != nil {
 		return nil, err
 	}
@@ -223,8 +216,7 @@ func (r *reader) next(ctx context.Context, conn *outbound.Stream, grow outbound.
 		return err
 	}
 	defer r.endFrame()
-	began := time.Now()
-	r.status.begin(listening, began)
+	r.status.begin(listening, time.Now())
 	frame, err := conn.Receive(grow)
 	if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 		return err
@@ -238,13 +230,10 @@ func (r *reader) next(ctx context.Context, conn *outbound.Stream, grow outbound.
 	if ev == nil {
 		err = r.unreadable(err)
 	} else {
-		it.Late = stream.Late(ev.Time, it.Read, r.arrived.Sub(began))
 		err = r.accept(it, ev, err)
 	}
 	it.Position = r.tracker.Position()
-	r.traffic.read(len(frame), it.Late)
-	r.session.gauges.hear(r.name, len(frame))
-	r.status.frame(it.Position, it.Event != nil, it.Late, it.Read)
+	r.count(it, len(frame))
 	if it.Event == nil && it.Position == r.passed {
 		return err
 	}
@@ -279,30 +268,12 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	return nil
 }
 
-// pass hands an item to the loop, once there is credit and memory for it.
+// pass hands an item to the loop.
 func (r *reader) pass(ctx context.Context, it *triage.Item) error {
-	// What is read a second time reaches no consumer, and live events wait behind it.
-	if it.Event != nil && !r.claimed.Covers(it.Position) {
-		if it.Late {
-			r.awaitCredit(ctx, it)
-		}
-		if err := r.paceLarge(ctx, it.Cost); err != nil {
-			return err
-		}
+	position := it.Position
+	err := r.admit(ctx, it)
+	if err == nil {
+		r.passed = position
 	}
-	if err := r.pay(ctx, it); err != nil {
-		return err
-	}
-	r.passed = it.Position
-	r.session.loop.arrivals.put(it)
-	return nil
-}
-
-func (r *reader) awaitCredit(ctx context.Context, it *triage.Item) {
-	backlog, sent := r.session.backlog, it.Event.Time
-	if !backlog.limited.Load() {
-		r.pace = stream.Pace{}
-	} else if patience := r.pace.Patience(it.Read.Sub(sent)); patience > 0 && backlog.wait(ctx, patience) {
-		r.pace.Credited(time.Since(sent))
-	}
+	return err
 }

@@ -56,6 +56,9 @@ type Source struct {
 	failures         debt
 }
 
+// Claimed is how far earlier readers came.
+func (s *Source) Claimed() model.StreamPosition { return s.claimed }
+
 // ledger lists a host's unfinished items in the order read. Each remembers the
 // position before it, so finished ones take no memory however long one waits.
 type ledger struct {
