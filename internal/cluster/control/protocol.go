@@ -13,7 +13,7 @@ var (
 	// ErrNotLeader makes the client try again elsewhere. Callers never see it.
 	ErrNotLeader = rpc.NewError("not the leader")
 	// ErrSessionOver means that nothing more of the session will be accepted.
-	// Ingest drops all its work, begins a new session, and redials its hosts.
+	// Ingest begins a new one, and stores and submits its unconfirmed batches again.
 	ErrSessionOver = rpc.NewError("ingest session is over")
 	// ErrNoStores means that too few stores are up and have room. Try again.
 	ErrNoStores = rpc.NewError("too few stores are up and have room")

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"runtime"
 	"time"
 
 	"driftwood.example/driftwood/internal/outside/hostname"
@@ -52,7 +51,6 @@ type Client struct {
 	privateTLS bool
 	dial       dialFunc
 	tls        *tls.Config
-	handshakes *handshakes
 	http       *http.Client
 }
 
@@ -63,7 +61,6 @@ func New(config Config) *Client {
 		userAgent:  cmp.Or(config.UserAgent, "driftwood"),
 		privateTLS: config.PrivateTLS,
 		dial:       guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
-		handshakes: newHandshakes(runtime.GOMAXPROCS(0)),
 		tls:        cmp.Or(config.TLS, &tls.Config{}),
 	}
 	calls := files.Shares().Calls

@@ -5,38 +5,32 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/machine"
 )
 
-func TestHandshakesWaitForCoresAndNotForSilentServers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h, ended := newHandshakes(2), make(chan error, 2)
-		deaf, deafServer := net.Pipe()
-		silent, silentServer := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, silentServer) }()
-		for _, conn := range []net.Conn{deaf, silent} {
-			go func() {
-				_, err := h.client(conn, &tls.Config{ServerName: "pds.test"})
-				ended <- err
-			}()
+func TestServersThatAreDeafOrSilentHoldUpNoOtherDial(t *testing.T) {
+	count := 2 * (machine.Cores() + 1)
+	ended := make(chan error, count)
+	var servers []net.Conn
+	for i := range count {
+		conn, server := net.Pipe()
+		servers = append(servers, server)
+		go func() {
+			_, err := handshake(conn, &tls.Config{ServerName: "pds.test"})
+			ended <- err
+		}()
+		_, err := server.Read(make([]byte, 1))
+		require.NoError(t, err)
+		if i%2 == 0 {
+			go func() { _, _ = io.Copy(io.Discard, server) }()
 		}
-		synctest.Wait()
-		require.Empty(t, h.cores)
-
-		h.take()
-		admitted := make(chan error, 1)
-		go func() { admitted <- h.admit(t.Context()) }()
-		synctest.Wait()
-		require.Empty(t, admitted)
-		h.release()
-		require.NoError(t, <-admitted)
-
-		deafServer.Close()
-		silentServer.Close()
+	}
+	require.NoError(t, admitDial(t.Context()))
+	for _, server := range servers {
+		server.Close()
 		require.Error(t, <-ended)
-		require.Error(t, <-ended)
-		require.Empty(t, h.cores)
-	})
+	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/system/idle"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// Beyond it, streams read no more than they are asked for.
 	maxReadAheads = 1024
 )
+
+// ErrIdle says that no message has begun. TLS survives it, since it is a temporary net.Error.
+var ErrIdle error = syscall.EAGAIN
 
 var (
 	readAheads     = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
@@ -32,6 +37,8 @@ type readAheadConn struct {
 	raw   syscall.RawConn // nil if Conn is not a socket
 	heard atomic.Int64    // as time since born, which keeps it monotonic
 	born  time.Time
+	hasty bool // Read gives ErrIdle where it would wait; it belongs to the reader
+	wake  atomic.Pointer[func()]
 
 	mu     sync.Mutex
 	buffer *[readAheadSize]byte
@@ -72,11 +79,13 @@ func (c *readAheadConn) await(p []byte) (int, error) {
 		for n, errno = c.poll(int(fd), p); errors.Is(errno, syscall.EINTR); {
 			n, errno = c.poll(int(fd), p)
 		}
-		return !errors.Is(errno, syscall.EAGAIN)
+		return c.hasty || !errors.Is(errno, syscall.EAGAIN)
 	})
 	switch {
 	case err != nil:
 		return 0, err
+	case errors.Is(errno, syscall.EAGAIN):
+		return 0, ErrIdle
 	case errno != nil:
 		return 0, os.NewSyscallError("read", errno)
 	case n == 0:
@@ -115,8 +124,23 @@ func (c *readAheadConn) release() {
 
 func (c *readAheadConn) lastHeard() time.Time { return c.born.Add(time.Duration(c.heard.Load())) }
 
+// notify calls wake once there may be something to read, or the connection is closed.
+func (c *readAheadConn) notify(wake func()) {
+	c.wake.Store(&wake)
+	if idle.Notify(c.raw, c.woken) != nil {
+		c.Close()
+	}
+}
+
+func (c *readAheadConn) woken() {
+	if wake := c.wake.Swap(nil); wake != nil {
+		(*wake)()
+	}
+}
+
 func (c *readAheadConn) Close() error {
 	err := c.Conn.Close() // ends a waiting Read, which frees the lock
+	defer c.woken()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.release()

@@ -52,6 +52,7 @@ type Socket struct {
 	// skipping is set until a refused message ends; skip is what is left of its current frame.
 	skipping bool
 	skip     int64
+	hasty    bool // between messages, it gives ErrIdle where it would wait
 
 	writing sync.Mutex
 }
@@ -62,7 +63,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if err != nil {
 		return nil, err
 	}
-	if err := c.handshakes.admit(ctx); err != nil {
+	if err := admitDial(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
@@ -79,7 +80,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 		config.ServerName = u.Hostname()
 		// A stream is public, so a post-quantum key exchange would only slow a failover's thousands of dials.
 		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
-		s.conn, err = c.handshakes.client(s.wire, config)
+		s.conn, err = handshake(s.wire, config)
 	}
 	if err == nil {
 		err = s.upgrade(u, c.userAgent)
@@ -224,7 +225,8 @@ func (s *Socket) readHeader() (ws.Header, error) {
 		}
 		s.skip = 0
 	}
-	header, err := ws.ReadHeaderBuffer(s.reader, s.header[:])
+	s.wire.hasty = s.hasty && s.kind == ws.OpContinuation
+	header, err := ws.ReadHeaderBuffer(headerReader{s}, s.header[:])
 	if err != nil {
 		return header, lost(err)
 	}
@@ -236,6 +238,18 @@ func (s *Socket) readHeader() (ws.Header, error) {
 		return header, fmt.Errorf("broken WebSocket framing: %w", err)
 	}
 	return header, nil
+}
+
+// headerReader waits for the rest of a frame once any of it has come.
+type headerReader struct{ socket *Socket }
+
+func (r headerReader) Read(p []byte) (int, error) {
+	n, err := r.socket.reader.Read(p)
+	if n == 0 {
+		return 0, err
+	}
+	r.socket.wire.hasty = false
+	return n, nil
 }
 
 func (s *Socket) control(header ws.Header) ([]byte, error) {

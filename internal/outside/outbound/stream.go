@@ -11,6 +11,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/idle"
 )
 
 // Stream is a host's events. One goroutine may call Next, and any may call the
@@ -53,6 +54,16 @@ func (s *Stream) Receive(grow Grow) ([]byte, error) {
 		}
 	}
 }
+
+// Poll is Receive, but gives ErrIdle where that would wait for a message to begin.
+func (s *Stream) Poll(grow Grow) ([]byte, error) {
+	s.socket.hasty = idle.Supported && s.socket.wire.raw != nil
+	defer func() { s.socket.hasty = false }()
+	return s.Receive(grow)
+}
+
+// Notify calls wake once, after ErrIdle, when Poll has more to say. It must not block.
+func (s *Stream) Notify(wake func()) { s.socket.wire.notify(wake) }
 
 // Ping asks the host for a sign of life, which moves LastHeard once Next reads it.
 func (s *Stream) Ping() error { return s.socket.Ping(nil) }

@@ -39,7 +39,7 @@ func newRefusals(slots int) *refusals {
 		return nil, errors.New("refused")
 	}})
 	sockets, _ := files.Budget{Streams: slots, Hosts: slots}.NewSlots()
-	r.session = newSession(New(Config{Sockets: sockets, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}), 1)
+	r.session = newSession(New(Config{Sockets: sockets, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}))
 	r.session.dialers = newDialers(1)
 	return r
 }

@@ -8,7 +8,7 @@
 //	            |
 //	          packer -> stores -> submitter -> sequencer
 //
-// Each host has one reader goroutine. The loop owns a triage.Core, which makes
+// Each host has one reader. The loop owns a triage.Core, which makes
 // the decisions. A reader pays for each event out of bounded budgets and is paid
 // back with its receipt, so any stall downstream ends in sockets that are not read.
 // A host that keeps memory from the others is disconnected, and read again from its cursor.
@@ -32,7 +32,6 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/memory"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // retryPause follows a failed call to the sequencer.
@@ -94,28 +93,21 @@ func New(config Config) *Ingest {
 	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log), newcomers: newcomers{first: semaphore.NewWeighted(1)}}
 }
 
-// Run works, one session after another, until ctx ends. It then returns nil.
+// Run works until ctx ends. It then returns nil.
 func (in *Ingest) Run(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { in.watchOutside(ctx) })
 	for {
-		id, err := control.Call(ctx, in.config.Control, control.BeginSession, &in.config.Self)
-		if err == nil {
-			s := newSession(in, *id)
-			in.current.Store(s)
-			err = s.run(ctx)
-			in.current.Store(nil)
-			in.gauges.batches.Reset()
-			if ctx.Err() == nil {
-				in.config.Log.Warn("ingest is starting again", "cause", err)
-			}
-		} else {
-			in.config.Log.Debug("ingest cannot begin yet", "error", err)
-		}
-		if !wait.Sleep(ctx, retryPause) {
+		s := newSession(in)
+		in.current.Store(s)
+		err := s.run(ctx)
+		in.current.Store(nil)
+		in.gauges.batches.Reset()
+		if ctx.Err() != nil {
 			return nil
 		}
+		in.config.Log.Warn("ingest is reading all its hosts again", "cause", err)
 	}
 }
 

@@ -87,7 +87,7 @@ func TestChainsSurviveLostReceiptsAndConnections(t *testing.T) {
 	}
 }
 
-func TestNewSessionOrAssignmentResumesAtTheCommittedCursor(t *testing.T) {
+func TestANewSessionKeepsItsSocketsAndANewAssignmentResumesAtTheCommittedCursor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	p := c.newPDS()
@@ -101,12 +101,42 @@ func TestNewSessionOrAssignmentResumesAtTheCommittedCursor(t *testing.T) {
 	p.awaitCursor(0, 10)
 
 	p.assign()
-	c.await("the host is dialled again", func() bool { return len(p.dials()) == 3 })
+	c.await("the host is dialled again", func() bool { return len(p.dials()) == 2 })
 	p.post(a, 5)
 	claims := p.awaitCursor(0, 15)
 	requireChain(t, claims, a)
 	require.EqualValues(t, 2, claims[14].Assignment)
-	require.Equal(t, []int{0, 4, 9}, p.dials())
+	require.Equal(t, []int{0, 9}, p.dials())
+}
+
+func TestANewSessionDropsTheHostsThatMovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	p.assign()
+	c.await("the host is watched", func() bool { return c.watched[p.id] })
+	c.locked(func() { c.session, c.hosts = c.session+1, nil })
+	c.await("the host is forgotten", func() bool { return !c.watched[p.id] })
+}
+
+func TestWhatARestoredSequencerHasLostIsReadAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	a := p.account("alice")
+	p.assign()
+	p.post(a, 3)
+	p.awaitCursor(0, 3)
+	var backup model.Host
+	c.locked(func() { backup = c.hosts[0] })
+	p.post(a, 3)
+	c.await("the receipt has come", func() bool { progress, _ := c.ingest.Progress(p.id); return progress.Settled == 6 })
+
+	c.locked(func() { c.session, c.hosts[0], c.claims = c.session+1, backup, c.claims[:3] })
+	p.post(a, 3)
+	claims := p.awaitCursor(0, 9)
+	require.Len(t, claims, 9)
+	requireChain(t, claims, a)
 }
 
 func TestBadEventsAreRefusedWithTheirReason(t *testing.T) {

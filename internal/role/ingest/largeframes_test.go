@@ -16,10 +16,10 @@ func TestLargeFramesArePacedOnlyWhileConsumersNeedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newRefusals(1).session
 		send := func(frames, size int) time.Duration {
-			began, r := time.Now(), newReader(newHost(s, model.Host{ID: 1}, nil), model.Host{})
+			began, r := time.Now(), newHost(s, model.Host{ID: 1}, nil)
 			for i := range frames {
-				it := &triage.Item{Source: r.source, Event: new(event.Event), Cost: size, Position: model.StreamPosition{Cursor: int64(i + 1)}}
-				require.NoError(t, r.pass(t.Context(), it))
+				it := &triage.Item{Source: s.loop.core.NewSource(model.Host{}, r), Event: new(event.Event), Cost: size, Position: model.StreamPosition{Cursor: int64(i + 1)}}
+				require.NoError(t, r.admit(t.Context(), it))
 				r.Release(it.Cost, false)
 			}
 			return time.Since(began)

@@ -15,7 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// reader is the one goroutine that a host costs.
+// reader reads one host. It has a goroutine except while its connection is idle, which for most hosts is nearly always.
 type reader struct {
 	*host
 	source  *triage.Source
@@ -26,15 +26,27 @@ type reader struct {
 	passed  model.StreamPosition // the last position that the loop was told
 	claimed model.StreamPosition // by earlier readers
 
+	// Each context ends with the one before it. Reading also ends with an eviction.
+	running, assigned, reading context.Context
+
+	// The present connection.
+	conn      *outbound.Stream
+	unwatch   func() bool
+	opened    time.Time
+	from      int64 // the cursor when it opened
+	listening bool  // the host's limits have let the next frame in
+
 	// The frame being read.
 	frame   *[]byte
 	charged int64 // to the holder, for it
 }
 
-func newReader(h *host, assigned model.Host) *reader {
-	r := &reader{host: h, backoff: stream.NewBackoff(assigned, time.Now())}
-	r.startAt(assigned.Position, assigned.Claimed)
-	return r
+// startReader reads the host for as long as it is assigned.
+func startReader(running, assigned context.Context, h *host, at model.Host) {
+	r := &reader{host: h, backoff: stream.NewBackoff(at, time.Now()), running: running, assigned: assigned}
+	r.startAt(at.Position, at.Claimed)
+	h.session.readers.Add(1)
+	r.resume()
 }
 
 func (r *reader) startAt(from, claimed model.StreamPosition) {
@@ -43,29 +55,39 @@ func (r *reader) startAt(from, claimed model.StreamPosition) {
 		r.claimed = claimed
 	}
 	r.source = r.session.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
+	var evict context.CancelFunc
+	r.reading, evict = context.WithCancel(r.assigned)
+	r.evict.Store(&evict)
 }
 
 const evicted = "it was disconnected for holding the most memory while that was short: its frames come slowly, or its events wait for the directory"
 
-// run reads the host for as long as it is assigned. After an eviction it begins again at the first event that was dropped.
-func (r *reader) run(session, assigned context.Context) {
-	for assigned.Err() == nil {
-		reading, evict := context.WithCancel(assigned)
-		r.evict.Store(&evict)
-		r.read(reading)
-		evict()
-		r.releaseSlot()
-		finished, read, err := r.session.loop.drop(session, r.source)
-		if err != nil || assigned.Err() != nil {
+func (r *reader) resume() { go r.run() }
+
+func (r *reader) run() {
+	for r.read(r.reading) {
+		if !r.startAgain() {
+			r.session.readers.Done()
 			return
 		}
-		r.startAt(finished, read)
-		r.status.frame(finished, false, false, time.Now())
-		r.session.metrics.evictions.Inc()
-		pause := r.penalty.Next(time.Now(), rand.Float64())
-		r.fail(evicted, pause)
-		wait.Sleep(assigned, pause)
 	}
+	r.conn.Notify(r.resume)
+}
+
+// startAgain gives back all that the host holds. After an eviction it begins at the first event that was dropped.
+func (r *reader) startAgain() bool {
+	r.releaseSlot()
+	finished, read, err := r.session.loop.drop(r.running, r.source)
+	if err != nil || r.assigned.Err() != nil {
+		return false
+	}
+	r.startAt(finished, read)
+	r.status.frame(finished, false, false, time.Now())
+	r.session.metrics.evictions.Inc()
+	pause := r.penalty.Next(time.Now(), rand.Float64())
+	r.fail(evicted, pause)
+	wait.Sleep(r.assigned, pause)
+	return true
 }
 
 func (r *reader) fail(problem string, pause time.Duration) {
@@ -74,12 +96,22 @@ func (r *reader) fail(problem string, pause time.Duration) {
 	}
 }
 
-// read goes on until ctx ends, dialling again whenever a connection fails.
-func (r *reader) read(ctx context.Context) {
+// read goes on until ctx has ended or the connection is idle, dialling again whenever one fails.
+func (r *reader) read(ctx context.Context) (ended bool) {
 	for {
-		attempt, err := r.connect(ctx)
+		var err error
+		if r.conn == nil {
+			err = r.connect(ctx)
+		}
+		for err == nil {
+			err = r.next(ctx)
+		}
+		if r.listening {
+			return false
+		}
+		attempt, err := r.hangUp(err)
 		if ctx.Err() != nil {
-			return
+			return true
 		}
 		attempt.RetryAfter = outbound.RetryAfter(err)
 		wait := r.backoff.Next(attempt, rand.Float64())
@@ -115,29 +147,17 @@ func (r *reader) sleep(ctx context.Context, pause time.Duration) bool {
 	return false
 }
 
-// connect reads one connection to its end, and always returns why it ended.
-func (r *reader) connect(ctx context.Context) (stream.Attempt, error) {
+// connect also tells the loop of an epoch that begins with the connection.
+func (r *reader) connect(ctx context.Context) error {
 	conn, err := r.dial(ctx)
 	if err != nil {
-		return stream.Attempt{}, err
+		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	now := time.Now()
+	r.conn, r.opened, r.from = conn, now, r.passed.Cursor
+	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.session.metrics.connected.Inc()
-	defer r.session.metrics.connected.Dec()
-
-	opened, from := time.Now(), r.passed.Cursor
-	r.status.connect(conn, opened)
-	grow := func(begun []byte, size int) ([]byte, error) { return r.grow(ctx, begun, size) }
-	err = r.open(ctx, opened)
-	for err == nil {
-		err = r.next(ctx, conn, grow)
-	}
-	return stream.Attempt{Lasted: time.Since(opened), Advanced: r.passed.Cursor > from}, r.status.disconnect(err)
-}
-
-// open tells the loop of an epoch that begins with the connection.
-func (r *reader) open(ctx context.Context, now time.Time) error {
+	r.status.connect(conn, now)
 	r.tracker.Opened(now.Sub(r.added))
 	position := r.tracker.Position()
 	if position == r.passed {
@@ -145,6 +165,18 @@ func (r *reader) open(ctx context.Context, now time.Time) error {
 	}
 	r.status.frame(position, false, false, now)
 	return r.pass(ctx, &triage.Item{Source: r.source, Read: now, Cost: triage.ItemOverhead, Position: position})
+}
+
+// hangUp ends the connection, if one opened, and returns the true cause of its error.
+func (r *reader) hangUp(err error) (stream.Attempt, error) {
+	if r.conn == nil {
+		return stream.Attempt{}, err
+	}
+	r.unwatch()
+	r.conn.Close()
+	r.conn = nil
+	r.session.metrics.connected.Dec()
+	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed.Cursor > r.from}, r.status.disconnect(err)
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
@@ -166,10 +198,10 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 }
 
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.
-func (r *reader) grow(ctx context.Context, begun []byte, size int) ([]byte, error) {
+func (r *reader) grow(begun []byte, size int) ([]byte, error) {
 	if begun == nil {
 		r.status.begin(receiving, time.Now())
-	} else if err := r.charge(ctx, int64(size)); err != nil {
+	} else if err := r.charge(r.reading, int64(size)); err != nil {
 		return nil, err
 	}
 	smaller := r.frame
@@ -210,14 +242,17 @@ func (r *reader) endFrame() {
 	r.frame, r.charged = nil, 0
 }
 
-// next deals with one message. An error ends the connection.
-func (r *reader) next(ctx context.Context, conn *outbound.Stream, grow outbound.Grow) error {
-	if err := r.awaitRoom(ctx); err != nil {
-		return err
+// next deals with one message. An error ends the connection, unless the reader is still listening.
+func (r *reader) next(ctx context.Context) error {
+	if !r.listening {
+		if err := r.awaitRoom(ctx); err != nil {
+			return err
+		}
+		r.status.begin(listening, time.Now())
 	}
 	defer r.endFrame()
-	r.status.begin(listening, time.Now())
-	frame, err := conn.Receive(grow)
+	frame, err := r.conn.Poll(r.grow)
+	r.listening = errors.Is(err, outbound.ErrIdle)
 	if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 		return err
 	}

@@ -11,17 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
 	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// session is everything that is dropped when the sequencer ends one.
+// session is the hosts that a node reads, and their events on the way. It outlives the sequencer's sessions.
 type session struct {
 	*Ingest
-	id      model.Session
 	hosts   hostSet
 	loop    *loop
 	budget  *budget
@@ -31,22 +29,19 @@ type session struct {
 	readers sync.WaitGroup
 }
 
-func newSession(in *Ingest, id model.Session) *session {
+func newSession(in *Ingest) *session {
 	budget := newBudget(in.config.Memory)
 	return &session{
-		Ingest: in, id: id, hosts: hostSet{byID: map[model.HostID]*host{}}, disk: newDiskShare(in.config.Control),
+		Ingest: in, hosts: hostSet{byID: map[model.HostID]*host{}}, disk: newDiskShare(in.config.Control),
 		loop: newLoop(in, runtime.GOMAXPROCS(0), budget.waiting), budget: budget, backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
 	}
 }
 
 // run returns why the session ended, once all its goroutines have.
 func (s *session) run(ctx context.Context) error {
-	writer := extent.NewWriter(s.config.Net, s.config.Control, s.issueExtent, s.config.ExtentAge, s.config.Log)
-	submitter := newSubmitter(s, writer)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
-		writer.Run, s.loop.run, submitter.pack, submitter.run,
-		s.followAssignments, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk, s.fitWindow,
+		s.loop.run, s.keepSessions, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk, s.fitWindow,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -67,33 +62,84 @@ func (s *session) evictHolders(ctx context.Context) error {
 	})
 }
 
-func (s *session) issueExtent(ctx context.Context, avoid []model.NodeID) (model.Extent, error) {
-	issued, err := control.Call(ctx, s.config.Control, control.OpenExtent, &control.ExtentRequest{Node: s.config.Self, Session: s.id, Avoid: avoid})
-	if err != nil {
-		return model.Extent{}, err
-	}
-	return *issued, nil
-}
+var errWentBack = errors.New("the sequencer has gone back, and lacks events that it had confirmed")
 
-func (s *session) followAssignments(ctx context.Context) error {
-	for version := uint64(0); ctx.Err() == nil; {
-		reply, err := control.Call(ctx, s.config.Control, control.Assignments, &control.AssignmentsRequest{Node: s.config.Self, Session: s.id, Since: version})
-		if errors.Is(err, control.ErrSessionOver) {
+// keepSessions begins one session after another. The end of one voids only its batches, which go again in the next.
+func (s *session) keepSessions(ctx context.Context) error {
+	submitter := &submitter{session: s, running: ctx, packed: make(chan struct{}, 1)}
+	for {
+		id, version, err := s.begin(ctx)
+		if errors.Is(err, errWentBack) {
 			return err
 		}
-		if err != nil {
-			wait.Sleep(ctx, retryPause)
-			continue
+		if err == nil {
+			group, open := errgroup.WithContext(ctx)
+			group.Go(func() error { return submitter.run(open, id) })
+			group.Go(func() error { return s.followAssignments(ctx, open, id, version) })
+			if err = group.Wait(); ctx.Err() == nil {
+				s.config.Log.Warn("ingest is beginning a new session", "cause", err)
+			}
+		} else {
+			s.config.Log.Debug("ingest cannot begin yet", "error", err)
 		}
-		for _, id := range reply.Gone {
-			s.dismiss(id)
+		if !wait.Sleep(ctx, retryPause) {
+			return ctx.Err()
 		}
-		for _, assigned := range reply.Hosts {
-			s.assign(ctx, assigned)
-		}
-		version = reply.Version
 	}
-	return ctx.Err()
+}
+
+// begin keeps the readers of those hosts that are still the node's.
+func (s *session) begin(ctx context.Context) (id model.Session, version uint64, err error) {
+	begun, err := control.Call(ctx, s.config.Control, control.BeginSession, &s.config.Self)
+	if err != nil {
+		return 0, 0, err
+	}
+	reply, err := control.Call(ctx, s.config.Control, control.Assignments, &control.AssignmentsRequest{Node: s.config.Self, Session: *begun})
+	if err != nil {
+		return 0, 0, err
+	}
+	kept := map[model.HostID]bool{}
+	for _, assigned := range reply.Hosts {
+		if h := s.hosts.get(assigned.ID); h != nil && h.isAheadOf(assigned) {
+			return 0, 0, errWentBack
+		}
+		kept[assigned.ID] = true
+	}
+	for _, h := range s.hosts.all() {
+		if !kept[h.id] {
+			reply.Gone = append(reply.Gone, h.id)
+		}
+	}
+	s.obey(ctx, reply)
+	return *begun, reply.Version, nil
+}
+
+// isAheadOf reports whether the sequencer has forgotten something of the host, as it does when a backup is restored.
+func (h *host) isAheadOf(assigned model.Host) bool {
+	return h.name != assigned.Name || h.assignment > assigned.Assignment ||
+		h.assignment == assigned.Assignment && h.status.hasSettledPast(assigned.Position)
+}
+
+// followAssignments ends with open. Its readers last until ctx ends.
+func (s *session) followAssignments(ctx, open context.Context, id model.Session, version uint64) error {
+	for {
+		reply, err := control.Call(open, s.config.Control, control.Assignments, &control.AssignmentsRequest{Node: s.config.Self, Session: id, Since: version})
+		if err == nil {
+			s.obey(ctx, reply)
+			version = reply.Version
+		} else if errors.Is(err, control.ErrSessionOver) || !wait.Sleep(open, retryPause) {
+			return err
+		}
+	}
+}
+
+func (s *session) obey(ctx context.Context, reply *control.AssignmentsReply) {
+	for _, id := range reply.Gone {
+		s.dismiss(id)
+	}
+	for _, assigned := range reply.Hosts {
+		s.assign(ctx, assigned)
+	}
 }
 
 func (s *session) assign(ctx context.Context, assigned model.Host) {
@@ -110,8 +156,7 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 		h = newHost(s, assigned, stop)
 		s.hosts.put(h)
 		s.gauges.addHost()
-		r := newReader(h, assigned)
-		s.readers.Go(func() { r.run(ctx, reading) })
+		startReader(ctx, reading, h, assigned)
 	default:
 		h.update(assigned)
 	}

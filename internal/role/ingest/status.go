@@ -96,6 +96,12 @@ func (s *status) settle(position model.StreamPosition) {
 	s.settled = position
 }
 
+func (s *status) hasSettledPast(position model.StreamPosition) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return position.Epoch <= s.settled.Epoch && !position.Covers(s.settled)
+}
+
 func (s *status) refuse(refusal model.Refusal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -23,21 +23,24 @@ import (
 const canonicalSlack = 160
 
 // submitter takes batches through the stores to the sequencer, in order and many at a time.
+// It keeps each until its receipt, to send it to the next leader or store it in the next session.
 type submitter struct {
 	*session
-	writer  *extent.Writer
-	packed  chan *submission
-	scratch []byte      // belongs to pack
-	storing *submission // taken from packed, and not yet durable
+	running context.Context // ends with the loop, which must hear of every receipt
+	scratch []byte          // belongs to pack
+	packed  chan struct{}   // signalled when unconfirmed grows
 
 	mu          sync.Mutex
 	unconfirmed []*submission
+	confirmed   uint64 // the number of the session's last receipt
 }
 
 type submission struct {
 	batch   *triage.Batch
+	payload model.Payload
 	message model.Batch
 	pending *extent.Pending
+	durable bool
 }
 
 // aged returns the message with the age of its newest event.
@@ -49,32 +52,53 @@ func (s *submission) aged() *model.Batch {
 	return &message
 }
 
-func newSubmitter(s *session, writer *extent.Writer) *submitter {
-	return &submitter{session: s, writer: writer, packed: make(chan *submission, batchesBuffer)}
+// run returns why the session ended.
+func (s *submitter) run(ctx context.Context, id model.Session) error {
+	writer := extent.NewWriter(s.config.Net, s.config.Control, func(ctx context.Context, avoid []model.NodeID) (model.Extent, error) {
+		issued, err := control.Call(ctx, s.config.Control, control.OpenExtent, &control.ExtentRequest{Node: s.config.Self, Session: id, Avoid: avoid})
+		if err != nil {
+			return model.Extent{}, err
+		}
+		return *issued, nil
+	}, s.config.ExtentAge, s.config.Log)
+	store := func(sub *submission) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unconfirmed = append(s.unconfirmed, sub)
+		sub.message.Session, sub.message.Number = id, s.confirmed+uint64(len(s.unconfirmed))
+		sub.pending = writer.Append(sub.payload)
+		wait.Signal(s.packed)
+	}
+	voided := s.unconfirmed
+	s.unconfirmed, s.confirmed = nil, 0
+	for _, sub := range voided {
+		store(sub)
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return writer.Run(ctx) })
+	group.Go(func() error { return s.submit(ctx) })
+	for {
+		batch, err := wait.Receive(ctx, s.loop.batches)
+		if err != nil {
+			return group.Wait()
+		}
+		store(s.pack(batch))
+	}
 }
 
-// pack writes each batch's payload and claims, and starts to store the payload.
-func (s *submitter) pack(ctx context.Context) error {
-	for {
-		select {
-		case batch := <-s.loop.batches:
-			var ops []byte
-			view := s.config.Control.View()
-			if view.Upgraded() {
-				ops = countOps(batch.Items)
-			}
-			s.gauges.batches.Start()
-			s.budget.late.writes.Start()
-			claims, payload := s.packItems(batch.Items, view.Upgraded() && view.SyncCopies > 1)
-			s.disk.written.Add(int64(len(payload)))
-			wait.Send(ctx, s.packed, &submission{
-				batch: batch, pending: s.writer.Append(payload),
-				message: model.Batch{Node: s.config.Self, Session: s.id, Number: batch.Number, Claims: claims, Progress: batch.Progress, Ops: ops},
-			})
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// pack writes a batch's payload and claims.
+func (s *submitter) pack(batch *triage.Batch) *submission {
+	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
+	view := s.config.Control.View()
+	if view.Upgraded() {
+		sub.message.Ops = countOps(batch.Items)
 	}
+	s.gauges.batches.Start()
+	s.budget.late.writes.Start()
+	sub.message.Claims, sub.payload = s.packItems(batch.Items, view.Upgraded() && view.SyncCopies > 1)
+	s.disk.written.Add(int64(len(sub.payload)))
+	return sub
 }
 
 func countOps(items []*triage.Item) []byte {
@@ -113,8 +137,8 @@ func (s *submitter) packItems(items []*triage.Item, compress bool) ([]model.Clai
 	return claims, payload
 }
 
-// run submits durable batches to one leader after another.
-func (s *submitter) run(ctx context.Context) error {
+// submit sends durable batches to one leader after another.
+func (s *submitter) submit(ctx context.Context) error {
 	for {
 		err := s.stream(ctx)
 		if errors.Is(err, control.ErrSessionOver) || !wait.Sleep(ctx, retryPause) {
@@ -130,52 +154,46 @@ func (s *submitter) stream(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, group.Wait())
 	}
-	group.Go(func() error { return s.receive(ctx, pipe) })
+	group.Go(func() error { return s.receive(pipe) })
 	s.transmit(open, pipe)
 	return group.Wait()
 }
 
-// transmit sends what has no receipt, and then each batch as it becomes durable.
+// transmit sends each batch that has no receipt, once it is durable.
 // It returns no error, since the receiving side learns why the stream ended.
 func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, model.Receipt]) {
-	s.mu.Lock()
-	again := slices.Clone(s.unconfirmed)
-	s.mu.Unlock()
-	for _, sub := range again {
+	for sent := uint64(0); ctx.Err() == nil; {
+		sub := s.after(sent)
+		if sub == nil {
+			_, _ = wait.Receive(ctx, s.packed)
+			continue
+		}
+		var err error
+		if sub.message.Location, err = sub.pending.Wait(ctx); err != nil {
+			return
+		}
+		if !sub.durable {
+			sub.durable = true
+			s.budget.late.stored(sub.message.Location.Length > 0)
+		}
 		if pipe.Send(sub.aged()) != nil {
 			return
 		}
-	}
-	for {
-		if sub := s.nextDurable(ctx); sub == nil || pipe.Send(sub.aged()) != nil {
-			return
-		}
+		sent = sub.message.Number
 	}
 }
 
-// nextDurable returns nil if ctx ends first, or the writer stops, which ends the session.
-func (s *submitter) nextDurable(ctx context.Context) *submission {
-	if s.storing == nil {
-		select {
-		case s.storing = <-s.packed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	sub := s.storing
-	location, err := sub.pending.Wait(ctx)
-	if err != nil {
-		return nil
-	}
-	s.budget.late.stored(location.Length > 0)
-	s.storing, sub.pending, sub.message.Location = nil, nil, location
+// after returns the first unconfirmed batch with a higher number, or nil.
+func (s *submitter) after(number uint64) *submission {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unconfirmed = append(s.unconfirmed, sub)
-	return sub
+	if i := max(number, s.confirmed) - s.confirmed; i < uint64(len(s.unconfirmed)) {
+		return s.unconfirmed[i]
+	}
+	return nil
 }
 
-func (s *submitter) receive(ctx context.Context, pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
+func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 	for {
 		receipt, err := pipe.Recv()
 		if err != nil {
@@ -193,17 +211,17 @@ func (s *submitter) receive(ctx context.Context, pipe *rpc.Pipe[model.Batch, mod
 		}
 		s.gauges.batches.Stop()
 		s.metrics.batches.Inc()
-		wait.Send(ctx, s.loop.actions, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
+		wait.Send(s.running, s.loop.actions, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
 	}
 }
 
 func (s *submitter) confirm(number uint64) (*submission, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.unconfirmed) == 0 || s.unconfirmed[0].batch.Number != number {
+	if len(s.unconfirmed) == 0 || s.confirmed+1 != number {
 		return nil, fmt.Errorf("the receipt for batch %d is out of turn", number)
 	}
 	sub := s.unconfirmed[0]
-	s.unconfirmed[0], s.unconfirmed = nil, s.unconfirmed[1:]
+	s.unconfirmed[0], s.unconfirmed, s.confirmed = nil, s.unconfirmed[1:], number
 	return sub, nil
 }

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"driftwood.example/driftwood/internal/system/machine"
 )
 
 // Class says how urgent a job is.
@@ -27,7 +29,7 @@ const (
 // weights divide the time among the classes that wait, so that none starves.
 var weights = [classes]time.Duration{Live: 32, Dial: 16, Upkeep: 4, Replay: 1}
 
-var process = sync.OnceValue(func() *gate { return &gate{cores: runtime.GOMAXPROCS(0)} })
+var process = &gate{cores: machine.Cores()}
 
 // Do runs a job in a slot. It should take about a millisecond, and must not
 // wait for I/O, for another goroutine or for another slot.
@@ -37,7 +39,7 @@ func Do(class Class, job func()) {
 }
 
 // Enter waits for a slot, for a job that cannot be one function.
-func Enter(class Class) Slot { return process().enter(class) }
+func Enter(class Class) Slot { return process.enter(class) }
 
 // Slot is the right to compute.
 type Slot struct {
