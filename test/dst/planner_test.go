@@ -21,11 +21,11 @@ type planner struct {
 	*sequencer
 	heartbeats *plan.Heartbeats
 	judge      plan.Judge
+	looked     time.Time // for a sabotage
 
 	// The rest belongs to a term.
 	term    uint64
-	lookout plan.Lookout
-	placer  *plan.Placer
+	mover   plan.Mover
 	copies  plan.CopyWatch
 	writers *plan.Writers
 	// busy has the tasks whose commands are on their way through the log.
@@ -33,7 +33,7 @@ type planner struct {
 }
 
 func startPlanner(q *sequencer) *planner {
-	p, s := &planner{sequencer: q, heartbeats: plan.NewHeartbeats(q.world.clock())}, q.server
+	p, s := &planner{sequencer: q, looked: q.world.clock(), heartbeats: plan.NewHeartbeats(q.world.clock())}, q.server
 	q.sendHeartbeats(model.Node{ID: s.ID, Addr: s.Addr, Roles: model.Store | model.Sequencer}, func() time.Duration {
 		if q.world.sabotage.disksSeemWell {
 			return ms
@@ -71,12 +71,14 @@ func (p *planner) hear(beat *control.Heartbeat) {
 
 func (p *planner) watch() {
 	now, summary := p.world.clock(), p.machine.Summary()
+	for ; p.world.sabotage.stallsCount && p.looked.Before(now); p.looked = p.looked.Add(watchInterval) {
+		p.heartbeats.All(p.looked)
+	}
 	contacts, unheard := p.heartbeats.All(now)
 	if term := p.Core.Leading(); !p.serves() || term != p.term {
 		p.judge.Observe(now, summary.View, contacts, 0)
 		if p.serves() {
-			p.term, p.placer, p.copies, p.writers, p.busy = term, plan.NewPlacer(now), plan.CopyWatch{}, new(plan.Writers), map[string]bool{}
-			p.lookout.Looked(now)
+			p.term, p.mover, p.copies, p.writers, p.busy = term, plan.Mover{}, plan.CopyWatch{}, new(plan.Writers), map[string]bool{}
 		}
 		return
 	}
@@ -84,8 +86,8 @@ func (p *planner) watch() {
 	if !p.busy["nodes"] {
 		p.watchNodes(summary.View, contacts, unheard)
 	}
-	if !p.busy["hosts"] && p.placer.Due(now, summary) && (!p.world.sabotage.hostsStay || summary.Bounds.Head == 0) {
-		p.placeHosts(summary, contacts)
+	if !p.busy["hosts"] && (!p.world.sabotage.hostsStay || summary.Bounds.Head == 0) {
+		p.moveHosts(plan.Cluster{Summary: summary, Contacts: contacts, Unheard: unheard, Weights: p.judge.Trusts(summary.View)})
 	}
 }
 
@@ -98,32 +100,26 @@ func (p *planner) commit(task string, command state.Command, applied func()) {
 
 func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Contact, unheard time.Duration) {
 	w := p.world
-	looked := func() { p.lookout.Looked(w.clock()) }
-	defer looked()
-	if !p.lookout.Ready(w.clock()) && !w.sabotage.noLookout {
-		return
-	}
 	var voters []model.NodeID
 	for _, m := range p.Core.Status().Voters {
 		voters = append(voters, m.ID)
 	}
 	if changed := plan.Nodes(view, contacts, unheard, voters, &p.judge); len(changed) > 0 {
 		w.tracef("%d sets nodes: %+v", p.node, changed)
-		p.commit("nodes", state.Command{SetNodes: changed}, func() { looked(); w.oracle.noteVerdicts(changed) })
+		p.commit("nodes", state.Command{SetNodes: changed}, func() { w.oracle.noteVerdicts(changed) })
 	} else if self, _ := view.Node(p.node); self.Relieved.Has(model.Sequencer) {
 		_, _ = p.Core.HandOver()
 	}
 }
 
-func (p *planner) placeHosts(summary *state.Summary, contacts map[model.NodeID]plan.Contact) {
+func (p *planner) moveHosts(cluster plan.Cluster) {
 	var hosts []plan.HostLoad
 	for _, h := range p.hosts() {
-		hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load})
+		hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost()})
 	}
-	if moves := p.placer.Next(p.world.clock(), summary, slices.Values(hosts), p.judge.Trusts(summary.View), contacts); len(moves) > 0 {
+	if moves := p.mover.Next(p.world.clock(), cluster, slices.Values(hosts)); len(moves) > 0 {
 		p.commit("hosts", state.Command{Assign: moves}, func() {})
 	}
-	p.writers.Learn(p.placer.Capacities())
 }
 
 func (p *planner) stores() plan.Stores {

@@ -53,7 +53,7 @@ func TestPlanning(t *testing.T) {
 			}
 			w.runUntil(w.now + 2*time.Second)
 			return 0
-		}, sabotage{noLookout: true}, "wrong verdict"},
+		}, sabotage{stallsCount: true}, "wrong verdict"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -47,7 +47,7 @@ type sabotage struct {
 	logSkipsSync, storeSkipsSync          bool
 	skipRecovery, neverJump, sparesForget bool
 	hostsStay, nobodyIsLost               bool
-	disksSeemWell, noLookout              bool
+	disksSeemWell, stallsCount            bool
 	anyOrder                              *renumbering
 	fence                                 fence.Policy
 }

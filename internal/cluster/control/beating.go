@@ -17,21 +17,23 @@ const (
 func (c *Client) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var busy sync.Map // one call at a time to each address
+	var unanswered sync.Map // by address, when the newest call began
 	for {
 		beat := c.heartbeat()
 		beat.Clock, beat.ViewVersion = time.Now(), c.View().Version
 		addrs, pause := c.targets()
 		for _, addr := range addrs {
-			if _, taken := busy.LoadOrStore(addr, true); taken {
+			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search.
+			if since, waiting := unanswered.Load(addr); waiting && beat.Clock.Sub(since.(time.Time)) < HeartbeatInterval {
 				continue
 			}
+			unanswered.Store(addr, beat.Clock)
 			calls.Go(func() {
-				defer busy.Delete(addr)
+				defer unanswered.CompareAndDelete(addr, beat.Clock)
 				attempt, cancel := context.WithTimeout(ctx, beatTimeout)
 				defer cancel()
 				if beatReply, err := Beat.Call(attempt, c.net, addr, &beat); err == nil {
-					c.absorb(addr, *beatReply)
+					c.absorb(addr, beat.Clock, *beatReply)
 				}
 			})
 		}
@@ -67,7 +69,7 @@ func (c *Client) targets() ([]string, time.Duration) {
 	return slices.Compact(addrs), pause
 }
 
-func (c *Client) absorb(addr string, beatReply HeartbeatReply) {
+func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	changed := beatReply.Removed && !c.removed
@@ -76,7 +78,7 @@ func (c *Client) absorb(addr string, beatReply HeartbeatReply) {
 		c.view, changed = beatReply.View, true
 	}
 	c.outlived = c.outlived || c.contradicts(&beatReply)
-	if beatReply.Leading && (c.leader == nil || beatReply.Term >= c.leader.term) {
+	if beatReply.Leading && (c.leader == nil || beatReply.Term > c.leader.term || beatReply.Term == c.leader.term && !asked.Before(c.asked)) {
 		if c.leader == nil || beatReply.Term > c.leader.term {
 			if c.leader != nil {
 				c.leader.end()
@@ -84,7 +86,7 @@ func (c *Client) absorb(addr string, beatReply HeartbeatReply) {
 			leading, end := context.WithCancel(context.Background())
 			c.leader, changed = &leader{addr: addr, term: beatReply.Term, leading: leading, end: end}, true
 		}
-		c.beatReply, c.heard = beatReply, time.Now()
+		c.beatReply, c.asked, c.heard = beatReply, asked, time.Now()
 	}
 	if changed {
 		close(c.changed)

@@ -25,6 +25,7 @@ type Client struct {
 	mu        sync.Mutex
 	view      *model.View
 	beatReply HeartbeatReply
+	asked     time.Time // for beatReply, which no answer to an earlier call replaces
 	heard     time.Time // from the leader
 	leader    *leader
 	removed   bool

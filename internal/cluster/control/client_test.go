@@ -74,11 +74,31 @@ func TestRefusalIsNotRepeated(t *testing.T) {
 
 func TestDeposedLeaderIsNotBelieved(t *testing.T) {
 	client := NewClient(nil, nil, nil)
-	client.absorb("new", HeartbeatReply{Term: 2, Leading: true, View: &model.View{Version: 9}})
-	client.absorb("old", HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 8}})
+	client.absorb("new", time.Now(), HeartbeatReply{Term: 2, Leading: true, View: &model.View{Version: 9}})
+	client.absorb("old", time.Now(), HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 8}})
 	addr, _, cancel, err := client.toLeader(t.Context())
 	require.NoError(t, err)
 	defer cancel()
 	beatReply, _ := client.LastReply()
 	require.Equal(t, []any{"new", uint64(2), uint64(9)}, []any{addr, beatReply.Term, client.View().Version})
+}
+
+func TestAHeartbeatThatHangsHoldsUpNoOther(t *testing.T) {
+	v := newVoter(t)
+	var waiting atomic.Int32
+	overlapped := make(chan struct{}, 1)
+	Beat.Handle(v.Network, func(ctx context.Context, _ *Heartbeat) (*HeartbeatReply, error) {
+		defer waiting.Add(-1)
+		if waiting.Add(1) == 3 && len(overlapped) == 0 {
+			overlapped <- struct{}{}
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	ctx, _ := follow(t, v)
+	select {
+	case <-overlapped:
+	case <-ctx.Done():
+		t.Fatal("the heartbeats went one at a time")
+	}
 }

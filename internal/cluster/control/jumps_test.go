@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,8 +46,8 @@ func TestAClientNoticesThatItHasOutlivedTheLog(t *testing.T) {
 		outlived bool
 	}{{4, 5, false}, {4, 6, true}, {3, 5, true}, {2, 5, true}} {
 		client := NewClient(nil, nil, nil)
-		client.absorb("a", HeartbeatReply{Term: 3, Leading: true, Bounds: Bounds{Head: 5}})
-		client.absorb("a", HeartbeatReply{Term: c.term, Leading: true, Bounds: jumped})
+		client.absorb("a", time.Now(), HeartbeatReply{Term: 3, Leading: true, Bounds: Bounds{Head: 5}})
+		client.absorb("a", time.Now(), HeartbeatReply{Term: c.term, Leading: true, Bounds: jumped})
 		require.Equal(t, c.outlived, client.Outlived(c.seen), "%+v", c)
 	}
 }

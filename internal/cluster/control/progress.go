@@ -9,13 +9,10 @@ import (
 // Progress is how promptly a node gets its work done, and how much it has. The
 // leader compares it with its peers'. A wait of 0 means that there was nothing to time.
 type Progress struct {
-	Uptime time.Duration
-	CPU    float64 // the share of its cores that is busy
-	Load   float64 // the same, over a few seconds
-	Intake float64 // bytes a second from hosts
-	// Settling is how much longer the node expects to be strained by many hosts that it has just been given.
-	Settling time.Duration
-	Sockets  int // for hosts, in all
+	Uptime  time.Duration
+	CPU     float64 // the share of its cores that is busy
+	Intake  float64 // bytes a second from hosts
+	Sockets int     // for hosts, in all
 
 	Disk    time.Duration // for a sync
 	Batches time.Duration // for the receipt of a batch

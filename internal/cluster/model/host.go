@@ -60,6 +60,12 @@ type Host struct {
 	Refused   Refusal `cbor:",omitzero"` // the last that was stored
 }
 
+// EventCost weighs a recent event against an account: at the network's peak, about one account in so many has had one.
+const EventCost = 64
+
+// Cost estimates a host's share of the next events. Its accounts speak for one that writes too seldom to show a load.
+func (h Host) Cost() int64 { return int64(h.Load)*EventCost + h.Accounts - h.Held }
+
 // BusiestFirst orders hosts by load, and then by size.
 func BusiestFirst(a, b Host) int {
 	return cmp.Or(cmp.Compare(b.Load, a.Load), cmp.Compare(b.Accounts, a.Accounts))

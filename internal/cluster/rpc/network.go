@@ -11,6 +11,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -46,6 +47,7 @@ type Network struct {
 	server   *grpc.Server
 	cutNew   context.CancelFunc // closes the connections that the server has yet to take over
 	handlers sync.Map           // method name to handler
+	hear     atomic.Pointer[func(from string)]
 
 	mu     sync.Mutex
 	conns  map[route]*grpc.ClientConn
@@ -126,7 +128,7 @@ func (n *Network) dispatch(_ any, stream grpc.ServerStream) error {
 	path, _ := grpc.MethodFromServerStream(stream)
 	h, err := n.handler(path[min(len(service), len(path)):])
 	if err == nil {
-		err = h.remote(stream)
+		err = h.remote(n.listenTo(stream))
 	}
 	return toStatus(err)
 }
@@ -144,6 +146,7 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(n.creds),
 		grpc.WithContextDialer(congestion.Dial),
 		grpc.WithDisableRetry(),
+		grpc.WithUserAgent(n.self),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wireCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
 		grpc.WithReadBufferSize(readBuffer), grpc.WithWriteBufferSize(writeBuffer),

@@ -68,7 +68,7 @@ func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.Read(recent)}
-	progress.CPU, progress.Load = p.cpu.Busy()
+	progress.CPU, _ = p.cpu.Busy()
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: l.delay()})
 	}

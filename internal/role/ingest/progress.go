@@ -25,16 +25,9 @@ type gauges struct {
 	heard         atomic.Pointer[string] // a host that sent a frame lately
 	batches       wait.Stopwatch         // from their packing to their receipts
 
-	mu       sync.Mutex
-	reach    stream.Reach
-	intake   float64
-	settling stream.Settling
-}
-
-func (g *gauges) addHost() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.settling.Add(time.Now())
+	mu     sync.Mutex
+	reach  stream.Reach
+	intake float64
 }
 
 func (g *gauges) hear(host string, bytes int) {
@@ -50,7 +43,7 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	progress.Batches, progress.Outside, progress.Intake = g.batches.Read(recentBatch), g.reach.Wait(time.Now()), g.intake
-	progress.Settling, progress.Sockets = g.settling.Left(time.Now()), in.config.Sockets.Size()
+	progress.Sockets = in.config.Sockets.Size()
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {

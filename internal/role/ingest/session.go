@@ -155,7 +155,6 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 		reading, stop := context.WithCancel(ctx)
 		h = newHost(s, assigned, stop)
 		s.hosts.put(h)
-		s.gauges.addHost()
 		startReader(ctx, reading, h, assigned)
 	default:
 		h.update(assigned)

@@ -62,8 +62,9 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		interval time.Duration
 		do       func() error
 	}{
-		{watchInterval, o.watchNodes()},
-		{watchInterval, o.placeHosts()},
+		{watchInterval, o.watchNodes},
+		{watchInterval, o.moveHosts()},
+		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
 		{repairInterval, o.watchCopies()},

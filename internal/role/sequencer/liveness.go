@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -15,6 +16,8 @@ import (
 // verdictTime is how long a leader that has demoted itself lets the verdict travel before it hands over.
 // Its own disk or link may take far longer to commit it, and its successor will.
 const verdictTime = 20 * time.Millisecond
+
+const knockInterval = 100 * time.Millisecond
 
 // judge is a plan.Judge that is safe for concurrent use.
 type judge struct {
@@ -50,9 +53,6 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 
 func (s *Service) observe(leader model.NodeID) {
 	view := s.state.Summary().View
-	if !view.Upgraded() {
-		return
-	}
 	contacts, _ := s.contacts.All(time.Now())
 	s.judge.mu.Lock()
 	defer s.judge.mu.Unlock()
@@ -61,33 +61,42 @@ func (s *Service) observe(leader model.NodeID) {
 }
 
 // watchNodes keeps the view in step with the heartbeats and the judge.
-func (o *leadership) watchNodes() func() error {
-	var lookout plan.Lookout
-	lookout.Looked(time.Now())
+func (o *leadership) watchNodes() error {
+	o.membership.Lock()
+	defer o.membership.Unlock()
+	view := o.state.Summary().View
+	changed := o.changedNodes(view)
+	if len(changed) == 0 {
+		if self, _ := view.Node(o.Self.ID); self.Relieved.Has(model.Sequencer) {
+			o.stepDown(0)
+		}
+		return nil
+	}
+	proposal := o.propose(&state.Command{SetNodes: changed})
+	for _, n := range changed {
+		o.logChange(view, n)
+		if n.ID == o.Self.ID && n.Relieved.Has(model.Sequencer) {
+			o.stepDown(verdictTime)
+		}
+	}
+	_, err := proposal.wait(o.ctx)
+	return err
+}
+
+// knock tries the ports of nodes that have fallen silent. A refusal proves that the process is gone, so nothing need wait for it.
+func (o *leadership) knock(tasks *sync.WaitGroup) func() error {
 	return func() error {
-		defer func() { lookout.Looked(time.Now()) }()
-		if !lookout.Ready(time.Now()) {
-			return nil
-		}
-		o.membership.Lock()
-		defer o.membership.Unlock()
-		view := o.state.Summary().View
-		changed := o.changedNodes(view)
-		if len(changed) == 0 {
-			if self, _ := view.Node(o.Self.ID); self.Relieved.Has(model.Sequencer) {
-				o.stepDown(0)
-			}
-			return nil
-		}
-		proposal := o.propose(&state.Command{SetNodes: changed})
-		for _, n := range changed {
-			o.logChange(view, n)
-			if n.ID == o.Self.ID && n.Relieved.Has(model.Sequencer) {
-				o.stepDown(verdictTime)
+		contacts, _ := o.contacts.All(time.Now())
+		for _, c := range contacts {
+			if c.MayBeGone() {
+				tasks.Go(func() {
+					if rpc.Refuses(o.ctx, c.Node.Addr, knockInterval) {
+						o.contacts.Refused(c.Node.Addr, time.Now())
+					}
+				})
 			}
 		}
-		_, err := proposal.wait(o.ctx)
-		return err
+		return nil
 	}
 }
 

@@ -96,6 +96,7 @@ func Open(cfg Config) (*Service, error) {
 	s := &Service{Config: cfg, state: machine, raft: raft, contacts: plan.NewHeartbeats(time.Now())}
 	s.metrics = newMetrics(s)
 	s.handleCalls()
+	cfg.Net.OnMessage(func(from string) { s.contacts.Hear(from, time.Now()) })
 	return s, nil
 }
 

@@ -26,27 +26,29 @@ func (o *leadership) stores() plan.Stores {
 	return plan.NewStores(view, contacts, unheard, o.RepairAfter)
 }
 
-func (o *leadership) placeHosts() func() error {
-	placer := plan.NewPlacer(time.Now())
+func (o *leadership) moveHosts() func() error {
+	var mover plan.Mover
 	hosts := func(yield func(plan.HostLoad) bool) {
 		o.state.EachHost(0, func(h model.Host) bool {
-			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Load: h.Load, Late: o.reports.get(h.ID).Sent.Late})
+			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost()})
 		})
 	}
 	return func() error {
-		now, summary := time.Now(), o.state.Summary()
-		if !placer.Due(now, summary) {
-			return nil
-		}
-		contacts, _ := o.contacts.All(now)
-		moves := placer.Next(now, summary, hosts, o.judge.trust(summary.View), contacts)
-		o.writers.Learn(placer.Capacities())
+		cluster := plan.Cluster{Summary: o.state.Summary(), Throttled: o.throttled()}
+		cluster.Contacts, cluster.Unheard = o.contacts.All(time.Now())
+		cluster.Weights = o.judge.trust(cluster.View)
+		moves := mover.Next(time.Now(), cluster, hosts)
 		if len(moves) == 0 {
 			return nil
 		}
 		_, err := o.commit(o.ctx, &state.Command{Assign: moves})
 		return err
 	}
+}
+
+// throttled reports whether the cluster reads less than it is offered.
+func (o *leadership) throttled() bool {
+	return slices.ContainsFunc(o.state.Summary().View.Nodes, func(n model.Node) bool { return !n.Down && o.contacts.Vitals(n.ID).CreditUsed })
 }
 
 func (o *leadership) seatVoters() error {

@@ -13,8 +13,6 @@ type Stores struct {
 	View *model.View
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
-	// Capacities gives fewer new extents to machines that have other work.
-	Capacities Capacities
 }
 
 // roomiest lists the stores that take new data, those with most room first.
@@ -39,9 +37,6 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 				cost[id]++
 			}
 		}
-	}
-	for _, n := range s.View.Nodes {
-		cost[n.ID] = (cost[n.ID] + 1) / min(max(s.Capacities.Of(n.ID), 0.5), 1) // an idle one must not draw every writer
 	}
 	cost[writer] = -1
 	const shunned = 1 << 30

@@ -8,31 +8,75 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// startGrace lets nodes that start together find each other before any is declared down.
-const startGrace = 2 * time.Second
+const (
+	// startGrace lets nodes that start together find each other before any is declared down.
+	startGrace = 2 * time.Second
+	// longestStep is the most that passes between two calls, unless this process has stalled.
+	longestStep = 100 * time.Millisecond
+	// staleAfter is how long a heartbeat says something of the present. A node that sends only other messages is down soon after.
+	staleAfter = 2 * time.Second
+)
 
-// Heartbeats holds each node's last heartbeat. It is safe for concurrent use.
+// Contact is the last that was heard from a node.
+type Contact struct {
+	Node    model.Node // as it describes itself
+	Silence time.Duration
+	Gone    bool          // its port has since refused a connection
+	Skew    time.Duration // its clock less the leader's
+	Vitals  control.Vitals
+}
+
+// Heartbeats holds each node's last heartbeat. Silences count only the time in which this process ran, since
+// what came while it stalled is still in its sockets. Call All many times a second. It is safe for concurrent use.
 type Heartbeats struct {
-	started time.Time
-	mu      sync.Mutex
-	last    map[model.NodeID]heartbeat
+	mu     sync.Mutex
+	looked time.Time
+	ran    time.Duration
+	last   map[model.NodeID]heartbeat
+	// By address, when the last message of any kind came, and when a connection was last refused.
+	heard, refused map[string]time.Duration
 }
 
 type heartbeat struct {
-	beat *control.Heartbeat
-	at   time.Time
+	*control.Heartbeat
+	at, skew time.Duration
 }
 
 // NewHeartbeats begins to listen.
 func NewHeartbeats(now time.Time) *Heartbeats {
-	return &Heartbeats{started: now, last: map[model.NodeID]heartbeat{}}
+	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
 }
 
-// Record takes a heartbeat.
+func (h *Heartbeats) advance(now time.Time) time.Duration {
+	if now.After(h.looked) {
+		h.ran, h.looked = h.ran+min(now.Sub(h.looked), longestStep), now
+	}
+	return h.ran
+}
+
+// Record takes a heartbeat, unless a later one has overtaken it.
 func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.last[beat.Node.ID] = heartbeat{beat, now}
+	at := h.advance(now)
+	if last, known := h.last[beat.Node.ID]; !known || !beat.Clock.Before(last.Clock) || at-last.at > control.HeartbeatInterval {
+		// Round drops the monotonic reading, which a heartbeat from this process still has.
+		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0))}
+	}
+}
+
+// Hear takes any other message as a sign of life.
+func (h *Heartbeats) Hear(addr string, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.heard[addr] = h.advance(now)
+}
+
+// Refused notes that nothing listens at an address.
+func (h *Heartbeats) Refused(addr string, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.refused[addr] = h.advance(now)
 }
 
 // Forget drops a node that has left.
@@ -46,12 +90,12 @@ func (h *Heartbeats) Forget(id model.NodeID) {
 func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	all = make(map[model.NodeID]Contact, len(h.last))
+	ran, all := h.advance(now), make(map[model.NodeID]Contact, len(h.last))
 	for id, last := range h.last {
-		// Round drops the monotonic reading, which a heartbeat from this process still has.
-		all[id] = Contact{Node: last.beat.Node, Silence: now.Sub(last.at), Skew: last.beat.Clock.Sub(last.at.Round(0)), Vitals: last.beat.Vitals}
+		alive := min(max(last.at, h.heard[last.Node.Addr]), last.at+staleAfter-DownAfter)
+		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Skew: last.skew, Vitals: last.Vitals}
 	}
-	return all, now.Sub(h.started) - startGrace
+	return all, ran - startGrace
 }
 
 // Vitals returns a node's last figures.
@@ -59,7 +103,7 @@ func (h *Heartbeats) Vitals(id model.NodeID) control.Vitals {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if last, ok := h.last[id]; ok {
-		return last.beat.Vitals
+		return last.Vitals
 	}
 	return control.Vitals{}
 }

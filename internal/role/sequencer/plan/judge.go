@@ -84,7 +84,6 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 			late[id] = lateness{l.cause, l.weight / float64(1+2*away)}
 		}
 	}
-	settled := !settling(contacts)
 	for _, n := range view.Nodes {
 		r := j.records[n.ID]
 		c, heard := contacts[n.ID]
@@ -97,7 +96,7 @@ func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.Node
 		case r.cause != "":
 			r.recover(now, elapsed, late[n.ID], n.Down)
 		default:
-			r.work(now, elapsed, late[n.ID], settled && j.mayDemote(view))
+			r.work(now, elapsed, late[n.ID], j.mayDemote(view))
 		}
 		if n.Down {
 			r.since = now

@@ -306,39 +306,3 @@ func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c.judge, c.follower = c.follower, Judge{}
 	c.until(t, 300*ms, 3)
 }
-
-func TestHostsFollowTheLoadThatMachinesHave(t *testing.T) {
-	view, hosts := cluster(3, 0), make([]HostLoad, 600)
-	for i := range hosts {
-		hosts[i] = HostLoad{ID: model.HostID(i + 1), Load: uint64(200_000 / (i + 20))}
-	}
-	// Node 1 also serves consumers, and node 2 has a processor of half the speed.
-	other, cost := []float64{0.45, 0.05, 0.05}, []float64{1, 2, 1}
-	var capacities Capacities
-	var cpu []float64
-	lateMoves := 0
-	for round := range 30 {
-		moves := Hosts(view, hosts, alike, capacities.Of, true)
-		for _, move := range moves {
-			hosts[move.Host-1].Node = move.Node
-		}
-		if round >= 15 {
-			lateMoves += len(moves)
-		}
-		cpu = append([]float64(nil), other...)
-		for _, h := range hosts {
-			cpu[h.Node-1] += cost[h.Node-1] * float64(h.Load) / 600_000
-		}
-		contacts := map[model.NodeID]Contact{}
-		for i, busy := range cpu {
-			contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{Load: busy}}}
-		}
-		if round == 0 {
-			require.Greater(t, cpu[0]-cpu[2], 0.3, "events alone leave the loads far apart")
-		}
-		capacities = capacities.Next(ids{1, 2, 3}, contacts)
-	}
-	require.InDelta(t, cpu[0], cpu[2], 0.12)
-	require.InDelta(t, cpu[1], cpu[2], 0.12)
-	require.Zero(t, lateMoves)
-}

@@ -23,8 +23,6 @@ const (
 	busyCPU = 0.75
 	// brokenLink is a delay that no load explains.
 	brokenLink = time.Second
-	// Reports older than this say nothing of the present.
-	staleAfter = 2 * time.Second
 )
 
 // lateness is a wait that the node's peers do not have.

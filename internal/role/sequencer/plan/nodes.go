@@ -14,19 +14,9 @@ import (
 const (
 	// DownAfter leaves time, within two seconds, to dial a dead node's hosts elsewhere.
 	DownAfter = 600 * time.Millisecond
-	// settlingDownAfter takes its place while the cluster is settling.
-	settlingDownAfter = 5 * time.Second
 	// maxSkew is well within the five minutes by which a rev may lie ahead.
 	maxSkew = time.Minute
 )
-
-// Contact is the last that was heard from a node.
-type Contact struct {
-	Node    model.Node // as it describes itself
-	Silence time.Duration
-	Skew    time.Duration // its clock less the leader's
-	Vitals  control.Vitals
-}
 
 // Nodes returns the nodes whose entry in the view is missing or wrong. A member
 // with no contact has been silent for unheard.
@@ -34,17 +24,14 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	if !anyHeard(contacts) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	usual, patience := usualSkew(contacts), DownAfter
-	if settling(contacts) {
-		patience = settlingDownAfter
-	}
+	usual := usualSkew(contacts)
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
-		if c, heard := contacts[old.ID]; heard && c.Silence <= DownAfter {
+		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
 			n.Down, n.Draining, n.BadClock = false, old.Draining, usual != nil && (c.Skew-*usual).Abs() > maxSkew
-		} else if heard && c.Silence > patience || !heard && (unheard > patience || addressTaken(contacts, old.Addr)) {
+		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
 			n.Down = true
 		}
 		n.Voter = slices.Contains(voters, n.ID)
@@ -56,7 +43,7 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		consider(n)
 	}
 	for id, c := range contacts {
-		if !members[id] && c.Silence <= DownAfter {
+		if !members[id] && c.alive() {
 			consider(model.Node{ID: id})
 		}
 	}
@@ -68,20 +55,16 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	return changed
 }
 
-// settling reports whether some node is dialling thousands of hosts. That delays and drops packets, the leader's too.
-// To take a node's hosts away for it would only start more dialling, and the nodes would fail in turn without end.
-func settling(contacts map[model.NodeID]Contact) bool {
-	for _, c := range contacts {
-		if c.Vitals.Progress.Settling > c.Silence {
-			return true
-		}
-	}
-	return false
+func (c Contact) alive() bool { return c.Silence <= DownAfter && !c.Gone }
+
+// MayBeGone reports whether a proof that the node's process has ended would save time.
+func (c Contact) MayBeGone() bool {
+	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter
 }
 
 func anyHeard(contacts map[model.NodeID]Contact) bool {
 	for _, c := range contacts {
-		if c.Silence <= DownAfter {
+		if c.alive() {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -69,66 +68,11 @@ func TestVoters(t *testing.T) {
 	}
 }
 
-func alike(model.NodeID) float64 { return 1 }
-
-func TestConnectionsStayEvenBesideAHostThatFillsANode(t *testing.T) {
-	hosts := make([]HostLoad, 30_000)
-	for i := range hosts {
-		hosts[i].ID = model.HostID(i + 1)
-	}
-	hosts[0].Node, hosts[0].Load = 1, 200_000
-	view := cluster(3, 0)
-	for _, move := range Hosts(view, hosts, alike, alike, true) {
-		hosts[move.Host-1].Node = move.Node
-	}
-	counts := map[model.NodeID]int{}
-	for _, h := range hosts {
-		counts[h.Node]++
-	}
-	require.Equal(t, map[model.NodeID]int{1: 10_000, 2: 10_000, 3: 10_000}, counts)
-	require.Empty(t, Hosts(view, hosts, alike, alike, true))
-}
-
-func TestHostsEvenOutAndThenStay(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	hosts := make([]HostLoad, 3000)
-	for i := range hosts {
-		hosts[i] = HostLoad{ID: model.HostID(i + 1), Node: model.NodeID(1 + random.IntN(2)), Load: uint64(50_000 / (i + 5))}
-	}
-	view := cluster(4, 0)
-	view.Nodes[0].Down = true
-	view.Nodes[3].Roles = model.Edge
-	settle := func() {
-		for range 10 {
-			for _, move := range Hosts(view, hosts, alike, alike, true) {
-				hosts[move.Host-1].Node = move.Node
-			}
-		}
-		require.Empty(t, Hosts(view, hosts, alike, alike, true))
-	}
-	loads := func() map[model.NodeID]int64 {
-		loads := map[model.NodeID]int64{}
-		for _, h := range hosts {
-			loads[h.Node] += h.weight()
-		}
-		return loads
-	}
-	settle()
-	require.Len(t, loads(), 2)
-	require.InEpsilon(t, loads()[2], loads()[3], 0.2)
-
-	view.Nodes[0].Down = false
-	require.Empty(t, Hosts(view, hosts, alike, alike, false))
-	settle()
-	require.InEpsilon(t, loads()[2], loads()[1], 0.2)
-}
-
 func TestNewExtent(t *testing.T) {
 	s := Stores{View: cluster(5, 0)}
 	busy := map[model.NodeID]ids{1: {1, 2, 4}}
 	require.Equal(t, ids{4, 3, 5}, s.NewExtent(4, nil, busy))
 	require.Equal(t, ids{4, 2}, s.NewExtent(4, ids{1, 3, 5}, busy))
-	require.Equal(t, ids{4, 5, 1}, Stores{View: s.View, Capacities: Capacities{3: 0.3, 2: 4}}.NewExtent(4, nil, busy))
 	require.Len(t, s.NewExtent(4, ids{1, 2, 3, 4, 5}, nil), 2)
 	for i := range 4 {
 		s.View.Nodes[i].Full = true

@@ -9,20 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// Lookout keeps a leader that has stalled from judging the others, whose heartbeats are then still in its sockets.
-type Lookout struct{ looked, trustFrom time.Time }
-
-// Ready reports whether silences can be believed now.
-func (l *Lookout) Ready(now time.Time) bool {
-	if now.Sub(l.looked) > DownAfter/2 {
-		l.trustFrom = now.Add(DownAfter / 2)
-	}
-	return !now.Before(l.trustFrom)
-}
-
-// Looked notes the beginning of a term, and the end of each look.
-func (l *Lookout) Looked(now time.Time) { l.looked = now }
-
 // NewStores describes the stores. A node is lost once it has been down for patience, or another has its address.
 func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, patience time.Duration) Stores {
 	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}}

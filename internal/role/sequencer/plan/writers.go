@@ -9,16 +9,8 @@ import (
 // Writers remembers where each node was last told to write. The state would not do:
 // nodes that ask at the same moment would all find the same stores idle.
 type Writers struct {
-	mu         sync.Mutex
-	latest     map[model.NodeID][]model.NodeID
-	capacities Capacities
-}
-
-// Learn takes the readers' capacities.
-func (w *Writers) Learn(capacities Capacities) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.capacities = capacities
+	mu     sync.Mutex
+	latest map[model.NodeID][]model.NodeID
 }
 
 // Choose returns the stores for a writer's next extent, or nil if there are too few.
@@ -31,7 +23,6 @@ func (w *Writers) Choose(stores Stores, writer model.NodeID, avoid []model.NodeI
 			others[n.ID] = w.latest[n.ID]
 		}
 	}
-	stores.Capacities = w.capacities
 	chosen := stores.NewExtent(writer, avoid, others)
 	w.latest, others[writer] = others, chosen
 	return chosen

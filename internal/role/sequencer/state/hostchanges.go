@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -66,6 +67,6 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 			}
 		}
 	}
-	slices.SortFunc(reply.Hosts, model.BusiestFirst)
+	slices.SortFunc(reply.Hosts, func(a, b model.Host) int { return cmp.Compare(b.Cost(), a.Cost()) })
 	return reply, nil
 }

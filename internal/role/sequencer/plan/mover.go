@@ -1,0 +1,107 @@
+package plan
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const (
+	// A silent node loses movesPerStep hosts for each silenceStep, and the rest at lostAfter. So a pause
+	// costs a few hundred dials, and a loss still leaves time, within two seconds, to dial every host.
+	movesPerStep = 100
+	silenceStep  = 300 * time.Millisecond
+	lostAfter    = 1300 * time.Millisecond
+	everything   = math.MaxInt32
+
+	// Without a fault, hosts move once in a round: drainMoves from a node that an operator empties,
+	// or else slowMoves to nodes with less than their share.
+	round                 = time.Second
+	drainMoves, slowMoves = 300, 50
+)
+
+// HostLoad is a host that should be read.
+type HostLoad struct {
+	ID   model.HostID
+	Node model.NodeID
+	Cost int64 // from model.Host.Cost
+}
+
+// Cluster is what a Mover knows of the nodes.
+type Cluster struct {
+	*state.Summary
+	Contacts map[model.NodeID]Contact
+	Unheard  time.Duration            // the silence of a node with no contact
+	Weights  map[model.NodeID]float64 // the part of its share that each node may be given
+	// Throttled is set while the cluster reads less than it is offered.
+	Throttled bool
+}
+
+// Mover decides, for one term, which node reads each host. A host stays with its node, even one that is down,
+// until the Mover moves it. Every move costs a dial, so each has a budget. The zero value is ready for use.
+type Mover struct {
+	planned   state.Summary
+	nextRound time.Time
+	allowed   map[model.NodeID]int // how many hosts each node that is away has had to give up
+}
+
+// Next returns the moves to make. Call it many times a second, and not while its last moves are on their way.
+// It walks the hosts only if there may be something to do.
+func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state.Assignment {
+	newRound := !now.Before(m.nextRound)
+	due := newRound || c.View != m.planned.View || c.Unassigned != m.planned.Unassigned
+	allowed, budgets := map[model.NodeID]int{}, map[model.NodeID]int{}
+	for _, n := range c.View.Nodes {
+		switch {
+		case n.Takes(model.Ingest):
+		case n.Draining && !n.Down && canRead(n):
+			budgets[n.ID] = 0
+			if newRound {
+				budgets[n.ID] = drainMoves
+			}
+		default:
+			allowed[n.ID] = max(c.allowance(n), m.allowed[n.ID])
+			due = due || allowed[n.ID] > m.allowed[n.ID]
+			if allowed[n.ID] < everything {
+				budgets[n.ID] = allowed[n.ID] - m.allowed[n.ID]
+			}
+		}
+	}
+	m.planned, m.allowed = *c.Summary, allowed
+	if !due {
+		return nil
+	}
+	if newRound {
+		m.nextRound = now.Add(round)
+	}
+	p := newPlacement(c)
+	if len(p.readers) == 0 {
+		return nil
+	}
+	p.deal(p.sort(hosts, budgets))
+	if newRound && len(p.moves) == 0 {
+		p.even(c.Throttled)
+	}
+	return p.moves
+}
+
+// canRead reports whether a node is fit to read hosts, apart from being down or drained.
+func canRead(n model.Node) bool {
+	n.Down, n.Draining = false, false
+	return n.Takes(model.Ingest)
+}
+
+// allowance is how many hosts a node that takes none is to have lost by now.
+func (c Cluster) allowance(n model.Node) int {
+	contact, heard := c.Contacts[n.ID]
+	if !heard {
+		contact.Silence = c.Unheard
+	}
+	if !canRead(n) || contact.Gone || contact.Silence >= lostAfter || Superseded(c.View, n) {
+		return everything
+	}
+	return movesPerStep * int(contact.Silence/silenceStep)
+}

@@ -1,0 +1,193 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// yard plays a cluster to a mover.
+type yard struct {
+	Cluster
+	mover Mover
+	now   time.Time
+	hosts []HostLoad
+}
+
+// newYard places hosts whose sizes fall with the cube of their rank, as on the real network.
+func newYard(nodes, hosts int) *yard {
+	y := &yard{now: time.Unix(1e6, 0), hosts: make([]HostLoad, hosts)}
+	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Contacts: map[model.NodeID]Contact{}, Weights: map[model.NodeID]float64{}}
+	for _, n := range y.View.Nodes {
+		y.Weights[n.ID], y.Contacts[n.ID] = 1, Contact{}
+	}
+	for i, rank := range rand.New(rand.NewPCG(1, 2)).Perm(hosts) {
+		accounts := max(1, min(27_000, 3_400_000_000/int64((rank+1)*(rank+1)*(rank+1))))
+		y.hosts[i] = HostLoad{ID: model.HostID(i + 1), Cost: model.Host{Accounts: accounts, Load: uint64(accounts / 8)}.Cost()}
+	}
+	return y
+}
+
+func (y *yard) change(id model.NodeID, edit func(*model.Node)) {
+	view := *y.View
+	view.Nodes = slices.Clone(view.Nodes)
+	edit(&view.Nodes[id-1])
+	y.View = &view
+}
+
+// run returns the number of moves. The silence of a node that is down grows meanwhile.
+func (y *yard) run(d time.Duration) (moves int) {
+	for end := y.now.Add(d); y.now.Before(end); y.now = y.now.Add(25 * ms) {
+		for _, move := range y.mover.Next(y.now, y.Cluster, slices.Values(y.hosts)) {
+			y.hosts[move.Host-1].Node = move.Node
+			moves++
+		}
+		for _, n := range y.View.Nodes {
+			if c := y.Contacts[n.ID]; n.Down {
+				c.Silence += 25 * ms
+				y.Contacts[n.ID] = c
+			}
+		}
+	}
+	return moves
+}
+
+func (y *yard) setDown(id model.NodeID, c Contact) {
+	y.Contacts[id] = c
+	y.change(id, func(n *model.Node) { n.Down = !c.alive() })
+}
+
+func (y *yard) holds(id model.NodeID) (hosts int, share float64) {
+	var cost, all int64
+	for _, h := range y.hosts {
+		if all += h.Cost; h.Node == id {
+			hosts, cost = hosts+1, cost+h.Cost
+		}
+	}
+	return hosts, float64(cost) / float64(all)
+}
+
+func (y *yard) count(id model.NodeID) int { hosts, _ := y.holds(id); return hosts }
+
+func TestAPauseMovesFewHostsButNearlyAllTheTraffic(t *testing.T) {
+	y := newYard(3, 28_000)
+	require.Equal(t, 28_000, y.run(5*time.Second))
+	_, before := y.holds(1)
+	require.InDelta(t, 1.0/3, before, 0.02)
+
+	y.setDown(1, Contact{Silence: DownAfter + ms})
+	first := y.run(25 * ms)
+	_, left := y.holds(1)
+	require.Less(t, left, before/100, "the traffic moves with the verdict")
+	require.Less(t, first+y.run(600*ms), 500)
+
+	y.setDown(1, Contact{})
+	y.Weights[1] = 0
+	require.Zero(t, y.run(5*time.Second), "it keeps the rest, and has yet to earn more")
+	y.Weights[1] = 1
+	require.Less(t, y.run(20*time.Second), 50)
+	_, after := y.holds(1)
+	require.InDelta(t, before, after, 0.06)
+	require.Zero(t, y.run(time.Minute))
+}
+
+func TestALostNodesHostsAllMoveInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose   func(*yard)
+		within time.Duration
+	}{
+		"silent":   {func(y *yard) { y.setDown(1, Contact{Silence: DownAfter + ms}) }, lostAfter - DownAfter + 25*ms},
+		"gone":     {func(y *yard) { y.setDown(1, Contact{Silence: 250 * ms, Gone: true}) }, ms},
+		"stopping": {func(y *yard) { y.change(1, func(n *model.Node) { n.Resting = true }) }, ms},
+		"demoted":  {func(y *yard) { y.change(1, func(n *model.Node) { n.Relieved = model.AllRoles }) }, ms},
+	} {
+		y := newYard(3, 9000)
+		y.run(1100 * ms)
+		c.lose(y)
+		require.Equal(t, 3000, y.run(c.within), name)
+		require.InDelta(t, y.count(2), y.count(3), 2, name)
+	}
+}
+
+func TestADrainAndAReturnAreSlow(t *testing.T) {
+	y := newYard(3, 9000)
+	y.run(time.Second)
+	y.change(1, func(n *model.Node) { n.Draining = true })
+	for range 10 {
+		require.Equal(t, drainMoves, y.run(round))
+	}
+	require.Zero(t, y.count(1))
+
+	y.change(1, func(n *model.Node) { n.Draining = false })
+	for range 10 {
+		_, before := y.holds(1)
+		require.LessOrEqual(t, y.run(round), slowMoves)
+		_, after := y.holds(1)
+		require.Less(t, after-before, 0.07)
+	}
+	_, share := y.holds(1)
+	require.Greater(t, share, 0.27, "the traffic comes first")
+	y.run(time.Minute)
+	require.Greater(t, y.count(1), 2600)
+	require.Zero(t, y.run(time.Minute))
+}
+
+func TestAThrottledClusterMovesHostsOnlyToANodeThatIsHalfIdle(t *testing.T) {
+	y := newYard(3, 3000)
+	y.setDown(1, Contact{Gone: true})
+	y.run(time.Second)
+	y.setDown(1, Contact{})
+	y.Throttled = true
+	require.Less(t, y.run(20*time.Second), 30)
+	_, share := y.holds(1)
+	require.InDelta(t, 0.21, share, 0.02)
+	require.Zero(t, y.run(time.Minute))
+}
+
+func TestConnectionsStayEvenBesideAHostThatFillsANode(t *testing.T) {
+	y := newYard(3, 30_000)
+	for i := range y.hosts {
+		y.hosts[i].Cost = 1
+	}
+	y.hosts[0].Cost = 200_000 * model.EventCost
+	require.Equal(t, 30_000, y.run(10*time.Second))
+	require.Equal(t, []int{10_000, 10_000, 10_000}, []int{y.count(1), y.count(2), y.count(3)})
+}
+
+func TestNoHostWaitsForASocketWhileAnotherReaderHasOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		on      model.NodeID
+		sockets [2]int
+		weight  float64 // of node 2
+		want    [2]int
+	}{
+		"orphans, when a reader has only just returned": {0, [2]int{160, 160}, 0, [2]int{160, 140}},
+		"hosts that one reader had to take":             {1, [2]int{160, 160}, 0, [2]int{160, 140}},
+		"readers of different sizes":                    {0, [2]int{1000, 50}, 1, [2]int{250, 50}},
+		"too few sockets in all":                        {1, [2]int{100, 100}, 0, [2]int{200, 100}},
+	} {
+		y := newYard(2, 300)
+		for i, sockets := range c.sockets {
+			y.Contacts[model.NodeID(i+1)] = Contact{Vitals: control.Vitals{Progress: control.Progress{Sockets: sockets}}}
+		}
+		for i := range y.hosts {
+			y.hosts[i].Node, y.hosts[i].Cost = c.on, 1
+		}
+		y.Weights[2] = c.weight
+		y.run(ms)
+		require.Equal(t, c.want, [2]int{y.count(1), y.count(2)}, name)
+		require.Zero(t, y.run(time.Minute), name)
+	}
+}
+
+func TestAHostThatWritesSeldomRanksByItsAccounts(t *testing.T) {
+	require.Greater(t, model.Host{Accounts: 5000}.Cost(), model.Host{Accounts: 1, Load: 2}.Cost())
+	require.Greater(t, model.Host{Accounts: 1, Load: 2}.Cost(), model.Host{Accounts: 5000, Held: 4900}.Cost())
+}

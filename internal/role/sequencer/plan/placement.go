@@ -1,0 +1,157 @@
+package plan
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+const (
+	// A host below quietCost sends less than an event in ten seconds, and smallCost is about 100 a second.
+	quietCost, smallCost = 4 * model.EventCost, 4000 * model.EventCost
+	// minWeight lets a node that has earned nothing yet take hosts that no other can.
+	minWeight = 0.001
+	// roundsToMoveAll bounds the traffic that slow moves interrupt at one time.
+	roundsToMoveAll = 20
+)
+
+// reader is a node that takes hosts.
+type reader struct {
+	id      model.NodeID
+	weight  float64
+	sockets int
+	hosts   []HostLoad // those that it had at first
+	cost    int64
+	held    int // hosts in all
+	given   int // those that it has yet to dial
+}
+
+func (r *reader) free() int { return r.sockets - r.held }
+
+// placement is one pass of a Mover over the hosts.
+type placement struct {
+	readers []*reader
+	moves   []state.Assignment
+}
+
+func newPlacement(c Cluster) (p placement) {
+	for _, n := range c.View.Nodes {
+		if n.Takes(model.Ingest) {
+			sockets := cmp.Or(c.Contacts[n.ID].Vitals.Progress.Sockets, everything)
+			p.readers = append(p.readers, &reader{id: n.ID, weight: max(c.Weights[n.ID], minWeight), sockets: sockets})
+		}
+	}
+	return p
+}
+
+func costliestFirst(a, b HostLoad) int {
+	return cmp.Or(cmp.Compare(b.Cost, a.Cost), cmp.Compare(a.ID, b.ID))
+}
+
+// sort files the hosts under their readers, and returns those that must move: the costliest of a node
+// that has a budget, all of any other that takes none, and those that would find a socket only elsewhere.
+func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int) (leaving []HostLoad) {
+	byNode := map[model.NodeID][]HostLoad{}
+	for h := range hosts {
+		byNode[h.Node] = append(byNode[h.Node], h)
+	}
+	spare := 0
+	for _, r := range p.readers {
+		r.hosts, r.held = byNode[r.id], len(byNode[r.id])
+		delete(byNode, r.id)
+		for _, h := range r.hosts {
+			r.cost += h.Cost
+		}
+		spare += max(r.free(), 0)
+	}
+	for id, held := range byNode {
+		if budget, limited := budgets[id]; limited && budget < len(held) {
+			slices.SortFunc(held, costliestFirst)
+			held = held[:budget]
+		}
+		leaving = append(leaving, held...)
+	}
+	for _, r := range p.readers {
+		if surplus := min(-r.free(), spare-len(leaving)); surplus > 0 {
+			slices.SortFunc(r.hosts, costliestFirst)
+			r.held -= surplus
+			leaving = append(leaving, r.hosts[r.held:]...)
+		}
+	}
+	return leaving
+}
+
+func (p *placement) give(h HostLoad, to *reader) {
+	to.cost, to.held, to.given = to.cost+h.Cost, to.held+1, to.given+1
+	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})
+}
+
+// deal hands hosts out in turn, so that the readers share both the traffic and the dialling. Sockets are a hard limit while any reader has one.
+func (p *placement) deal(hosts []HostLoad) {
+	slices.SortFunc(hosts, costliestFirst)
+	for _, h := range hosts {
+		p.give(h, slices.MinFunc(p.readers, func(a, b *reader) int {
+			return cmp.Or(
+				cmp.Compare(min(b.free(), 1), min(a.free(), 1)),
+				cmp.Compare(float64(a.given+1)/a.weight, float64(b.given+1)/b.weight),
+				cmp.Compare(a.cost+int64(a.held), b.cost+int64(b.held)),
+			)
+		}))
+	}
+}
+
+// even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
+// and then of quiet ones, since a lost node's must all be dialled. While the cluster is throttled, only a node
+// that stands half idle is given any, as the others could otherwise never be rid of the work that they took over from it.
+func (p *placement) even(throttled bool) {
+	busy := func(h HostLoad) int64 {
+		if h.Cost < quietCost {
+			return 0
+		}
+		return h.Cost
+	}
+	p.level(func(r *reader) int64 { return r.cost }, busy, func(more, less float64) bool {
+		return more > 2*less || !throttled && more > 1.2*less+smallCost
+	})
+	if !throttled {
+		quiet := func(h HostLoad) int64 { return 1 - min(busy(h), 1) }
+		p.level(func(r *reader) int64 { return int64(r.held) }, quiet, func(more, less float64) bool { return more > 1.2*less })
+	}
+}
+
+// level moves hosts, costliest first, from the reader that has the most by some measure to the one that has the least
+// for its weight, while they are far apart. A weight limits what a node is given, and takes nothing from it.
+func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, farApart func(more, less float64) bool) {
+	givers := slices.SortedStableFunc(slices.Values(p.readers), func(a, b *reader) int { return cmp.Compare(has(b), has(a)) })
+	var budget int64
+	for _, r := range p.readers {
+		budget += r.cost / roundsToMoveAll
+	}
+	for _, from := range givers {
+		taker := func() *reader {
+			to := slices.MinFunc(p.readers, func(a, b *reader) int {
+				return cmp.Or(cmp.Compare(min(b.free(), 1), min(a.free(), 1)), cmp.Compare(float64(has(a))/a.weight, float64(has(b))/b.weight))
+			})
+			if len(p.moves) < slowMoves && budget >= 0 && to.free() > 0 && farApart(float64(has(from)), float64(has(to))/to.weight) {
+				return to
+			}
+			return nil
+		}
+		to := taker()
+		if to == nil {
+			return
+		}
+		slices.SortFunc(from.hosts, costliestFirst)
+		for _, h := range from.hosts {
+			// A move that swapped the two readers' ranks could be undone by the next.
+			if to != nil && size(h) > 0 && float64(has(to)+size(h))/to.weight <= float64(has(from)-size(h)) {
+				from.cost, from.held, budget = from.cost-h.Cost, from.held-1, budget-h.Cost
+				p.give(h, to)
+				to = taker()
+			}
+		}
+	}
+}
