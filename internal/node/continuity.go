@@ -24,14 +24,18 @@ func (n *Node) stampFolder(ctx context.Context) error {
 	})
 }
 
-// watchLog stops a node that has outlived a part of the log, since its memory holds events and sessions from that part.
+// watchLog stops a node whose leader it cannot follow: one that is too old, or one that lacks
+// a part of the log from which this node's memory holds events and sessions.
 func (n *Node) watchLog(ctx context.Context) error {
 	var seen model.Seq
 	return n.onChange(ctx, helloInterval, func() error {
 		if n.edge != nil {
 			seen = max(seen, n.edge.Newest())
 		}
-		beatReply, _ := n.control.LastReply()
+		beatReply, led := n.control.LastReply()
+		if led && !n.control.View().Reached(model.Version2) {
+			return errors.New("the cluster still has nodes of the first release: stop every node, and then start each with this program")
+		}
 		if n.control.Outlived(seen) {
 			return errors.New("the sequencers have gone back to older disks while this node ran: start it again")
 		}

@@ -48,10 +48,10 @@ func (n *Node) saveView(view *model.View) error {
 // lastVoters names the voters as the node last knew them. It never waits for the disk.
 func (n *Node) lastVoters() []consensus.Member { return n.saved.Load().Voters }
 
-// admit refuses a node whose program is too old for the cluster. The first release states no version.
+// admit refuses a node whose program is too old for the cluster.
 func (n *Node) admit(version model.ClusterVersion) error {
-	needed := max(n.control.View().ClusterVersion, n.saved.Load().Format)
-	if max(version, model.Version1) < needed {
+	needed := max(n.control.View().ClusterVersion, n.saved.Load().Format, model.Version2)
+	if version < needed {
 		return fmt.Errorf("the cluster is at version %d, which the calling node's program cannot apply: run a newer driftwood there", needed)
 	}
 	return nil

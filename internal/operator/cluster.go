@@ -48,12 +48,9 @@ func (c *clusterConnection) status(ctx context.Context) (cluster wire.Cluster, e
 
 // ailment is why the node does not serve, or "" if it does or cannot say.
 func (c *clusterConnection) ailment(ctx context.Context) string {
-	// The public answer, which an older node gives too, leaves addresses out.
-	for _, path := range []string{"/admin/cluster/health", "/xrpc/_health"} {
-		err := c.get(ctx, path, nil, new(wire.Health))
-		if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
-			return refusal.Message
-		}
+	err := c.get(ctx, "/admin/cluster/health", nil, new(wire.Health))
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		return refusal.Message
 	}
 	return ""
 }

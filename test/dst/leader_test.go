@@ -116,7 +116,7 @@ func (q *sequencer) doTasks() {
 	if q.world.now < faultTime && q.world.chance(0.2) {
 		q.propose(state.Command{Tick: &state.Tick{Retention: time.Hour}}, nil)
 	}
-	if !q.machine.Summary().View.Upgraded() {
+	if !q.machine.Summary().View.Reached(model.NewestVersion) {
 		q.propose(state.Command{Upgrade: model.NewestVersion}, nil)
 	}
 	switch {

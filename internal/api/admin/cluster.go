@@ -31,7 +31,7 @@ func (a *API) cluster(r *http.Request) (any, error) {
 		return nil, err
 	}
 	cluster := describeCluster(status)
-	cluster.Version = int(max(a.Control.View().ClusterVersion, model.Version1))
+	cluster.Version = int(a.Control.View().ClusterVersion)
 	return cluster, nil
 }
 
@@ -124,7 +124,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 		Stored: n.Vitals.Stored, DiskFree: n.Vitals.DiskFree, DiskTotal: n.Vitals.DiskTotal,
 	}
 	if !n.Down {
-		node.Release, node.Version = n.Vitals.Release, int(max(n.Vitals.Version, model.Version1))
+		node.Release, node.Version = n.Vitals.Release, int(n.Vitals.Version)
 	}
 	for _, condition := range []struct {
 		holds bool

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -36,7 +35,7 @@ func (a *API) readConsumers(r *http.Request) (body wire.ConsumerChange, addresse
 
 func (a *API) readConsumerBan(r *http.Request) (control.Moderation, error) {
 	_, addresses, err := a.readConsumers(r)
-	return control.Moderation{Action: control.BanConsumer, Subject: addresses.String()}, cmp.Or(err, a.needUpgrade())
+	return control.Moderation{Action: control.BanConsumer, Subject: addresses.String()}, err
 }
 
 func (a *API) disconnect(r *http.Request) (any, error) {
@@ -44,7 +43,7 @@ func (a *API) disconnect(r *http.Request) (any, error) {
 	if err == nil && (body.ID == 0) != (body.Node == "") {
 		err = web.Invalid("give both node and id, or neither")
 	}
-	if err = cmp.Or(err, a.needUpgrade()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	a.record(r, addresses.String(), nil)

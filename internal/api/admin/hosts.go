@@ -45,9 +45,6 @@ func (a *API) hosts(r *http.Request) (any, error) {
 
 func (a *API) readHostRemoval(r *http.Request) (control.Moderation, error) {
 	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-	if view := a.Control.View(); err == nil && !view.Upgraded() {
-		err = web.Errorf(http.StatusConflict, "Unsafe", "hosts can be removed once every node has been upgraded")
-	}
 	return control.Moderation{Action: control.RemoveHost, Subject: host}, err
 }
 

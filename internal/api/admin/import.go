@@ -22,9 +22,6 @@ func (a *API) importHosts(r *http.Request) (any, error) {
 	if items := len(body.Hosts) + len(body.BannedDomains) + len(body.Takedowns); items == 0 || items > wire.MaxImport {
 		return nil, web.Invalid("hostnames, hosts, bannedDomains and takedowns must list 1 to %d items in all", wire.MaxImport)
 	}
-	if !a.Control.View().Upgraded() {
-		return nil, web.Errorf(http.StatusServiceUnavailable, wire.Unavailable, "an import waits until the cluster has a leader and every node is upgraded")
-	}
 	settings, invalid := a.checkImport(body)
 	imported, err := web.Ask(r.Context(), a.Control, control.ImportSettings, settings)
 	a.record(r, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)), err)

@@ -28,9 +28,6 @@ func (a *API) readLimits(r *http.Request) (control.Moderation, error) {
 	default:
 		change.Subject, err = web.Host(subject, a.AllowPrivate)
 	}
-	if err == nil && (change.Undo || change.Action == control.LimitDomain) {
-		err = a.needUpgrade()
-	}
 	return change, err
 }
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -58,21 +57,13 @@ func (a *API) domain(text string) (string, error) {
 	return web.Host(strings.TrimLeft(text, " *."), a.AllowPrivate)
 }
 
-// needUpgrade refuses what a node of the first release would ignore.
-func (a *API) needUpgrade() error {
-	if view := a.Control.View(); !view.Upgraded() {
-		return refused(control.ErrNotUpgraded)
-	}
-	return nil
-}
-
 func (a *API) takeDownHost(undo bool) web.Handler {
 	return func(r *http.Request) (any, error) {
 		body, err := web.Body[wire.HostTakedown](r)
 		if err == nil {
 			body.Host, err = web.Host(body.Host, a.AllowPrivate)
 		}
-		if err = cmp.Or(err, a.needUpgrade()); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		done, err := web.Ask(r.Context(), a.Control, control.TakeDownHost, control.HostTakedown{Host: body.Host, After: body.Cursor, Undo: undo})
@@ -88,7 +79,7 @@ func (a *API) takeDownHost(undo bool) web.Handler {
 
 func (a *API) readBacklogDrop(r *http.Request) (control.Moderation, error) {
 	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-	return control.Moderation{Action: control.DropBacklog, Subject: host}, cmp.Or(err, a.needUpgrade())
+	return control.Moderation{Action: control.DropBacklog, Subject: host}, err
 }
 
 func readCrawling(r *http.Request) (control.Moderation, error) {

@@ -25,9 +25,6 @@ func (a *API) redact(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.needUpgrade(); err != nil {
-		return nil, err
-	}
 	done, err := web.Ask(r.Context(), a.Control, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
 	a.record(r, cmp.Or(body.DID, body.Host), err)
 	if err != nil {
@@ -39,7 +36,7 @@ func (a *API) redact(r *http.Request) (any, error) {
 func (a *API) redactions(r *http.Request) (any, error) {
 	after, err := web.Number(r, "cursor", 0, 0, math.MaxInt32)
 	list := wire.Redactions{Redactions: []wire.Redaction{}}
-	if err != nil || a.needUpgrade() != nil {
+	if err != nil {
 		return list, err
 	}
 	page, err := web.Ask(r.Context(), a.Control, control.ListRedactions, uint64(after))

@@ -43,7 +43,7 @@ type Node struct {
 	Up    bool     `json:"up"`
 	Voter bool     `json:"voter"`
 	// Release names the node's program, and Version is the highest cluster version that it can apply.
-	// They are empty and 0 for a node that is down, and the first release has no name.
+	// They are empty and 0 for a node that is down.
 	Release string `json:"release"`
 	Version int    `json:"version"`
 	// Conditions holds any of: down, stopping, draining, disk full, disk failing, bad clock, lagging, and "degraded: " with a cause.

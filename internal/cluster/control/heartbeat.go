@@ -27,7 +27,7 @@ type Heartbeat struct {
 
 // Vitals are a node's own figures.
 type Vitals struct {
-	// Release names the node's program, and Version is the highest that it can apply. The first release states neither.
+	// Release names the node's program, and Version is the highest that it can apply.
 	Release string
 	Version model.ClusterVersion
 	// MayBeOld is set by a sequencer that cannot tell its folder from an older copy.

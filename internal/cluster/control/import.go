@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// ImportSettings takes over what another relay knew. It needs Version2.
+// ImportSettings takes over what another relay knew.
 var ImportSettings = rpc.Method[Import, Crawled]{Name: "sequencer.ImportSettings", Lane: rpc.Bulk}
 
 // Import only ever adds: a known host keeps its position and the limits that it

@@ -5,7 +5,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// Calls that repair accounts, from Version2 on.
+// Calls that repair accounts.
 var (
 	// FirstParked returns the parked commit of a DID at which a #sync loses the least.
 	FirstParked = rpc.Method[string, ParkedCommit]{Name: "sequencer.FirstParked"}

@@ -13,8 +13,6 @@ var (
 	ErrTaskOver = rpc.NewError("the segment was replaced, given up or trimmed meanwhile")
 	// ErrOtherArchive refuses a store whose archive does not hold the cluster's segments.
 	ErrOtherArchive = rpc.NewError("the cluster's segments are in another archive: give every node the same --archive")
-	// ErrNotUpgraded refuses what needs Version2.
-	ErrNotUpgraded = rpc.NewError("every node must be upgraded first")
 )
 
 // Calls with which stores keep up the window. A store works on one task from each of the first

@@ -64,9 +64,8 @@ func (r *Reader) reach(ctx context.Context, call readCall, store model.Node, req
 }
 
 func (r *Reader) writtenOff(store model.NodeID) bool {
-	view := r.cluster.View()
-	n, _ := view.Node(store)
-	return view.Upgraded() && (n.Down || n.Degraded != "")
+	n, _ := r.cluster.View().Node(store)
+	return n.Down || n.Degraded != ""
 }
 
 // detour returns the first reply that comes through a sound node, or nil.

@@ -50,7 +50,7 @@ func (p Payload) Append(ev *event.Event, now time.Time) Payload {
 	return p
 }
 
-// Compress shrinks the last event, which begins at start. It needs Version2. Each event stands alone,
+// Compress shrinks the last event, which begins at start. Each event stands alone,
 // so that a store can leave some out without decoding any. Scratch is memory to reuse.
 func (p Payload) Compress(start int, scratch *[]byte) Payload {
 	header, frame := p[start:], p[start+payloadHeader:]

@@ -17,6 +17,3 @@ const (
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
 func (v *View) Reached(version ClusterVersion) bool { return v.ClusterVersion >= version }
-
-// Upgraded reports whether the cluster is known to be at Version2 or later.
-func (v *View) Upgraded() bool { return v.ClusterVersion >= Version2 }

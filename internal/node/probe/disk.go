@@ -29,7 +29,7 @@ func (p *Probes) probeDisk(ctx context.Context) {
 
 // fill times appends to a new file until it has reached its size.
 func (p *Probes) fill(ctx context.Context) (err error) {
-	for view := p.config.Control.View(); len(view.Nodes) < 2 || !view.Upgraded(); view = p.config.Control.View() {
+	for len(p.config.Control.View().Nodes) < 2 {
 		if !wait.Sleep(ctx, diskInterval) {
 			return nil
 		}

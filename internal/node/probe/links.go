@@ -34,7 +34,7 @@ const (
 // neighbours returns the nodes on either side of self, in the ring of all members.
 func neighbours(self model.NodeID, view *model.View) (peers []model.Node) {
 	at := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.ID == self })
-	if at < 0 || !view.Upgraded() {
+	if at < 0 {
 		return nil
 	}
 	ring := slices.Concat(view.Nodes[at+1:], view.Nodes[:at])

@@ -153,8 +153,9 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 		Races: e.metrics.races, Patience: tuning.sourcePatience, RingBytes: cacheBytes / 3, Linger: tuning.linger,
 	})
 	e.shift, e.endShift = context.WithCancelCause(context.Background())
-	serveChildren(e, feed.Relay, e.feed.Serve)
-	serveChildren(e, feed.PackedRelay, e.feed.ServePacked)
+	feed.PackedRelay.Handle(config.Net, func(ctx context.Context, child *rpc.Pipe[feed.PackedUpdate, feed.Request]) error {
+		return e.serveChild(func() error { return e.feed.ServePacked(ctx, child) })
+	})
 	return e
 }
 
@@ -218,12 +219,6 @@ func (e *Edge) enter() (context.Context, error) {
 	}
 	e.serving.Add(1)
 	return e.shift, nil
-}
-
-func serveChildren[U any](e *Edge, relay rpc.Stream[feed.Request, U], serve func(context.Context, *rpc.Pipe[U, feed.Request]) error) {
-	relay.Handle(e.config.Net, func(ctx context.Context, child *rpc.Pipe[U, feed.Request]) error {
-		return e.serveChild(func() error { return serve(ctx, child) })
-	})
 }
 
 // serveChild returns when the shift ends, even while a child that hangs blocks

@@ -51,8 +51,6 @@ func tooSlow(format string, args ...any) error {
 // errUnreadable wraps a failure to read the log, which another node may not have.
 var errUnreadable = errors.New("this node cannot read the log")
 
-var errNotUpgraded = errors.New("the records feed opens once every node of the cluster has been upgraded")
-
 // ServeHTTP serves com.atproto.sync.subscribeRepos. The stream goes on after it has returned.
 func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) { e.serve(w, r, false) }
 
@@ -78,9 +76,6 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		return unavailable(err)
 	}
 	defer e.serving.Done()
-	if asked.form.Records && !e.config.Control.View().Upgraded() {
-		return unavailable(errNotUpgraded)
-	}
 	agent := r.UserAgent()
 	c := &consumer{
 		edge: e, subscription: asked.subscription, since: time.Now(), address: ClientAddress(r, e.config.TrustedProxies),

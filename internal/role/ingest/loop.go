@@ -187,7 +187,7 @@ func (l *loop) keepLookingUp(ctx context.Context, lookup *triage.Lookup) {
 }
 
 func (l *loop) query(ctx context.Context, query *triage.Query) {
-	if len(query.Disputed) > 0 && l.config.Control.View().Upgraded() {
+	if len(query.Disputed) > 0 {
 		_, _ = control.Call(ctx, l.config.Control, control.Dispute, &query.Disputed) // the next query repeats it
 	}
 	for {

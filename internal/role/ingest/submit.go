@@ -90,13 +90,10 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 // pack writes a batch's payload and claims.
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
-	view := s.config.Control.View()
-	if view.Upgraded() {
-		sub.message.Ops = countOps(batch.Items)
-	}
+	sub.message.Ops = countOps(batch.Items)
 	s.gauges.batches.Start()
 	s.budget.late.writes.Start()
-	sub.message.Claims, sub.payload = s.packItems(batch.Items, view.Upgraded() && view.SyncCopies > 1)
+	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	s.disk.written.Add(int64(len(sub.payload)))
 	return sub
 }

@@ -21,9 +21,6 @@ import (
 // rest go out as commits. It reports whether the account has reached the rev, or the stream may yet bring it there.
 func (j *job) releaseParked(ctx context.Context, through tid.TID) (released bool, err error) {
 	basis := &j.facts.Current
-	if !j.upgraded() {
-		return false, nil
-	}
 	for basis.Head.Rev < through {
 		first, err := control.Call(ctx, j.config.Control, control.FirstParked, &j.did)
 		switch {

@@ -25,7 +25,7 @@ const (
 func (h *host) startLearning(unknown []outbound.Repo, cursor string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(unknown) == 0 || h.learning || !h.upgraded() || !h.learnerSlots.TryAcquire(1) {
+	if len(unknown) == 0 || h.learning || !h.learnerSlots.TryAcquire(1) {
 		return
 	}
 	h.learning = true
@@ -128,9 +128,6 @@ func (h *host) awaitDirectory() bool {
 }
 
 func (h *host) noteListed(repos []outbound.Repo) error {
-	if !h.upgraded() {
-		return nil
-	}
 	for some := range slices.Chunk(repos, learnedTogether) {
 		if err := h.noteRate.WaitN(h.ctx, len(some)); err != nil {
 			return err

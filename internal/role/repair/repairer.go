@@ -165,8 +165,6 @@ func (r *Repairer) watched() []*host {
 	return slices.Collect(maps.Values(r.hosts))
 }
 
-func (r *Repairer) upgraded() bool { return r.config.Control.View().Upgraded() }
-
 func (r *Repairer) accounts(ctx context.Context, dids ...string) ([]model.Account, error) {
 	accounts, err := control.Call(ctx, r.config.Control, control.Accounts, &dids)
 	if err != nil {

@@ -27,7 +27,7 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 	state := h.state
 	switch {
 	case h.sweeping || !progress.Connected:
-	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.upgraded() && h.sweepStarts.AllowN(now, 1):
+	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.sweepStarts.AllowN(now, 1):
 		h.sweeping = true
 		h.tasks.Go(func() { h.sweep(state) })
 	}

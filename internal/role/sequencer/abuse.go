@@ -85,7 +85,7 @@ func (o *leadership) reviewHosts() func() error {
 			}
 			changes.Release = append(changes.Release, didsOf(accounts)...)
 		}
-		if len(changes.Release)+len(changes.Refused) == 0 || !o.state.Summary().View.Upgraded() {
+		if len(changes.Release)+len(changes.Refused) == 0 {
 			return nil
 		}
 		_, err := o.commit(o.ctx, &state.Command{Hosts: &changes})
@@ -101,9 +101,6 @@ func didsOf(accounts []model.Account) (dids []string) {
 }
 
 func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
-	if !o.state.Summary().View.Upgraded() {
-		return nil, control.ErrNotUpgraded
-	}
 	dids, err := o.banAndList(ctx, r.Host, r.After)
 	if err != nil {
 		return nil, err

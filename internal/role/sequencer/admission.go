@@ -118,7 +118,7 @@ func isDead(h model.Host, report model.HostReport, now time.Time) bool {
 
 // expire takes a page of hosts at most, and leaves the rest for the next time.
 func (o *leadership) expire(hosts []model.Host) error {
-	if len(hosts) == 0 || !o.state.Summary().View.Upgraded() {
+	if len(hosts) == 0 {
 		return nil
 	}
 	var changes state.HostChanges

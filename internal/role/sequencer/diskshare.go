@@ -46,7 +46,7 @@ func (o *leadership) room() plan.Room {
 	view := o.state.Summary().View
 	var stores []control.Vitals
 	for _, n := range view.Nodes {
-		if vitals := o.contacts.Vitals(n.ID); view.Upgraded() && n.Takes(model.Store) && vitals.DiskTotal > 0 {
+		if vitals := o.contacts.Vitals(n.ID); n.Takes(model.Store) && vitals.DiskTotal > 0 {
 			stores = append(stores, vitals)
 		}
 	}
@@ -81,9 +81,6 @@ func (o *leadership) stay() time.Duration {
 
 // recordDiskUse keeps the readers' estimates in the state, so that they outlast a move or a restart.
 func (o *leadership) recordDiskUse() error {
-	if !o.state.Summary().View.Upgraded() {
-		return nil
-	}
 	o.diskShares.stay.Store(int64(o.stay()))
 	var changes state.HostChanges
 	var largest []chargedHost

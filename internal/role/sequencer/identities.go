@@ -67,15 +67,11 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 }
 
 func (ids *identities) absorb(update directory.Update) proposal {
-	upgraded := ids.o.state.Summary().View.Upgraded()
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	group := ids.group()
 	for i := range update.Changes {
 		c := &update.Changes[i]
-		if !upgraded && !c.Identity.Exists() {
-			c.Identity = model.Identity{} // all that a Version1 program knows
-		}
 		ids.unapplied[c.DID] = &c.Identity
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity

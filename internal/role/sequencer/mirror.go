@@ -19,7 +19,7 @@ const (
 // importDirectory stores every identity in the directory, beside the relay's other work.
 func (o *leadership) importDirectory() error {
 	summary := o.state.Summary()
-	if !o.MirrorDirectory || summary.Import.Done != 0 || !summary.View.Upgraded() || !o.fence.current() {
+	if !o.MirrorDirectory || summary.Import.Done != 0 || !o.fence.current() {
 		return nil
 	}
 	var inFlight []proposal

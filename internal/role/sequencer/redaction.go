@@ -17,9 +17,6 @@ import (
 const pagePause = 100 * time.Millisecond
 
 func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*control.Redacted, error) {
-	if !o.state.Summary().View.Upgraded() {
-		return nil, control.ErrNotUpgraded
-	}
 	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
 	if r.Host != "" {
 		var err error

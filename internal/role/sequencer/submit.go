@@ -78,8 +78,6 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	now := time.Now()
 	o.metrics.fenceWait.Observe(now.Sub(next.received).Seconds())
 	o.identities.awaited.Note(next.batch.Claims, now)
-	if o.state.Summary().View.Upgraded() {
-		next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
-	}
+	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	return nil
 }

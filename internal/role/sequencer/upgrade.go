@@ -1,14 +1,16 @@
 package sequencer
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"time"
 )
 
 // upgrade raises the cluster's version to the highest that every member can apply.
-// A member that is down holds it back, since it may return with any program.
+// A member that is down holds it back, since it may return with the previous program.
+// The first release is never a member, so its data moves to Version2 at once.
 func (o *leadership) upgrade() error {
 	o.membership.Lock()
 	defer o.membership.Unlock()
@@ -19,13 +21,13 @@ func (o *leadership) upgrade() error {
 	common := model.NewestVersion
 	contacts, _ := o.contacts.All(time.Now())
 	for _, n := range summary.View.Nodes {
-		if n.ID == o.Self.ID {
-			continue
+		switch {
+		case n.ID == o.Self.ID:
+		case contacts[n.ID].Silence > plan.DownAfter:
+			common = model.Version2
+		default:
+			common = min(common, max(o.contacts.Vitals(n.ID).Version, model.Version2))
 		}
-		if contacts[n.ID].Silence > plan.DownAfter {
-			return nil
-		}
-		common = min(common, o.contacts.Vitals(n.ID).Version)
 	}
 	if common <= summary.View.ClusterVersion {
 		return nil

@@ -35,9 +35,9 @@ type problemKey struct {
 }
 
 func (s *Service) handleTaskCalls() {
-	serve(s, control.NextRewrite, whenUpgraded(rewriting, (*leadership).nextRewrite))
-	serve(s, control.NextErasure, whenUpgraded("erase", (*leadership).nextErasure))
-	serve(s, control.NextArchiving, whenUpgraded("archive", (*leadership).nextArchiving))
+	serve(s, control.NextRewrite, storeTask(rewriting, (*leadership).nextRewrite))
+	serve(s, control.NextErasure, storeTask("erase", (*leadership).nextErasure))
+	serve(s, control.NextArchiving, storeTask("archive", (*leadership).nextArchiving))
 	serve(s, control.FinishTask, (*leadership).finishTask)
 	serve(s, control.Garbage, current(func(o *leadership, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
@@ -51,11 +51,11 @@ func (s *Service) handleTaskCalls() {
 	})
 }
 
-// whenUpgraded notes the store's problem, and says where the segments of its next task are.
-func whenUpgraded(work string, next func(*leadership, context.Context, *control.TaskRequest) (control.Task, error)) func(*leadership, context.Context, *control.TaskRequest) (*control.Task, error) {
+// storeTask notes the store's problem, and says where the segments of its next task are.
+func storeTask(work string, next func(*leadership, context.Context, *control.TaskRequest) (control.Task, error)) func(*leadership, context.Context, *control.TaskRequest) (*control.Task, error) {
 	return func(o *leadership, ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
 		view := o.state.Summary().View
-		if _, member := view.Node(r.Node); !member || !view.Upgraded() {
+		if _, member := view.Node(r.Node); !member {
 			return &control.Task{}, nil
 		}
 		o.upkeepTasks.noteProblem(problemKey{r.Node, work}, r.Problem)

@@ -33,7 +33,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 			s.orphans[id], offer.Runs = runs, append(offer.Runs, runs...)
 		}
 	}
-	if len(known)+len(s.orphans) == 0 || !s.control.View().Upgraded() {
+	if len(known)+len(s.orphans) == 0 {
 		return deletable
 	}
 	ctx, cancel := context.WithTimeout(ctx, planTimeout)

@@ -11,7 +11,6 @@ import (
 
 // Seek returns a position from which a reader misses no op dated at or after micros. At most
 // the first event that follows is older. Expired is set if such an op has expired.
-// The cluster must be upgraded.
 func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
 	// Every event above high is later than micros, and found is the last that is known not to be.
 	low, high, found := bounds.Trimmed, bounds.Head, model.Seq(0)

@@ -33,7 +33,7 @@ type Event struct {
 	ShardKey uint32
 	// Micros is the event's time in Unix microseconds, and its op i has Micros+i, which
 	// is below the next event's. In a block from before the upgrade it is 0: see model.Untimed.
-	Micros int64 `cbor:"-"` // travels beside the events
+	Micros int64
 }
 
 // Selection is the part of the log that the block holds.

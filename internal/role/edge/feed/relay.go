@@ -11,12 +11,8 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
-// These carry the feed from a parent edge to a child, which sends one request.
-// Relay sends whole, plain blocks, until the cluster is at version 2.
-var (
-	Relay       = rpc.Stream[Request, assemble.Update]{Name: "edge.Relay", Lane: rpc.Live}
-	PackedRelay = rpc.Stream[Request, PackedUpdate]{Name: "edge.PackedRelay", Lane: rpc.Live}
-)
+// PackedRelay carries the feed from a parent edge to a child, which sends one request.
+var PackedRelay = rpc.Stream[Request, PackedUpdate]{Name: "edge.PackedRelay", Lane: rpc.Live}
 
 // Request asks for the events above After. A child asks only for the shards, and the proofs, that its readers need.
 type Request struct {
@@ -30,22 +26,8 @@ const (
 	signOfLife  = tree.Patience / 3
 )
 
-// Serve sends the feed to a child until the stream fails or ctx ends.
-func (f *Feed) Serve(ctx context.Context, child *rpc.Pipe[assemble.Update, Request]) error {
-	return serve(ctx, f, child, func(update *assemble.Update, request *Request) (*assemble.Update, error) {
-		for i, b := range update.Blocks {
-			update.Blocks[i] = b.Narrow(request.Cover)
-		}
-		return update, nil
-	})
-}
-
-// ServePacked is Serve for PackedRelay.
+// ServePacked sends the feed to a child until the stream fails or ctx ends.
 func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Request]) error {
-	return serve(ctx, f, child, f.packed.pack)
-}
-
-func serve[U any](ctx context.Context, f *Feed, child *rpc.Pipe[U, Request], encode func(*assemble.Update, *Request) (*U, error)) error {
 	request, err := child.Recv()
 	if err != nil {
 		return err
@@ -75,7 +57,7 @@ func serve[U any](ctx context.Context, f *Feed, child *rpc.Pipe[U, Request], enc
 				return ctx.Err()
 			}
 		}
-		message, err := encode(update, request)
+		message, err := f.packed.pack(update, request)
 		if err != nil {
 			return err
 		}
@@ -86,9 +68,8 @@ func serve[U any](ctx context.Context, f *Feed, child *rpc.Pipe[U, Request], enc
 	}
 }
 
-func followParent[U any](ctx context.Context, net *rpc.Network, relay rpc.Stream[Request, U], addr tree.Source, request Request,
-	decode func(*U) (*assemble.Update, error), deliver func(*assemble.Update) error) error {
-	parent, err := relay.Open(ctx, net, string(addr))
+func (r *run) followParent(ctx context.Context, addr tree.Source, request Request, deliver func(*assemble.Update) error) error {
+	parent, err := PackedRelay.Open(ctx, r.Net, string(addr))
 	if err != nil {
 		return err
 	}
@@ -99,7 +80,7 @@ func followParent[U any](ctx context.Context, net *rpc.Network, relay rpc.Stream
 			return err
 		}
 		seen := time.Now()
-		update, err := decode(message)
+		update, err := r.packed.unpack(message)
 		if err != nil {
 			return err
 		}

@@ -75,7 +75,7 @@ func (r *run) watch(ctx context.Context) {
 	beatReply, _ := r.Assembler.Control.LastReply()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if refitted || r.view != nil && view.Upgraded() != r.view.Upgraded() {
+	if refitted {
 		r.closeAllBut()
 	}
 	if refitted || view != r.view {
@@ -121,13 +121,13 @@ func (r *run) open(ctx context.Context, now time.Time) {
 		if i > 0 {
 			r.Races.Inc()
 		}
-		request, packed := Request{After: r.ring.Span().Last, Cover: r.selection.Cover, Detail: r.selection.Detail}, r.view.Upgraded()
+		request := Request{After: r.ring.Span().Last, Cover: r.selection.Cover, Detail: r.selection.Detail}
 		reading, stop := context.WithCancel(ctx)
 		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
 		r.streams[source] = s
 		r.running.Go(func() {
 			defer stop()
-			err := r.read(reading, source, request, packed, func(update *assemble.Update) error { return r.apply(s, update) })
+			err := r.read(reading, source, request, func(update *assemble.Update) error { return r.apply(s, update) })
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			s.err = err
@@ -136,14 +136,11 @@ func (r *run) open(ctx context.Context, now time.Time) {
 }
 
 // read returns only with an error.
-func (r *run) read(ctx context.Context, source tree.Source, request Request, packed bool, deliver func(*assemble.Update) error) error {
-	switch {
-	case source == tree.Stores:
+func (r *run) read(ctx context.Context, source tree.Source, request Request, deliver func(*assemble.Update) error) error {
+	if source == tree.Stores {
 		return r.Assembler.Follow(ctx, request.After, request.Cover, deliver)
-	case packed:
-		return followParent(ctx, r.Net, PackedRelay, source, request, r.packed.unpack, deliver)
 	}
-	return followParent(ctx, r.Net, Relay, source, request, func(update *assemble.Update) (*assemble.Update, error) { return update, nil }, deliver)
+	return r.followParent(ctx, source, request, deliver)
 }
 
 // refit widens the selection at once and narrows it after a while, and reports

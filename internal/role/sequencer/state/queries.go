@@ -9,12 +9,12 @@ import (
 
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
-	progress, upgraded := m.Summary().Import, m.Summary().View.Upgraded()
+	progress := m.Summary().Import
 	stored, err := m.readAccounts(dids)
 	accounts := make([]model.Account, len(stored))
 	for i := range stored {
 		accounts[i] = stored[i].export(dids[i])
-		accounts[i].Miscounted = upgraded && stored[i].deletedAtHome() && !stored[i].Uncounted
+		accounts[i].Miscounted = stored[i].deletedAtHome() && !stored[i].Uncounted
 		progress.date(&accounts[i])
 	}
 	return accounts, err

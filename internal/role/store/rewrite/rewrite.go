@@ -68,9 +68,6 @@ func (r *Rewriter) work(ctx context.Context, name string, next step) {
 	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
-		if !r.Control.View().Upgraded() {
-			continue
-		}
 		busy, err := next(ctx, new(request))
 		request.Problem = ""
 		switch {
