@@ -210,6 +210,9 @@ func (n *Node) heartbeat() control.Heartbeat {
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room}
 	}
 	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, n.mayBeOld.Load()
+	if n.Roles.ReadsWindow() {
+		beat.Vitals.Archive = n.archive.Access()
+	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
 		beat.Vitals.CreditUsed = n.ingest.CreditUsed()

@@ -44,6 +44,8 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
+	case beatReply.Archive.Warning != "":
+		warning = beatReply.Archive.Warning
 	case beatReply.OfflineHosts:
 		warning = "no host is connected, so no event comes in"
 	case beatReply.DiskWarning != "":
@@ -53,7 +55,10 @@ func (n *Node) Health() (warning string, err error) {
 	case n.ingest != nil:
 		warning = n.ingest.Warning()
 	}
-	if n.store != nil {
+	if n.Roles.ReadsWindow() {
+		err = beatReply.Archive.Judge(n.archive.Access())
+	}
+	if n.store != nil && err == nil {
 		err = n.store.Health()
 	}
 	if n.edge != nil && err == nil {

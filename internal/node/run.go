@@ -93,6 +93,9 @@ func (n *Node) startRoles(front, intake, core *stage) {
 	core.start(n.recordView)
 	core.start(n.awaitRemoval)
 	front.start(n.api.Run)
+	if n.archive != nil && n.Roles.ReadsWindow() {
+		core.start(func(ctx context.Context) error { n.archive.Watch(ctx, n.store != nil); return nil })
+	}
 	if n.store != nil {
 		core.start(n.store.Run)
 		intake.start(n.rewriteLog)

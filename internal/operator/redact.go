@@ -85,6 +85,10 @@ func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
 			meter.clear()
 			return c.done("erased", "their bytes from every store and the archive")
 		}
+		if cluster.Window.Unerasable != "" {
+			meter.clear()
+			return fmt.Errorf("the events are no longer served, but are not erased: %s. The relay keeps trying", cluster.Window.Unerasable)
+		}
 		meter.update("erasing: %s", strings.Join(append([]string{cmp.Or(cluster.Window.Erasing, "starting")}, cluster.Window.Problems...), "; "))
 		if (err != nil && !isNamed(err, wire.Unavailable)) || !wait.Sleep(ctx, pollEvery) {
 			meter.clear()

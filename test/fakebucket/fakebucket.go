@@ -2,7 +2,9 @@
 package fakebucket
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
@@ -57,6 +61,49 @@ func Refuse(status int, code string) Fault {
 	}
 }
 
+// RefuseIf is Refuse for some requests.
+func RefuseIf(status int, code string, when func(*http.Request) bool) Fault {
+	return func(w http.ResponseWriter, r *http.Request) bool { return when(r) && Refuse(status, code)(w, r) }
+}
+
+// LikeBackblaze refuses conditional writes, as B2 does.
+var LikeBackblaze = RefuseIf(http.StatusNotImplemented, "NotImplemented", func(r *http.Request) bool {
+	return r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
+})
+
+// LikeGoogle refuses a signature that covers Accept-Encoding, which Google's front end rewrites, and the parameter x-id.
+var LikeGoogle = RefuseIf(http.StatusForbidden, "SignatureDoesNotMatch", func(r *http.Request) bool {
+	return strings.Contains(r.Header.Get("Authorization"), "accept-encoding") || r.URL.Query().Has("x-id")
+})
+
+// KeepVersions turns versioning on.
+func (s *Server) KeepVersions(tb testing.TB) {
+	require.NoError(tb, s.Backend.SetVersioningConfiguration(Name, gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
+}
+
+// Holds reports whether any version of any object has some bytes.
+func (s *Server) Holds(tb testing.TB, wanted []byte) bool {
+	list, err := s.Backend.ListBucketVersions(Name, nil, nil)
+	require.NoError(tb, err)
+	for _, item := range list.Versions {
+		version, ok := item.(*gofakes3.Version)
+		if !ok {
+			continue
+		}
+		object, err := s.Backend.GetObjectVersion(Name, version.Key, version.VersionID, nil)
+		if gofakes3.HasErrorCode(err, gofakes3.ErrNoSuchKey) || gofakes3.HasErrorCode(err, gofakes3.ErrNoSuchVersion) {
+			continue // it was deleted meanwhile
+		}
+		require.NoError(tb, err)
+		data, err := io.ReadAll(object.Contents)
+		require.NoError(tb, err)
+		if bytes.Contains(data, wanted) {
+			return true
+		}
+	}
+	return false
+}
+
 // Env is the variables that lead an S3 client to an endpoint, and to nothing else.
 func Env(endpoint string) []string {
 	return []string{
@@ -71,4 +118,12 @@ func Setenv(tb testing.TB, endpoint string) {
 		name, value, _ := strings.Cut(setting, "=")
 		tb.Setenv(name, value)
 	}
+}
+
+// Client is for a test to look at a server directly.
+func Client(endpoint string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
+		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -42,10 +41,7 @@ func StartSeaweedFS(tb testing.TB) string {
 	tb.Cleanup(func() { _ = server.Wait() }) // it has been killed
 
 	endpoint := fmt.Sprintf("http://127.0.0.1:%d", ports[0])
-	client := s3.New(s3.Options{
-		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
-		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
-	})
+	client := Client(endpoint)
 	require.EventuallyWithT(tb, func(c *assert.CollectT) {
 		_, err := client.CreateBucket(context.Background(), &s3.CreateBucketInput{Bucket: aws.String(Name)})
 		assert.NoError(c, err)

@@ -61,6 +61,6 @@ func describeWindow(s *control.ClusterStatus) wire.Window {
 	return wire.Window{
 		Rewritten: s.Bounds.Rewritten, Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
 		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems,
-		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing,
+		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}
 }

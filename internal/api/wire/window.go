@@ -15,6 +15,8 @@ type Window struct {
 	Redactions uint64 `json:"redactions"`
 	Erased     uint64 `json:"erased"`
 	Erasing    string `json:"erasing,omitempty"`
+	// Unerasable says what keeps the erasure from ending.
+	Unerasable string `json:"unerasable,omitempty"`
 }
 
 // Redact names an account, or a host and the Cursor of the last answer.

@@ -35,7 +35,8 @@ type Vitals struct {
 
 	DiskFree, DiskTotal, Stored int64
 	// Room is what the store may still write.
-	Room int64 `cbor:",omitempty"`
+	Room    int64               `cbor:",omitempty"`
+	Archive model.ArchiveAccess `cbor:",omitzero"`
 	Audience
 	Progress Progress
 	// CreditUsed is set by an ingest node that uses all of HeartbeatReply.BacklogRate.
@@ -79,7 +80,8 @@ type HeartbeatReply struct {
 	// DiskShare is what each host may write.
 	DiskShare model.DiskShare `cbor:",omitzero"`
 	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
-	DiskWarning string `cbor:",omitempty"`
+	DiskWarning string              `cbor:",omitempty"`
+	Archive     model.ArchiveStatus `cbor:",omitzero"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Held is set while the feed is stopped for that reason.

@@ -67,6 +67,8 @@ type Sweep struct {
 	Through model.Seq
 	// Unfinished is set by a store that had to keep some.
 	Unfinished bool
+	// Kept says why it could not remove the old versions of deleted objects.
+	Kept string `cbor:",omitempty"`
 }
 
 // NoEnd is above every seq.
@@ -77,7 +79,7 @@ type Outcome struct {
 	Node model.NodeID
 	// Written is synced on the store, and was read back and compared.
 	Written *model.Segment
-	// Uploaded is in the Archive, and was read back and compared.
+	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
 	// Searched says of each segment whether it may hold events that the first Redactions cover.
@@ -121,4 +123,6 @@ type WindowStatus struct {
 	Problems []string
 	// Erasing says what the erasure of redacted events waits for, if any is under way.
 	Erasing string
+	// Unerasable says what keeps it from ending.
+	Unerasable string `cbor:",omitempty"`
 }

@@ -8,32 +8,28 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
 const (
-	markerName    = "driftwood.json"
-	maxMarker     = 4096
-	formatVersion = 2
-	nameFormat    = "%016x/%020d-%020d.segment"
-	checkStep     = 8 << 20
+	nameFormat = "%016x/%020d-%020d.segment"
+	checkStep  = 8 << 20
 )
 
 // Bucket is what a *bucket.Bucket does.
 type Bucket interface {
 	fmt.Stringer
 	Put(ctx context.Context, name string, data []byte) error
-	PutIfAbsent(ctx context.Context, name string, data []byte) error
+	RefusesDamage(ctx context.Context, name string) bool
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Delete(ctx context.Context, name string) error
+	Purge(ctx context.Context, start, end string) error
 	List(ctx context.Context, start string) iter.Seq2[bucket.Object, error]
 }
 
@@ -41,39 +37,9 @@ type Bucket interface {
 type Archive struct {
 	Bucket  Bucket
 	Cluster func() uint64
-}
 
-type marker struct {
-	Format  int    `json:"format"`
-	Cluster string `json:"cluster"`
-	// ID tells this prefix from any other that the same cluster has been given. A copy of the objects keeps it.
-	ID uint64 `json:"id,string"`
-}
-
-// Claim returns the archive's id. It marks a new prefix as this cluster's, and refuses another's.
-func (a *Archive) Claim(ctx context.Context) (uint64, error) {
-	ours := marker{Format: formatVersion, Cluster: fmt.Sprintf("%016x", a.Cluster()), ID: rand.Uint64() | 1}
-	text, err := a.Bucket.Get(ctx, markerName, 0, maxMarker)
-	if errors.Is(err, bucket.ErrNotFound) {
-		text, _ = json.Marshal(ours) // it has no field that can fail
-		if err := a.Bucket.PutIfAbsent(ctx, markerName, text); err != nil && !errors.Is(err, bucket.ErrExists) {
-			return 0, err
-		}
-		text, err = a.Bucket.Get(ctx, markerName, 0, maxMarker)
-	}
-	if err != nil {
-		return 0, err
-	}
-	var found marker
-	switch err := json.Unmarshal(text, &found); {
-	case err != nil || found.ID == 0:
-		return 0, fmt.Errorf("%s%s was not written by driftwood: choose another prefix", a.Bucket, markerName)
-	case found.Format > formatVersion:
-		return 0, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", a.Bucket, found.Format, formatVersion)
-	case found.Cluster != ours.Cluster:
-		return 0, fmt.Errorf("%s belongs to cluster %.16q, and this is %q: choose another prefix", a.Bucket, found.Cluster, ours.Cluster)
-	}
-	return found.ID, nil
+	access        atomic.Pointer[model.ArchiveAccess]
+	refusesDamage atomic.Bool
 }
 
 func (a *Archive) name(s *model.Segment) string {
@@ -89,9 +55,14 @@ func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uin
 	return data, err
 }
 
-// Upload returns once the bucket has given the same bytes back.
+func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }
+
+// Upload returns once the bucket is known to have the same bytes. It reads them back
+// only from a bucket that has not shown that it checks them itself, since reading is dear.
 func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) error {
-	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil {
+	checked := a.refusesDamage.Load() || a.Bucket.RefusesDamage(ctx, a.folder()+bucket.Probe)
+	a.refusesDamage.Store(checked)
+	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil || checked {
 		return err
 	}
 	offset := uint32(0)
@@ -113,10 +84,15 @@ func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
 	return a.Bucket.Delete(ctx, a.name(s))
 }
 
+// Purge removes the old versions of the segments up to a seq, which a bucket with versioning keeps.
+func (a *Archive) Purge(ctx context.Context, through model.Seq) error {
+	return a.Bucket.Purge(ctx, a.folder(), fmt.Sprintf(nameFormat, a.Cluster(), uint64(through)+1, 0))
+}
+
 // List yields the ID, Last and Size of this cluster's objects, by Last. An error ends it.
 func (a *Archive) List(ctx context.Context) iter.Seq2[model.Segment, error] {
 	return func(yield func(model.Segment, error) bool) {
-		for object, err := range a.Bucket.List(ctx, fmt.Sprintf("%016x/", a.Cluster())) {
+		for object, err := range a.Bucket.List(ctx, a.folder()) {
 			s := model.Segment{Contents: model.Contents{Size: uint32(object.Size)}}
 			_, _ = fmt.Sscanf(object.Name, nameFormat, new(uint64), &s.Last, &s.ID) // a name that is not ours is not made again
 			if (err != nil || a.name(&s) == object.Name) && !yield(s, err) {

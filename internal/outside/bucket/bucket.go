@@ -7,13 +7,17 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,21 +27,22 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"driftwood.example/driftwood/internal/system/work"
 )
 
-var (
-	// ErrNotFound means that the bucket answered, and has no such object.
-	ErrNotFound = errors.New("no such object")
-	// ErrExists means that PutIfAbsent found an object of that name.
-	ErrExists = errors.New("the object exists")
-)
+// ErrNotFound means that the bucket answered, and has no such object.
+var ErrNotFound = errors.New("no such object")
 
 const (
 	answerTimeout = 10 * time.Second
 	callTimeout   = 45 * time.Second
 	slowestRate   = 512 << 10 // bytes a second
+	hashStep      = 512 << 10
 )
 
 // Bucket is safe for concurrent use.
@@ -48,9 +53,8 @@ type Bucket struct {
 
 // Object is one entry of a listing. Its name is without the prefix.
 type Object struct {
-	Name     string
-	Size     int64
-	Modified time.Time
+	Name string
+	Size int64
 }
 
 // Open prepares a client for s3://BUCKET/PREFIX. It sends no request.
@@ -66,7 +70,7 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),
 		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConnsPerHost, t.ResponseHeaderTimeout = t.MaxIdleConns, answerTimeout
+			t.MaxIdleConnsPerHost, t.ResponseHeaderTimeout, t.DisableCompression = t.MaxIdleConns, answerTimeout, true
 		})),
 		config.WithRetryer(func() aws.Retryer {
 			return retry.NewStandard(func(o *retry.StandardOptions) { o.MaxBackoff, o.RateLimiter = time.Second, ratelimit.None })
@@ -76,8 +80,24 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		return nil, fmt.Errorf("reading the AWS settings: %w", err)
 	}
 	// A server of one's own seldom has a DNS name for each bucket.
-	client := s3.NewFromConfig(settings, func(o *s3.Options) { o.UsePathStyle = o.BaseEndpoint != nil })
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.UsePathStyle, o.APIOptions = o.BaseEndpoint != nil, append(o.APIOptions, omitExtras)
+	})
 	return &Bucket{client: client, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+}
+
+// omitExtras leaves out what no server needs and Google's refuses: a signed Accept-Encoding, and the parameter x-id.
+func omitExtras(stack *middleware.Stack) error {
+	omit := func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+		if request, ok := in.Request.(*smithyhttp.Request); ok {
+			query := request.URL.Query()
+			query.Del("x-id")
+			request.URL.RawQuery = query.Encode()
+			request.Header.Del("Accept-Encoding")
+		}
+		return next.HandleFinalize(ctx, in)
+	}
+	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("OmitExtras", omit), "Signing", middleware.Before)
 }
 
 // String is the address, spelled one way.
@@ -87,33 +107,43 @@ func withDeadline(ctx context.Context, size int64) (context.Context, context.Can
 	return context.WithTimeout(ctx, callTimeout+time.Duration(size/slowestRate)*time.Second)
 }
 
+// answered reports whether the server refused with one of these codes.
+func answered(err error, codes ...string) bool {
+	refusal, ok := errors.AsType[smithy.APIError](err)
+	return ok && slices.Contains(codes, refusal.ErrorCode())
+}
+
 func (b *Bucket) failure(action, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
+	if answered(err, "NoSuchKey") {
 		err = ErrNotFound
-	} else if answer, ok := errors.AsType[*awshttp.ResponseError](err); ok && answer.HTTPStatusCode() == http.StatusPreconditionFailed {
-		err = ErrExists
 	}
 	return fmt.Errorf("%s %s%s: %w", action, b, name, err)
 }
 
-// Put writes an object, of at most 5 GB. Readers see all of it or none.
+// Put writes an object, of at most 5 GB, with its checksum. Readers see all of it or none.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
-	return b.put(ctx, name, data, nil)
+	sum := md5.New() // the only checksum that all servers take
+	for part := range slices.Chunk(data, hashStep) {
+		work.Do(work.Upkeep, func() { sum.Write(part) })
+	}
+	return b.put(ctx, name, data, sum.Sum(nil))
 }
 
-// PutIfAbsent is Put, unless the object exists. A retry may meet its own first
-// try, so ErrExists does not say who wrote it.
-func (b *Bucket) PutIfAbsent(ctx context.Context, name string, data []byte) error {
-	return b.put(ctx, name, data, aws.String("*"))
+// RefusesDamage writes an object with a wrong checksum, and reports whether the server refused it for that.
+func (b *Bucket) RefusesDamage(ctx context.Context, name string) bool {
+	other := md5.Sum([]byte("sent"))
+	return answered(b.put(ctx, name, []byte("damaged"), other[:]), "BadDigest", "InvalidDigest")
 }
 
-func (b *Bucket) put(ctx context.Context, name string, data []byte, ifNoneMatch *string) error {
+func (b *Bucket) put(ctx context.Context, name string, data, sum []byte) error {
 	ctx, cancel := withDeadline(ctx, int64(len(data)))
 	defer cancel()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name), Body: bytes.NewReader(data), IfNoneMatch: ifNoneMatch})
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: aws.String(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: aws.String(base64.StdEncoding.EncodeToString(sum)),
+	})
 	return b.failure("writing", name, err)
 }
 
@@ -129,7 +159,8 @@ func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) ([]
 	}
 	defer answer.Body.Close()
 	size := aws.ToInt64(answer.ContentLength)
-	if size <= 0 || size > length || !strings.HasPrefix(aws.ToString(answer.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
+	sent := cmp.Or(aws.ToString(answer.ContentRange), "bytes 0-") // an answer without a range is the whole object
+	if size <= 0 || size > length || !strings.HasPrefix(sent, fmt.Sprintf("bytes %d-", offset)) {
 		return nil, b.failure("reading", name, errors.New("the server sent another range than was asked for"))
 	}
 	data := make([]byte, size)
@@ -139,15 +170,20 @@ func (b *Bucket) Get(ctx context.Context, name string, offset, length int64) ([]
 	return data, nil
 }
 
-// Delete removes an object. One that is already gone is no error.
+// Delete removes an object, though a bucket with versioning only hides it until Purge. One that is already gone is no error.
 func (b *Bucket) Delete(ctx context.Context, name string) error {
+	_, err := b.delete(ctx, name, nil)
+	return err
+}
+
+func (b *Bucket) delete(ctx context.Context, name string, version *string) (hidden bool, err error) {
 	ctx, cancel := withDeadline(ctx, 0)
 	defer cancel()
-	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name)})
-	if err = b.failure("deleting", name, err); errors.Is(err, ErrNotFound) {
-		return nil
+	answer, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: aws.String(b.prefix + name), VersionId: version})
+	if answered(err, "NoSuchKey", "NoSuchVersion") {
+		return false, nil
 	}
-	return err
+	return err == nil && aws.ToBool(answer.DeleteMarker), b.failure("deleting", name, err)
 }
 
 // List yields the objects whose names begin with start, in order, page after page. An error ends it.
@@ -163,7 +199,7 @@ func (b *Bucket) List(ctx context.Context, start string) iter.Seq2[Object, error
 				return
 			}
 			for _, o := range page.Contents {
-				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)}, nil) {
+				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size)}, nil) {
 					return
 				}
 			}

@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -36,8 +39,8 @@ func checkContract(t *testing.T, endpoint string) {
 	ctx, b, neighbour := t.Context(), open(t, endpoint, "s3://archive/relay"), open(t, endpoint, "s3://archive/relay2/")
 	_, err := b.Get(ctx, "owner", 0, 10)
 	require.ErrorIs(t, err, bucket.ErrNotFound)
-	require.NoError(t, b.PutIfAbsent(ctx, "owner", []byte("0123456789")))
-	require.ErrorIs(t, b.PutIfAbsent(ctx, "owner", []byte("other")), bucket.ErrExists)
+	require.NoError(t, b.Put(ctx, "owner", []byte("0123456789")))
+	assert.True(t, b.RefusesDamage(ctx, "probe"))
 	require.NoError(t, neighbour.Put(ctx, "owner", []byte("neighbour")))
 	for want, span := range map[string][2]int64{"0123456789": {0, 100}, "234": {2, 3}, "89": {8, 100}} {
 		data, err := b.Get(ctx, "owner", span[0], span[1])
@@ -67,6 +70,91 @@ func checkContract(t *testing.T, endpoint string) {
 }
 
 func TestContract(t *testing.T) { checkContract(t, fakebucket.Start(t).URL) }
+
+func TestServersThatRefuseExtras(t *testing.T) {
+	for name, fault := range map[string]fakebucket.Fault{"Backblaze": fakebucket.LikeBackblaze, "Google": fakebucket.LikeGoogle} {
+		server := fakebucket.Start(t)
+		server.SetFault(fault)
+		b := open(t, server.URL, "s3://archive/a b+c")
+		require.NoError(t, b.Put(t.Context(), "a", []byte("whole")), name)
+		_, err := b.Get(t.Context(), "a", 1, 2)
+		require.NoError(t, err, name)
+		assert.Equal(t, []string{"a"}, list(t, b, ""))
+		require.NoError(t, b.Delete(t.Context(), "a"), name)
+	}
+}
+
+func TestAWholeObjectAnswersARangeThatCoversIt(t *testing.T) {
+	server := fakebucket.Start(t)
+	server.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { fmt.Fprint(w, "abc"); return true })
+	b := open(t, server.URL, "s3://archive")
+	data, err := b.Get(t.Context(), "a", 0, 10)
+	require.NoError(t, err)
+	assert.Equal(t, "abc", string(data))
+	_, err = b.Get(t.Context(), "a", 0, 2)
+	assert.Error(t, err)
+}
+
+// checkPurge holds for every S3 server with versioning.
+func checkPurge(t *testing.T, endpoint string) {
+	ctx, b, client := t.Context(), open(t, endpoint, "s3://archive/versioned"), fakebucket.Client(endpoint)
+	require.NoError(t, b.Put(ctx, "s/0-older", []byte("from before versioning")))
+	_, err := client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: aws.String(fakebucket.Name), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	for _, name := range []string{"s/1-deleted", "s/1-deleted", "s/2-replaced", "s/2-replaced", "s/3-beyond"} {
+		require.NoError(t, b.Put(ctx, name, []byte(name)))
+	}
+	for _, name := range []string{"s/0-older", "s/1-deleted", "s/3-beyond"} {
+		require.NoError(t, b.Delete(ctx, name))
+	}
+	require.NoError(t, b.Purge(ctx, "s/", "s/3"))
+	left, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: aws.String(fakebucket.Name), Prefix: aws.String("versioned/")})
+	require.NoError(t, err)
+	var keys []string
+	for _, v := range left.Versions {
+		keys = append(keys, *v.Key)
+	}
+	assert.Equal(t, []string{"versioned/s/2-replaced", "versioned/s/3-beyond"}, keys)
+	assert.Len(t, left.DeleteMarkers, 1)
+	assert.Equal(t, []string{"s/2-replaced"}, list(t, b, "s/"))
+}
+
+func TestPurge(t *testing.T) { checkPurge(t, fakebucket.Start(t).URL) }
+
+func TestPurgeFailsOnlyWhereVersionsMayBeLeft(t *testing.T) {
+	asks := func(r *http.Request) bool { return r.URL.Query().Has("versions") || r.URL.Query().Has("versioning") }
+	lists := func(body string) fakebucket.Fault {
+		return func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Query().Has("versions") {
+				fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", body)
+			}
+			return r.URL.Query().Has("versions")
+		}
+	}
+	for name, c := range map[string]struct {
+		fault            fakebucket.Fault
+		versioned, fails bool
+	}{
+		"a server without versions":        {fault: fakebucket.RefuseIf(501, "NotImplemented", asks)},
+		"plain keys":                       {fault: fakebucket.RefuseIf(403, "AccessDenied", asks)},
+		"plain keys, with versioning":      {fakebucket.RefuseIf(403, "AccessDenied", asks), true, true},
+		"locked versions":                  {fakebucket.RefuseIf(403, "AccessDenied", func(r *http.Request) bool { return r.URL.Query().Has("versionId") }), true, true},
+		"versions without ids":             {lists("<Version><Key>a</Key><Generation>1</Generation><IsLatest>false</IsLatest></Version>"), true, true},
+		"a listing that cannot be gone on": {lists("<IsTruncated>true</IsTruncated>"), true, true},
+	} {
+		server := fakebucket.Start(t)
+		if c.versioned {
+			server.KeepVersions(t)
+		}
+		b := open(t, server.URL, "s3://archive")
+		require.NoError(t, b.Put(t.Context(), "a", []byte("secret")))
+		require.NoError(t, b.Delete(t.Context(), "a"))
+		server.SetFault(c.fault)
+		assert.Equal(t, c.fails, b.Purge(t.Context(), "", "z") != nil, name)
+	}
+}
 
 func TestASlowDownIsRetriedAndARefusalIsNamed(t *testing.T) {
 	server := fakebucket.Start(t)

@@ -8,4 +8,8 @@ import (
 	"driftwood.example/driftwood/test/fakebucket"
 )
 
-func TestContractOnSeaweedFS(t *testing.T) { checkContract(t, fakebucket.StartSeaweedFS(t)) }
+func TestContractOnSeaweedFS(t *testing.T) {
+	endpoint := fakebucket.StartSeaweedFS(t)
+	checkContract(t, endpoint)
+	checkPurge(t, endpoint)
+}

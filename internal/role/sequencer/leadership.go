@@ -33,6 +33,7 @@ type leadership struct {
 	offlineHosts atomic.Bool
 	recentStatus recentStatus
 	upkeepTasks  upkeepTasks
+	archive      atomic.Pointer[model.ArchiveStatus]
 	diskShares   diskShares
 	writers      plan.Writers
 	storePlans   StorePlans
@@ -51,7 +52,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	o.identities, o.order = newIdentities(o), newOrderLog(o)
 	o.fence = newGate(o)
 	grantCredit := o.grantCredit()
-	_ = grantCredit() // it never fails, and no heartbeat reply may go out without a grant
+	_ = grantCredit()    // it never fails, and no heartbeat reply may go out without a grant
+	_ = o.watchArchive() // likewise
 	s.Log.Info("leading", "term", term.Number())
 	s.observe(0) // the last leader's verdicts stand
 	s.leadership.Store(o)
@@ -82,6 +84,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{tickInterval, o.order.trim},
 		{tickInterval, o.order.seal},
 		{tickInterval, o.watchErasure},
+		{tickInterval / 4, o.watchArchive},
 	} {
 		tasks.Go(func() { o.every(d.interval, d.do) })
 	}

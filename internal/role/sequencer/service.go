@@ -156,6 +156,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.TestRate = o.judge.testRate(beat.Node.ID)
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Held = o.fence.problem()
+		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()
 	}
 	return beatReply

@@ -27,7 +27,7 @@ type upkeepTasks struct {
 	problems  map[problemKey]string
 }
 
-const rewriting = "rewrite"
+const rewriting, archiving = "rewrite", "archive"
 
 type problemKey struct {
 	node model.NodeID
@@ -37,7 +37,7 @@ type problemKey struct {
 func (s *Service) handleTaskCalls() {
 	serve(s, control.NextRewrite, storeTask(rewriting, (*leadership).nextRewrite))
 	serve(s, control.NextErasure, storeTask("erase", (*leadership).nextErasure))
-	serve(s, control.NextArchiving, storeTask("archive", (*leadership).nextArchiving))
+	serve(s, control.NextArchiving, storeTask(archiving, (*leadership).nextArchiving))
 	serve(s, control.FinishTask, (*leadership).finishTask)
 	serve(s, control.Garbage, current(func(o *leadership, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
@@ -163,7 +163,11 @@ func (o *leadership) nextArchiving(ctx context.Context, r *control.TaskRequest) 
 	}
 	o.upkeepTasks.mu.Lock()
 	defer o.upkeepTasks.mu.Unlock()
-	return o.upkeepTasks.archiving.Next(o.state, r, o.rewriteAfter(), time.Now()), nil
+	task := o.upkeepTasks.archiving.Next(o.state, r, o.rewriteAfter(), time.Now())
+	if task.Upload != nil && o.archiveReaders().Held {
+		task.Upload = nil
+	}
+	return task, nil
 }
 
 func (o *leadership) finishTask(ctx context.Context, outcome *control.Outcome) (*control.None, error) {
@@ -200,7 +204,11 @@ func (o *leadership) windowStatus(summary *state.Summary) (status control.Window
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
 		}
 	}
+	if warning := o.archive.Load().Warning; warning != "" && len(status.Problems) == 0 {
+		status.Problems = []string{warning}
+	}
 	slices.Sort(status.Problems)
+	status.Unerasable = o.upkeepTasks.erasure.Obstacle(&o.upkeepTasks.archiving)
 	status.Erasing = o.upkeepTasks.erasure.Waiting()
 	return status
 }

@@ -44,6 +44,10 @@ func (b *memoryBucket) refuses() bool { return b.refusing && b.world.faulty }
 func (client) String() string { return "s3://memory/" }
 
 func (c client) Put(_ context.Context, name string, data []byte) error {
+	if !strings.HasSuffix(name, ".segment") { // the marker
+		c.objects[name] = data
+		return nil
+	}
 	if err := c.store.interrupt("uploading"); err != nil || c.refuses() {
 		return errRefused
 	}
@@ -55,13 +59,9 @@ func (c client) Put(_ context.Context, name string, data []byte) error {
 	return c.store.interrupt("uploaded")
 }
 
-func (c client) PutIfAbsent(_ context.Context, name string, data []byte) error {
-	if c.objects[name] != nil {
-		return bucket.ErrExists
-	}
-	c.objects[name] = data
-	return nil
-}
+func (client) RefusesDamage(context.Context, string) bool { return false }
+
+func (client) Purge(context.Context, string, string) error { return nil }
 
 func (c client) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
 	data := c.objects[name]

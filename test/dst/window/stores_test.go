@@ -146,7 +146,7 @@ func (s *store) work() {
 	next := []rpc.Method[control.TaskRequest, control.Task]{control.NextRewrite, control.NextErasure, control.NextArchiving}[w.random.IntN(3)]
 	if next == control.NextArchiving && w.bucket != nil {
 		r.Archive, request.Archives = w.archiveOf(s), true
-		request.Archive, _ = r.Archive.Claim(w.t.Context())
+		request.Archive, _ = r.Archive.Identify(w.t.Context(), true)
 	}
 	if _, err := r.Do(w.t.Context(), next, request); !w.faulty && !errors.Is(err, control.ErrTaskOver) {
 		require.NoError(w.t, err)

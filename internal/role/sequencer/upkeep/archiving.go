@@ -28,7 +28,8 @@ type Archiving struct {
 	fullAfter        uint64 // a full sweep with a higher number is wanted
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
-	unfinished       bool // the last full sweep kept orphans
+	unfinished       bool   // the last full sweep kept orphans, or old versions
+	kept             string // why it kept old versions
 	uploadNext       bool
 }
 
@@ -90,14 +91,17 @@ func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.
 func (a *Archiving) Swept(sweep *control.Sweep) {
 	switch {
 	case sweep == nil || sweep.Number > a.sweeps: // another leader began it
-	case sweep.Unfinished:
-		a.unfinished, a.fullAfter = true, a.sweeps
+	case sweep.Unfinished || sweep.Kept != "":
+		a.unfinished, a.fullAfter, a.kept = true, a.sweeps, sweep.Kept
 	case sweep.Through == control.NoEnd:
-		a.unfinished, a.lastFull = false, max(a.lastFull, sweep.Number)
+		a.unfinished, a.kept, a.lastFull = false, "", max(a.lastFull, sweep.Number)
 	default:
 		a.sweptThrough = max(a.sweptThrough, sweep.Through)
 	}
 }
+
+// Kept says why deleted segments stay in the bucket as old versions, or "".
+func (a *Archiving) Kept() string { return a.kept }
 
 // wantFullSweep asks for a sweep that begins after this call, and returns the test of whether one has ended.
 func (a *Archiving) wantFullSweep() (done func() bool) {

@@ -38,6 +38,14 @@ func (e *Erasure) Target() model.Redactions { return e.target }
 // Waiting says what that pass waits for, or "".
 func (e *Erasure) Waiting() string { return e.waiting }
 
+// Obstacle says why a pass that has done all else cannot end until an operator acts, or "".
+func (e *Erasure) Obstacle(archiving *Archiving) string {
+	if e.swept == nil || e.waiting == "" {
+		return ""
+	}
+	return archiving.kept
+}
+
 // eachSuspect visits the segments above after that may hold redacted events.
 func (e *Erasure) eachSuspect(s State, after model.Seq, visit func(segment *model.Segment, searched bool) bool) {
 	clean := after <= e.cleanThrough

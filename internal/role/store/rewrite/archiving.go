@@ -1,10 +1,10 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,33 +14,14 @@ import (
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
-const (
-	// claimInterval is how soon a prefix that was emptied or taken over is noticed.
-	claimInterval = time.Minute
-	// parallelRequests hides the round trips to a bucket.
-	parallelRequests = 16
-)
-
 // archivingStep touches no object until the prefix is known to be this cluster's.
 func (r *Rewriter) archivingStep() step {
 	next := r.step(control.NextArchiving)
-	if r.Archive == nil {
-		return next // it gets no task, but shows that it uploads nothing
-	}
-	var id uint64
-	var claimed time.Time
 	return func(ctx context.Context, request *control.TaskRequest) (bool, error) {
-		var refusal error
-		if request.Problem != "" || time.Since(claimed) > claimInterval {
-			id, refusal = r.Archive.Claim(ctx)
-			claimed = time.Now()
-		}
-		if refusal != nil {
-			request.Problem = refusal.Error() // the leader gives it no task, and shows why
-		}
-		request.Archive = id
-		busy, err := next(ctx, request)
-		return busy, errors.Join(refusal, err)
+		// Without an id it gets no task, but shows that it uploads nothing.
+		access := r.Archive.Access()
+		request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
+		return next(ctx, request)
 	}
 }
 
@@ -65,14 +46,20 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 		}
 	}
 	sweep.Unfinished = len(keep) > 0
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(parallelRequests)
+	deletes, deleting := errgroup.WithContext(ctx)
+	deletes.SetLimit(bucket.Parallel)
 	for _, object := range garbage {
 		if _, kept := slices.BinarySearch(keep, object.ID); !kept {
-			deletes.Go(func() error { return r.Archive.Delete(ctx, &object) })
+			deletes.Go(func() error { return r.Archive.Delete(deleting, &object) })
 		}
 	}
-	return deletes.Wait()
+	if err := deletes.Wait(); err != nil {
+		return err
+	}
+	if err := r.Archive.Purge(ctx, sweep.Through); err != nil {
+		sweep.Kept = "the bucket may keep old versions of deleted segments, which the relay cannot remove: " + err.Error()
+	}
+	return nil
 }
 
 func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage []model.Segment, err error) {
@@ -99,7 +86,7 @@ func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage 
 func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment) (keep []model.ExtentID, err error) {
 	runs := make([][]model.Segment, len(objects))
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelRequests)
+	reads.SetLimit(bucket.Parallel)
 	for i, object := range objects {
 		reads.Go(func() (err error) {
 			runs[i], err = segment.Runs(object.ID, object.Size, func(span segment.Span) ([]byte, error) {

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
@@ -85,7 +86,7 @@ func (r *Rewriter) search(ctx context.Context, task *control.Task) (map[model.Ex
 	var mu sync.Mutex
 	matches := map[model.ExtentID]bool{}
 	var searches errgroup.Group
-	searches.SetLimit(parallelRequests)
+	searches.SetLimit(bucket.Parallel)
 	for _, s := range task.Search {
 		searches.Go(func() error {
 			match, err := r.Source.Mentions(ctx, &s, task.Stores[s.ID], task.Redactions)

@@ -1,0 +1,45 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+)
+
+// ArchiveAccess is what a node finds at its --archive. It is zero for a node that was given none.
+type ArchiveAccess struct {
+	ID      uint64 `cbor:",omitempty"` // 0 if it cannot be read
+	Problem string `cbor:",omitempty"`
+	// Lasting is set once the other nodes have had time to meet the problem too.
+	Lasting bool `cbor:",omitempty"`
+}
+
+// Fault says why a node that does not read the cluster's archive does not.
+func (a ArchiveAccess) Fault() string {
+	if a.ID != 0 {
+		return "its --archive is another prefix than the cluster's"
+	}
+	return cmp.Or(a.Problem, "it was started without --archive")
+}
+
+// ArchiveStatus is what the leader knows of the archive.
+type ArchiveStatus struct {
+	// InUse is the id of the archive, once it has the only copy of a segment.
+	InUse uint64 `cbor:",omitempty"`
+	// Readable is set while some node can read it.
+	Readable bool `cbor:",omitempty"`
+	// Held keeps all segments on the stores.
+	Held    bool   `cbor:",omitempty"`
+	Warning string `cbor:",omitempty"`
+}
+
+// Judge returns an error for a node that cannot read part of the window. An outage that all
+// nodes share is only a Warning: no consumer gains by moving, and the live feed goes on.
+func (s ArchiveStatus) Judge(a ArchiveAccess) error {
+	if s.InUse == 0 || a.ID == s.InUse || (a.Problem != "" && !(a.Lasting && s.Readable)) {
+		return nil
+	}
+	return errors.New("this node cannot read the archived part of the window: " + a.Fault())
+}
+
+// ReadsWindow reports whether a node with these roles needs the archive.
+func (r Roles) ReadsWindow() bool { return r.Has(Store) || r.Has(Edge) }

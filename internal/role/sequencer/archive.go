@@ -1,0 +1,27 @@
+package sequencer
+
+import (
+	"cmp"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
+)
+
+func (o *leadership) archiveReaders() model.ArchiveStatus {
+	return upkeep.ArchiveReaders(o.state, func(id model.NodeID) model.ArchiveAccess { return o.contacts.Vitals(id).Archive })
+}
+
+// watchArchive keeps what heartbeat replies say of the archive.
+func (o *leadership) watchArchive() error {
+	status, view := o.archiveReaders(), o.state.Summary().View
+	o.upkeepTasks.mu.Lock()
+	defer o.upkeepTasks.mu.Unlock()
+	for _, n := range view.Nodes {
+		if problem := o.upkeepTasks.problems[problemKey{n.ID, archiving}]; problem != "" && !n.Down {
+			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
+		}
+	}
+	status.Warning = cmp.Or(status.Warning, o.upkeepTasks.archiving.Kept())
+	o.archive.Store(&status)
+	return nil
+}
