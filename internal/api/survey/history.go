@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/control"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 type sample struct {
 	at       time.Time
 	head     int64 // 0 if unknown
+	events   int64 // sequenced since the first known head
 	latency  histogram
 	refusals map[string]int64
 }
@@ -47,9 +49,13 @@ type history struct {
 	samples []sample
 }
 
-func (h *history) add(s sample) {
+func (h *history) add(s sample, bounds control.Bounds) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	s.head = bounds.Head
+	if n := len(h.samples); n > 0 && h.samples[n-1].head > 0 {
+		s.events = h.samples[n-1].events + bounds.Count(h.samples[n-1].head, s.head)
+	}
 	h.samples = append(h.samples, s)
 	h.samples = h.samples[max(0, len(h.samples)-int(MaxWindow/sampleEvery)):]
 }
@@ -73,10 +79,8 @@ func (h *history) spans(p period) (spans []span) {
 }
 
 func between(before, after sample, end int64) span {
-	s := span{End: end, Latency: after.latency.plus(before.latency, -1), Refusals: map[string]int64{}}
-	if before.head > 0 && after.head > before.head {
-		s.Rate = float64(after.head-before.head) / after.at.Sub(before.at).Seconds()
-	}
+	rate := float64(max(0, after.events-before.events)) / after.at.Sub(before.at).Seconds()
+	s := span{End: end, Rate: rate, Latency: after.latency.plus(before.latency, -1), Refusals: map[string]int64{}}
 	for reason, count := range after.refusals {
 		if count > before.refusals[reason] {
 			s.Refusals[reason] = count - before.refusals[reason]

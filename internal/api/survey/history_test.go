@@ -9,6 +9,8 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 var bounds = []float64{0.01, 0.1, math.Inf(1)}
@@ -18,9 +20,9 @@ func steady(start time.Time, samples int, perSample ...float64) *history {
 	h := new(history)
 	for i := range samples {
 		h.add(sample{
-			at: start.Add(time.Duration(i) * sampleEvery), head: int64(1 + 100*i), refusals: map[string]int64{"signature": int64(i)},
+			at: start.Add(time.Duration(i) * sampleEvery), refusals: map[string]int64{"signature": int64(i)},
 			latency: histogram{}.plus(histogram{bounds, perSample}, float64(i)),
-		})
+		}, control.Bounds{Head: int64(1 + 100*i)})
 	}
 	return h
 }
@@ -50,8 +52,16 @@ func TestLongWindowHasFewPointsAndBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestFirstSightOfTheHeadIsNoBurst(t *testing.T) {
-	require.Zero(t, between(sample{at: time.Unix(0, 0)}, sample{at: time.Unix(2, 0), head: 1e9}, 2).Rate)
+func TestNeitherTheFirstSightOfTheHeadNorAJumpIsABurst(t *testing.T) {
+	h, jumps := new(history), []model.Jump{{After: 1e9 + 110, Next: 3e13}}
+	for i, bounds := range []control.Bounds{{}, {Head: 1e9}, {Head: 1e9 + 100}, {Head: 3e13 + 9, Jumps: jumps}, {Head: 3e13 + 15, Jumps: jumps}} {
+		h.add(sample{at: time.Unix(int64(2*i), 0)}, bounds)
+	}
+	var rates []float64
+	for _, s := range h.spans(period{Step: 2}) {
+		rates = append(rates, s.Rate)
+	}
+	require.Equal(t, []float64{0, 50, 10, 3}, rates)
 }
 
 func TestOutsideTextSurvivesTheTripBetweenNodes(t *testing.T) {

@@ -19,16 +19,16 @@ const (
 // Run samples this node until ctx ends. Nodes sample at the same moments, so that their steps line up.
 func (s *Survey) Run(ctx context.Context) {
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
-		s.history.add(s.sample())
-		if _, recent := s.config.Control.LastReply(); recent {
+		beatReply, recent := s.config.Control.LastReply()
+		s.history.add(s.sample(), beatReply.Bounds)
+		if recent {
 			s.led.Store(new(time.Now()))
 		}
 	}
 }
 
 func (s *Survey) sample() sample {
-	beatReply, _ := s.config.Control.LastReply()
-	now := sample{at: time.Now(), head: beatReply.Bounds.Head, refusals: map[string]int64{}}
+	now := sample{at: time.Now(), refusals: map[string]int64{}}
 	families, _ := s.config.Metrics.Gather() // a collector that fails does not affect the others
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {

@@ -36,6 +36,16 @@ func (b *Bounds) BeforeJumps(seq model.Seq) model.Seq {
 	return seq
 }
 
+// Count is how many events lie above after, up to through. Seqs that expired or were jumped over are none.
+func (b *Bounds) Count(after, through model.Seq) int64 {
+	after = max(after, b.Trimmed)
+	count := through - after
+	for _, j := range b.Jumps {
+		count -= max(0, min(through, j.Next-1)-max(after, j.After))
+	}
+	return max(0, count)
+}
+
 // CheckNext fails if a reader would miss events by going from after to next.
 func (b *Bounds) CheckNext(after, next model.Seq) error {
 	if next <= b.PastJumps(max(after, b.Unrecorded))+1 {

@@ -41,9 +41,10 @@ func (e *Edge) Consumers() []Consumer {
 		return nil
 	}
 	head, headTime := e.newest()
+	beatReply, _ := e.config.Control.LastReply()
 	for _, c := range consumers {
 		entry := c.describe()
-		entry.LagEvents = max(0, head-entry.Cursor)
+		entry.LagEvents = beatReply.Bounds.Count(entry.Cursor, head)
 		if at := time.Duration(c.logTime.Load()); at > 0 && entry.Cursor < head {
 			entry.LagTime = max(0, headTime-at)
 		}
