@@ -54,8 +54,9 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 		Outbound: outbound.New(outbound.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
 			return nil, errors.New("no route to 10.1.2.3")
 		}}),
-		Health:  func() (string, error) { return "", nil },
-		Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+		LookupTXT: func(context.Context, string) ([]string, error) { return nil, errors.New("no such host") },
+		Health:    func() (string, error) { return "", nil },
+		Metrics:   prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
 	}
 	for _, change := range changes {
 		change(&config)

@@ -33,6 +33,7 @@ type Config struct {
 	Net          *rpc.Network
 	Control      *control.Client
 	Outbound     *outbound.Client
+	LookupTXT    func(ctx context.Context, name string) ([]string, error)
 	AllowPrivate bool
 	Edge         *edge.Edge       // nil without the edge role
 	Repair       *repair.Repairer // nil without the ingest role
@@ -70,7 +71,7 @@ func New(config Config) *Server {
 	}).Mount(s.mux)
 	(&admin.API{
 		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, Survey: s.survey, Health: config.Health,
-		Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
+		LookupTXT: config.LookupTXT, Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
 		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)
 	return s

@@ -153,7 +153,7 @@ func (n *Node) openRoles() (err error) {
 	}
 	n.api = api.New(api.Config{
 		Version: n.Version, Net: n.net, Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate,
-		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n,
+		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
 	})
 	if !n.Roles.Has(model.Sequencer) {

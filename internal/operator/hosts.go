@@ -18,7 +18,7 @@ type hostCommands struct {
 	Add         hostsAdd         `cmd:"" help:"Read new hosts from their oldest event, or redial known ones."`
 	Import      hostsImport      `cmd:"" help:"Add the hosts in a file, or another relay's hosts and settings."`
 	Ban         hostsBan         `cmd:"" help:"Stop reading hosts."`
-	Unban       hostsUnban       `cmd:"" help:"Read banned hosts again, from where they stopped."`
+	Unban       hostsUnban       `cmd:"" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
 	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
 	Remove      hostsRemove      `cmd:"" help:"Stop reading and listing hosts, until they are added again."`
 	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`

@@ -31,7 +31,7 @@ func (c *resyncsCommand) Run(ctx context.Context) error {
 
 type explainCommand struct {
 	connection
-	Subject string `arg:"" name:"did-or-host" help:"A DID, an at:// URI or a host."`
+	Subject string `arg:"" name:"account-or-host" help:"A DID, a handle, an at:// URI or a host."`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {

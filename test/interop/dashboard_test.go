@@ -56,6 +56,13 @@ func TestDashboardManagesHosts(t *testing.T) {
 	p.await("#hosts", name, "throttled")
 	p.await("#figures", "1 held")
 	p.await("#leading-newAccounts", name+"\t2\t100%")
+	p.click("#limits [data-action=limit]")
+	p.await("#action-present", "accounts: 1; events a second: not set")
+	p.click("#action-cancel")
+	p.click("h2 [data-action=limit]")
+	p.fill("#action [name=subject]", name)
+	p.await("#action-present", "accounts: 1; events a second: unlimited")
+	p.click("#action-cancel")
 
 	r.Do(t, "hosts", "add", harness.NewHost(t).Name)
 	p.await("#hosts-note", "2, busiest")
@@ -73,9 +80,12 @@ func TestDashboardManagesHosts(t *testing.T) {
 		{"banHost", "Banned", "is banned", nil},
 		{"unbanHost", "Unbanned", "Accounts", nil},
 		{"dropBacklog", "Dropped", "Stream resets", []string{"again", name}},
-		{"takeDownHost", "Took down " + name + " and 2 of", "is banned", []string{"again", name}},
+		{"takeDownHost", "Took down " + name + " and 2 of", "hosts restore", []string{"again", name}},
+		{"unbanHost", "Unbanned", "hosts restore", nil},
 		{"restoreHost", "Restored " + name + " and 2 of", "Accounts", nil},
 		{"removeHost", "Removed", "is unknown", nil},
+		{"banHost", "Banned", "is banned", nil},
+		{"unbanHost", "Unbanned", "is unknown", nil},
 	} {
 		p.explain(name)
 		p.act(inExplanation(step.action), step.fields...)
@@ -118,10 +128,14 @@ func TestDashboardShowsAndBansConsumers(t *testing.T) {
 	}
 	p := openDashboard(t, r.Node)
 	p.await("#consumers-note", "0 of 102 behind", "100 of 102")
-	for _, width := range []int64{360, 1280} {
+	r.Do(t, "hosts", "add", r.host.Name)
+	p.await("#hosts", r.host.Name)
+	for _, width := range []int64{360, 901, 1000, 1100, 1201, 1280} {
 		p.do(chromedp.EmulateViewport(width, 800))
 		require.Equal(t, "live", evaluate[string](p, `document.querySelector('#consumers td').innerText`))
 		require.Empty(t, evaluate[[]string](p, `['html', '#consumers', '#hosts'].filter((s) => document.querySelector(s).scrollWidth > document.querySelector(s).clientWidth)`), "too wide for %d px", width)
+		require.Empty(t, evaluate[[]string](p, `[...document.querySelectorAll('td.name')].filter((e) => e.clientHeight > 60).map((e) => e.innerText)`), "wrapped over two lines at %d px", width)
+		p.screenshot(fmt.Sprint(width))
 	}
 	p.fill("#consumer", "CLIENT-101")
 	p.await("#consumers-note", "showing 1,")
@@ -178,6 +192,11 @@ func TestDashboardKeepsClicksSelectionsAndSearches(t *testing.T) {
 
 	p.click("#explain-form button")
 	p.await("#explanation[open]", "Type a DID")
+	p.click("#explanation form button")
+	p.explain("alice.invalid")
+	p.click("#explanation form button")
+	p.fill("#subject", "@alice.invalid\r")
+	p.await("#explanation[open]", "no handle that resolves")
 }
 
 func TestDashboardNamesSilentNodesAndTheAgeOfItsFigures(t *testing.T) {

@@ -6,9 +6,12 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
@@ -41,9 +44,18 @@ func newPage(t *testing.T) *page {
 
 func openDashboard(t *testing.T, n *harness.Node) *page {
 	p := newPage(t)
+	p.open(n)
+	return p
+}
+
+func (p *page) beforeEachLoad(script string) {
+	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script})
+	require.NoError(p.t, err)
+}
+
+func (p *page) open(n *harness.Node) {
 	p.do(chromedp.Navigate((&url.URL{Scheme: "http", User: url.UserPassword("admin", n.Password), Host: n.Listen, Path: "/admin/"}).String()))
 	p.await("#figures", "Accounts")
-	return p
 }
 
 func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -127,4 +139,29 @@ func (p *page) explain(subject string) {
 	p.t.Helper()
 	p.fill("#subject", subject+"\r")
 	p.await("#explanation[open]", subject)
+}
+
+// awaitExplanation asks again until the explanation has each text.
+func (p *page) awaitExplanation(subject string, texts ...string) {
+	p.t.Helper()
+	harness.Await(p.t, func() error {
+		p.do(chromedp.Evaluate[chromedp.Void](`document.querySelector('#explanation').close()`))
+		p.explain(subject)
+		shown := p.text("#explanation[open]")
+		for _, text := range texts {
+			if !strings.Contains(shown, text) {
+				return fmt.Errorf("the explanation is %q, without %q", shown, text)
+			}
+		}
+		return nil
+	})
+}
+
+// screenshot saves the whole page in the folder that SCREENSHOTS names, if it names one.
+func (p *page) screenshot(name string) {
+	if folder := os.Getenv("SCREENSHOTS"); folder != "" {
+		image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(filepath.Join(folder, p.t.Name()+"-"+name+".png"), image, 0o600))
+	}
 }

@@ -34,6 +34,7 @@ type API struct {
 	Control                 *control.Client
 	Crawls                  *crawl.Desk
 	Outbound                *outbound.Client
+	LookupTXT               func(ctx context.Context, name string) ([]string, error)
 	Survey                  *survey.Survey
 	Health                  func() (warning string, err error)
 	Operator                Operator

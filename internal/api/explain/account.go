@@ -38,6 +38,9 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 func (e Evidence) judgeAccount(a *model.Account) verdict {
 	host := e.judgeHost()
 	switch {
+	case a.WithHost:
+		return verdict{false, "An operator of this relay took the account down with its host.",
+			"Its commits are dropped until you run `driftwood hosts restore " + a.Identity.Host + "`."}
 	case a.TakenDown:
 		return verdict{false, "An operator of this relay took the account down.",
 			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}
@@ -59,6 +62,8 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{false, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
 	case a.Rewound:
 		return verdict{false, "Its host has gone back to a rev that is not above the last one relayed.", "The account is resynced at its first commit with a higher rev."}
+	case e.refusesAll():
+		return e.judgeRefusals()
 	case a.Head.Rev == 0:
 		return verdict{true, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
 	}

@@ -15,10 +15,12 @@ import (
 
 // Evidence is what the relay knows of a host and of itself.
 type Evidence struct {
-	Now            time.Time
-	HostName       string
-	Host           *control.HostInfo // nil if unknown
-	Repair         *wire.Repair      // of the account in question, if any
+	Now      time.Time
+	HostName string
+	Host     *control.HostInfo // nil if unknown
+	Repair   *wire.Repair      // of the account in question, if any
+	// Accounts is the first page of the host's, with which a takedown of the host begins. It is only fetched to explain the host.
+	Accounts       []model.Account
 	Policy         control.Policy
 	HeartbeatReply control.HeartbeatReply
 	View           *model.View

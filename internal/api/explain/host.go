@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
@@ -25,6 +26,7 @@ func Host(e Evidence) wire.Explanation {
 		f.add(h.Position.Cursor > 0, "Host's seq", "%d", h.Position.Cursor)
 		f.add(h.Position.Epoch > 0, "Stream resets", "%d", h.Position.Epoch)
 		f.add(true, "Accounts", "%s, of which %s await a check", humanize.Comma(h.Accounts), humanize.Comma(h.Marked))
+		f.add(e.downWithHost(), "Taken down", "with its accounts")
 		f.add(h.Limits.Accounts > 0, "Account limit", "%s", humanize.Comma(h.Limits.Accounts))
 		f.add(h.Held > 0, "Held accounts", "%s", humanize.Comma(h.Held))
 		f.add(h.Limits.EventsPerSecond > 0, "Rate limit", "%g events a second", h.Limits.EventsPerSecond)
@@ -33,10 +35,23 @@ func Host(e Evidence) wire.Explanation {
 	}
 	f.add(e.HeartbeatReply.DirectoryProblem != "", "Directory", "%s", e.HeartbeatReply.DirectoryProblem)
 	v := e.judgeHost()
-	if e.Host == nil {
-		v.next += " If this is an account's handle, give its DID instead."
+	if v.flowing && e.refusesAll() {
+		v = e.judgeRefusals()
 	}
 	return v.explain(e.HostName, f)
+}
+
+func (e Evidence) downWithHost() bool {
+	return slices.ContainsFunc(e.Accounts, func(a model.Account) bool { return a.WithHost })
+}
+
+// refusesAll takes a few refusals in a row for the trouble of single accounts.
+func (e Evidence) refusesAll() bool { return e.Host.Report.RefusedInARow >= 5 }
+
+func (e Evidence) judgeRefusals() verdict {
+	report := e.Host.Report
+	return verdict{false, fmt.Sprintf("The last %s events of %s were all refused: %s.", humanize.Comma(report.RefusedInARow), e.HostName, report.LastRefusal.Reason),
+		"It is still read, and its next valid event is relayed. Its owner can see the reason in this relay's getHostStatus."}
 }
 
 func (e Evidence) judgeHost() verdict {
@@ -50,6 +65,8 @@ func (e Evidence) judgeHost() verdict {
 		return verdict{false, name + " is unknown, and requestCrawl is closed to new hosts.", "It is not read until you run `driftwood hosts add " + name + "`."}
 	case h == nil:
 		return verdict{false, name + " is unknown to this relay.", "It is read once it calls requestCrawl, or you run `driftwood hosts add " + name + "`."}
+	case e.downWithHost():
+		return verdict{false, name + " was taken down with its accounts.", "They stay down, even with its ban lifted, until you run `driftwood hosts restore " + name + "`."}
 	case h.Banned:
 		return verdict{false, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
 	case e.HeartbeatReply.Held:

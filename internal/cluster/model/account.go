@@ -38,6 +38,7 @@ type Account struct {
 	HostStatus Status
 	StatusSeq  Seq
 	TakenDown  bool
+	WithHost   bool `cbor:",omitempty"` // it was taken down with its whole host
 	// Held is set while the account is beyond its host's limit.
 	Held bool `cbor:",omitempty"`
 	// Rewound is set while the host's head is older than ours.

@@ -90,6 +90,8 @@ type HostReport struct {
 	Problem     string // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal
+	// RefusedInARow counts the refusals since the last event that was accepted.
+	RefusedInARow int64 `cbor:",omitempty"`
 	// Stored is about how many bytes its events take. It is delayed while too many of them are Recent.
 	Stored        int64 `cbor:",omitempty"`
 	Recent        int64 `cbor:",omitempty"`

@@ -176,6 +176,8 @@ func (h *host) Settled(position model.StreamPosition) { h.status.settle(position
 
 func (h *host) Doubted(doubt model.Refusal) { h.status.doubt(doubt) }
 
+func (h *host) Accepted() { h.traffic.inARow.Store(0) }
+
 func (h *host) Refused(did, label, reason string) {
 	h.session.metrics.refusals.WithLabelValues(label).Inc()
 	h.traffic.refuse(label)

@@ -1,8 +1,8 @@
 // What an operator can change. `run` gets the form's values, and returns the outcome in words.
-// An action that is `final` cannot be undone, so its subject must be typed again.
+// `present` says what holds for a subject now. An action that is `final` cannot be undone, so its subject must be typed again.
 
 import { get, post } from './api.js';
-import { count } from './format.js';
+import { count, limit } from './format.js';
 
 const once = (outcome, send) => async (values) => {
   await send(values);
@@ -24,7 +24,7 @@ const eachPage = (outcome, path) => async ({ subject }, progress) => {
   return `${outcome} ${subject} and ${count(accounts)} of its accounts.`;
 };
 
-function limit(text, name, pattern) {
+function parseLimit(text, name, pattern) {
   const number = text.replace(/[\s_]|,(?=\d{3}\b)/g, '');
   if (number && !pattern.test(number)) throw new Error(`The limit of ${name} must be a number, such as 100.`);
   return number ? Number(number) : undefined;
@@ -32,7 +32,18 @@ function limit(text, name, pattern) {
 
 function changeLimits({ subject, accounts, rate }) {
   if (!accounts && !rate) throw new Error('Give a limit of accounts, of events a second, or both.');
-  return post('pds/changeLimits', { host: subject, repo_limit: limit(accounts, 'accounts', /^\d+$/), per_second: limit(rate, 'events', /^\d+(\.\d+)?$/) });
+  return post('pds/changeLimits', { host: subject, repo_limit: parseLimit(accounts, 'accounts', /^\d+$/), per_second: parseLimit(rate, 'events', /^\d+(\.\d+)?$/) });
+}
+
+async function presentLimits(subject) {
+  const name = subject.trim().toLowerCase().replace(/^default$/, '*');
+  const say = (accounts, rate) => `Now, accounts: ${limit(accounts) || 'not set'}; events a second: ${limit(rate) || 'not set'}.`;
+  if (name.startsWith('*')) {
+    const rule = (await get('hosts/limits')).find(({ host }) => host === name);
+    return say(rule?.repo_limit, rule?.per_second);
+  }
+  const host = (await get('hosts', { search: name })).hosts.find(({ hostname }) => hostname === name);
+  return host && say(host.accountLimit ?? 0, host.rateLimit ?? 0);
 }
 
 async function disconnect({ subject, node, id }) {
@@ -54,11 +65,11 @@ export const actions = {
   addHost: { title: 'Add host', subject: host, effect: 'A new host is read from its oldest event, and a known one is dialled again.', run: once('Added', inBody('pds/requestCrawl', 'hostname')) },
   removeHost: { title: 'Remove host', subject: host, effect: 'It is neither read nor listed until someone adds it again.', run: once('Removed', inQuery('hosts/remove')) },
   banHost: { title: 'Ban host', subject: host, effect: 'It is not read until you unban it.', run: once('Banned', inQuery('pds/block')) },
-  unbanHost: { title: 'Unban host', subject: host, effect: 'It is read from where it stopped, unless its domain is banned.', run: once('Unbanned', inQuery('pds/unblock')) },
+  unbanHost: { title: 'Unban host', subject: host, effect: 'It is read from where it stopped, unless its domain is banned. A host that was unknown before its ban is forgotten. Accounts that are taken down stay so.', run: once('Unbanned', inQuery('pds/unblock')) },
   limit: {
     title: 'Set limits', subject: 'Host, *.example.com or default', fields: { accounts: 'Accounts', rate: 'Events a second' },
     effect: 'Accounts that turn up beyond the limit are held, and a host over its rate is read more slowly. 0 lifts a limit, and an empty field leaves it as it is.',
-    run: once('Changed the limits of', changeLimits),
+    present: presentLimits, run: once('Changed the limits of', changeLimits),
   },
   clearLimits: { title: 'Clear limits', subject: host, effect: 'A wider rule applies, if there is one.', run: once('Cleared the limits of', ({ subject }) => post('pds/changeLimits', { host: subject, clear: true })) },
   dropBacklog: { title: 'Drop backlog', subject: host, final: true, effect: 'Its unread events are never relayed. The accounts that wrote them are resynced.', run: once('Dropped the backlog of', inQuery('hosts/drop-backlog')) },

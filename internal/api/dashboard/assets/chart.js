@@ -41,7 +41,7 @@ export function chart(container, { points, stepSeconds }, seconds, fields, forma
     return [
       svg('line', { class: 'grid', x1: margin.left, x2: x(end), y1: y(value), y2: y(value) }),
       svg('text', { x: margin.left - 8, y: y(value) + 4, 'text-anchor': 'end' }, format(value)),
-      svg('text', { x: x(time), y: height - 3, 'text-anchor': i ? 'middle' : 'end' }, clock(time)),
+      svg('text', { x: x(time), y: height - 3, 'text-anchor': i ? 'middle' : 'end' }, i % 2 && width < 420 ? '' : clock(time)),
     ];
   });
   const lines = fields.flatMap((field, i) => runs(points, field, stepSeconds).map((run) => {

@@ -12,11 +12,12 @@ function show(dialog, focus) {
 }
 
 function actionsFor({ subject, facts }) {
-  const status = facts.find(({ name }) => name === 'Status')?.value;
+  const fact = (wanted) => facts.find(({ name }) => name === wanted)?.value;
+  const status = fact('Status');
   if (subject.startsWith('did:')) return [status === 'takendown' ? 'restore' : 'takeDown', 'redact'];
   if (!status) return ['addHost', 'banHost'];
   if (status === 'banned') return ['unbanHost', 'restoreHost', 'takeDownHost', 'redactHost'];
-  return ['limit', 'banHost', 'removeHost', 'dropBacklog', 'takeDownHost', 'redactHost'];
+  return [...(fact('Taken down') ? ['restoreHost'] : []), 'limit', 'banHost', 'removeHost', 'dropBacklog', 'takeDownHost', 'redactHost'];
 }
 
 function describe(explanation) {
@@ -32,7 +33,7 @@ function describe(explanation) {
 
 export async function explain(subject) {
   const failure = (text) => [el('p', 'bad', text)];
-  const parts = subject.trim() ? await get('explain', { subject }).then(describe, (error) => failure(error.message)) : failure('Type a DID or the name of a host first.');
+  const parts = subject.trim() ? await get('explain', { subject }).then(describe, (error) => failure(error.message)) : failure('Type a DID, a handle or the name of a host first.');
   byId('explanation-body').replaceChildren(...parts);
   show(byId('explanation'), byId('explanation-body'));
 }
@@ -55,15 +56,24 @@ export function ask(given, done) {
     for (const element of form.querySelectorAll('button')) element.disabled = busy;
     dialog.setAttribute('closedby', busy ? 'none' : 'closerequest');
   };
+  const present = Object.assign(el('p', 'quiet'), { id: 'action-present' });
   byId('action-body').replaceChildren(
     el('h2', '', action.title),
     el('p', '', action.effect, action.final ? el('strong', 'bad', ' This cannot be undone.') : ''),
     field('subject', action.subject, given.subject),
+    present,
     ...Object.entries(action.fields ?? {}).map(([name, label]) => field(name, label)),
     action.final ? field('again', 'Type it again to confirm') : '',
   );
   Object.assign(submit, { textContent: action.title, className: action.final ? 'danger' : '' });
   say('', '');
+  const { subject } = form.elements;
+  subject.oninput = async () => {
+    const asked = subject.value;
+    const text = await action.present?.(asked).catch(({ message }) => message);
+    if (asked === subject.value) present.textContent = text ?? '';
+  };
+  if (given.subject) subject.oninput();
   form.onsubmit = async (event) => {
     event.preventDefault();
     const values = { ...given, ...Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, value.trim()])) };

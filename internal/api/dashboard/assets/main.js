@@ -14,7 +14,7 @@ const noticeTime = 10_000;
 
 const sources = [];
 let [healthProblems, clusterProblems, reachProblems] = [[], [], []];
-let recent = { points: [] };
+let recent;
 
 const age = (source) => (source.at ? `as of ${duration(Math.round((Date.now() - source.at) / 1000))} ago` : 'no figures');
 
@@ -52,10 +52,11 @@ function poll(ids, every, load, show) {
   return source;
 }
 
-poll([], often, () => request('../xrpc/_health').catch(() => ({ body: {} })), ({ ok, body }) => {
+// Only the public answer has the version, and only the operator's keeps the names in a warning.
+poll([], seldom, () => request('../xrpc/_health'), ({ body }) => { byId('version').textContent = body.version ?? ''; });
+poll([], often, () => request('cluster/health').catch(() => ({ body: {} })), ({ ok, body }) => {
   const [text, tone] = !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
   Object.assign(byId('health'), { textContent: text, className: `badge ${tone}` });
-  byId('version').textContent = body.version ?? '';
   healthProblems = body.message ? [`This node: ${body.message}.`] : [];
 });
 
@@ -78,6 +79,7 @@ poll(['nodes'], often, () => (cluster.failure ? get('cluster/reach') : null), (a
 const period = () => Number(filter('period'));
 const activity = poll(['rate', 'latency', 'refusals'], often, () => get('activity', { seconds: period() }), (answer) => {
   recent = answer;
+  if (lastCluster) panels.figures(lastCluster, recent);
   panels.activity(answer, period());
 });
 

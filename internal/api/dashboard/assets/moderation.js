@@ -1,10 +1,7 @@
 // Each function draws one list of what operators have decided.
 
 import { button, byId, explainLink, table } from './dom.js';
-import { count, relative } from './format.js';
-
-const undo = (text, action, subject = (row) => row) => ['', (row) => button(text, { action, subject: subject(row) }), 'number'];
-const limit = (value) => (value === 0 ? 'unlimited' : value?.toLocaleString('en') ?? '');
+import { count, limit, relative } from './format.js';
 
 export function limits(rules, shown) {
   byId('limits-note').textContent = rules.length === shown ? `the first ${shown}` : '';
@@ -12,7 +9,7 @@ export function limits(rules, shown) {
     ['Hosts', (r) => (r.host === '*' ? 'default' : r.host), 'name'],
     ['Accounts', (r) => limit(r.repo_limit), 'number'],
     ['Events/s', (r) => limit(r.per_second), 'number'],
-    undo('Clear', 'clearLimits', (r) => r.host),
+    ['', (r) => [button('Change', { action: 'limit', subject: r.host }), button('Clear', { action: 'clearLimits', subject: r.host })], 'number'],
   ]);
 }
 
@@ -20,7 +17,10 @@ export function takedowns({ dids, cursor }, after) {
   byId('takedowns-first').hidden = !after;
   byId('takedowns-next').hidden = !cursor;
   byId('takedowns-next').dataset.filters = JSON.stringify({ after: cursor });
-  table('takedowns', dids, after ? 'There are no more.' : 'No account is taken down.', [['Account', explainLink, 'name'], undo('Restore', 'restore')]);
+  table('takedowns', dids, after ? 'There are no more.' : 'No account is taken down.', [
+    ['Account', explainLink, 'name'],
+    ['', (subject) => button('Restore', { action: 'restore', subject }), 'number'],
+  ]);
 }
 
 export function redactions(list, { redactions: made, erased }) {

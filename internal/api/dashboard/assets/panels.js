@@ -41,12 +41,12 @@ function retention(cluster) {
 
 export function figures(cluster, activity) {
   const figure = (name, value, detail, tone = '') => el('div', 'figure', el('span', 'quiet', name), el('strong', tone, value), el('span', 'quiet', detail));
-  const now = activity.points.at(-1) ?? { rate: 0 };
+  const now = activity?.points.at(-1);
   const hosts = sum(Object.values(cluster.hosts));
   const connected = hosts - (cluster.hosts.offline ?? 0) - (cluster.hosts.banned ?? 0);
   draw('figures',
-    figure('Events a second', count(now.rate), `seq ${count(cluster.head)}`),
-    figure('Latency, p99', now.p99 ? duration(now.p99) : '–', now.p50 ? `p50 ${duration(now.p50)}` : 'no events'),
+    figure('Events a second', now ? count(now.rate) : '–', `seq ${count(cluster.head)}`),
+    figure('Latency, p99', now?.p99 ? duration(now.p99) : '–', now?.p50 ? `p50 ${duration(now.p50)}` : now ? 'no events' : ''),
     figure('Hosts connected', count(connected), `of ${count(hosts)}`),
     figure('Accounts', count(cluster.accounts), `${count(cluster.marked)} to check, ${count(cluster.held)} held`),
     figure('Consumers', count(sum(cluster.nodes.filter((n) => n.up).map((n) => n.consumers))), 'on all edges'),

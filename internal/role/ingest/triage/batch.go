@@ -130,6 +130,7 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 	c.batcher.confirmed = batch.Number
 	for _, refused := range receipt.Refused {
 		it, did := batch.Items[refused.Index], claims[refused.Index].DID
+		it.rejected = true
 		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey {
 			c.cache.evict(did)
 		}
@@ -141,6 +142,9 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 	for _, it := range batch.Items {
 		if it.Err == nil {
 			it.Source.reader.Stored(it.Cost - ItemOverhead)
+		}
+		if it.Err == nil && !it.rejected {
+			it.Source.reader.Accepted()
 		}
 		c.release(it)
 	}

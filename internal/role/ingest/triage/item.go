@@ -36,6 +36,7 @@ type Item struct {
 	stage  stage
 	// held means that Cost is charged to the waiting buffer, and no longer to the Reader.
 	held     bool
+	rejected bool  // by the sequencer
 	repeated bool  // its rev has been claimed before
 	doubt    error // why the account's identity speaks against the event
 	badKey   sig.Key

@@ -22,6 +22,8 @@ type Reader interface {
 	Settled(model.StreamPosition)
 	// Refused reports an event that will not be relayed. DID may be empty.
 	Refused(did, label, reason string)
+	// Accepted reports an event that the sequencer has not refused.
+	Accepted()
 	// Doubted reports a commit that begins to wait, because its account's identity speaks against it.
 	Doubted(model.Refusal)
 }

@@ -38,7 +38,7 @@ func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
 }

@@ -86,3 +86,15 @@ func TestARemovedHostResumesWhereItStopped(t *testing.T) {
 	r.moderate(control.BanHost, before.Name, false)
 	require.ErrorIs(t, r.do(Command{Moderate: &control.Moderation{Action: control.RemoveHost, Subject: before.Name}}).Err, control.ErrUnsafe)
 }
+
+func TestLiftingABanAddsNoHost(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Crawl: &control.Crawl{Names: []string{"quiet.example"}}})
+	for name, known := range map[string]bool{"mistyped.example": false, "quiet.example": true} {
+		r.moderate(control.BanHost, name, false)
+		r.moderate(control.BanHost, name, false)
+		require.True(t, r.listed(name))
+		r.moderate(control.BanHost, name, true)
+		require.Equal(t, known, r.listed(name), name)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
@@ -39,6 +40,7 @@ func (m *Machine) moderateHost(mod *control.Moderation) error {
 	h := m.admittedHost(mod.Subject)
 	if h == nil && mod.Action == control.BanHost && !mod.Undo {
 		h = m.enrol(mod.Subject, 0, admitted)
+		h.AddedByBan = m.reached(model.Version3)
 	}
 	if h == nil {
 		return fmt.Errorf("host %s: %w", mod.Subject, control.ErrNotFound)
@@ -50,6 +52,10 @@ func (m *Machine) moderateHost(mod *control.Moderation) error {
 		h.Limits = m.changedLimits(h.Limits, mod)
 	}
 	m.enforceBan(h)
+	if h.AddedByBan && !h.Banned {
+		h.AddedByBan = false
+		m.removeHost(h)
+	}
 	return nil
 }
 

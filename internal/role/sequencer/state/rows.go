@@ -141,11 +141,13 @@ type hostSettings struct {
 	Crawls       uint32
 	Banned       bool
 	DomainBanned bool
-	Limits       model.Limits
-	Admission    admission     `cbor:",omitempty"`
-	DiskUse      model.DiskUse `cbor:",omitzero"`
-	Held         int64         `cbor:",omitempty"`
-	Refused      model.Refusal `cbor:",omitzero"`
+	// AddedByBan is set if the host was unknown when it was banned.
+	AddedByBan bool `cbor:",omitempty"`
+	Limits     model.Limits
+	Admission  admission     `cbor:",omitempty"`
+	DiskUse    model.DiskUse `cbor:",omitzero"`
+	Held       int64         `cbor:",omitempty"`
+	Refused    model.Refusal `cbor:",omitzero"`
 }
 
 // hostProgress changes with the host's events.

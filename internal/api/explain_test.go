@@ -1,0 +1,38 @@
+package api_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestExplainTakesAHandleForItsAccount(t *testing.T) {
+	const did = "did:plc:2a7ygipkrbh544aqhcav53oy"
+	r := newRig(t, func(c *api.Config) {
+		c.LookupTXT = func(_ context.Context, name string) ([]string, error) {
+			return map[string][]string{"_atproto.alice.test.": {"v=other", "did=" + did}, "_atproto.pds.test.": {"did=" + did}}[name], nil
+		}
+	})
+	lead(r, control.GetPolicy, func(control.None) (control.Policy, error) { return control.Policy{}, nil })
+	lead(r, control.Accounts, func(dids []string) ([]model.Account, error) { return []model.Account{{DID: dids[0]}}, nil })
+	lead(r, control.Hosted, func(control.AccountsOfHost) ([]model.Account, error) { return nil, nil })
+	lead(r, control.GetHost, func(name string) (control.HostInfo, error) {
+		if name != "pds.test" {
+			return control.HostInfo{}, control.ErrNotFound
+		}
+		return control.HostInfo{}, nil
+	})
+	for given, subject := range map[string]string{
+		"Alice.test": did, "@alice.test": did, "at://alice.test/app.bsky.feed.post/1": did, "@pds.test": did,
+		"pds.test": "pds.test", "bob.test": "bob.test",
+	} {
+		require.Contains(t, r.get("/admin/explain?subject="+given, asAdmin).Body.String(), `"subject":"`+subject+`"`, given)
+	}
+	require.Contains(t, requireError(t, http.StatusBadRequest, "InvalidRequest", r.get("/admin/explain?subject=@bob.test", asAdmin)), "no handle that resolves")
+}
