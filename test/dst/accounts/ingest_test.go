@@ -296,4 +296,6 @@ func (r *reader) Settled(position model.StreamPosition) { r.settled = position }
 func (r *reader) Refused(_, label, _ string)            { r.tally["refused: "+label]++ }
 func (*reader) Stored(int)                              {}
 func (*reader) Recycle(*[]byte)                         {}
-func (*reader) Doubted(model.Refusal)                   {}
+func (r *reader) Accepted()                             {}
+
+func (*reader) Doubted(model.Refusal) {}
