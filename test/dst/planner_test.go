@@ -75,19 +75,18 @@ func (p *planner) watch() {
 		p.heartbeats.All(p.looked)
 	}
 	contacts, unheard := p.heartbeats.All(now)
+	p.judge.Observe(now, summary.View, contacts)
 	if term := p.Core.Leading(); !p.serves() || term != p.term {
-		p.judge.Observe(now, summary.View, contacts, 0)
 		if p.serves() {
 			p.term, p.mover, p.copies, p.writers, p.busy = term, plan.Mover{}, plan.CopyWatch{}, new(plan.Writers), map[string]bool{}
 		}
 		return
 	}
-	p.judge.Observe(now, summary.View, contacts, p.node)
 	if !p.busy["nodes"] {
 		p.watchNodes(summary.View, contacts, unheard)
 	}
 	if !p.busy["hosts"] && (!p.world.sabotage.hostsStay || summary.Bounds.Head == 0) {
-		p.moveHosts(plan.Cluster{Summary: summary, Contacts: contacts, Unheard: unheard, Weights: p.judge.Trusts(summary.View)})
+		p.moveHosts(plan.Cluster{Summary: summary, Contacts: contacts, Unheard: unheard, Standings: p.judge.Standings()})
 	}
 }
 

@@ -72,8 +72,6 @@ type HeartbeatReply struct {
 	EdgeShare int
 	// Shedding is set while any edge says so.
 	Shedding bool
-	// TestRate is how many bytes a second a demoted node is to probe its links and disk with.
-	TestRate float64 `cbor:",omitempty"`
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`

@@ -10,9 +10,9 @@ import (
 // leader compares it with its peers'. A wait of 0 means that there was nothing to time.
 type Progress struct {
 	Uptime  time.Duration
-	CPU     float64 // the share of its cores that is busy
-	Intake  float64 // bytes a second from hosts
-	Sockets int     // for hosts, in all
+	Stall   time.Duration // how long a goroutine that is ready has lately waited for a core
+	Intake  float64       // bytes a second from hosts
+	Sockets int           // for hosts, in all
 
 	Disk    time.Duration // for a sync
 	Batches time.Duration // for the receipt of a batch

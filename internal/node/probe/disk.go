@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,7 +12,7 @@ import (
 
 const (
 	// The probe appends, as the log and the extents do: a sync in place costs a disk far less.
-	minAppend   = 512
+	appendSize  = 512
 	maxFileSize = 8 << 20
 )
 
@@ -39,16 +38,13 @@ func (p *Probes) fill(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	var took time.Duration
-	for size := 0; size < maxFileSize && ctx.Err() == nil; {
-		pause, bytes := p.next(diskInterval, took, 1)
+	for size := 0; size < maxFileSize && ctx.Err() == nil; size += appendSize {
 		p.disk.Start()
-		written, err := file.Write(make([]byte, min(max(bytes, minAppend), maxFileSize)))
+		_, err := file.Write(make([]byte, appendSize))
 		if err := errors.Join(err, file.SyncData()); err != nil {
 			return err
 		}
-		size, took = size+written, p.disk.Stop()
-		wait.Sleep(ctx, pause-took)
+		wait.Sleep(ctx, diskInterval-p.disk.Stop())
 	}
 	return nil
 }

@@ -7,20 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // echo shares its connection with the events, and so waits wherever they do.
-var echo = rpc.Method[padding, padding]{Name: "node.Echo", Lane: rpc.Live}
-
-type padding struct {
-	Bytes []byte `cbor:"-"`
-}
-
-// Attachments implements rpc.Attached.
-func (p *padding) Attachments() []*[]byte { return []*[]byte{&p.Bytes} }
+var echo = rpc.Method[control.None, control.None]{Name: "node.Echo", Lane: rpc.Live}
 
 const (
 	// reach is how many neighbours a node probes on each side, so that five nodes probe every link.
@@ -78,35 +72,31 @@ func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 func (p *Probes) probeLink(ctx context.Context, l *peerProbe) {
 	const unknown = time.Hour
 	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
-	for last := time.Duration(0); ctx.Err() == nil; {
-		// An echo goes one way and then the other, so half the bytes take the time that the work's would.
-		links := min(max(len(p.config.Control.View().Nodes)-1, 1), 2*reach)
-		pause, bytes := p.next(linkInterval, last, 2*links)
+	for ctx.Err() == nil {
 		l.trip.Start()
-		took, retried := p.roundTrip(ctx, l, &padding{make([]byte, bytes)})
+		took, retried := p.roundTrip(ctx, l)
 		if time.Since(since) > bestPeriod {
 			bests, since = [2]time.Duration{bests[1], unknown}, time.Now()
 		}
-		bests[1], last = min(bests[1], took), took
+		bests[1] = min(bests[1], took)
 		l.best.Store(int64(min(bests[0], bests[1])))
 		l.trip.Stop()
 		if retried {
 			l.trip.Reset() // the outage is over, and was reported while it lasted
 		}
-		wait.Sleep(ctx, pause-took)
+		wait.Sleep(ctx, linkInterval-took)
 	}
 }
 
 // roundTrip tries until it succeeds, so that a broken link is one whose delay grows.
-func (p *Probes) roundTrip(ctx context.Context, l *peerProbe, request *padding) (took time.Duration, retried bool) {
+func (p *Probes) roundTrip(ctx context.Context, l *peerProbe) (took time.Duration, retried bool) {
 	for ; ; retried = true {
 		began := time.Now()
 		call, cancel := context.WithTimeout(ctx, echoTimeout)
-		_, err := echo.Call(call, p.config.Net, l.addr, request)
+		_, err := echo.Call(call, p.config.Net, l.addr, &control.None{})
 		cancel()
 		if err == nil || !wait.Sleep(ctx, linkInterval) {
 			return time.Since(began), retried
 		}
-		request = &padding{}
 	}
 }

@@ -1,23 +1,22 @@
-// Package probe times a node's links and disk, and measures its load, for the leader to compare with
-// its peers'. For a node under test, the probes carry as many bytes as its work would.
+// Package probe times a node's links, disk and cores, for the leader to compare with its peers'.
 package probe
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	linkInterval = 100 * time.Millisecond
 	diskInterval = 200 * time.Millisecond
-	testInterval = 25 * time.Millisecond
+	coreInterval = 50 * time.Millisecond
 	// A probe's result stands until the next one's, which begins well within this.
 	recent = time.Second
 )
@@ -38,19 +37,21 @@ type Probes struct {
 
 	mu    sync.Mutex
 	links map[model.NodeID]*peerProbe
-	cpu   machine.Meter
+	woke  time.Time // when probeCores last ran
+	stall time.Duration
 }
 
 // New returns probes that answer their peers', and start with Run.
 func New(config Config) *Probes {
-	echo.Handle(config.Net, func(_ context.Context, request *padding) (*padding, error) { return request, nil })
-	return &Probes{config: config, started: time.Now(), links: map[model.NodeID]*peerProbe{}}
+	echo.Handle(config.Net, func(_ context.Context, request *control.None) (*control.None, error) { return request, nil })
+	return &Probes{config: config, started: time.Now(), woke: time.Now(), links: map[model.NodeID]*peerProbe{}}
 }
 
 // Run probes until ctx ends, and returns nil. A node with no peer to be compared with probes nothing.
 func (p *Probes) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { p.probeCores(ctx) })
 	if p.config.Self.Roles.Has(model.Store | model.Sequencer) {
 		tasks.Go(func() { p.probeDisk(ctx) })
 	}
@@ -67,20 +68,21 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.Read(recent)}
-	progress.CPU, _ = p.cpu.Busy()
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.Read(recent), Stall: p.stalled()}
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: l.delay()})
 	}
 	return progress
 }
 
-// next returns the pause and the size of a probe that is one of so many side by side. Under test it carries all
-// that fell due while the last one took its time, so on a link or disk that cannot keep up each takes longer.
-func (p *Probes) next(interval, last time.Duration, of int) (time.Duration, int) {
-	beatReply, heard := p.config.Control.LastReply()
-	if beatReply.TestRate == 0 || !heard {
-		return interval, 0
+// probeCores times a turn through the scheduler's queue. A stall fades, but outlasts the probes that it held up.
+func (p *Probes) probeCores(ctx context.Context) {
+	for wait.Sleep(ctx, coreInterval) {
+		runtime.Gosched()
+		p.mu.Lock()
+		p.woke, p.stall = time.Now(), p.stalled()*4/5
+		p.mu.Unlock()
 	}
-	return testInterval, int(beatReply.TestRate*min(max(last, testInterval), recent).Seconds()) / of
 }
+
+func (p *Probes) stalled() time.Duration { return max(p.stall, time.Since(p.woke)-coreInterval) }

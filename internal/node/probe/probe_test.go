@@ -34,7 +34,7 @@ func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
 	}
 }
 
-func TestProbesCarryATestLoadAndShowANarrowOrBrokenLink(t *testing.T) {
+func TestProbesShowASlowOrBrokenLink(t *testing.T) {
 	var nets [2]*rpc.Network
 	view := &model.View{Version: 1, ClusterVersion: model.NewestVersion}
 	for i := range nets {
@@ -46,15 +46,14 @@ func TestProbesCarryATestLoadAndShowANarrowOrBrokenLink(t *testing.T) {
 		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Addr: nets[i].Addr(), Roles: model.Store})
 	}
 	control.Beat.Handle(nets[0], func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
-		return &control.HeartbeatReply{Leading: true, View: view, TestRate: 1e6}, nil
+		return &control.HeartbeatReply{Leading: true, View: view}, nil
 	})
-	var carried atomic.Int64
-	var narrow atomic.Bool
-	echo.Handle(nets[1], func(_ context.Context, request *padding) (*padding, error) {
-		carried.Store(int64(len(request.Bytes)))
-		if narrow.Load() { // a quarter of the rate
-			time.Sleep(time.Duration(len(request.Bytes)) * 8 * time.Microsecond)
+	var slow, echoed atomic.Bool
+	echo.Handle(nets[1], func(_ context.Context, request *control.None) (*control.None, error) {
+		if slow.Load() {
+			time.Sleep(5 * linkInterval)
 		}
+		echoed.Store(true)
 		return request, nil
 	})
 	client := control.NewClient(nets[0], []string{nets[0].Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
@@ -65,11 +64,17 @@ func TestProbesCarryATestLoadAndShowANarrowOrBrokenLink(t *testing.T) {
 	tasks.Go(func() { _ = probes.Run(t.Context()) })
 
 	const deadline, poll = 30 * time.Second, 5 * time.Millisecond
-	require.Eventually(t, func() bool { return carried.Load() == 12_500 && probes.Progress().Disk > 0 }, deadline, poll)
-	narrow.Store(true)
+	require.Eventually(t, func() bool { return echoed.Load() && probes.Progress().Disk > 0 }, deadline, poll)
+	slow.Store(true)
 	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay > 3*linkInterval }, deadline, poll)
-	narrow.Store(false)
+	slow.Store(false)
 	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay < linkInterval }, deadline, poll)
 	nets[1].Close()
 	require.Eventually(t, func() bool { return probes.Progress().Links[0].Delay > 3*linkInterval }, deadline, poll)
+}
+
+func TestAStallShowsBeforeTheProbeOfTheCoresHasRun(t *testing.T) {
+	probes := New(Config{Net: rpc.NewLone()})
+	probes.woke = time.Now().Add(-time.Second)
+	require.GreaterOrEqual(t, probes.Progress().Stall, time.Second-coreInterval)
 }

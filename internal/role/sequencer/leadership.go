@@ -55,7 +55,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	_ = grantCredit()    // it never fails, and no heartbeat reply may go out without a grant
 	_ = o.watchArchive() // likewise
 	s.Log.Info("leading", "term", term.Number())
-	s.observe(0) // the last leader's verdicts stand
 	s.leadership.Store(o)
 
 	var tasks sync.WaitGroup

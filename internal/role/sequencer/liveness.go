@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -21,43 +20,25 @@ const knockInterval = 100 * time.Millisecond
 
 // judge is a plan.Judge that is safe for concurrent use.
 type judge struct {
-	mu        sync.Mutex
-	plan      plan.Judge
-	testRates atomic.Pointer[map[model.NodeID]float64]
+	mu   sync.Mutex
+	plan plan.Judge
 }
 
-func (j *judge) trust(view *model.View) map[model.NodeID]float64 {
+func (j *judge) standings() map[model.NodeID]plan.Standing {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.plan.Trusts(view)
-}
-
-func (j *judge) testRate(id model.NodeID) float64 {
-	if rates := j.testRates.Load(); rates != nil {
-		return (*rates)[id]
-	}
-	return 0
+	return j.plan.Standings()
 }
 
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
 	for wait.Sleep(ctx, watchInterval) {
-		if s.leadership.Load() != nil {
-			s.observe(s.Self.ID)
-		} else {
-			s.observe(0)
-		}
+		contacts, _ := s.contacts.All(time.Now())
+		s.judge.mu.Lock()
+		s.judge.plan.Observe(time.Now(), s.state.Summary().View, contacts)
+		s.judge.mu.Unlock()
 	}
 	return nil
-}
-
-func (s *Service) observe(leader model.NodeID) {
-	view := s.state.Summary().View
-	contacts, _ := s.contacts.All(time.Now())
-	s.judge.mu.Lock()
-	defer s.judge.mu.Unlock()
-	s.judge.plan.Observe(time.Now(), view, contacts, leader)
-	s.judge.testRates.Store(new(s.judge.plan.TestRates(view, contacts)))
 }
 
 // watchNodes keeps the view in step with the heartbeats and the judge.

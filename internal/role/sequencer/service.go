@@ -153,7 +153,6 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		o.diskShares.tell(&beatReply)
 		grant := o.grant.Load()
 		beatReply.Formed, beatReply.BacklogRate, beatReply.EdgeShare, beatReply.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
-		beatReply.TestRate = o.judge.testRate(beat.Node.ID)
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Held = o.fence.problem()
 		beatReply.Archive = *o.archive.Load()

@@ -34,9 +34,8 @@ func (o *leadership) moveHosts() func() error {
 		})
 	}
 	return func() error {
-		cluster := plan.Cluster{Summary: o.state.Summary(), Throttled: o.throttled()}
+		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.standings(), Throttled: o.throttled()}
 		cluster.Contacts, cluster.Unheard = o.contacts.All(time.Now())
-		cluster.Weights = o.judge.trust(cluster.View)
 		moves := mover.Next(time.Now(), cluster, hosts)
 		if len(moves) == 0 {
 			return nil

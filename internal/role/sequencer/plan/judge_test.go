@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func (c *court) step() {
 	c.now, c.contacts = c.now.Add(100*ms), map[model.NodeID]Contact{}
 	var voters ids
 	for _, n := range c.view.Nodes {
-		progress := control.Progress{Uptime: time.Hour, CPU: 0.5, Intake: 10 << 20, Disk: c.noise(), Batches: 3 * c.noise(), Feed: c.noise(), Outside: 1}
+		progress := control.Progress{Uptime: time.Hour, Stall: ms, Intake: 10 << 20, Disk: c.noise(), Outside: 1}
 		for _, peer := range c.view.Nodes {
 			if peer.ID != n.ID {
 				progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)})
@@ -62,8 +63,8 @@ func (c *court) step() {
 			voters = append(voters, n.ID)
 		}
 	}
-	c.judge.Observe(c.now, c.view, c.contacts, 1)
-	c.follower.Observe(c.now, c.view, c.contacts, 0)
+	c.judge.Observe(c.now, c.view, c.contacts)
+	c.follower.Observe(c.now, c.view, c.contacts)
 	for _, n := range Nodes(c.view, c.contacts, 0, voters, &c.judge) {
 		if n.Degraded != "" && c.view.Nodes[n.ID-1].Degraded == "" {
 			c.demotions++
@@ -129,8 +130,6 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 		"links":   func(c *court, id model.NodeID) { c.slowLinks(id, 400*ms) },
 		"disk":    func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Disk = 400 * ms }) },
 		"outside": func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Outside = time.Second }) },
-		"batches": func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Batches = time.Second }) },
-		"feed":    func(c *court, id model.NodeID) { c.afflict(id, func(p *control.Progress) { p.Feed = time.Second }) },
 	}
 	for name, inflict := range faults {
 		for seed := range uint64(6) {
@@ -144,20 +143,13 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 			require.Equal(t, ids{victim}, c.demoted(), name)
 
 			c.heal()
-			require.Greater(t, c.until(t, time.Minute), testLength, name)
-			require.Less(t, c.judge.Trust(victim), 0.1, "its hosts come back slowly")
+			require.Greater(t, c.until(t, time.Minute), 3*time.Second, name)
+			require.Less(t, c.judge.Standings()[victim].Weight, 0.1, "its hosts come back slowly")
 			c.run(2 * time.Minute)
-			require.Equal(t, 1.0, c.judge.Trust(victim))
+			require.Equal(t, 1.0, c.judge.Standings()[victim].Weight)
 			require.Equal(t, 1, c.demotions, name)
 		}
 	}
-}
-
-func TestALeaderThatHoldsEveryoneUpIsDemotedSooner(t *testing.T) {
-	c := newCourt(3, 1)
-	c.slowLinks(1, time.Second)
-	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Progress.Batches = time.Second }
-	c.until(t, 500*ms, 1)
 }
 
 func TestAMildDelayTakesLonger(t *testing.T) {
@@ -182,9 +174,16 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		},
 		"busy": func(c *court) {
 			c.slowLinks(2, 500*ms)
-			c.afflict(2, func(p *control.Progress) { p.CPU, p.Batches, p.Feed = 0.95, time.Second, time.Second })
+			c.afflict(2, func(p *control.Progress) { p.Stall, p.Disk = 250*ms, 500*ms })
 		},
-		"reading a backlog": func(c *court) { c.afflict(2, func(p *control.Progress) { p.Intake, p.Batches = 100<<20, time.Second }) },
+		"reading a backlog": func(c *court) {
+			c.slowLinks(2, 150*ms)
+			c.afflict(2, func(p *control.Progress) { p.Intake, p.Disk = 100<<20, 150*ms })
+		},
+		"silent": func(c *court) {
+			c.slowLinks(2, time.Second)
+			c.report = func(id model.NodeID, contact *Contact) { contact.Silence = time.Duration(id%3/2) * time.Second }
+		},
 	} {
 		c := newCourt(3, 7)
 		condition(c)
@@ -193,26 +192,27 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 	}
 }
 
-func TestANodeThatFailsOnlyUnderLoadIsTestedEverMoreSeldom(t *testing.T) {
+func TestANodeThatFailsOnlyUnderLoadIsTriedEverMoreSeldom(t *testing.T) {
 	c := newCourt(3, 1)
-	tests, tested := 0, false
 	c.link = func(from, _ model.NodeID) time.Duration {
-		if from == 3 && (tested || c.view.Nodes[2].Degraded == "") {
+		if from == 3 && c.view.Nodes[2].Degraded == "" {
 			return 300 * ms
 		}
 		return 0
 	}
 	for range 3000 {
 		c.step()
-		rate := c.judge.TestRates(c.view, c.contacts)[3]
-		if rate > 0 && !tested {
-			tests++
-			require.EqualValues(t, 30<<20, rate, "an edge takes the whole feed")
+		if c.demotions > 1 {
+			require.Less(t, c.judge.Standings()[3].Weight, 0.11, "it gets few hosts meanwhile")
 		}
-		tested = rate > 0
 	}
-	require.Equal(t, 1, c.demotions)
-	require.InDelta(t, 6, tests, 2)
+	require.InDelta(t, 6, c.demotions, 1)
+
+	c.slowLinks(2, time.Second)
+	for range 10 {
+		c.step()
+	}
+	require.Equal(t, ids{2}, c.demoted(), "its long rest shields no other node")
 }
 
 func TestOneSideOfAPartialPartitionIsDemoted(t *testing.T) {
@@ -232,8 +232,16 @@ func TestTheLeadersSideOfAPartialPartitionStays(t *testing.T) {
 		c.afflict(1, func(p *control.Progress) { p.Disk = time.Second })
 		c.run(300 * ms) // an earlier stall must not tip the scales
 		c.heal()
+		began := c.now
 		c.partition(map[model.NodeID]int{1: 1, 5: 1, 2: -1, 3: -1})
-		c.until(t, 1500*ms, 2, 3)
+		c.report = func(id model.NodeID, contact *Contact) {
+			if id == 2 || id == 3 {
+				contact.Silence = c.now.Sub(began)
+			}
+		}
+		c.run(time.Minute)
+		require.Empty(t, c.demoted())
+		require.Equal(t, ids{1, 4, 5}, idsOf(slices.DeleteFunc(c.view.Nodes, func(n model.Node) bool { return !n.Takes(model.AllRoles) })))
 	}
 }
 
@@ -261,15 +269,6 @@ func TestAVerdictOutlastsTheLeaderButNotARestart(t *testing.T) {
 	c.until(t, 100*ms)
 }
 
-func TestEachDemotionMakesTheNextSlower(t *testing.T) {
-	c := newCourt(7, 1)
-	c.slowLinks(1, time.Second)
-	first := c.until(t, time.Second, 1)
-	c.run(2 * time.Second)
-	c.slowLinks(2, time.Second) // the trouble has followed the work
-	require.Greater(t, c.until(t, 3*time.Second, 1, 2), 2*first)
-}
-
 func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(2, time.Second)
@@ -286,7 +285,7 @@ func TestAnEarlierDemotionBuysAnIdleLeaderNoTime(t *testing.T) {
 	c.until(t, 20*time.Second)
 	c.slowLinks(1, time.Second)
 	c.run(500 * ms)
-	require.Equal(t, c.judge.debt(1), c.follower.debt(1), "a successor would convict it late")
+	require.Equal(t, c.judge.Standings(), c.follower.Standings(), "a successor would convict it late")
 }
 
 func TestADemotionThatHasEndedBuysAnIdleFollowerNoTime(t *testing.T) {

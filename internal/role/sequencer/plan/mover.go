@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A silent node loses movesPerStep hosts for each silenceStep, and the rest at lostAfter. So a pause
+	// A silent or late node loses movesPerStep hosts for each silenceStep, and the rest at lostAfter. So a pause
 	// costs a few hundred dials, and a loss still leaves time, within two seconds, to dial every host.
 	movesPerStep = 100
 	silenceStep  = 300 * time.Millisecond
@@ -33,9 +33,9 @@ type HostLoad struct {
 // Cluster is what a Mover knows of the nodes.
 type Cluster struct {
 	*state.Summary
-	Contacts map[model.NodeID]Contact
-	Unheard  time.Duration            // the silence of a node with no contact
-	Weights  map[model.NodeID]float64 // the part of its share that each node may be given
+	Contacts  map[model.NodeID]Contact
+	Unheard   time.Duration // the silence of a node with no contact
+	Standings map[model.NodeID]Standing
 	// Throttled is set while the cluster reads less than it is offered.
 	Throttled bool
 }
@@ -57,7 +57,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	for _, n := range c.View.Nodes {
 		switch {
 		case n.Takes(model.Ingest):
-		case n.Draining && !n.Down && canRead(n):
+		case n.Draining && !n.Down && n.Degraded == "" && mayReturn(n):
 			budgets[n.ID] = 0
 			if newRound {
 				budgets[n.ID] = drainMoves
@@ -88,9 +88,9 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	return p.moves
 }
 
-// canRead reports whether a node is fit to read hosts, apart from being down or drained.
-func canRead(n model.Node) bool {
-	n.Down, n.Draining = false, false
+// mayReturn reports whether a node would take hosts if it were not down, demoted or drained.
+func mayReturn(n model.Node) bool {
+	n.Down, n.Relieved, n.Draining = false, 0, false
 	return n.Takes(model.Ingest)
 }
 
@@ -100,8 +100,9 @@ func (c Cluster) allowance(n model.Node) int {
 	if !heard {
 		contact.Silence = c.Unheard
 	}
-	if !canRead(n) || contact.Gone || contact.Silence >= lostAfter || Superseded(c.View, n) {
+	trouble := max(contact.Silence, c.Standings[n.ID].Debt)
+	if !mayReturn(n) || n.Draining || contact.Gone || trouble >= lostAfter || Superseded(c.View, n) {
 		return everything
 	}
-	return movesPerStep * int(contact.Silence/silenceStep)
+	return movesPerStep * int(trouble/silenceStep)
 }

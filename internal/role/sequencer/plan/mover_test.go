@@ -24,9 +24,9 @@ type yard struct {
 // newYard places hosts whose sizes fall with the cube of their rank, as on the real network.
 func newYard(nodes, hosts int) *yard {
 	y := &yard{now: time.Unix(1e6, 0), hosts: make([]HostLoad, hosts)}
-	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Contacts: map[model.NodeID]Contact{}, Weights: map[model.NodeID]float64{}}
+	y.Cluster = Cluster{Summary: &state.Summary{View: cluster(nodes, 0)}, Contacts: map[model.NodeID]Contact{}, Standings: map[model.NodeID]Standing{}}
 	for _, n := range y.View.Nodes {
-		y.Weights[n.ID], y.Contacts[n.ID] = 1, Contact{}
+		y.Standings[n.ID], y.Contacts[n.ID] = Standing{Weight: 1}, Contact{}
 	}
 	for i, rank := range rand.New(rand.NewPCG(1, 2)).Perm(hosts) {
 		accounts := max(1, min(27_000, 3_400_000_000/int64((rank+1)*(rank+1)*(rank+1))))
@@ -89,9 +89,9 @@ func TestAPauseMovesFewHostsButNearlyAllTheTraffic(t *testing.T) {
 	require.Less(t, first+y.run(600*ms), 500)
 
 	y.setDown(1, Contact{})
-	y.Weights[1] = 0
+	y.Standings[1] = Standing{Weight: 0}
 	require.Zero(t, y.run(5*time.Second), "it keeps the rest, and has yet to earn more")
-	y.Weights[1] = 1
+	y.Standings[1] = Standing{Weight: 1}
 	require.Less(t, y.run(20*time.Second), 50)
 	_, after := y.holds(1)
 	require.InDelta(t, before, after, 0.06)
@@ -106,7 +106,10 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 		"silent":   {func(y *yard) { y.setDown(1, Contact{Silence: DownAfter + ms}) }, lostAfter - DownAfter + 25*ms},
 		"gone":     {func(y *yard) { y.setDown(1, Contact{Silence: 250 * ms, Gone: true}) }, ms},
 		"stopping": {func(y *yard) { y.change(1, func(n *model.Node) { n.Resting = true }) }, ms},
-		"demoted":  {func(y *yard) { y.change(1, func(n *model.Node) { n.Relieved = model.AllRoles }) }, ms},
+		"late": {func(y *yard) {
+			y.Standings[1] = Standing{Debt: lostAfter}
+			y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
+		}, ms},
 	} {
 		y := newYard(3, 9000)
 		y.run(1100 * ms)
@@ -114,6 +117,14 @@ func TestALostNodesHostsAllMoveInTime(t *testing.T) {
 		require.Equal(t, 3000, y.run(c.within), name)
 		require.InDelta(t, y.count(2), y.count(3), 2, name)
 	}
+}
+
+func TestANodeThatWasLateForAMomentKeepsItsQuietHosts(t *testing.T) {
+	y := newYard(3, 9000)
+	y.run(time.Second)
+	y.Standings[1] = Standing{Debt: DownAfter}
+	y.change(1, func(n *model.Node) { n.Degraded, n.Relieved = "late", model.AllRoles })
+	require.Equal(t, 2*movesPerStep, y.run(time.Minute))
 }
 
 func TestADrainAndAReturnAreSlow(t *testing.T) {
@@ -180,7 +191,7 @@ func TestNoHostWaitsForASocketWhileAnotherReaderHasOne(t *testing.T) {
 		for i := range y.hosts {
 			y.hosts[i].Node, y.hosts[i].Cost = c.on, 1
 		}
-		y.Weights[2] = c.weight
+		y.Standings[2] = Standing{Weight: c.weight}
 		y.run(ms)
 		require.Equal(t, c.want, [2]int{y.count(1), y.count(2)}, name)
 		require.Zero(t, y.run(time.Minute), name)

@@ -30,7 +30,7 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Down, n.Draining, n.BadClock = false, old.Draining, usual != nil && (c.Skew-*usual).Abs() > maxSkew
+			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, usual != nil && (c.Skew-*usual).Abs() > maxSkew
 		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
 			n.Down = true
 		}

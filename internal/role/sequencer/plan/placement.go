@@ -41,7 +41,7 @@ func newPlacement(c Cluster) (p placement) {
 	for _, n := range c.View.Nodes {
 		if n.Takes(model.Ingest) {
 			sockets := cmp.Or(c.Contacts[n.ID].Vitals.Progress.Sockets, everything)
-			p.readers = append(p.readers, &reader{id: n.ID, weight: max(c.Weights[n.ID], minWeight), sockets: sockets})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: max(c.Standings[n.ID].Weight, minWeight), sockets: sockets})
 		}
 	}
 	return p
