@@ -215,7 +215,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
-		beat.Vitals.CreditUsed = n.ingest.CreditUsed()
+		beat.Vitals.Throttle = n.ingest.Throttle()
 		n.ingest.Measure(&beat.Vitals.Progress)
 	}
 	if n.edge != nil {
@@ -223,14 +223,6 @@ func (n *Node) heartbeat() control.Heartbeat {
 		n.edge.Measure(&beat.Vitals.Progress)
 	}
 	return beat
-}
-
-func (n *Node) feedLag() time.Duration {
-	var progress control.Progress
-	if n.edge != nil {
-		n.edge.Measure(&progress)
-	}
-	return progress.Feed
 }
 
 // answerBeat lets any member point a newcomer to the voters.

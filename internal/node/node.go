@@ -148,7 +148,7 @@ func (n *Node) openRoles() (err error) {
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,
-			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, FeedLag: n.feedLag, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{

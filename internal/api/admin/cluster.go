@@ -93,7 +93,7 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 		RetentionSeconds: s.Retention.Seconds(), KeptSeconds: s.Kept.Seconds(),
 		Bytes: s.Bytes, Extents: s.Extents, UnderReplicated: s.UnderReplicated, Unavailable: s.Unavailable, Window: describeWindow(s),
 		Hosts: map[string]int{}, Accounts: s.Accounts, Marked: s.Marked, Held: s.Held, Leaders: describeLeaders(s.Leaders),
-		BacklogRate: s.BacklogRate, DirectoryProblem: s.DirectoryProblem,
+		DirectoryProblem: s.DirectoryProblem,
 	}
 	for status, n := range s.Hosts {
 		c.Hosts[string(status)] = n

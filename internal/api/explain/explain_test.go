@@ -28,7 +28,7 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		{true, "first valid commit", func(w *world) { w.Head = model.Head{} }},
 		{true, "backlog", func(w *world) { w.Host.Report.Behind = true }},
 		{true, "--accounts 0", func(w *world) { w.Host.Accounts, w.Host.Held, w.Host.Limits.Accounts = 2, 1, 1 }},
-		{true, "--rate 0", func(w *world) { w.Host.Report.Paused, w.Host.Limits.EventsPerSecond = true, 1 }},
+		{true, "--rate 0", func(w *world) { w.Host.Report.Throttle, w.Host.Limits.EventsPerSecond = model.ThrottleRate, 1 }},
 		{true, "bad signature (now)", func(w *world) {
 			w.Host.Report.LastRefusal = model.Refusal{At: now, DID: w.DID, Reason: "bad signature"}
 		}},

@@ -101,11 +101,11 @@ func (e Evidence) judgeConnected() verdict {
 	case h.Report.Unreadable():
 		return verdict{false, name + " is connected, but its last frame could not be read: " + h.Report.LastRefusal.Reason + ".",
 			"Such frames are passed over. Its owner can see the reason in this relay's getHostStatus."}
-	case h.Report.Paused && h.Limits.EventsPerSecond > 0:
+	case h.Report.Throttle == model.ThrottleRate:
 		return verdict{true, fmt.Sprintf("%s sends more than its limit of %g events a second.", name, h.Limits.EventsPerSecond),
 			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --rate 0`."}
-	case h.Report.Paused:
-		return verdict{true, name + " is paused, because too many of its events wait for the directory or for a seq.", "Reading goes on as those clear."}
+	case h.Report.Throttle != 0:
+		return verdict{true, name + " is throttled, because " + h.Report.Throttle.String() + ".", "Its events come late, in order."}
 	case h.Held > 0:
 		return verdict{true, fmt.Sprintf("%s has its limit of accounts, so %s newer ones are held.", name, humanize.Comma(h.Held)),
 			"The others' events are relayed as they arrive. " + liftLimit(name)}

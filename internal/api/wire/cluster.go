@@ -28,7 +28,6 @@ type Cluster struct {
 	Marked           int64          `json:"marked"`
 	Held             int64          `json:"held"`
 	Leaders          Leaders        `json:"leaders"`
-	BacklogRate      float64        `json:"backlogRate"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
 }
 

@@ -39,8 +39,8 @@ type Vitals struct {
 	Archive model.ArchiveAccess `cbor:",omitzero"`
 	Audience
 	Progress Progress
-	// CreditUsed is set by an ingest node that uses all of HeartbeatReply.BacklogRate.
-	CreditUsed bool `cbor:"Draining"`
+	// Throttle is set while an ingest node holds hosts back because of load.
+	Throttle model.Throttle `cbor:",omitempty"`
 }
 
 // Audience is an edge's consumers.
@@ -48,8 +48,10 @@ type Audience struct {
 	Consumers int
 	// Live ones have lately been at the head, and the Late ones among them are not now.
 	Live, Late int
+	// Delay is how far the median live one is behind.
+	Delay time.Duration
 	// Lagging is set by an edge that is falling behind the head, or most of whose
-	// live consumers are. It makes the leader shrink HeartbeatReply.BacklogRate.
+	// live consumers are.
 	Lagging bool
 	// Shedding is set while an edge sends consumers elsewhere.
 	Shedding bool
@@ -65,9 +67,8 @@ type HeartbeatReply struct {
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
-	// BacklogRate is how many late events a second each ingest node may read;
-	// 0 means no limit.
-	BacklogRate float64
+	// Following is what ingest nodes set their budgets by.
+	Following model.Following
 	// EdgeShare is how many consumers each edge would have if all had as many.
 	EdgeShare int
 	// Shedding is set while any edge says so.

@@ -169,7 +169,6 @@ type ClusterStatus struct {
 	Leaders                               Leaders
 	LiveRate                              LiveRate
 	Accounts, Marked, Held                int64
-	BacklogRate                           float64
 	Window                                WindowStatus
 	DirectoryProblem                      string
 }

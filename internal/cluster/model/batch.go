@@ -87,6 +87,8 @@ type Receipt struct {
 	// Refused lists the claims that were neither sequenced, parked nor replays.
 	// It is advice, and is empty in the receipt for a repeated batch.
 	Refused []RefusedClaim
+	// Fenced is how long the batch waited for the directory's feed, which says nothing of the relay's load.
+	Fenced time.Duration `cbor:",omitempty"`
 }
 
 // RefusedClaim names a claim by its index in the batch.

@@ -63,19 +63,3 @@ func (s DiskShare) Limit() int64 {
 	}
 	return s.Free / 4
 }
-
-// catchUp is longer than the stores' figures take to reach a node.
-const catchUp = 2 * time.Second
-
-// Follow is a node's estimate after it has written some bytes in an interval. Many floods
-// at once could fill a small disk before the leader's figure shows them, so the estimate
-// falls with each write, and rises to that figure only slowly.
-func (s DiskShare) Follow(told DiskShare, written int64, interval time.Duration) DiskShare {
-	if told.Free == 0 { // a new leader
-		return s
-	}
-	if s.Free > 0 {
-		told.Free = max(told.Free-decay(max(told.Free-s.Free+written, 0), interval, catchUp), 1)
-	}
-	return told
-}

@@ -35,20 +35,9 @@ func disk(capacity int64, retention, lastBegins, length, step time.Duration, lat
 			writes[len(writes)-1][i], written = taken, written+taken
 		}
 		free, least = append(free[1:], left-written), min(least, left-written)
-		share = share.Follow(NewDiskShare(free[0], retention), written, step)
+		share = NewDiskShare(free[0], retention)
 	}
 	return stored, refused, least
-}
-
-func TestFloodsLeaveRoomBeforeTheLeaderHasHeardOfThem(t *testing.T) {
-	const capacity, honest, tick, late = 300_000_000, 500_000, 25 * time.Millisecond, 12
-	stored, refused, _ := disk(capacity, 72*time.Hour, 0, 15*time.Second, tick, late, honest, gigabyte)
-	require.Zero(t, refused[0])
-	require.Less(t, stored[1], int64(capacity/4))
-
-	_, refused, least := disk(capacity, 72*time.Hour, 0, 15*time.Second, tick, late, append([]int64{honest}, slices.Repeat([]int64{gigabyte / 10}, 10)...)...)
-	require.Zero(t, refused[0])
-	require.Greater(t, least, int64(capacity/6))
 }
 
 func TestSteadyHostsAreNotDelayed(t *testing.T) {

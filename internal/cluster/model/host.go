@@ -85,17 +85,16 @@ type HostReport struct {
 	Connected   bool
 	Since       time.Time // when Connected last changed
 	LastEvent   time.Time
-	Behind      bool   // its events arrive late: a backlog is draining
-	Paused      bool   // a limit or a full buffer is holding it back
-	Problem     string // why the last connection failed or ended
+	Behind      bool     // its events arrive late: a backlog is draining
+	Throttle    Throttle `cbor:",omitempty"` // what held it back since the last report
+	Problem     string   // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal
 	// RefusedInARow counts the refusals since the last event that was accepted.
 	RefusedInARow int64 `cbor:",omitempty"`
 	// Stored is about how many bytes its events take. It is delayed while too many of them are Recent.
-	Stored        int64 `cbor:",omitempty"`
-	Recent        int64 `cbor:",omitempty"`
-	OverDiskShare bool  `cbor:",omitempty"`
+	Stored int64 `cbor:",omitempty"`
+	Recent int64 `cbor:",omitempty"`
 	// LastDoubt is the last commit that its account's identity spoke against. It waits for the directory before it is refused.
 	LastDoubt Refusal
 	// Sent is since the last report, and RefusedFor has the labels of its refusals, with spaces between.

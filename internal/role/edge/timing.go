@@ -89,6 +89,7 @@ type census struct {
 	live, late, laggards, stalled int
 	inRing                        int             // the live ones that do not read history
 	delays                        []time.Duration // the worst of each prompt consumer
+	behind                        []time.Duration // of each live one
 }
 
 // count adds a consumer, and starts its next period. One that is near the head is live even
@@ -113,6 +114,11 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 		if !t.inHistory {
 			c.inRing++
 		}
+		behind := delay
+		if late || !t.busySince.IsZero() {
+			behind = max(delay, now.Sub(t.owedSince))
+		}
+		c.behind = append(c.behind, behind)
 		if late {
 			c.late++
 		} else if delay > 0 {
@@ -126,6 +132,14 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 }
 
 func (c *census) mostlyLate() bool { return 2*c.late > c.live }
+
+func (c *census) median() time.Duration {
+	if len(c.behind) == 0 {
+		return 0
+	}
+	slices.Sort(c.behind)
+	return c.behind[(len(c.behind)-1)/2]
+}
 
 // delay is what three in four prompt consumers stayed within, so that a few
 // with poor links do not speak for the edge.

@@ -131,7 +131,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	w.historyRate.SetLimit(rate.Limit(allowed))
 	w.strained.Store(w.budget.Strained())
 	w.offHead.Store(int64(all.stalled + all.laggards))
-	w.vitals.Store(&control.Audience{Live: all.live, Late: all.late, Shedding: shedding, Lagging: status.Behind > feedLagging || all.mostlyLate()})
+	w.vitals.Store(&control.Audience{Live: all.live, Late: all.late, Delay: status.Behind + all.median(), Shedding: shedding, Lagging: status.Behind > feedLagging || all.mostlyLate()})
 	w.metrics.observe(all, children, status, w.history.Fit(all.laggards), allowed)
 }
 

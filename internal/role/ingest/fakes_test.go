@@ -47,7 +47,7 @@ type cluster struct {
 	claims      []model.Claim
 	reports     map[model.HostID]model.HostReport
 	watched     map[model.HostID]bool
-	backlogRate float64
+	following   model.Following
 	diskFree    int64
 	loseReceipt func(*model.Batch) bool
 	relayed     model.Relayed // of every account
@@ -109,7 +109,7 @@ func (c *cluster) serve(network *rpc.Network) {
 	self := model.Node{ID: 1, Addr: rpc.LoneAddr, Roles: model.AllRoles, Voter: true}
 	answer(c, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply {
 		view := &model.View{Version: uint64(1 + len(c.peers)), ClusterVersion: model.NewestVersion, SyncCopies: 1, Nodes: append([]model.Node{self}, c.peers...)}
-		return control.HeartbeatReply{Term: 1, Leading: true, View: view, BacklogRate: c.backlogRate, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
+		return control.HeartbeatReply{Term: 1, Leading: true, View: view, Following: c.following, DiskShare: model.DiskShare{Free: c.diskFree, Recent: time.Minute}}
 	})
 	answer(c, network, control.BeginSession, func(model.NodeID) model.Session {
 		c.session, c.applied = c.session+1, 0

@@ -4,13 +4,13 @@
 //
 // Events flow one way:
 //
-//	readers -> loop <-> verifiers
-//	            |
-//	          packer -> stores -> submitter -> sequencer
+//	readers -> queue -> loop <-> verifiers
+//	                     |
+//	                   packer -> stores -> submitter -> sequencer
 //
 // Each host has one reader. The loop owns a triage.Core, which makes
-// the decisions. A reader pays for each event out of bounded budgets and is paid
-// back with its receipt, so any stall downstream ends in sockets that are not read.
+// the decisions. A flow.Queue bounds the events that have no receipt,
+// so any stall downstream ends in sockets that are not read.
 // A host that keeps memory from the others is disconnected, and read again from its cursor.
 package ingest
 
@@ -48,8 +48,6 @@ type Config struct {
 	ExtentAge time.Duration
 	// DialDirectory probes the link to the outside.
 	DialDirectory func(context.Context) error
-	// FeedLag is how far the node's own edge is behind the head. It may be nil.
-	FeedLag func() time.Duration
 	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
@@ -84,9 +82,6 @@ type Ingest struct {
 func New(config Config) *Ingest {
 	if config.Watcher == nil {
 		config.Watcher = nobody{}
-	}
-	if config.FeedLag == nil {
-		config.FeedLag = func() time.Duration { return 0 }
 	}
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -214,60 +215,38 @@ func TestLimitDelaysAndDropsNothing(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(began), 450*time.Millisecond)
 }
 
-func TestBacklogWaitsForCreditAndLiveEventsDoNot(t *testing.T) {
+func (c *cluster) awaitBudget(most float64) {
+	c.await("the budget is cut", func() bool {
+		budget := testutil.ToFloat64(c.ingest.metrics.budget)
+		return budget > 0 && budget <= most
+	})
+}
+
+func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	c.locked(func() { c.backlogRate = 1 })
-	c.await("the limit is known", func() bool {
-		s := c.ingest.current.Load()
-		return s != nil && s.backlog.limited.Load()
-	})
-	require.True(t, newBacklog(c.ingest.config.Control).limited.Load(), "a new session is limited before its first tick")
+	c.locked(func() { c.following = model.Following{Consumers: 1000, Delay: time.Minute} })
+	c.awaitBudget(1e6)
 	behind, live := c.newPDS(), c.newPDS()
 	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
 	a.Now = func() time.Time { return sent }
-	for range 200 {
+	for range 8 {
 		sent = sent.Add(time.Hour)
-		behind.post(a, 1)
+		behind.postLarge(a)
 	}
-	live.post(live.account("bob"), 200)
 	behind.assign()
+	c.await("the host and its node say why it waits", func() bool {
+		return c.reports[behind.id].Throttle == model.ThrottleConsumers && c.ingest.Throttle() == model.ThrottleConsumers
+	})
+	live.post(live.account("bob"), 200)
 	live.assign()
 	live.awaitCursor(0, 200)
-	c.await("the host is reported as behind", func() bool { return c.reports[behind.id].Behind })
 	progress, _ := c.ingest.Progress(behind.id)
-	require.Less(t, progress.Read, int64(100))
-	c.await("the node says that it uses its credit", c.ingest.CreditUsed)
+	require.Less(t, progress.Read, int64(8), "the backlog stays with its host")
 
-	c.locked(func() { c.backlogRate = 0 })
-	requireChain(t, behind.awaitCursor(0, 200), a)
-	c.locked(func() { c.backlogRate = 1000 })
-	c.await("unused credit is not asked for", func() bool { return c.ingest.current.Load().backlog.limited.Load() && !c.ingest.CreditUsed() })
-}
-
-func TestWhatAnEarlierReaderClaimedNeedsNoCredit(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.locked(func() { c.backlogRate = 0.001 })
-	c.await("the limit is known", func() bool {
-		s := c.ingest.current.Load()
-		return s != nil && s.backlog.limited.Load()
-	})
-	moved := c.newPDS()
-	a, sent := moved.account("alice"), time.Now().Add(-1000*time.Hour)
-	a.Now = func() time.Time { return sent }
-	for range 400 {
-		sent = sent.Add(time.Hour)
-		moved.post(a, 1)
-	}
-	moved.change(func(h *model.Host) { h.Claimed.Cursor = 300 })
-	moved.assign()
-	c.await("the claimed events are read", func() bool {
-		progress, _ := c.ingest.Progress(moved.id)
-		return progress.Read >= 300
-	})
-	progress, _ := c.ingest.Progress(moved.id)
-	require.Less(t, progress.Read, int64(400))
+	c.locked(func() { c.following = model.Following{Consumers: 1} })
+	requireChain(t, behind.awaitCursor(0, 8), a)
+	c.await("nothing is throttled", func() bool { return c.reports[behind.id].Throttle == 0 && c.ingest.Throttle() == 0 })
 }
 
 func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/memory"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -32,7 +32,7 @@ type loop struct {
 	core      *triage.Core
 	verifiers int
 
-	arrivals         *arrivals
+	queue            *queue
 	checks, verified chan []*triage.Item
 	actions          chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
@@ -42,10 +42,10 @@ type loop struct {
 	helpers                  sync.WaitGroup
 }
 
-func newLoop(in *Ingest, verifiers, buffered int) *loop {
+func newLoop(in *Ingest, verifiers int, moving, buffered int64) *loop {
 	return &loop{
-		Ingest: in, core: triage.NewCore(time.Now(), buffered), verifiers: verifiers,
-		arrivals: newArrivals(),
+		Ingest: in, core: triage.NewCore(time.Now(), int(buffered)), verifiers: verifiers,
+		queue:    newQueue(moving),
 		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
 		actions:  make(chan func(time.Time), maxLookups),
@@ -70,7 +70,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer round.Stop()
 	for {
 		select {
-		case <-l.arrivals.wake:
+		case <-l.queue.wake:
 			l.takeArrivals(round)
 		case <-round.C:
 			l.takeArrivals(round)
@@ -90,7 +90,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.drain()
 		now := time.Now()
-		l.startChecks(now)
+		l.startChecks()
 		l.startQuestions(ctx, now)
 		if wait := l.startBatches(now); wait > 0 {
 			batchDue.Reset(wait)
@@ -102,11 +102,12 @@ func (l *loop) run(ctx context.Context) error {
 
 // takeArrivals begins a round, if there are any. The next ones pile up until it is over.
 func (l *loop) takeArrivals(round *time.Timer) {
-	items, now := l.arrivals.take(), time.Now()
+	now := time.Now()
+	items, again := l.queue.take(now)
 	for _, it := range items {
 		l.core.Arrive(it, now)
 	}
-	if len(items) > 0 {
+	if again {
 		round.Reset(l.core.BatchGap())
 	}
 }
@@ -129,9 +130,9 @@ func (l *loop) takeVerified(group []*triage.Item, now time.Time) {
 	}
 }
 
-func (l *loop) startChecks(now time.Time) {
+func (l *loop) startChecks() {
 	for ; l.groups < cap(l.checks); l.groups++ {
-		group := l.core.NextChecks(cap(l.checks), now)
+		group := l.core.NextChecks(cap(l.checks))
 		if group == nil {
 			return
 		}
@@ -141,13 +142,8 @@ func (l *loop) startChecks(now time.Time) {
 
 func (l *loop) verify() {
 	for group := range l.checks {
-		triage.Verify(group, l.config.Verifier.Events, time.Now())
+		work.Do(work.Live, func() { triage.Verify(group, l.config.Verifier.Events, time.Now()) })
 		l.verified <- group
-		if len(l.checks) > 0 {
-			// There is a verifier for each core. Unless they give way, everything
-			// else in the process waits 10 ms for each of its turns.
-			runtime.Gosched()
-		}
 	}
 }
 

@@ -17,7 +17,7 @@ type metrics struct {
 	bytes, dials, batches prometheus.Counter
 	evictions             prometheus.Counter
 	connected, waiting    prometheus.Gauge
-	window                prometheus.Gauge
+	window, budget        prometheus.Gauge
 	latency               prometheus.Histogram
 }
 
@@ -38,7 +38,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		batches:   counters("batches_total", "Batches that the sequencer has confirmed.").WithLabelValues(),
 		evictions: counters("evictions_total", "Times that a host was disconnected for holding the most memory.").WithLabelValues(),
 		connected: gauge("hosts_connected", "Hosts with an open stream."),
-		window:    gauge("backlog_window_bytes", "Bytes of late events that may be on their way at once. It shrinks while the stores or the node's edge are behind."),
+		window:    gauge("window_bytes", "Bytes of events that may be on their way to a receipt at once."),
+		budget:    gauge("budget_bytes_per_second", "What hosts may send beyond their own pace. It follows the consumers and the stores' room."),
 		waiting:   gauge("waiting_bytes", "Bytes of events that wait for the directory."),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "latency_seconds", Help: "Time from reading an event to the sequencer's receipt.",

@@ -38,7 +38,7 @@ func (s *session) reportHosts(ctx context.Context) error {
 		var reports []model.HostReport
 		now := time.Now()
 		for _, h := range s.hosts.all() {
-			if report := h.traffic.moveTo(h.addDiskUse(h.status.nextReport(now))); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
+			if report := h.traffic.moveTo(h.addFlow(h.status.nextReport(now), now)); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
 				reports, h.reported = append(reports, report), report
 			}
 		}

@@ -22,18 +22,16 @@ type session struct {
 	*Ingest
 	hosts   hostSet
 	loop    *loop
-	budget  *budget
-	backlog *backlog
+	held    *holding.Pool
 	dialers *dialers
-	disk    *diskShare
 	readers sync.WaitGroup
 }
 
 func newSession(in *Ingest) *session {
-	budget := newBudget(in.config.Memory)
+	moving, held := divideMemory(in.config.Memory)
 	return &session{
-		Ingest: in, hosts: hostSet{byID: map[model.HostID]*host{}}, disk: newDiskShare(in.config.Control),
-		loop: newLoop(in, runtime.GOMAXPROCS(0), budget.waiting), budget: budget, backlog: newBacklog(in.config.Control), dialers: newDialers(machine.Cores()),
+		Ingest: in, hosts: hostSet{byID: map[model.HostID]*host{}},
+		loop: newLoop(in, runtime.GOMAXPROCS(0), moving, held/2), held: holding.NewPool(held), dialers: newDialers(machine.Cores()),
 	}
 }
 
@@ -41,7 +39,7 @@ func newSession(in *Ingest) *session {
 func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
-		s.loop.run, s.keepSessions, s.watchConnections, s.reportHosts, s.backlog.run, s.evictHolders, s.shareDisk, s.fitWindow,
+		s.loop.run, s.keepSessions, s.watchConnections, s.reportHosts, s.followPressure, s.evictHolders,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -54,7 +52,7 @@ func (s *session) run(ctx context.Context) error {
 }
 
 func (s *session) evictHolders(ctx context.Context) error {
-	return s.budget.held.Run(ctx, func() (holders []*holding.Holder) {
+	return s.held.Run(ctx, func() (holders []*holding.Holder) {
 		for _, h := range s.hosts.all() {
 			holders = append(holders, h.holder)
 		}

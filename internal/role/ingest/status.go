@@ -28,7 +28,7 @@ type activity uint8
 
 const (
 	working   activity = iota // not on the socket
-	heldBack                  // by a limit or a full buffer
+	heldBack                  // for want of memory
 	listening                 // for the next frame
 	receiving                 // the rest of a frame
 )
@@ -131,7 +131,10 @@ func (s *status) progress() model.StreamProgress {
 func (s *status) nextReport(now time.Time) model.HostReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.report.Paused, s.heldBack = s.heldBack || s.activity == heldBack, false
+	s.report.Throttle = 0
+	if s.heldBack || s.activity == heldBack {
+		s.report.Throttle, s.heldBack = model.ThrottleMemory, false
+	}
 	if s.activity == listening && now.Sub(s.since) > reportInterval {
 		s.report.Behind = false
 	}

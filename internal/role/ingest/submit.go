@@ -40,7 +40,6 @@ type submission struct {
 	payload model.Payload
 	message model.Batch
 	pending *extent.Pending
-	durable bool
 }
 
 // aged returns the message with the age of its newest event.
@@ -92,9 +91,7 @@ func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
 	sub.message.Ops = countOps(batch.Items)
 	s.gauges.batches.Start()
-	s.budget.late.writes.Start()
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
-	s.disk.written.Add(int64(len(sub.payload)))
 	return sub
 }
 
@@ -169,10 +166,6 @@ func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, mo
 		if sub.message.Location, err = sub.pending.Wait(ctx); err != nil {
 			return
 		}
-		if !sub.durable {
-			sub.durable = true
-			s.budget.late.stored(sub.message.Location.Length > 0)
-		}
 		if pipe.Send(sub.aged()) != nil {
 			return
 		}
@@ -208,7 +201,10 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 		}
 		s.gauges.batches.Stop()
 		s.metrics.batches.Inc()
-		wait.Send(s.running, s.loop.actions, func(time.Time) { s.loop.core.Committed(sub.batch, sub.message.Claims, receipt) })
+		wait.Send(s.running, s.loop.actions, func(now time.Time) {
+			s.loop.queue.confirmed(sub.batch, receipt.Fenced, now)
+			s.loop.core.Committed(sub.batch, sub.message.Claims, receipt)
+		})
 	}
 }
 

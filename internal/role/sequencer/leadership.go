@@ -34,11 +34,10 @@ type leadership struct {
 	recentStatus recentStatus
 	upkeepTasks  upkeepTasks
 	archive      atomic.Pointer[model.ArchiveStatus]
-	diskShares   diskShares
+	pressure     pressure
 	writers      plan.Writers
 	storePlans   StorePlans
 	traffic      atomic.Pointer[recentTraffic]
-	grant        atomic.Pointer[grant]
 }
 
 func (s *Service) lead(ctx context.Context, term *consensus.Term) {
@@ -51,9 +50,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	}
 	o.identities, o.order = newIdentities(o), newOrderLog(o)
 	o.fence = newGate(o)
-	grantCredit := o.grantCredit()
-	_ = grantCredit()    // it never fails, and no heartbeat reply may go out without a grant
-	_ = o.watchArchive() // likewise
+	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
+	_ = o.watchArchive()    // likewise
 	s.Log.Info("leading", "term", term.Number())
 	s.leadership.Store(o)
 
@@ -71,11 +69,10 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{repairInterval, o.watchCopies()},
 		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
-		{roomInterval, o.limitHosts},
+		{pressureInterval, o.measurePressure},
 		{tickInterval, o.recordDiskUse},
 		{tickInterval, o.watchTraffic()},
 		{tickInterval, o.reviewHosts()},
-		{creditInterval, grantCredit},
 		{time.Second, o.watchConnected()},
 		{awaitInterval, o.watchAwaited},
 		{importInterval, o.importDirectory},

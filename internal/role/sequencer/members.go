@@ -39,7 +39,6 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
 		Bounds: o.order.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
-		BacklogRate: o.grant.Load().backlogRate,
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.Head > summary.Bounds.Trimmed {

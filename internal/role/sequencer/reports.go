@@ -85,7 +85,7 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 		return control.HostBanned
 	case int(h.ID) >= len(r.byID) || !r.byID[h.ID].Connected:
 		return control.HostOffline
-	case h.Held > 0 || r.byID[h.ID].OverDiskShare || (h.Limits.EventsPerSecond > 0 && r.byID[h.ID].Paused):
+	case h.Held > 0 || r.byID[h.ID].Throttle != 0:
 		return control.HostThrottled
 	case r.byID[h.ID].Unreadable() && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
 		return control.HostOffline

@@ -150,9 +150,8 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	}
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
-		o.diskShares.tell(&beatReply)
-		grant := o.grant.Load()
-		beatReply.Formed, beatReply.BacklogRate, beatReply.EdgeShare, beatReply.Shedding = summary.Formed, grant.backlogRate, grant.edgeShare, grant.shedding
+		o.pressure.tell(&beatReply)
+		beatReply.Formed = summary.Formed
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Held = o.fence.problem()
 		beatReply.Archive = *o.archive.Load()

@@ -18,13 +18,15 @@ type arrival struct {
 	batch    model.Batch
 	at       time.Time // when its newest event reached the relay
 	received time.Time
+	fenced   time.Duration
+	proposal proposal
 }
 
 // submit takes a session's batches through the fence and the log, in order.
 func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, model.Batch]) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	arrivals, proposals := make(chan arrival, pipelineDepth), make(chan proposal, pipelineDepth)
+	arrivals, proposals := make(chan arrival, pipelineDepth), make(chan arrival, pipelineDepth)
 	stage := func(step func() error) {
 		for ctx.Err() == nil {
 			if err := step(); err != nil {
@@ -54,7 +56,8 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		if err != nil {
 			return err
 		}
-		wait.Send(ctx, proposals, o.propose(&state.Command{Batch: &next.batch}))
+		next.proposal = o.propose(&state.Command{Batch: &next.batch})
+		wait.Send(ctx, proposals, next)
 		return nil
 	})
 	stage(func() error {
@@ -62,11 +65,13 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		if err != nil {
 			return err
 		}
-		result, err := next.wait(ctx)
+		result, err := next.proposal.wait(ctx)
 		if err != nil {
 			return err
 		}
-		return pipe.Send(&result.Receipt)
+		receipt := result.Receipt
+		receipt.Fenced = next.fenced
+		return pipe.Send(&receipt)
 	})
 	return context.Cause(ctx)
 }
@@ -76,7 +81,8 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 		return err
 	}
 	now := time.Now()
-	o.metrics.fenceWait.Observe(now.Sub(next.received).Seconds())
+	next.fenced = now.Sub(next.received)
+	o.metrics.fenceWait.Observe(next.fenced.Seconds())
 	o.identities.awaited.Note(next.batch.Claims, now)
 	next.batch.Disputed = o.fence.disputed(next.batch.Claims, next.at)
 	return nil

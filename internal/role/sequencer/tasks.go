@@ -14,7 +14,6 @@ import (
 const (
 	watchInterval  = 25 * time.Millisecond
 	voterInterval  = 100 * time.Millisecond
-	creditInterval = 250 * time.Millisecond
 	repairInterval = time.Second
 	tickInterval   = time.Second
 	maxPlacements  = 1000 // in one entry
@@ -47,7 +46,7 @@ func (o *leadership) moveHosts() func() error {
 
 // throttled reports whether the cluster reads less than it is offered.
 func (o *leadership) throttled() bool {
-	return slices.ContainsFunc(o.state.Summary().View.Nodes, func(n model.Node) bool { return !n.Down && o.contacts.Vitals(n.ID).CreditUsed })
+	return slices.ContainsFunc(o.state.Summary().View.Nodes, func(n model.Node) bool { return !n.Down && o.contacts.Vitals(n.ID).Throttle != 0 })
 }
 
 func (o *leadership) seatVoters() error {
@@ -76,34 +75,6 @@ func (o *leadership) place(ctx context.Context, placements []state.Placement) er
 		}
 	}
 	return nil
-}
-
-// grant is what the leader tells the nodes of the traffic. HeartbeatReply describes the fields.
-type grant struct {
-	backlogRate float64
-	edgeShare   int
-	shedding    bool
-}
-
-func (o *leadership) grantCredit() func() error {
-	head, at := o.state.Summary().Bounds.Head, time.Now()
-	credit := plan.FirstCredit(head)
-	return func() error {
-		summary := o.state.Summary()
-		traffic := plan.Traffic{Rate: float64(summary.Bounds.Head-head) / max(time.Since(at), creditInterval).Seconds(), Edges: summary.View.Taking(model.Edge)}
-		shedding := false
-		for _, n := range summary.View.Nodes {
-			if vitals := o.contacts.Vitals(n.ID); !n.Down {
-				shedding = shedding || vitals.Shedding
-				traffic.Lagging, traffic.Draining = traffic.Lagging || vitals.Lagging, traffic.Draining || vitals.CreditUsed
-				traffic.Consumers, traffic.Live, traffic.Late = traffic.Consumers+vitals.Consumers, traffic.Live+vitals.Live, traffic.Late+vitals.Late
-			}
-		}
-		credit = credit.Next(traffic)
-		head, at = summary.Bounds.Head, time.Now()
-		o.grant.Store(&grant{float64(credit) / float64(max(summary.View.Taking(model.Ingest), 1)), traffic.Share(), shedding})
-		return nil
-	}
 }
 
 // keepTime advances log time by this process's monotonic clock, so that no

@@ -89,7 +89,7 @@ func (s *session) dismiss(id model.HostID) {
 func (s *session) dispatch() {
 	now := s.clock()
 	later := func(run func()) { s.spawn(s.ctx, func() { run(); s.dispatch() }) }
-	for group := s.core.NextChecks(2, now); group != nil; group = s.core.NextChecks(2, now) {
+	for group := s.core.NextChecks(2); group != nil; group = s.core.NextChecks(2) {
 		later(func() {
 			s.sleep(s.between(0, 5*ms))
 			triage.Verify(group, s.verify, s.clock())
@@ -294,7 +294,7 @@ func (r *reader) Hold(bytes int)                        { r.owed += bytes }
 func (r *reader) Pause(paused bool)                     { r.paused = paused }
 func (r *reader) Settled(position model.StreamPosition) { r.settled = position }
 func (r *reader) Refused(_, label, _ string)            { r.tally["refused: "+label]++ }
-func (*reader) Stored(int)                              {}
+func (*reader) Stored(int, bool)                        {}
 func (*reader) Recycle(*[]byte)                         {}
 func (r *reader) Accepted()                             {}
 

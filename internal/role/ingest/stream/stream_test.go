@@ -151,29 +151,3 @@ func TestLate(t *testing.T) {
 	require.False(t, Late(hourAgo, start, time.Second), "an empty socket shows a slow clock")
 	require.False(t, Late(time.Time{}, start, 0))
 }
-
-func TestWithoutCreditABacklogIsReadAtItsOwnPace(t *testing.T) {
-	var pace Pace
-	now, sent := start, start.Add(-time.Hour)
-	read := func() {
-		sent = sent.Add(100 * time.Millisecond)
-		now = now.Add(max(0, pace.Patience(now.Sub(sent))))
-	}
-	read()
-	lag := now.Sub(sent)
-	for range 100 {
-		read()
-		require.Equal(t, lag, now.Sub(sent))
-	}
-
-	sent = sent.Add(time.Minute)
-	pace.Credited(now.Sub(sent))
-	read()
-	require.Equal(t, lag-time.Minute, now.Sub(sent), "ground gained with credit is kept")
-
-	now = now.Add(time.Hour)
-	for range 100 {
-		read()
-	}
-	require.Equal(t, lag-time.Minute+time.Hour-maxSlip-100*time.Millisecond, now.Sub(sent), "ground lost in a stall needs credit")
-}

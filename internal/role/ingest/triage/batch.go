@@ -13,9 +13,7 @@ const (
 	// gap grows with the number of nodes that send them.
 	batchGap    = 4 * time.Millisecond
 	maxBatchGap = 20 * time.Millisecond
-	// drainGap is for a cluster that is busy with a backlog, where fewer batches mean fewer packets and syncs.
-	drainGap   = 60 * time.Millisecond
-	batchBytes = 2 << 20
+	batchBytes  = 2 << 20
 	// idleGap spaces the empty batches, which let the sequencer seal idle extents.
 	idleGap = 800 * time.Millisecond
 	// Beyond maxUnconfirmed batches without a receipt, only full ones are closed.
@@ -30,13 +28,21 @@ type Batch struct {
 	sources  []*Source // of Progress
 }
 
+// Admitted is the mean moment at which the items left the queue of hosts, but for those that waited for the directory.
+func (b *Batch) Admitted(now time.Time) (mean time.Time, known bool) {
+	var sum, count time.Duration
+	for _, it := range b.Items {
+		if !it.held {
+			sum, count = sum+now.Sub(it.Admitted), count+1
+		}
+	}
+	return now.Add(-sum / max(count, 1)), count > 0
+}
+
 type batcher struct {
 	items []*Item
 	bytes int
-	late  int // of the items
 	moved []*Source
-	// draining says that the last batch was nearly all backlog.
-	draining bool
 
 	closed             fifo[*Batch]
 	openedAt, closedAt time.Time
@@ -56,9 +62,6 @@ func (b *batcher) add(it *Item, now time.Time) {
 		b.openedAt = now
 	}
 	b.items = append(b.items, it)
-	if it.Late {
-		b.late++
-	}
 	b.bytes += it.Cost
 	if b.bytes >= batchBytes {
 		b.close(now)
@@ -77,7 +80,6 @@ func (b *batcher) close(now time.Time) {
 		}
 	}
 	b.closed.push(batch)
-	b.draining, b.late = 4*b.late > 3*len(b.items), 0
 	b.items, b.moved = make([]*Item, 0, len(b.items)), make([]*Source, 0, len(b.moved))
 	b.bytes, b.closedAt = 0, now
 }
@@ -86,13 +88,7 @@ func (b *batcher) close(now time.Time) {
 func (c *Core) SetIngestNodes(n int) { c.batcher.gap = min(time.Duration(2*n-1)*batchGap, maxBatchGap) }
 
 // BatchGap is the usual time between batches that are not full.
-func (c *Core) BatchGap() time.Duration {
-	b := &c.batcher
-	if b.draining && b.gap > batchGap {
-		return drainGap
-	}
-	return max(b.gap, batchGap)
-}
+func (c *Core) BatchGap() time.Duration { return max(c.batcher.gap, batchGap) }
 
 // untilBatch lets a batch keep step with arrivals that come once in each gap: it may
 // close a little early once all are dealt with, and waits a little while some are not.
@@ -141,7 +137,7 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 	}
 	for _, it := range batch.Items {
 		if it.Err == nil {
-			it.Source.reader.Stored(it.Cost - ItemOverhead)
+			it.Source.reader.Stored(it.Cost, it.Extra)
 		}
 		if it.Err == nil && !it.rejected {
 			it.Source.reader.Accepted()

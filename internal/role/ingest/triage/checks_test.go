@@ -11,10 +11,9 @@ import (
 )
 
 // groupsOf sends commits of which one in so many is on P-256, and returns the groups that they are verified in.
-func groupsOf(t *testing.T, commits, oneIn int, late bool) (groups [][]*Item) {
+func groupsOf(t *testing.T, commits, oneIn int) (groups [][]*Item) {
 	w := newWorld()
 	h := w.host("host")
-	h.late = late
 	keys := []sig.Key{key1, {2, 1}}
 	for i, key := range keys {
 		w.know(fmt.Sprint(i), h, key)
@@ -29,7 +28,7 @@ func groupsOf(t *testing.T, commits, oneIn int, late bool) (groups [][]*Item) {
 		}
 	}
 	seen := map[*Item]bool{}
-	for group := w.core.NextChecks(1, w.now); group != nil; group = w.core.NextChecks(1, w.now) {
+	for group := w.core.NextChecks(1); group != nil; group = w.core.NextChecks(1) {
 		groups = append(groups, group)
 		for _, it := range group {
 			require.False(t, seen[it])
@@ -51,7 +50,7 @@ func onP256(group []*Item) (count int) {
 
 func TestABacklogFillsTheLanesOfBothCurves(t *testing.T) {
 	for _, oneIn := range []int{1, 3, 50} {
-		groups := groupsOf(t, 1003, oneIn, true)
+		groups := groupsOf(t, 1003, oneIn)
 		for _, group := range groups[:len(groups)-1] {
 			require.Zero(t, len(group)%lanes.Width)
 			require.Zero(t, onP256(group)%lanes.Width)
@@ -59,8 +58,7 @@ func TestABacklogFillsTheLanesOfBothCurves(t *testing.T) {
 	}
 }
 
-func TestARareSignatureWaitsBrieflyAndALiveOneNotAtAll(t *testing.T) {
+func TestARareSignatureWaitsBriefly(t *testing.T) {
 	const commits = 3 * maxPassed
-	require.Equal(t, 1, onP256(groupsOf(t, commits, commits, true)[maxPassed/groupItems]))
-	require.Equal(t, 1, onP256(groupsOf(t, commits, commits, false)[0]))
+	require.Equal(t, 1, onP256(groupsOf(t, commits, commits)[maxPassed/groupItems]))
 }

@@ -100,6 +100,6 @@ func (c *Core) release(it *Item) {
 	if it.held {
 		it.Source.reader.Hold(-it.Cost)
 	} else {
-		it.Source.reader.Release(it.Cost, it.Late)
+		it.Source.reader.Release(it.Cost, it.Extra)
 	}
 }

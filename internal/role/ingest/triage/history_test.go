@@ -114,7 +114,7 @@ func (h *history) sendEvent() {
 }
 
 func (h *history) startWork() {
-	for _, it := range h.core.NextChecks(2, h.now) {
+	for _, it := range h.core.NextChecks(2) {
 		h.pending = append(h.pending, func() { h.verified(it) })
 	}
 	if q := h.core.NextQuery(h.now); q != nil {

@@ -23,8 +23,10 @@ type Item struct {
 	// Position is the stream's position once this event is dealt with.
 	Position model.StreamPosition
 	Read     time.Time
-	Cost     int  // in bytes
-	Late     bool // it gives way to other hosts' events
+	Cost     int // in bytes
+	// Admitted is when it left the queue of hosts, and Extra says that it was paid for out of the budget.
+	Admitted time.Time
+	Extra    bool
 	// Err is why the event is refused.
 	Err error
 

@@ -103,7 +103,7 @@ func (c *Core) judge(it *Item, now time.Time) {
 	default:
 		it.key = id.key
 		it.enter(verifying)
-		c.checks.add(it, now)
+		c.checks.add(it)
 	}
 }
 
@@ -180,7 +180,6 @@ func (c *Core) emit(it *Item, now time.Time) {
 	switch {
 	case it.Err != nil:
 		it.Source.reader.Refused(it.line.did, Label(it.Err), Describe(it.Err))
-		it.Source.waste.add(time.Duration(it.Cost)*wastePerByte, now)
 		c.strip(it)
 	case it.Event.Kind == event.Identity:
 		c.owe(it.line, it.Read, now)

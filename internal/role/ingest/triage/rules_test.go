@@ -264,10 +264,9 @@ func TestCrowdedBufferPausesEachHostAtAnEqualShare(t *testing.T) {
 	require.Equal(t, []string{"1"}, w.take())
 }
 
-func TestLiveHostsAreVerifiedFirstAndInTurn(t *testing.T) {
+func TestHostsAreVerifiedInTurn(t *testing.T) {
 	w := newWorld()
 	backlog, busy, quiet := w.host("backlog"), w.host("busy"), w.host("quiet")
-	backlog.late = true
 	for _, h := range []*testHost{backlog, busy, quiet} {
 		w.know(h.name, h, key1)
 		h.commit(h.name, key1)
@@ -279,10 +278,10 @@ func TestLiveHostsAreVerifiedFirstAndInTurn(t *testing.T) {
 	}
 	quiet.commit("quiet", key1)
 	turns := map[*Source]int{}
-	for _, it := range w.core.NextChecks(1, w.now) {
+	for _, it := range w.core.NextChecks(1) {
 		turns[it.Source]++
 	}
-	require.Equal(t, []int{1, groupItems - 1 - groupItems/lateTurn, groupItems / lateTurn}, []int{turns[quiet.source], turns[busy.source], turns[backlog.source]})
+	require.Equal(t, []int{1, groupItems/2 - 1, groupItems / 2}, []int{turns[quiet.source], turns[busy.source], turns[backlog.source]})
 }
 
 func TestBatchesAdaptToLoad(t *testing.T) {
@@ -340,7 +339,7 @@ func TestABatchWaitsALittleForEventsThatAreBeingVerified(t *testing.T) {
 		w.now = w.now.Add(batchGap)
 		h.notice(alice, event.Account)
 		h.commit(alice, key1)
-		group := w.core.NextChecks(1, w.now)
+		group := w.core.NextChecks(1)
 		batch, wait := w.core.NextBatch(w.now)
 		require.True(t, batch == nil)
 		require.InDelta(t, batchGap/2, wait, 1e4)
@@ -355,16 +354,4 @@ func TestABatchWaitsALittleForEventsThatAreBeingVerified(t *testing.T) {
 		batch, _ = w.core.NextBatch(w.now)
 		require.Equal(t, want, len(batch.Items))
 	}
-}
-
-func TestOnlyAClustersBacklogGetsLongerBatches(t *testing.T) {
-	gapAfter := func(nodes int, late bool) time.Duration {
-		core := newWorld().core
-		core.SetIngestNodes(nodes)
-		core.batcher.add(&Item{Late: late, Cost: batchBytes}, time.Now())
-		return core.BatchGap()
-	}
-	require.Equal(t, drainGap, gapAfter(12, true))
-	require.Equal(t, maxBatchGap, gapAfter(12, false))
-	require.Equal(t, batchGap, gapAfter(1, true))
 }

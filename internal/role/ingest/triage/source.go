@@ -9,11 +9,11 @@ import (
 // Reader hears what becomes of a host's events. Its methods must not block.
 type Reader interface {
 	// Release gives back the cost of an item.
-	Release(cost int, late bool)
+	Release(cost int, extra bool)
 	// Hold reports a change in the bytes that are kept, outside the window, for the directory's sake.
 	Hold(bytes int)
-	// Stored reports bytes that have gone to the stores.
-	Stored(bytes int)
+	// Stored reports an item that has gone to the stores, before its Release.
+	Stored(cost int, extra bool)
 	// Recycle gives back the frame of an item that no batch will carry.
 	Recycle(frame *[]byte)
 	// Pause asks for no more events until it is called with false.
@@ -42,9 +42,7 @@ type Source struct {
 	ledger  ledger
 	moved   bool // its position goes in the next batch
 
-	checks   fifo[*Item]
-	checking bool // it is in a rota of the verifier's
-	waste    debt // refused bytes
+	checks fifo[*Item]
 
 	held     int // bytes in the waiting buffer
 	doubted  int // bytes of events that the known identity speaks against
@@ -58,8 +56,8 @@ type Source struct {
 	failures         debt
 }
 
-// Claimed is how far earlier readers came.
-func (s *Source) Claimed() model.StreamPosition { return s.claimed }
+// Dropped reports whether Drop has been called.
+func (s *Source) Dropped() bool { return s.dropped }
 
 // ledger lists a host's unfinished items in the order read. Each remembers the
 // position before it, so finished ones take no memory however long one waits.

@@ -33,7 +33,7 @@ func (b *buffer) hold(it *Item) {
 	if !it.held {
 		it.held = true
 		b.charge(it.line, it.Cost)
-		it.Source.reader.Release(it.Cost, it.Late)
+		it.Source.reader.Release(it.Cost, it.Extra)
 	}
 }
 

@@ -41,7 +41,6 @@ type testHost struct {
 	source  *Source
 	seq     int64
 	cost    int
-	late    bool
 	owed    int
 	held    int
 	paused  bool
@@ -51,7 +50,7 @@ type testHost struct {
 
 func (h *testHost) Release(cost int, _ bool)       { h.owed -= cost }
 func (h *testHost) Hold(bytes int)                 { h.held += bytes }
-func (h *testHost) Stored(int)                     {}
+func (h *testHost) Stored(int, bool)               {}
 func (h *testHost) Recycle(*[]byte)                {}
 func (h *testHost) Pause(paused bool)              { h.paused = paused }
 func (h *testHost) Settled(p model.StreamPosition) { h.settled = p }
@@ -112,7 +111,7 @@ func (h *testHost) send(ev *event.Event, invalid error) {
 	w := h.world
 	w.now = w.now.Add(time.Microsecond)
 	w.core.Arrive(&Item{
-		Source: h.source, Event: ev, Err: invalid, Position: model.StreamPosition{Cursor: h.seq}, Read: w.now, Cost: h.cost, Late: h.late,
+		Source: h.source, Event: ev, Err: invalid, Position: model.StreamPosition{Cursor: h.seq}, Read: w.now, Cost: h.cost,
 	}, w.now)
 }
 
@@ -164,7 +163,7 @@ func (w *world) settle() {
 	for {
 		if q := w.core.NextQuery(w.now); q != nil {
 			w.answerQuery(q)
-		} else if group := w.core.NextChecks(1, w.now); group != nil {
+		} else if group := w.core.NextChecks(1); group != nil {
 			for _, it := range group {
 				w.verified(it)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -128,69 +129,6 @@ func TestAnUnplacedCopyIsKeptUntilItsExtentIsSafeElsewhere(t *testing.T) {
 	}
 }
 
-func TestCreditShrinksToAFloorAndReturnsToNoLimit(t *testing.T) {
-	require.Zero(t, Credit(0).Next(Traffic{Rate: 50_000}))
-	credit := Credit(0).Next(Traffic{Rate: 50_000, Lagging: true})
-	require.InDelta(t, 35_000, float64(credit), 1)
-	for range 50 {
-		credit = credit.Next(Traffic{Rate: 50_000, Lagging: true})
-	}
-	require.EqualValues(t, creditFloor, credit)
-	for range 100 {
-		credit = credit.Next(Traffic{Rate: 50_000})
-	}
-	require.Zero(t, credit)
-}
-
-func TestBeforeACrowdCreditGrowsOnlyWhileItIsUsed(t *testing.T) {
-	var credit Credit
-	after := func(steps int, draining bool) float64 {
-		for range steps {
-			credit = credit.Next(Traffic{Rate: 6000, Consumers: 300, Draining: draining})
-		}
-		return float64(credit)
-	}
-	require.EqualValues(t, creditFloor, after(100, false))
-	require.Less(t, after(4, true), 1.5*creditFloor)
-	require.Greater(t, after(80, true), 50.0*creditFloor)
-	require.EqualValues(t, creditFloor, after(60, false))
-}
-
-func TestTheFloorSinksAsMoreOfACrowdIsLate(t *testing.T) {
-	for want, traffic := range map[float64]Traffic{
-		creditFloor: {Live: 10, Late: 10},
-		1800:        {Live: 300, Late: 15},
-		crowdFloor:  {Live: 300, Late: 200},
-	} {
-		traffic.Rate, traffic.Lagging, traffic.Consumers = 8000, true, traffic.Live
-		for _, credit := range []Credit{0, crowdFloor, 50_000} {
-			for range 100 {
-				credit = credit.Next(traffic)
-			}
-			require.InDelta(t, want, float64(credit), 1)
-		}
-	}
-}
-
-func TestAfterARestartCreditWaitsForConsumersToComeBack(t *testing.T) {
-	require.Zero(t, FirstCredit(0))
-	credit := FirstCredit(1)
-	for range 4 {
-		credit = credit.Next(Traffic{Draining: true})
-	}
-	require.InDelta(t, creditFloor, float64(credit), creditFloor/2)
-	for range 70 {
-		credit = credit.Next(Traffic{Draining: true})
-	}
-	require.Zero(t, credit)
-}
-
-func TestAnEdgesShareIsRoundedUp(t *testing.T) {
-	require.Equal(t, 7, Traffic{Edges: 49, Consumers: 300}.Share())
-	require.Equal(t, 300, Traffic{Edges: 1, Consumers: 300}.Share())
-	require.Zero(t, Traffic{}.Share())
-}
-
 func TestANewlySealedExtentIsNotShortUntilItsReportsAreDue(t *testing.T) {
 	view := cluster(3, 0)
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1}, ReportsDue: time.Second}}
@@ -214,4 +152,11 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 	old, successor := view.Nodes[0], view.Nodes[0]
 	old.Down, successor.ID = true, 2
 	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil, new(Judge)))
+}
+
+func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
+	quick, slow := control.Audience{Consumers: 12, Live: 10, Delay: 1}, control.Audience{Consumers: 10, Live: 10, Delay: 9, Shedding: true}
+	require.Equal(t, control.Audience{Consumers: 22, Live: 20, Delay: 1, Shedding: true}, Audience([]control.Audience{slow, {}, quick}))
+	require.EqualValues(t, 9, Audience([]control.Audience{slow, quick, slow}).Delay)
+	require.Zero(t, Audience([]control.Audience{{Consumers: 3, Delay: 9}}).Delay, "replays hold nothing back")
 }

@@ -13,10 +13,7 @@ func TestOnlyHostsOverTheDiskLimitAreDelayed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.locked(func() { c.diskFree = 6_000_000 })
-	c.await("the limit is known", func() bool {
-		s := c.ingest.current.Load()
-		return s != nil && s.disk.limit.Load() == 1_500_000
-	})
+	c.awaitBudget(6_000_000 / 30)
 	large, earlier, small := c.newPDS(), c.newPDS(), c.newPDS()
 	a := large.account("alice")
 	large.assign()
@@ -33,11 +30,11 @@ func TestOnlyHostsOverTheDiskLimitAreDelayed(t *testing.T) {
 	small.assign()
 	small.awaitCursor(0, 20)
 	c.await("the leader is told", func() bool {
-		return c.reports[large.id].OverDiskShare && c.reports[large.id].Recent > 1_500_000 && c.reports[earlier.id].OverDiskShare
+		return c.reports[large.id].Throttle == model.ThrottleQuota && c.reports[large.id].Recent > 1_500_000 && c.reports[earlier.id].Throttle == model.ThrottleQuota
 	})
 	for p, read := range map[*pds]int64{large: 2, earlier: 0} {
 		progress, _ := c.ingest.Progress(p.id)
-		require.Equal(t, read, progress.Read)
+		require.Equal(t, read, progress.Settled)
 	}
 
 	c.locked(func() { c.diskFree = 1e9 })

@@ -3,9 +3,10 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -17,48 +18,58 @@ import (
 )
 
 const (
-	// roomInterval is short because a flood fills a small disk in seconds.
-	roomInterval = 50 * time.Millisecond
-	namedHosts   = 3
+	// pressureInterval is short because a flood fills a small disk, or buries consumers, in seconds.
+	pressureInterval = 50 * time.Millisecond
+	namedHosts       = 3
 )
 
-// diskShares is what the leader tells the nodes of the stores' room. It is safe for concurrent use.
-type diskShares struct {
-	free    atomic.Int64 // 0 while it is not known
-	stay    atomic.Int64 // a time.Duration
-	warning atomic.Value // a string
+// pressure is what the leader tells the nodes of the consumers and the stores' room. It is safe for concurrent use.
+type pressure struct {
+	mu        sync.Mutex
+	audience  control.Audience
+	edgeShare int
+	accounts  int64
+	room      plan.Room // zero until it is known
+	stay      time.Duration
+	warning   string
 }
 
-func (d *diskShares) share() model.DiskShare {
-	if free, stay := d.free.Load(), time.Duration(d.stay.Load()); free > 0 && stay > 0 {
-		return model.NewDiskShare(free, stay)
+func (p *pressure) share() model.DiskShare {
+	if p.room == (plan.Room{}) || p.stay == 0 {
+		return model.DiskShare{}
 	}
-	return model.DiskShare{}
+	return model.NewDiskShare(p.room.Free, p.stay)
 }
 
-func (d *diskShares) tell(beatReply *control.HeartbeatReply) {
-	beatReply.DiskShare = d.share()
-	beatReply.DiskWarning, _ = d.warning.Load().(string)
+func (p *pressure) tell(beatReply *control.HeartbeatReply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	beatReply.Following = model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Accounts: p.accounts}
+	beatReply.EdgeShare, beatReply.Shedding = p.edgeShare, p.audience.Shedding
+	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
 }
 
-// room is zero until every node reports its own.
-func (o *leadership) room() plan.Room {
+func (o *leadership) measurePressure() error {
 	view := o.state.Summary().View
 	var stores []control.Vitals
+	var edges []control.Audience
 	for _, n := range view.Nodes {
-		if vitals := o.contacts.Vitals(n.ID); n.Takes(model.Store) && vitals.DiskTotal > 0 {
+		vitals := o.contacts.Vitals(n.ID)
+		if n.Takes(model.Store) && vitals.DiskTotal > 0 {
 			stores = append(stores, vitals)
 		}
+		if !n.Down {
+			edges = append(edges, vitals.Audience)
+		}
 	}
-	return plan.MeasureRoom(stores, view.SyncCopies)
-}
-
-func (o *leadership) limitHosts() error {
-	if room := o.room(); room != (plan.Room{}) {
-		o.diskShares.free.Store(max(room.Free, 1))
-	}
-	if o.diskShares.stay.Load() == 0 {
-		o.diskShares.stay.Store(int64(o.stay()))
+	p := &o.pressure
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.audience = plan.Audience(edges)
+	p.edgeShare = int(math.Ceil(float64(p.audience.Consumers) / float64(max(view.Taking(model.Edge), 1))))
+	p.room = cmp.Or(plan.MeasureRoom(stores, view.SyncCopies), p.room)
+	if p.stay == 0 {
+		p.stay = o.stay()
 	}
 	return nil
 }
@@ -81,10 +92,14 @@ func (o *leadership) stay() time.Duration {
 
 // recordDiskUse keeps the readers' estimates in the state, so that they outlast a move or a restart.
 func (o *leadership) recordDiskUse() error {
-	o.diskShares.stay.Store(int64(o.stay()))
+	p, stay := &o.pressure, o.stay()
+	p.mu.Lock()
+	p.stay = stay
+	room, share, warned := p.room, p.share(), p.warning != ""
+	p.mu.Unlock()
 	var changes state.HostChanges
 	var largest []chargedHost
-	now, share := time.Now(), o.diskShares.share()
+	now, accounts := time.Now(), int64(0)
 	lifetimes := model.Lifetimes{Kept: o.retention(), Recent: share.Recent}
 	grew := func(recorded, reported int64) bool {
 		return reported > recorded && model.DiffersMuch(recorded, reported)
@@ -93,6 +108,7 @@ func (o *leadership) recordDiskUse() error {
 		if h.Banned {
 			return true
 		}
+		accounts += h.Accounts
 		h.DiskUse = h.DiskUse.Later(now, lifetimes)
 		if report := o.reports.get(h.ID); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
@@ -104,8 +120,11 @@ func (o *leadership) recordDiskUse() error {
 		}
 		return true
 	})
-	warning := diskWarning(o.room(), share, largest)
-	if before, _ := o.diskShares.warning.Swap(warning).(string); before == "" && warning != "" {
+	warning := diskWarning(room, share, largest)
+	p.mu.Lock()
+	p.warning, p.accounts = warning, accounts
+	p.mu.Unlock()
+	if !warned && warning != "" {
 		o.Log.Warn(warning)
 	}
 	if len(changes.Stored) == 0 {

@@ -1,0 +1,126 @@
+package flow
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+)
+
+const (
+	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
+	ownRate = 1 << 20
+	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
+	maxSlip = 1500 * time.Millisecond
+	// networkWeight is divided among the hosts by their accounts, on top of 1 for each.
+	networkWeight = 32
+	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.
+	decayInterval = 5 * time.Second
+	// noticeable is a wait that makes a host count as throttled even though its socket is still read.
+	noticeable = 100 * time.Millisecond
+)
+
+// Lane is one host's place in a Queue, and is guarded with it.
+type Lane struct {
+	items []*triage.Item
+	bytes int
+	room  chan struct{} // set while its reader waits
+	// served is its place in the queue's virtual time, in bytes for each unit of weight.
+	served int64
+
+	// lag is the age at which its events are due, so that it stays as far behind as it is.
+	lag time.Duration
+	// These are token buckets, kept as the moment when each is full again.
+	ownFull, limitFull time.Duration
+
+	accounts int64
+	interval time.Duration // between events, if the operator set a rate
+	paused   bool
+	disk     model.DiskUse
+	pending  int // bytes that may yet reach the disk
+
+	throttle model.Throttle // since the last report
+}
+
+func (l *Lane) weight(p *Pressure) int64 {
+	return 1 + networkWeight*l.accounts/max(p.Accounts, l.accounts, 1)
+}
+
+// forbidden returns what keeps the host from sending anything, however much room there is.
+func (l *Lane) forbidden(p *Pressure, now time.Time, clock time.Duration) model.Throttle {
+	switch {
+	case l.paused:
+		return model.ThrottleDirectory
+	case l.interval > 0 && l.limitFull-clock > max(time.Second-l.interval, 0):
+		return model.ThrottleRate
+	case l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) > p.Disk.Limit():
+		return model.ThrottleQuota
+	}
+	return 0
+}
+
+func (p *Pressure) lifetimes() model.Lifetimes {
+	return model.Lifetimes{Kept: p.Retention, Recent: p.Disk.Recent}
+}
+
+func (l *Lane) diskUse(p *Pressure, now time.Time) model.DiskUse {
+	if now.Sub(l.disk.At) >= decayInterval {
+		l.disk = l.disk.Later(now, p.lifetimes())
+	}
+	return l.disk
+}
+
+// age is how old the first item is by its host's clock.
+func (l *Lane) age(now time.Time) time.Duration {
+	if ev := l.items[0].Event; ev != nil && !ev.Time.IsZero() {
+		const century = 100 * 365 * 24 * time.Hour // keeps sums from overflowing
+		return min(max(now.Sub(ev.Time), -century), century)
+	}
+	return l.lag
+}
+
+// atOwnPace reports whether the first item needs no budget: the host is neither catching up nor flooding.
+// So no consumer can make a host fall behind, and one whose clock is wrong is never starved.
+func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
+	age := l.age(now)
+	l.lag = max(l.lag, age-maxSlip)
+	return age >= l.lag && l.ownFull-clock < maxSlip
+}
+
+// pop takes the first item, and charges the host for it.
+func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration) *triage.Item {
+	it := l.items[0]
+	if extra {
+		l.lag = min(l.lag, l.age(now))
+	} else {
+		l.ownFull = max(l.ownFull, clock) + time.Duration(it.Cost)*time.Second/time.Duration(ownRate*weight)
+	}
+	l.limitFull = max(l.limitFull, clock) + l.interval
+	l.served += int64(it.Cost+frameCost) / weight
+	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
+	l.items[0], l.items = nil, l.items[1:]
+	it.Extra, it.Admitted = extra, now
+	return it
+}
+
+// NewLane returns the lane of a host that has used so much of the disk.
+func NewLane(use model.DiskUse) Lane { return Lane{disk: use} }
+
+// Configure takes the host's size, and the operator's limit.
+func (l *Lane) Configure(host model.Host) {
+	const longest = 1e6 // seconds
+	var interval time.Duration
+	if rate := host.Limits.EventsPerSecond; rate > 0 {
+		interval = time.Duration(min(1/rate, longest) * float64(time.Second))
+	}
+	if interval != l.interval {
+		l.interval, l.limitFull = interval, 0
+	}
+	l.accounts = max(host.Accounts, 0)
+}
+
+// Pause stops the lane, or lets it go on, for the sake of its events that wait for the directory.
+func (l *Lane) Pause(paused bool) { l.paused = paused }
+
+// Hold takes a change in the bytes of those events, which count against its quota.
+func (l *Lane) Hold(bytes int) { l.pending += bytes }

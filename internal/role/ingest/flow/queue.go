@@ -1,0 +1,211 @@
+// Package flow decides whose frame goes on next, and how many may. It is all the load control that intake has.
+//
+// Hosts take turns by deficit round robin, and two things limit the total. The window bounds
+// what is on its way to a receipt. The budget bounds what hosts send beyond their own pace,
+// and follows the consumers and the stores' room. A host that waits is not read, so its
+// backlog stays with it.
+//
+// It does no I/O and reads no clock. Nothing here is safe for concurrent use.
+package flow
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+)
+
+const (
+	// quantum is a host's bytes in each round. Each frame counts frameCost more, for its signature and its claim.
+	quantum, frameCost = 32 << 10, 4 << 10
+	// MaxAhead is the most bytes that one host may have in the queue and still be read.
+	MaxAhead = 512 << 10
+	// retryInterval spaces the looks at hosts that could not go on.
+	retryInterval = 10 * time.Millisecond
+	// throttleMemory is how long the node counts as throttled after a host was.
+	throttleMemory = time.Second
+)
+
+// Queue holds the frames that have been read and may not yet go on.
+type Queue struct {
+	window   window
+	budget   budget
+	pressure Pressure
+	born     time.Time
+	ahead    int // the bytes that all lanes share
+
+	// A lane that has items is in one of these lists. Fresh ones had none a moment
+	// ago and are under their share, so they go first, and may overdraw the window.
+	fresh, round, next, stopped []*Lane
+	lanes                       int
+	virtual                     int64 // a lane has had its turn once it is served so far
+	retried                     time.Time
+
+	throttle    model.Throttle
+	throttledAt time.Time
+}
+
+// NewQueue returns a queue that lets at most so many bytes be on their way, and keeps about as many itself.
+func NewQueue(memory int, now time.Time) *Queue {
+	return &Queue{
+		window: window{size: min(leastWindow, memory), most: memory},
+		budget: budget{rate: highestFloor, bound: model.ThrottleConsumers, at: now, heard: now},
+		born:   now, ahead: memory / 8,
+	}
+}
+
+// Put adds a host's next item. If it returns a channel, the host must not be read until that is closed.
+func (q *Queue) Put(l *Lane, it *triage.Item) <-chan struct{} {
+	if len(l.items) == 0 {
+		q.lanes++
+		if l.served = max(l.served, q.virtual-quantum); l.served < q.virtual {
+			q.fresh = append(q.fresh, l)
+		} else {
+			q.next = append(q.next, l)
+		}
+	}
+	l.items, l.bytes = append(l.items, it), l.bytes+it.Cost
+	if l.bytes <= q.share() {
+		return nil
+	}
+	if l.room == nil {
+		l.room = make(chan struct{})
+	}
+	if q.Full() {
+		q.blame(l, model.ThrottleBusy, it.Read)
+	}
+	return l.room
+}
+
+func (q *Queue) share() int { return min(MaxAhead, q.ahead/max(q.lanes, 1)) }
+
+// Full reports whether the window is.
+func (q *Queue) Full() bool { return q.window.used >= q.window.size }
+
+// Empty reports that no item waits. If one does, Take must be called again within some milliseconds.
+func (q *Queue) Empty() bool { return q.lanes == 0 }
+
+// Take appends the items that may go on now. Each one's cost must come back through Release.
+func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
+	q.budget.refill(now)
+	if now.Sub(q.retried) >= retryInterval && len(q.stopped) > 0 {
+		q.round, q.stopped, q.retried = append(q.stopped, q.round...), nil, now
+	}
+	for {
+		list := &q.round
+		switch {
+		case len(q.fresh) > 0 && q.window.used < min(2*q.window.size, q.window.most):
+			list = &q.fresh
+		case len(q.fresh)+len(q.round)+len(q.next) == 0:
+			return items
+		case q.Full():
+			q.window.filled = true
+			return items
+		case len(q.round) == 0:
+			q.round, q.next, q.virtual = q.next, nil, q.virtual+quantum
+		}
+		l := (*list)[0]
+		l.served = max(l.served, q.virtual-quantum)
+		var stop model.Throttle
+		if l.served < q.virtual {
+			if items, stop = q.serve(l, items, now); stop == 0 && len(l.items) > 0 {
+				continue
+			}
+		}
+		(*list)[0], *list = nil, (*list)[1:]
+		switch {
+		case stop != 0:
+			q.blame(l, stop, now)
+			q.stopped = append(q.stopped, l)
+		case len(l.items) > 0:
+			q.next = append(q.next, l)
+		default:
+			q.lanes, l.items = q.lanes-1, nil
+		}
+	}
+}
+
+// serve appends a lane's first item, or returns why that must wait.
+func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.Item, model.Throttle) {
+	clock, extra := now.Sub(q.born), false
+	if !l.items[0].Source.Dropped() { // or the item is only on its way to be freed
+		if stop := l.forbidden(&q.pressure, now, clock); stop != 0 {
+			return items, stop
+		}
+		if extra = !l.atOwnPace(now, clock); extra && q.budget.left <= 0 {
+			return items, q.budget.bound
+		}
+	}
+	it := l.pop(extra, l.weight(&q.pressure), now, clock)
+	q.window.used += it.Cost
+	if extra {
+		q.budget.spend(it.Cost)
+	}
+	if l.room != nil && l.bytes <= q.share()/2 {
+		close(l.room)
+		l.room = nil
+	}
+	return append(items, it), 0
+}
+
+func (q *Queue) blame(l *Lane, cause model.Throttle, now time.Time) {
+	if l.room == nil && now.Sub(l.items[0].Read) < noticeable {
+		return
+	}
+	l.throttle = cause
+	if cause.Shared() {
+		q.throttle, q.throttledAt = cause, now
+	}
+}
+
+// Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
+func (q *Queue) Release(l *Lane, cost int, extra bool) {
+	q.window.used, l.pending = q.window.used-cost, l.pending-cost
+	if extra {
+		q.budget.spend(-cost)
+	}
+}
+
+// Stored charges for an item that has gone to the stores.
+func (q *Queue) Stored(l *Lane, cost int, extra bool) {
+	l.disk.Bytes += int64(cost - triage.ItemOverhead)
+	l.disk.Recent += int64(cost - triage.ItemOverhead)
+	if extra {
+		q.budget.spend(cost)
+	}
+}
+
+// Confirmed takes the mean moment at which a batch's items were admitted, and how long it waited for the directory's feed.
+func (q *Queue) Confirmed(admitted time.Time, fenced time.Duration, now time.Time) {
+	q.window.confirm(max(now.Sub(admitted)-fenced, time.Microsecond), admitted, now)
+}
+
+// Hear takes the pressure, once in each PressureInterval.
+func (q *Queue) Hear(p Pressure, now time.Time) {
+	if p.Disk.Free == 0 { // a new leader
+		p.Disk = q.pressure.Disk
+	}
+	q.pressure = p
+	q.budget.step(p, now)
+}
+
+// Limits returns the size of the window, and the budget's bytes a second.
+func (q *Queue) Limits() (window int, budget float64) { return q.window.size, q.budget.rate }
+
+// Throttle returns what has lately held hosts back for the whole node's sake.
+func (q *Queue) Throttle(now time.Time) model.Throttle {
+	if now.Sub(q.throttledAt) > throttleMemory {
+		return 0
+	}
+	return q.throttle
+}
+
+// Report returns what has held a host back since its last report, and its use of the disk.
+func (q *Queue) Report(l *Lane, now time.Time) (model.Throttle, model.DiskUse) {
+	if l.throttle == 0 && len(l.items) > 0 && q.Full() {
+		q.blame(l, model.ThrottleBusy, now)
+	}
+	cause := l.throttle
+	l.throttle = 0
+	return cause, l.diskUse(&q.pressure, now)
+}

@@ -1,0 +1,103 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/flow"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// divideMemory splits the memory for hosts' events into what is on its way to a receipt, as much
+// again for the queue, and the rest for bytes that do not move on by themselves.
+func divideMemory(size int64) (moving, held int64) {
+	moving = min(size/5, 48<<20)
+	return moving, size - 2*moving
+}
+
+// queue carries items from the readers to the loop. They pile up, since waking
+// a thread for each event costs more than verifying it. Its lock guards the lanes too.
+type queue struct {
+	sync.Mutex
+	*flow.Queue
+	// wake is signalled when enough have come, and by the first after a take that found none.
+	wake chan struct{}
+
+	taken   []*triage.Item
+	come    int  // bytes since the last take
+	resting bool // the loop will come back by itself
+}
+
+func newQueue(memory int64) *queue {
+	return &queue{Queue: flow.NewQueue(int(memory), time.Now()), wake: make(chan struct{}, 1)}
+}
+
+// put returns once the host may be read again. The item is in the queue even if ctx ends first.
+func (q *queue) put(ctx context.Context, lane *flow.Lane, it *triage.Item) (err error) {
+	q.Lock()
+	q.come += it.Cost
+	room := q.Put(lane, it)
+	due := !q.resting || !q.Full() && (room != nil || q.come >= flow.MaxAhead)
+	q.Unlock()
+	if due {
+		wait.Signal(q.wake)
+	}
+	if room != nil {
+		_, err = wait.Receive(ctx, room)
+	}
+	return err
+}
+
+// take returns items that are valid until the next call. With again, that call must come soon, woken or not.
+func (q *queue) take(now time.Time) (items []*triage.Item, again bool) {
+	clear(q.taken)
+	q.Lock()
+	defer q.Unlock()
+	q.taken = q.Take(q.taken[:0], now)
+	q.come, q.resting = 0, len(q.taken) > 0 || !q.Empty()
+	return q.taken, q.resting
+}
+
+// confirmed times a batch, and has the loop use the room that it left.
+func (q *queue) confirmed(batch *triage.Batch, fenced time.Duration, now time.Time) {
+	q.Lock()
+	defer q.Unlock()
+	if admitted, known := batch.Admitted(now); known {
+		q.Confirmed(admitted, fenced, now)
+	}
+	if q.Full() {
+		wait.Signal(q.wake)
+	}
+}
+
+// followPressure tells the queue what the leader says of the consumers and the stores.
+func (s *session) followPressure(ctx context.Context) error {
+	for q := s.loop.queue; ; {
+		beatReply, _ := s.config.Control.LastReply()
+		view := s.config.Control.View()
+		self, _ := view.Node(s.config.Self)
+		q.Lock()
+		q.Hear(flow.Pressure{Following: beatReply.Following, Disk: beatReply.DiskShare, Retention: self.Retention, Nodes: view.Taking(model.Ingest)}, time.Now())
+		window, budget := q.Limits()
+		q.Unlock()
+		s.metrics.window.Set(float64(window))
+		s.metrics.budget.Set(budget)
+		if !wait.Sleep(ctx, flow.PressureInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Throttle returns what has lately held hosts back for the whole node's sake.
+func (in *Ingest) Throttle() model.Throttle {
+	s := in.current.Load()
+	if s == nil {
+		return 0
+	}
+	s.loop.queue.Lock()
+	defer s.loop.queue.Unlock()
+	return s.loop.queue.Throttle(time.Now())
+}

@@ -1,0 +1,21 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+)
+
+// Audience sums up the edges. Its delay is that of the edge with the median live
+// consumer, so neither one bad edge nor a minority of slow links holds a drain back.
+func Audience(edges []control.Audience) (all control.Audience) {
+	for _, edge := range edges {
+		all.Consumers, all.Live, all.Shedding = all.Consumers+edge.Consumers, all.Live+edge.Live, all.Shedding || edge.Shedding
+	}
+	slices.SortFunc(edges, func(a, b control.Audience) int { return cmp.Compare(a.Delay, b.Delay) })
+	for i, quicker := 0, 0; 2*quicker < all.Live; i++ {
+		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Live
+	}
+	return all
+}
