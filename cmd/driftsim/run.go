@@ -16,17 +16,18 @@ import (
 
 type runCommand struct {
 	scenarioFlags
-	RelayBin  string   `xor:"relay" required:"" type:"existingfile" placeholder:"FILE" help:"Launch this relay program on loopback, with the scenario's nodes."`
-	Relay     []string `xor:"relay" required:"" placeholder:"URL" help:"Drive a relay that already runs, through these edges. Its admin password is read from DRIFTWOOD_ADMIN_PASSWORD."`
-	Measure   []string `placeholder:"URL" help:"That relay's other nodes, whose CPU time and memory count too."`
-	Listen    string   `xor:"network" placeholder:"NAME:PORT" help:"Serve the directory here, and the hosts on the ports after it. The default is free ports."`
-	Parts     []string `xor:"network" placeholder:"NAME:PORT" help:"Use these 'driftsim network' processes."`
-	Consumers []string `placeholder:"NAME:PORT" help:"Use these 'driftsim consumers' processes."`
-	NoFaults  bool     `help:"Leave out the scenario's process faults."`
-	Data      string   `type:"existingdir" placeholder:"DIR" help:"Where the relay's data goes while the run lasts. The default is the temporary folder."`
-	Imported  string   `type:"path" placeholder:"DIR" help:"Keep a lone relay's import of the directory here, and start from it in later runs. It needs --listen."`
-	Logs      string   `type:"path" placeholder:"DIR" help:"Where the logs of launched processes are kept. The default is a new temporary folder."`
-	JSON      string   `type:"path" placeholder:"FILE" help:"Also write the results here, as JSON."`
+	RelayBin    string   `xor:"relay" required:"" type:"existingfile" placeholder:"FILE" help:"Launch this relay program on loopback, with the scenario's nodes."`
+	UpgradeFrom string   `type:"existingfile" placeholder:"FILE" help:"Launch this older relay program first. Each node changes to --relay-bin when a fault restarts it."`
+	Relay       []string `xor:"relay" required:"" placeholder:"URL" help:"Drive a relay that already runs, through these edges. Its admin password is read from DRIFTWOOD_ADMIN_PASSWORD."`
+	Measure     []string `placeholder:"URL" help:"That relay's other nodes, whose CPU time and memory count too."`
+	Listen      string   `xor:"network" placeholder:"NAME:PORT" help:"Serve the directory here, and the hosts on the ports after it. The default is free ports."`
+	Parts       []string `xor:"network" placeholder:"NAME:PORT" help:"Use these 'driftsim network' processes."`
+	Consumers   []string `placeholder:"NAME:PORT" help:"Use these 'driftsim consumers' processes."`
+	NoFaults    bool     `help:"Leave out the scenario's process faults."`
+	Data        string   `type:"existingdir" placeholder:"DIR" help:"Where the relay's data goes while the run lasts. The default is the temporary folder."`
+	Imported    string   `type:"path" placeholder:"DIR" help:"Keep a lone relay's import of the directory here, and start from it in later runs. It needs --listen."`
+	Logs        string   `type:"path" placeholder:"DIR" help:"Where the logs of launched processes are kept. The default is a new temporary folder."`
+	JSON        string   `type:"path" placeholder:"FILE" help:"Also write the results here, as JSON."`
 
 	restored bool
 }
@@ -76,7 +77,7 @@ func (c *runCommand) options() (drive.Options, error) {
 		err = os.MkdirAll(c.Logs, 0o755)
 	}
 	return drive.Options{
-		Scenario: s, RelayBinary: c.RelayBin, Edges: edges, OtherNodes: others, Password: os.Getenv("DRIFTWOOD_ADMIN_PASSWORD"),
+		Scenario: s, RelayBinary: c.RelayBin, FirstBinary: c.UpgradeFrom, Edges: edges, OtherNodes: others, Password: os.Getenv("DRIFTWOOD_ADMIN_PASSWORD"),
 		Parts: c.Parts, Consumers: c.Consumers, Listen: c.Listen, PartCommand: append([]string{self, "network"}, c.args(s)...),
 		Data: c.Data, Logs: c.Logs, Imported: c.Imported, Restored: c.restored, Progress: os.Stderr,
 	}, err

@@ -6,12 +6,11 @@ network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
-  flags: [--directory-mirror, --directory-outage=flow]
+  flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 4, cores: 4, roles: [ingest, store, sequencer]}
-    - {count: 1, cores: 4, roles: [ingest, store]}
-    - {count: 3, cores: 4, roles: [edge]}
+    - {count: 5, cores: 4}
+    - {count: 3, cores: 4, roles: [ingest, store, edge]}
 machines: {network: 4, consumers: 10}
 consumers:
   - {name: whole, count: 13}

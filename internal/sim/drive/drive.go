@@ -24,6 +24,8 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// RelayBinary is launched, unless Edges names a relay that already runs.
 	RelayBinary string
+	// FirstBinary, if set, is what each node runs until it is first restarted.
+	FirstBinary string
 	// Edges are the URLs that consumers read. OtherNodes are only measured. Password is that relay's admin password.
 	Edges, OtherNodes []string
 	Password          string

@@ -2,6 +2,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -33,8 +34,10 @@ const (
 
 // Options say what to launch.
 type Options struct {
-	Binary   string
-	Scenario *scenario.Scenario
+	Binary string
+	// FirstBinary, if set, is what each node runs until it is first restarted.
+	FirstBinary string
+	Scenario    *scenario.Scenario
 	// Directory is the URL of the simulated directory.
 	Directory string
 	// Data and Logs are folders that exist.
@@ -53,6 +56,7 @@ type Cluster struct {
 	links     links
 	listeners []net.Listener
 	tlsFlags  []string
+	bucket    *bucket // nil unless the scenario has one
 }
 
 // Start launches the nodes, and returns when all are serving.
@@ -78,6 +82,13 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 		}
 		env, c.tlsFlags = append(env, files.Env()), files.Flags()
 	}
+	if opts.Scenario.Relay.Bucket {
+		var err error
+		if c.bucket, err = startBucket(); err != nil {
+			return err
+		}
+		env = append(env, c.bucket.env()...)
+	}
 	var rest []int
 	rest, c.Pinned = shareCPUs(c.nodes, opts.Scenario.Relay.Cores(), allowedCPUs())
 	if c.Pinned {
@@ -88,9 +99,11 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 	for _, n := range c.nodes {
 		n.command = c.commandOf(n, opts)
 		n.env = slices.Concat(env, assignments(opts.Scenario.Relay.Env), assignments(n.group.Env))
+		n.command[0] = cmp.Or(opts.FirstBinary, opts.Binary)
 		if err := n.start(); err != nil {
 			return err
 		}
+		n.command[0] = opts.Binary
 	}
 	if len(c.nodes) > 1 {
 		if err := c.create(ctx, opts.Binary, env); err != nil {
@@ -223,5 +236,8 @@ func (c *Cluster) Close() {
 	}
 	for _, listener := range c.listeners {
 		listener.Close()
+	}
+	if c.bucket != nil {
+		c.bucket.Close()
 	}
 }

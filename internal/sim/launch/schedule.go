@@ -59,7 +59,12 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 	if s.RandomFaults.Gap > 0 {
 		// A scrub of all that a long run stores can outlast it, so a drawn flip need not be found.
 		st := striker{c, rand.New(rand.NewPCG(s.Seed, 0)), began, ended, func(damage) {}}
-		group.Go(func() error { return st.strikeAtRandom(striking, s.RandomFaults, start.Add(s.Load.Length())) })
+		group.Go(func() error {
+			if err := pace.Until(striking, start.Add(s.RandomFaults.From)); err != nil {
+				return err
+			}
+			return st.strikeAtRandom(striking, s.RandomFaults, start.Add(s.Load.Length()))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -146,6 +151,16 @@ func (s striker) around(mean time.Duration) time.Duration {
 func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
 func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
+	if fault.Kind == scenario.BucketDown {
+		s.bucket.cut.Lock()
+		defer s.bucket.cut.Unlock()
+		strike := Strike{What: string(fault.Kind), From: time.Now()}
+		s.began(strike)
+		err := pace.Sleep(ctx, fault.For)
+		strike.To = time.Now()
+		s.ended(strike)
+		return err
+	}
 	// No relay survives the loss of every copy, so one copy is destroyed only while the others are whole.
 	if fault.Kind.Destroys() {
 		if err := s.awaitRecovery(ctx, true); err != nil {

@@ -25,6 +25,7 @@ const (
 	FlipByte       FaultKind = "flip_byte"
 	FullDisk       FaultKind = "full_disk"
 	ClockJump      FaultKind = "clock_jump"
+	BucketDown     FaultKind = "bucket_down"
 
 	LossyLink        FaultKind = "lossy_link"
 	NarrowLink       FaultKind = "narrow_link"
@@ -35,7 +36,7 @@ const (
 // MinJump is the smallest jump of a clock that a relay must notice.
 const MinJump = 2 * time.Minute
 
-// FaultKinds lists the kinds of fault that can be drawn: all but ClockJump, which needs a special build of the relay.
+// FaultKinds lists the kinds of fault that can be drawn: all but ClockJump and BucketDown, which need a special relay.
 var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk, LossyLink, NarrowLink, SlowDisk, PartialPartition}
 
 // Cuts reports whether the fault cuts or slows links between nodes.
@@ -76,6 +77,8 @@ type Fault struct {
 
 // RandomFaults draws faults from the scenario's seed, one after another, until the load ends.
 type RandomFaults struct {
+	// From is when the first gap begins.
+	From time.Duration `yaml:"from"`
 	// Gap is the mean time from a recovery to the next fault. Zero draws none.
 	Gap time.Duration `yaml:"gap"`
 	// For is the mean length of a fault.
@@ -111,6 +114,7 @@ func (r Run) PossibleFaults() []FaultKind {
 func (s *Scenario) validateFaults() error {
 	nodes := len(s.Relay.EachNode())
 	errs := []error{
+		within("random_faults.from", s.RandomFaults.From, 0, s.Load.Length()),
 		within("random_faults.gap", s.RandomFaults.Gap, 0, maxDuration),
 		within("random_faults.for", s.RandomFaults.For, time.Millisecond, maxDuration),
 		within("random_faults.kill_all", s.RandomFaults.KillAll, 0, 1),
@@ -123,6 +127,9 @@ func (s *Scenario) validateFaults() error {
 		errs = append(errs, fault.validate(fmt.Sprintf("faults[%d].", i), nodes, s.Load.Length()))
 	}
 	for _, kind := range s.PossibleFaults() {
+		if kind == BucketDown && !s.Relay.Bucket {
+			errs = append(errs, fmt.Errorf("the fault %s needs relay.bucket", kind))
+		}
 		if nodes < 3 && (kind.Cuts() || kind.Destroys()) {
 			errs = append(errs, fmt.Errorf("the fault %s needs a cluster of three nodes or more", kind))
 		}
@@ -131,7 +138,7 @@ func (s *Scenario) validateFaults() error {
 }
 
 func (f Fault) validate(name string, nodes int, length time.Duration) error {
-	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump, BucketDown)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
 	if f.Named && (!f.Kind.Degrades() || f.Target == AllNodes) {
 		errs = append(errs, fmt.Errorf("%snamed needs a fault that degrades some of the nodes", name))
 	}

@@ -28,6 +28,8 @@ type Relay struct {
 	Retention time.Duration     `yaml:"retention"`
 	Flags     []string          `yaml:"flags"`
 	Env       map[string]string `yaml:"env"`
+	// Bucket has the window kept in an S3 server in the simulator's memory.
+	Bucket bool `yaml:"bucket"`
 }
 
 // NodeGroup is Count relay processes with the same settings.
