@@ -81,6 +81,8 @@ func TestReferenceRelaysChanges(t *testing.T) {
 		{"repo/reverseTakedown", `{"did":"` + did + `"}`, control.Moderation{Action: control.TakeDownAccount, Subject: did, Undo: true}},
 		{"pds/block?host=https://PDS.example.com", "", control.Moderation{Action: control.BanHost, Subject: host}},
 		{"pds/unblock?host=" + host, "", control.Moderation{Action: control.BanHost, Subject: host, Undo: true}},
+		{"subs/killUpstream?block=true&host=" + host, "", control.Moderation{Action: control.BanHost, Subject: host}},
+		{"pds/changeLimits", `{"host":"` + host + `","repo_limit":0}`, control.Moderation{Action: control.LimitHost, Subject: host, Accounts: new(int64(0))}},
 		{"subs/banDomain", `{"domain":"*.Example.com"}`, control.Moderation{Action: control.BanDomain, Subject: "example.com"}},
 		{"subs/unbanDomain", `{"Domain":"example.com"}`, control.Moderation{Action: control.BanDomain, Subject: "example.com", Undo: true}},
 		{"pds/changeLimits", `{"host":"` + host + `","repo_limit":7}`, control.Moderation{Action: control.LimitHost, Subject: host, Accounts: new(int64(7))}},
@@ -90,10 +92,13 @@ func TestReferenceRelaysChanges(t *testing.T) {
 		requireJSON(t, `{"success":"true"}`, r.post("/admin/"+c.path, c.body, asAdmin))
 		require.Equal(t, c.want, got, c.path)
 	}
+	r.post("/admin/pds/changeLimits", `{"host":"`+host+`","repo_limit":0}`, asAdmin, header("Via", "HTTP/1.1 atproto-relay"))
+	require.Equal(t, new(int64(model.Nobody)), got.Accounts, "indigo's 0 admits nobody")
 	got = control.Moderation{}
 	for _, c := range [][2]string{
 		{"repo/takeDown", `{}`}, {"pds/block", ""}, {"subs/banDomain", `{"domain":"*"}`}, {"subs/setEnabled", ""}, {"hosts/import", `{}`},
 		{"pds/changeLimits", `{"host":"` + host + `"}`}, {"pds/changeLimits", `{"host":"` + host + `","per_second":-1}`},
+		{"pds/changeLimits", `{"host":"` + host + `","repo_limit":-2}`}, {"subs/killUpstream?host=" + host, ""},
 	} {
 		requireError(t, 400, "InvalidRequest", r.post("/admin/"+c[0], c[1], asAdmin))
 	}

@@ -89,7 +89,7 @@ func summarize(found wire.Import) importSummary {
 		if host.Cursor > 0 {
 			s.Cursors++
 		}
-		if host.AccountLimit > 0 || host.RateLimit > 0 {
+		if host.AccountLimit != 0 || host.RateLimit > 0 {
 			s.Limits++
 		}
 	}

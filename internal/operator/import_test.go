@@ -64,6 +64,29 @@ func TestImportWithThePasswordBringsSettingsAndCursors(t *testing.T) {
 	require.Equal(t, []any{2, int64(500), 50.0, "banned"}, []any{len(hosts), hosts[0].AccountLimit, hosts[0].RateLimit, hosts[1].Status})
 }
 
+func TestIndigosLimitOfZeroAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	directory := harness.NewDirectory(t)
+	alice := newAuthor(t, directory, "alice")
+	alice.post(t)
+	n := harness.StartRelay(t, directory.URL, 1)[0]
+	n.Env = append(n.Env, "DRIFTWOOD_OLD_ADMIN_PASSWORD=old")
+	n.Do(t, "hosts", "import", "--yes", newIndigo(t, map[string]string{
+		"/xrpc/com.atproto.sync.listHosts": `{"hosts":[{"hostname":"` + alice.host.Name + `"}]}`,
+		"/admin/pds/list":                  `[{"Host":"` + alice.host.Name + `","Cursor":1,"RepoLimit":0,"EventsSeenSinceStartup":0}]`,
+		"/admin/subs/listDomainBans":       `{}`,
+		"/admin/repo/takedowns":            `{}`,
+	}))
+	alice.post(t)
+	n.AwaitCursor(t, alice.host.URL, alice.host.Sent().Last().Seq)
+	host := decode[[]wire.Host](t, n, "hosts", "list")[0]
+	require.Equal(t, []int64{wire.Nobody, 1}, []int64{host.AccountLimit, host.Held})
+	require.Contains(t, n.Do(t, "hosts", "limits"), "nobody")
+
+	n.Do(t, "hosts", "limit", alice.host.Name, "--accounts=0")
+	harness.Subscribe(t, n.URL, 0).AwaitHead(t, alice.DID, alice.Head.Commit.String())
+}
+
 func TestImportWaitsForANodeThatHasJustStarted(t *testing.T) {
 	t.Parallel()
 	ready := sync.OnceValue(func() time.Time { return time.Now().Add(400 * time.Millisecond) })

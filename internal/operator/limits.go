@@ -13,7 +13,7 @@ type hostsLimit struct {
 	connection
 	Host     string   `arg:"" help:"A host, '*.example.com' for each host at or under a domain, or 'default'."`
 	Rate     *float64 `env:"-" placeholder:"N" help:"Read at most N events a second. 0 lifts the limit."`
-	Accounts *int64   `env:"-" placeholder:"N" help:"Hold the accounts that turn up once a host has N. 0 lifts the limit."`
+	Accounts *int64   `env:"-" placeholder:"N" help:"Hold the accounts that turn up once a host has N. 0 lifts the limit, and -1 admits nobody."`
 	Clear    bool     `env:"-" help:"Remove the rule, so that a wider one applies."`
 }
 
@@ -44,6 +44,8 @@ func limitText[N int64 | float64](limit *N) string {
 		return ""
 	case *limit == 0:
 		return "unlimited"
+	case *limit == wire.Nobody:
+		return "nobody"
 	}
 	return fmt.Sprint(*limit)
 }

@@ -39,11 +39,20 @@ type listedHost struct {
 	Blocked                bool
 	Seq, Cursor, RepoLimit int64
 	PerSecondEventRate     struct{ Max float64 }
+	EventsSeenSinceStartup *uint64 // only indigo has it
 }
 
 func (h listedHost) name() string { return cmp.Or(h.Hostname, h.Host) }
 
 func (h listedHost) banned() bool { return h.Blocked || isBanned(h.Status) }
+
+// accountLimit reads a 0 as the relay means it: indigo admits nobody, and driftwood everybody.
+func (h listedHost) accountLimit() int64 {
+	if h.RepoLimit == 0 && h.EventsSeenSinceStartup != nil {
+		return wire.Nobody
+	}
+	return h.RepoLimit
+}
 
 // read leaves the names as the relay spells them, so that one bad name does not stop the rest.
 func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
@@ -57,7 +66,7 @@ func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 		host.Banned = host.Banned || h.banned()
 		if r.password != "" {
 			host.Cursor = max(host.Cursor, h.Seq, h.Cursor)
-			host.AccountLimit, host.RateLimit = max(host.AccountLimit, h.RepoLimit), max(host.RateLimit, h.PerSecondEventRate.Max)
+			host.AccountLimit, host.RateLimit = cmp.Or(host.AccountLimit, h.accountLimit()), max(host.RateLimit, h.PerSecondEventRate.Max)
 		}
 	}
 	found.Hosts = list.hosts

@@ -86,6 +86,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"POST /admin/pds/changeLimits":     a.moderate(a.readLimits, false),
 		"POST /admin/pds/block":            a.moderate(a.readHostBan, false),
 		"POST /admin/pds/unblock":          a.moderate(a.readHostBan, true),
+		"POST /admin/subs/killUpstream":    a.moderate(a.readKill, false),
 		"GET /admin/repo/takedowns":        web.Handler(a.takedowns),
 		"POST /admin/repo/takeDown":        a.moderate(readTakedown, false),
 		"POST /admin/repo/reverseTakedown": a.moderate(readTakedown, true),

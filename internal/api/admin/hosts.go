@@ -53,7 +53,7 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	refusal := h.LastRefusal()
 	host := wire.Host{
 		Hostname: h.Name, Status: string(h.Status), Added: h.Added.UTC(), Node: reader.Addr, Seq: max(h.Position.Cursor, 0),
-		Accounts: h.Accounts, Marked: h.Marked, Held: h.Held, Stored: h.Report.Stored, AccountLimit: h.Limits.Accounts, RateLimit: h.Limits.EventsPerSecond,
+		Accounts: h.Accounts, Marked: h.Marked, Held: h.Held, Stored: h.Report.Stored, AccountLimit: shownLimit(h.Limits.Accounts), RateLimit: h.Limits.EventsPerSecond,
 		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}
@@ -86,7 +86,7 @@ func (a *API) everyHost(r *http.Request) (any, error) {
 		hosts = append(hosts, referenceHost{
 			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(a.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
 			Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
-			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: h.Limits.Accounts,
+			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: shownLimit(h.Limits.Accounts),
 			PerSecondEventRate: referenceRate{cmp.Or(h.Limits.EventsPerSecond, -1), 1},
 			PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
 		})

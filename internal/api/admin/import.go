@@ -41,8 +41,9 @@ func (a *API) checkImport(body wire.Import) (settings control.Import, invalid []
 		return err == nil
 	}
 	for _, host := range body.Hosts {
-		if name, err := hostname.Normalize(host.Hostname, a.AllowPrivate); valid(err) {
-			limits := model.Limits{Accounts: max(host.AccountLimit, 0), EventsPerSecond: max(host.RateLimit, 0)}
+		accounts, refusal := a.accountLimit(host.AccountLimit)
+		if name, err := hostname.Normalize(host.Hostname, a.AllowPrivate); valid(err) && valid(refusal) {
+			limits := model.Limits{Accounts: accounts, EventsPerSecond: max(host.RateLimit, 0)}
 			imported := control.ImportedHost{Name: name, Cursor: host.Cursor, Banned: host.Banned, Limits: limits}
 			if host.Cursor <= 0 {
 				imported.Cursor = model.Live

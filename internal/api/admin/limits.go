@@ -13,12 +13,18 @@ import (
 
 func (a *API) readLimits(r *http.Request) (control.Moderation, error) {
 	body, err := web.Body[wire.Limits](r)
+	if err == nil && body.Accounts != nil {
+		if *body.Accounts == 0 && fromIndigo(r) {
+			*body.Accounts = wire.Nobody
+		}
+		*body.Accounts, err = a.accountLimit(*body.Accounts)
+	}
 	change := control.Moderation{Action: control.LimitHost, Accounts: body.Accounts, EventsPerSecond: body.PerSecond, Undo: body.Clear}
 	switch subject := strings.TrimSpace(body.Host); {
 	case err != nil:
 	case body.Clear == (body.Accounts != nil || body.PerSecond != nil):
 		err = web.Invalid("give repo_limit, per_second or both, or else clear")
-	case body.Accounts != nil && *body.Accounts < 0, body.PerSecond != nil && *body.PerSecond < 0:
+	case body.PerSecond != nil && *body.PerSecond < 0:
 		err = web.Invalid("a limit cannot be negative; 0 lifts it")
 	case subject == "*" || strings.EqualFold(subject, "default"):
 		change.Action = control.LimitDomain
@@ -55,7 +61,7 @@ func (a *API) limits(r *http.Request) (any, error) {
 func describeLimits(subject string, set model.Limits) wire.Limits {
 	rule := wire.Limits{Host: subject}
 	if set.Accounts != 0 {
-		rule.Accounts = new(set.InForce().Accounts)
+		rule.Accounts = new(shownLimit(set.InForce().Accounts))
 	}
 	if set.EventsPerSecond != 0 {
 		rule.PerSecond = new(set.InForce().EventsPerSecond)

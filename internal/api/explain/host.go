@@ -27,7 +27,7 @@ func Host(e Evidence) wire.Explanation {
 		f.add(h.Position.Epoch > 0, "Stream resets", "%d", h.Position.Epoch)
 		f.add(true, "Accounts", "%s, of which %s await a check", humanize.Comma(h.Accounts), humanize.Comma(h.Marked))
 		f.add(e.downWithHost(), "Taken down", "with its accounts")
-		f.add(h.Limits.Accounts > 0, "Account limit", "%s", humanize.Comma(h.Limits.Accounts))
+		f.add(h.Limits.Accounts != 0, "Account limit", "%s", humanize.Comma(max(h.Limits.Accounts, 0)))
 		f.add(h.Held > 0, "Held accounts", "%s", humanize.Comma(h.Held))
 		f.add(h.Limits.EventsPerSecond > 0, "Rate limit", "%g events a second", h.Limits.EventsPerSecond)
 		f.add(h.Report.Connected && h.Report.Problem != "", "Last problem", "%s", h.Report.Problem)

@@ -104,3 +104,6 @@ type Fact struct {
 	Name  string `json:"name"`
 	Value string `json:"value"`
 }
+
+// Nobody, as a limit of accounts, holds every new one.
+const Nobody = -1

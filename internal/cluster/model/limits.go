@@ -13,6 +13,9 @@ type Limits struct {
 // Unlimited, as a limit that was set, overrides a wider rule.
 const Unlimited = -1
 
+// Nobody, as a limit of accounts, holds every new one. It needs Version3.
+const Nobody = -2
+
 // Or fills the limits that are not set from a wider rule.
 func (l Limits) Or(wider Limits) Limits {
 	return Limits{EventsPerSecond: cmp.Or(l.EventsPerSecond, wider.EventsPerSecond), Accounts: cmp.Or(l.Accounts, wider.Accounts)}
@@ -20,7 +23,10 @@ func (l Limits) Or(wider Limits) Limits {
 
 // InForce has 0 wherever there is no limit.
 func (l Limits) InForce() Limits {
-	return Limits{EventsPerSecond: max(l.EventsPerSecond, 0), Accounts: max(l.Accounts, 0)}
+	if l.Accounts == Unlimited {
+		l.Accounts = 0
+	}
+	return Limits{EventsPerSecond: max(l.EventsPerSecond, 0), Accounts: l.Accounts}
 }
 
 // DomainLimits apply to each host at or under a domain. With no domain they are the default.

@@ -5,7 +5,7 @@ const [two, three] = [digits(2), digits(3)];
 
 export const count = new Intl.NumberFormat('en', { maximumFractionDigits: 0 }).format;
 export const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 }).format;
-export const limit = (value) => (value === 0 ? 'unlimited' : value?.toLocaleString('en') ?? '');
+export const limit = (value) => ({ 0: 'unlimited', '-1': 'nobody' })[value] ?? value?.toLocaleString('en') ?? '';
 
 export function bytes(n) {
   const power = Math.min(Math.floor(Math.log10(Math.max(n, 1)) / 3), 5);

@@ -76,7 +76,7 @@ func (h *hostRow) limits() model.Limits { return h.Limits.Or(h.inherited).InForc
 // full reports that no further account of the host may come through.
 func (h *hostRow) full() bool {
 	limit := h.limits().Accounts
-	return limit > 0 && h.Accounts-h.Held >= limit
+	return limit != 0 && h.Accounts-h.Held >= limit
 }
 
 // setHeld counts the account under its home, which it must have.
