@@ -88,6 +88,8 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	}
 	requireError(t, 405, "InvalidRequest", r.get(syncAPI+"requestCrawl"))
 	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"getBlob"))
+	require.Contains(t, requireError(t, 501, "MethodNotImplemented", r.post("/xrpc/network.bsky.jetstream.planSnapshot", "{}")), "planSnapshot is part of Jetstream's archive")
+	requireError(t, 400, "DictionaryNotFound", r.get("/xrpc/network.bsky.jetstream.getZstdDictionary"))
 	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"subscribeRepos"))
 }
 

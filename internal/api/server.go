@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
@@ -66,6 +67,7 @@ func New(config Config) *Server {
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
 	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
+	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
 	(&public.API{
 		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
 	}).Mount(s.mux)
@@ -96,6 +98,7 @@ func (s *Server) welcome(w http.ResponseWriter, _ *http.Request) {
 
 The feed:   /xrpc/com.atproto.sync.subscribeRepos (WebSocket)
 As JSON:    /subscribe (WebSocket, for Jetstream's clients)
+            /xrpc/network.bsky.jetstream.subscribeEvents (its second version)
 Its hosts:  /xrpc/com.atproto.sync.listHosts
 Health:     /xrpc/_health
 Dashboard:  /admin/

@@ -4,9 +4,11 @@ package public
 import (
 	"net/http"
 	"net/netip"
+	"strings"
 
 	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
@@ -38,10 +40,22 @@ func (a *API) Mount(mux *http.ServeMux) {
 	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, web.Handler(func(r *http.Request) (any, error) {
 		return nil, a.Crawls.FromAnyone(r)
 	})))
-	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		web.Fail(w, web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "this relay has no such method"))
+		web.Fail(w, lacking(strings.TrimPrefix(r.URL.Path, "/xrpc/")))
 	})
+}
+
+// lacking says why a method is not served.
+func lacking(method string) error {
+	problem := "this relay has no such method"
+	switch strings.TrimPrefix(method, jetstream.Namespace) {
+	case "getZstdDictionary": // its clients then do without
+		return web.Errorf(http.StatusBadRequest, "DictionaryNotFound", "this relay has no dictionary: use permessage-deflate")
+	case "planSnapshot", "listSegments", "getSegment", "getBlock":
+		problem = method + " is part of Jetstream's archive, which this relay does not serve: replay " + jetstream.Method + " from a cursor, and fetch older records from their hosts"
+	}
+	return web.Errorf(http.StatusNotImplemented, "MethodNotImplemented", "%s", problem)
 }
 
 // AnyOrigin serves one HTTP method, to scripts of any site too.

@@ -1,5 +1,5 @@
 // Package jetstream writes the messages of the records feed, and reads those that
-// its clients send. The format is that of Jetstream, version 1, with more kinds.
+// its clients send. The formats are those of Jetstream: version 1 with more kinds, and version 2.
 package jetstream
 
 import (
@@ -26,6 +26,7 @@ var (
 
 // Event writes the messages of one frame. It can be loaded again to reuse its memory.
 type Event struct {
+	frame       []byte
 	view        event.View
 	seq, micros int64
 	blocks      []car.Section
@@ -35,7 +36,7 @@ type Event struct {
 // Load takes a canonical frame, with or without proofs, and returns how many
 // messages it has. Micros is the time of the first.
 func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) {
-	e.seq, e.micros, e.repeated = seq, micros, 0
+	e.frame, e.seq, e.micros, e.repeated = frame, seq, micros, 0
 	if err := e.view.Load(frame); err != nil {
 		return 0, err
 	}
@@ -52,10 +53,18 @@ func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) 
 // DID names the event's account.
 func (e *Event) DID() []byte { return e.view.DID }
 
-// Collection is that of message i, or empty if the event is no commit.
-func (e *Event) Collection(i int) []byte {
-	if e.view.Kind != event.Commit {
-		return nil
+// Kind is that of message i.
+func (e *Event) Kind(i int) event.Kind {
+	if i < len(e.view.Ops) {
+		return event.Commit
+	}
+	return e.view.Kind
+}
+
+// Topic is what a filter asks of message i: its collection, or if it is no op then # and its kind.
+func (e *Event) Topic(i int) []byte {
+	if i >= len(e.view.Ops) {
+		return []byte("#" + e.view.Kind.String())
 	}
 	collection, _, _ := bytes.Cut(e.view.Ops[i].Path, []byte("/"))
 	return collection
@@ -63,29 +72,35 @@ func (e *Event) Collection(i int) []byte {
 
 // Append appends message i. Call it for each message once, in order.
 func (e *Event) Append(dst []byte, i int) []byte {
-	v := &e.view
-	dst = appendName(dst, `{"did":"`, v.DID)
+	kind := e.Kind(i).String()
+	dst = appendName(dst, `{"did":"`, e.view.DID)
 	dst = strconv.AppendInt(append(dst, `,"time_us":`...), e.micros+int64(i), 10)
 	dst = strconv.AppendInt(append(dst, `,"cursor":`...), e.seq, 10)
-	switch v.Kind {
+	dst = appendName(appendName(dst, `,"kind":"`, kind), `,"`, kind)
+	return append(e.appendFields(append(dst, ":{"...), i), "}}"...)
+}
+
+// appendFields appends what both versions say of message i.
+func (e *Event) appendFields(dst []byte, i int) []byte {
+	v := &e.view
+	switch e.Kind(i) {
 	case event.Commit:
-		return append(e.appendCommit(dst, i), "}}"...)
+		return e.appendCommit(dst, i)
 	case event.Sync:
-		dst = appendName(appendName(dst, `,"kind":"sync","sync":{"did":"`, v.DID), `,"rev":"`, v.Rev)
+		dst = appendName(appendName(dst, `"did":"`, v.DID), `,"rev":"`, v.Rev)
 	case event.Identity:
-		dst = appendText(appendName(dst, `,"kind":"identity","identity":{"did":"`, v.DID), `,"handle":`, v.Handle)
+		dst = appendText(appendName(dst, `"did":"`, v.DID), `,"handle":`, v.Handle)
 	default:
-		dst = strconv.AppendBool(append(dst, `,"kind":"account","account":{"active":`...), v.Active)
-		dst = appendName(dst, `,"did":"`, v.DID)
+		dst = appendName(strconv.AppendBool(append(dst, `"active":`...), v.Active), `,"did":"`, v.DID)
 	}
 	dst = strconv.AppendInt(append(dst, `,"seq":`...), e.seq, 10)
-	return append(appendName(appendText(dst, `,"status":`, v.Status), `,"time":"`, v.Time), "}}"...)
+	return appendName(appendText(dst, `,"status":`, v.Status), `,"time":"`, v.Time)
 }
 
 func (e *Event) appendCommit(dst []byte, i int) []byte {
 	op := &e.view.Ops[i]
 	collection, key, _ := bytes.Cut(op.Path, []byte("/"))
-	dst = appendName(dst, `,"kind":"commit","commit":{"rev":"`, e.view.Rev)
+	dst = appendName(dst, `"rev":"`, e.view.Rev)
 	dst = appendName(dst, `,"operation":"`, op.Action.String())
 	dst = appendName(appendName(dst, `,"collection":"`, collection), `,"rkey":"`, key)
 	if op.CID == nil {

@@ -14,6 +14,7 @@ type Options struct {
 	WantedCollections   []string `json:"wantedCollections"`
 	WantedDIDs          []string `json:"wantedDids"`
 	MaxMessageSizeBytes int      `json:"maxMessageSizeBytes"`
+	Kinds               []string `json:"-"` // only the second version has them
 }
 
 // ParseUpdate reads a client's message. It returns nil for any type but options_update.

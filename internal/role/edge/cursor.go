@@ -110,7 +110,7 @@ func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 		if err != nil {
 			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
 		}
-		if namesSeq(c.cursor.value, after, bounds, time.Now()) {
+		if !c.form.V2 && namesSeq(c.cursor.value, after, bounds, time.Now()) {
 			c.cursor.kind = fromSeq
 			return c.locate(ctx, bounds)
 		}

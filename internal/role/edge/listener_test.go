@@ -54,6 +54,7 @@ func bothFeeds(e *Edge) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", e)
 	mux.HandleFunc("/subscribe", e.ServeRecords)
+	mux.HandleFunc("/v2", e.ServeRecordsV2)
 	return mux
 }
 

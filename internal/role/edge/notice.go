@@ -11,6 +11,10 @@ import (
 func (c *consumer) notify(kind event.Kind, name, message string) error {
 	var payload []byte
 	switch {
+	case c.socket == nil: // only its cursor is being tried
+		return nil
+	case c.form.V2:
+		payload = jetstream.NoticeV2(kind, name, message)
 	case c.form.Records:
 		payload = jetstream.Notice(kind, name, message, c.micros)
 	case kind == event.Info:
@@ -21,7 +25,10 @@ func (c *consumer) notify(kind event.Kind, name, message string) error {
 	return c.socket.Send(c.form.Frame(payload))
 }
 
-func (c *consumer) reportsProgress() bool { return c.form.Records || c.options.Load().DIDs() > 0 }
+func (c *consumer) reportsProgress() bool {
+	wanted := c.options.Load()
+	return (c.form.Records || wanted.DIDs() > 0) && !wanted.NamesKinds()
+}
 
 // mark is what the consumer resumes by.
 func (c *consumer) mark() int64 {
@@ -37,6 +44,9 @@ func (c *consumer) reportProgress() error {
 		return nil
 	}
 	c.told, c.toldAt = c.mark(), time.Now()
+	if c.form.V2 {
+		return c.socket.Send(c.form.Frame(jetstream.ProgressV2(c.micros)))
+	}
 	if c.form.Records {
 		return c.socket.Send(c.form.Frame(jetstream.Progress(c.position.Load(), c.micros)))
 	}

@@ -13,9 +13,9 @@ import (
 
 // input says how the consumer's own messages are read.
 func (c *consumer) input() socket.Input {
-	input := socket.Input{Deflate: c.form.Compression == render.Deflate || c.form.Compression == render.DeflateEach}
+	input := socket.Input{Deflate: c.form.Compression == render.Deflate || c.form.Compression == render.DeflateEach, Inbox: c.edge.inbox}
 	if c.form.Records {
-		input.Text, input.Inbox = c.receive, c.edge.inbox
+		input.Text = c.receive
 	}
 	return input
 }
@@ -23,6 +23,9 @@ func (c *consumer) input() socket.Input {
 // receive takes a message from a consumer of records. It runs beside the stream.
 func (c *consumer) receive(message []byte, failure error) {
 	var options *jetstream.Options
+	if c.form.V2 {
+		failure = errors.New("this stream takes no messages: reconnect with other parameters")
+	}
 	if failure == nil {
 		options, failure = jetstream.ParseUpdate(message)
 	}

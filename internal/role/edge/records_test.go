@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -247,9 +246,13 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		l.send(c.frame)
 		require.Contains(t, l.expectFailure(c.name, c.code), cause)
 	}
+	var tooMany []string
+	for i := range 101 {
+		tooMany = append(tooMany, fmt.Sprint("wantedCollections=a.b.c", i))
+	}
 	for query, cause := range map[string]string{
-		"cursor=-1": "cursor", "wantedDids=a,b": "one DID", "wantedCollections=post": "NSID", "compress=gzip": "compress",
-		strings.Join(slices.Repeat([]string{"wantedCollections=a.b.c"}, 101), "&"): "limit of 100",
+		"cursor=-1": "cursor", "wantedDids=a,b": "one DID", "wantedCollections=post": "NSID", "cursor=1&cursor=2": "once",
+		strings.Join(tooMany, "&"): "limit of 100",
 	} {
 		response := httptest.NewRecorder()
 		w.ServeRecords(response, httptest.NewRequest(http.MethodGet, "/subscribe?"+query, nil))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -71,11 +72,11 @@ func (r *refusal) write(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(map[string]string{"error": r.name, "message": r.message}) // the client may have gone
 }
 
-func parseRequest(r *http.Request, records bool) (request, *refusal) {
+func parseRequest(r *http.Request, form render.Form) (request, *refusal) {
 	if r.Method != http.MethodGet {
 		return request{}, &refusal{http.StatusMethodNotAllowed, "InvalidRequest", "the feed takes only GET"}
 	}
-	parsed := request{subscription: subscription{form: render.Form{Records: records}}}
+	parsed := request{subscription: subscription{form: form}}
 	query, err := parseQuery(r.URL.RawQuery)
 	if err == nil {
 		err = cmp.Or(parsed.readCursor(query), parsed.readShard(query), parsed.readFilter(query), parsed.readCompression(query, r.Header))
@@ -83,6 +84,8 @@ func parseRequest(r *http.Request, records bool) (request, *refusal) {
 	switch {
 	case err != nil:
 		return parsed, invalid("%v", err)
+	case form.V2 && query.Has("zstdDictionary"):
+		return parsed, &refusal{http.StatusBadRequest, "UnknownZstdDictionary", "this relay has no dictionary: use permessage-deflate"}
 	case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		return parsed, &refusal{http.StatusUpgradeRequired, "InvalidRequest", "the feed is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
 	}
@@ -102,7 +105,7 @@ func parseQuery(raw string) (url.Values, error) {
 		}
 	}
 	for _, name := range []string{"cursor", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
-		if len(query[name]) > 1 {
+		if len(slices.Compact(query[name])) > 1 {
 			return nil, fmt.Errorf("%s may be given once", name)
 		}
 	}
@@ -141,6 +144,9 @@ func (r *request) readShard(query url.Values) (err error) {
 }
 
 func (r *request) readFilter(query url.Values) (err error) {
+	if r.form.V2 {
+		return r.readFilterV2(query)
+	}
 	options := jetstream.Options{WantedDIDs: query["wantedDids"]}
 	if r.form.Records {
 		options.WantedCollections = query["wantedCollections"]
@@ -155,13 +161,13 @@ func (r *request) readFilter(query url.Values) (err error) {
 
 func (r *request) readCompression(query url.Values, header http.Header) error {
 	switch asked := query.Get("compress"); {
-	case r.form.Records && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
+	case r.form.Records && !r.form.V2 && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
 		r.form.Compression, r.deflate = render.Zstd, declineDeflate
 	case asked == "deflate":
 		r.deflate = alwaysDeflate
 	case asked == "false":
 		r.deflate = declineDeflate
-	case asked != "":
+	case asked != "" && (!r.form.Records || r.form.V2): // Jetstream reads any other value as none
 		return fmt.Errorf("compress must be deflate, false or, on /subscribe, true for zstd, but is %.40q", asked)
 	}
 	return nil

@@ -11,7 +11,9 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
@@ -52,13 +54,20 @@ func tooSlow(format string, args ...any) error {
 var errUnreadable = errors.New("this node cannot read the log")
 
 // ServeHTTP serves com.atproto.sync.subscribeRepos. The stream goes on after it has returned.
-func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) { e.serve(w, r, false) }
+func (e *Edge) ServeHTTP(w http.ResponseWriter, r *http.Request) { e.serve(w, r, render.Form{}) }
 
 // ServeRecords is ServeHTTP for the records feed.
-func (e *Edge) ServeRecords(w http.ResponseWriter, r *http.Request) { e.serve(w, r, true) }
+func (e *Edge) ServeRecords(w http.ResponseWriter, r *http.Request) {
+	e.serve(w, r, render.Form{Records: true})
+}
 
-func (e *Edge) serve(w http.ResponseWriter, r *http.Request, records bool) {
-	asked, refused := parseRequest(r, records)
+// ServeRecordsV2 is ServeRecords in the second version of Jetstream's format.
+func (e *Edge) ServeRecordsV2(w http.ResponseWriter, r *http.Request) {
+	e.serve(w, r, render.Form{Records: true, V2: true})
+}
+
+func (e *Edge) serve(w http.ResponseWriter, r *http.Request, form render.Form) {
+	asked, refused := parseRequest(r, form)
 	if refused == nil {
 		refused = e.open(w, r, asked)
 	}
@@ -96,9 +105,9 @@ func (e *Edge) open(w http.ResponseWriter, r *http.Request, asked request) *refu
 		e.config.Log.Debug("the log's bounds were not confirmed", "error", err)
 		return unavailable(errNoLeader)
 	}
-	if !c.upgrade(w, r) {
+	if refused := c.tryCursor(r.Context(), *bounds); refused != nil || !c.upgrade(w, r) {
 		e.roster.remove(c)
-		return nil
+		return refused
 	}
 	e.serving.Go(func() {
 		defer e.roster.remove(c)
@@ -112,7 +121,8 @@ func (c *consumer) upgrade(w http.ResponseWriter, r *http.Request) bool {
 	if c.deflate != declineDeflate {
 		c.form.Compression = negotiateDeflate(r.Header, w.Header())
 	}
-	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header()}.Upgrade(r, w)
+	speaks := func(protocol string) bool { return c.form.V2 && protocol == jetstream.Subprotocol }
+	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header(), Protocol: speaks}.Upgrade(r, w)
 	if err == nil {
 		c.socket = socket.New(conn, buffered.Reader)
 	} else if conn != nil {

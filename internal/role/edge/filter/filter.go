@@ -3,6 +3,7 @@ package filter
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -29,6 +30,7 @@ type Filter struct {
 
 	collections map[string]bool
 	prefixes    []string // each ends with a dot
+	kinds       []string
 	maxSize     int
 }
 
@@ -42,20 +44,45 @@ func FingerprintOf(did []byte) Fingerprint { return Fingerprint(maphash.Bytes(se
 
 // New checks a client's options.
 func New(options jetstream.Options) (*Filter, error) {
-	if n := len(options.WantedDIDs); n > MaxDIDs {
-		return nil, fmt.Errorf("wantedDids has %d entries, over the limit of %d", n, MaxDIDs)
+	dids, collections := distinct(options.WantedDIDs), distinct(options.WantedCollections)
+	if len(dids) > MaxDIDs {
+		return nil, fmt.Errorf("the filter has %d DIDs, over the limit of %d", len(dids), MaxDIDs)
 	}
-	if n := len(options.WantedCollections); n > MaxCollections {
-		return nil, fmt.Errorf("wantedCollections has %d entries, over the limit of %d", n, MaxCollections)
+	if len(collections) > MaxCollections {
+		return nil, fmt.Errorf("the filter has %d collections, over the limit of %d", len(collections), MaxCollections)
 	}
 	f := &Filter{collections: map[string]bool{}, maxSize: max(0, options.MaxMessageSizeBytes)}
-	for _, pattern := range options.WantedCollections {
+	for _, pattern := range collections {
 		if err := f.addCollection(pattern); err != nil {
 			return nil, err
 		}
 	}
-	return f, f.setDIDs(options.WantedDIDs)
+	return f, cmp.Or(f.setKinds(options.Kinds), f.setDIDs(dids))
 }
+
+func distinct(entries []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(entries)))
+}
+
+func (f *Filter) setKinds(wanted []string) error {
+	known := []string{"commit", "identity", "account", "sync"}
+	for _, kind := range distinct(wanted) {
+		i := slices.Index(known, kind)
+		if i < 0 {
+			return fmt.Errorf("kinds takes commit, identity, account or sync, but has %.100q", kind)
+		}
+		f.kinds = append(f.kinds, known[i])
+	}
+	if f.Collections() > 0 && !f.wantsKind("commit") {
+		return errors.New("collections filters only commits, which kinds leaves out")
+	}
+	return nil
+}
+
+func (f *Filter) wantsKind(kind string) bool { return f.kinds == nil || slices.Contains(f.kinds, kind) }
+
+// NamesKinds reports whether the consumer has said which kinds it can take.
+func (f *Filter) NamesKinds() bool { return f.kinds != nil }
 
 func (f *Filter) addCollection(pattern string) error {
 	prefix, isPrefix := strings.CutSuffix(pattern, ".*")
@@ -64,7 +91,7 @@ func (f *Filter) addCollection(pattern string) error {
 		example = prefix + ".a.a"
 	}
 	if _, err := syntax.ParseNSID(example); err != nil {
-		return fmt.Errorf("wantedCollections takes an NSID, or a prefix such as app.bsky.feed.*, but has %.100q", pattern)
+		return fmt.Errorf("the filter takes an NSID, or a prefix such as app.bsky.feed.*, but has %.100q", pattern)
 	}
 	if isPrefix {
 		f.prefixes = append(f.prefixes, prefix+".")
@@ -82,14 +109,13 @@ func (f *Filter) setDIDs(dids []string) error {
 	accounts := make([]account, len(dids))
 	for i, did := range dids {
 		if _, err := syntax.ParseDID(did); err != nil {
-			return fmt.Errorf("wantedDids takes one DID in each entry, but has %.100q", did)
+			return fmt.Errorf("the filter takes one DID in each entry, but has %.100q", did)
 		}
 		accounts[i] = account{model.ShardKey(did), FingerprintOf([]byte(did))}
 	}
 	slices.SortFunc(accounts, func(a, b account) int {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.fingerprint, b.fingerprint))
 	})
-	accounts = slices.Compact(accounts)
 	f.keys, f.fingerprints = make([]uint32, len(accounts)), make([]Fingerprint, len(accounts))
 	for i, a := range accounts {
 		f.keys[i], f.fingerprints[i] = a.key, a.fingerprint
@@ -104,7 +130,9 @@ func (f *Filter) DIDs() int { return len(f.keys) }
 func (f *Filter) Collections() int { return len(f.collections) + len(f.prefixes) }
 
 // WantsAll reports whether the filter leaves nothing out.
-func (f *Filter) WantsAll() bool { return f.DIDs() == 0 && f.Collections() == 0 && f.maxSize == 0 }
+func (f *Filter) WantsAll() bool {
+	return f.DIDs() == 0 && f.Collections() == 0 && f.maxSize == 0 && f.kinds == nil
+}
 
 // MayWantKey reports false if no wanted account has the shard key.
 func (f *Filter) MayWantKey(key uint32) bool {
@@ -122,10 +150,13 @@ func (f *Filter) WantsAccount(key uint32, fingerprint Fingerprint) bool {
 	return len(f.keys) == 0
 }
 
-// WantsCollection takes "" for an event that is no commit, which every filter wants.
-func (f *Filter) WantsCollection(collection string) bool {
-	return collection == "" || f.Collections() == 0 || f.collections[collection] ||
-		slices.ContainsFunc(f.prefixes, func(prefix string) bool { return strings.HasPrefix(collection, prefix) })
+// WantsCollection takes a jetstream.Event's Topic.
+func (f *Filter) WantsCollection(topic string) bool {
+	if kind, isNoOp := strings.CutPrefix(topic, "#"); isNoOp {
+		return f.wantsKind(kind)
+	}
+	return f.wantsKind("commit") && (f.Collections() == 0 || f.collections[topic] ||
+		slices.ContainsFunc(f.prefixes, func(prefix string) bool { return strings.HasPrefix(topic, prefix) }))
 }
 
 // WantsSize takes the length of a message before compression.

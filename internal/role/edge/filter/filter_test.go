@@ -16,7 +16,7 @@ func TestCollections(t *testing.T) {
 	f, err := New(jetstream.Options{WantedCollections: []string{"app.bsky.feed.*", "app.bsky.graph.follow", "org.*"}})
 	require.NoError(t, err)
 	for collection, want := range map[string]bool{
-		"": true, "app.bsky.feed.post": true, "app.bsky.feed.a.b": true, "app.bsky.graph.follow": true, "org.example.note": true,
+		"#account": true, "app.bsky.feed.post": true, "app.bsky.feed.a.b": true, "app.bsky.graph.follow": true, "org.example.note": true,
 		"app.bsky.feedback.note": false, "app.bsky.graph.followers": false, "app.bsky.feed": false,
 	} {
 		require.Equal(t, want, f.WantsCollection(collection), collection)

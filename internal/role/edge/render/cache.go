@@ -105,9 +105,9 @@ func (c *Cache) render(source *block.Block, form Form, untimed model.Untimed) (*
 	case !form.Records:
 		return compress(source, form), nil
 	case form.Compression == Uncompressed:
-		return renderRecords(source, untimed)
+		return renderRecords(source, form, untimed)
 	}
-	plain, err := c.get(source, Form{Records: true}, untimed)
+	plain, err := c.get(source, Form{Records: true, V2: form.V2}, untimed)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 // Form is a way to write events. The zero value is that of a block itself.
 type Form struct {
 	Records     bool // JSON, and not frames
+	V2          bool // with Records: in the second version of Jetstream's format
 	Compression Compression
 }
 
@@ -29,6 +30,9 @@ func (f Form) String() string {
 	name := "frames"
 	if f.Records {
 		name = "records"
+	}
+	if f.V2 {
+		name += "-v2"
 	}
 	return name + [...]string{Uncompressed: "", Deflate: "+deflate", DeflateEach: "+deflate-each", Zstd: "+zstd"}[f.Compression]
 }
@@ -93,9 +97,13 @@ func (w *workspace) release() {
 	workspaces.Put(w)
 }
 
-func renderRecords(source *block.Block, untimed model.Untimed) (*rendering, error) {
+func renderRecords(source *block.Block, form Form, untimed model.Untimed) (*rendering, error) {
 	w := workspaces.Get().(*workspace)
 	defer w.release()
+	write := w.event.Append
+	if form.V2 {
+		write = w.event.AppendV2
+	}
 	for i, ev := range source.Events {
 		ev.Micros = cmp.Or(ev.Micros, untimed.Micros(ev.Seq))
 		messages, err := w.event.Load(source.Frame(i), ev.Seq, ev.Micros)
@@ -104,9 +112,9 @@ func renderRecords(source *block.Block, untimed model.Untimed) (*rendering, erro
 		}
 		account := filter.FingerprintOf(w.event.DID())
 		for part := range messages {
-			w.message = w.event.Append(w.message[:0], part)
+			w.message = write(w.message[:0], part)
 			w.add(ev, ws.Header{OpCode: ws.OpText}, w.message)
-			w.subjects = append(w.subjects, subject{account, w.number(w.event.Collection(part)), uint32(len(w.message))})
+			w.subjects = append(w.subjects, subject{account, w.number(w.event.Topic(part)), uint32(len(w.message))})
 			ev.Micros++
 		}
 	}

@@ -3,6 +3,7 @@ package socket
 import (
 	"errors"
 	"io"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 )
@@ -41,8 +42,22 @@ func (s *Socket) answer(header ws.Header) error {
 	case ws.OpPing:
 		_ = s.Send(ws.NewPongFrame(body))
 	case ws.OpClose:
-		_ = s.Send(ws.NewCloseFrame(body))
+		_ = s.Send(ws.NewCloseFrame(closeReply(body)))
 		return ErrPeerClosed
 	}
 	return nil
+}
+
+// closeReply echoes the body of a close frame, unless RFC 6455 forbids it.
+func closeReply(body []byte) []byte {
+	code, reason := ws.ParseCloseFrameData(body)
+	// These are the codes that are registered for the wire, and the private ones.
+	valid := (code >= 1000 && code <= 1003) || (code >= 1007 && code <= 1014) || (code >= 3000 && code <= 4999)
+	switch {
+	case len(body) > 0 && !valid:
+		return ws.NewCloseFrameBody(ws.StatusProtocolError, "the close code is invalid")
+	case !utf8.ValidString(reason):
+		return ws.NewCloseFrameBody(ws.StatusInvalidFramePayloadData, errNotUTF8.Error())
+	}
+	return body
 }

@@ -2,12 +2,14 @@ package socket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 	"github.com/klauspost/compress/flate"
@@ -32,6 +34,8 @@ const (
 // ErrTooLarge means that a peer's message is over MaxMessage.
 var ErrTooLarge = errors.New("the message is over the limit of 1 MiB")
 
+var errNotUTF8 = errors.New("the text is not UTF-8")
+
 // Inbox bounds the memory of the large messages that all peers together are sending.
 type Inbox struct{ room *semaphore.Weighted }
 
@@ -41,7 +45,7 @@ func NewInbox(bytes int64) *Inbox { return &Inbox{semaphore.NewWeighted(max(1, b
 // Input says what to do with a peer's messages.
 type Input struct {
 	Deflate bool // permessage-deflate was agreed, without context from the peer
-	// Text takes each text message, or why it could not be read. If nil, they are discarded.
+	// Text takes each text message, or why it could not be read. If nil, they are checked and discarded.
 	Text  func([]byte, error)
 	Inbox *Inbox
 }
@@ -102,13 +106,13 @@ func (l *listener) nextHeader() (ws.Header, error) {
 
 func (l *listener) readData(ctx context.Context, header ws.Header) error {
 	if header.OpCode != ws.OpContinuation {
-		l.wanted, l.deflated = header.OpCode == ws.OpText && l.Text != nil, header.Rsv1()
+		l.wanted, l.deflated = header.OpCode == ws.OpText, header.Rsv1()
 	}
 	l.fragmented = !header.Fin
 	start, end := len(l.message), len(l.message)+int(header.Length)
 	if l.wanted && end > MaxMessage {
 		l.forget()
-		l.Text(nil, ErrTooLarge)
+		l.tell(nil, ErrTooLarge)
 	}
 	if !l.wanted {
 		_, err := l.input.Discard(int(header.Length))
@@ -129,27 +133,36 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 	if !header.Fin {
 		return nil
 	}
-	return l.limiter.WaitN(ctx, l.deliver())
+	inflated, err := l.deliver()
+	return cmp.Or(err, l.limiter.WaitN(ctx, inflated))
 }
 
 // deliver returns how many bytes it inflated, which count against the peer's rate too.
-func (l *listener) deliver() int {
+func (l *listener) deliver() (inflated int, err error) {
 	defer l.forget()
-	if !l.deflated {
-		l.Text(l.message, nil)
-		return 0
+	message := l.message
+	if l.deflated {
+		inflater := flate.NewReader(io.MultiReader(bytes.NewReader(message), strings.NewReader(inflateEnd)))
+		message, err = io.ReadAll(io.LimitReader(inflater, MaxMessage+1))
+		inflated = len(message)
 	}
-	inflater := flate.NewReader(io.MultiReader(bytes.NewReader(l.message), strings.NewReader(inflateEnd)))
-	message, err := io.ReadAll(io.LimitReader(inflater, MaxMessage+1))
 	switch {
 	case len(message) > MaxMessage:
-		l.Text(nil, ErrTooLarge)
+		l.tell(nil, ErrTooLarge)
 	case err != nil:
-		l.Text(nil, fmt.Errorf("the message cannot be inflated: %w", err))
+		l.tell(nil, fmt.Errorf("the message cannot be inflated: %w", err))
+	case !utf8.Valid(message):
+		return 0, errors.Join(errNotUTF8, l.SendClose(ws.StatusInvalidFramePayloadData, errNotUTF8.Error()))
 	default:
-		l.Text(message, nil)
+		l.tell(message, nil)
 	}
-	return len(message)
+	return inflated, nil
+}
+
+func (l *listener) tell(message []byte, failure error) {
+	if l.Text != nil {
+		l.Text(message, failure)
+	}
 }
 
 // forget drops the message that is under way, and skips whatever is left of it.
