@@ -27,14 +27,13 @@ func (w *window) confirm(trip time.Duration, began, now time.Time) {
 	if began.Before(w.resized) {
 		return
 	}
-	switch {
-	case w.base == 0 || trip < w.base:
+	allowed := w.base + max(queueTarget, w.base/2)
+	// If the least window is too slow, the wait is not of its making.
+	if w.base == 0 || trip < w.base || trip > allowed && w.size <= leastWindow {
 		w.base = trip
-	case !w.filled || w.size <= leastWindow: // the wait is not of the window's making
-		w.base = min(trip, w.base*5/4)
 	}
 	if w.filled {
-		change := min(max(float64(w.base+queueTarget)/float64(trip), 0.7), 2)
+		change := min(max(float64(allowed)/float64(trip), 0.7), 2)
 		w.size = min(max(int(float64(w.size)*change), leastWindow), w.most)
 	}
 	w.resized, w.filled = now, false
@@ -87,7 +86,7 @@ func (b *budget) spend(bytes int) { b.left, b.spent = b.left-float64(bytes), b.s
 
 func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
-	b.used += (max(b.spent, 0)/elapsed - b.used) / 3
+	b.used += (b.spent/elapsed - b.used) / 3
 	expected := p.Delay.Seconds() + (p.Delay-b.delay).Seconds()/elapsed*reaction.Seconds()
 	b.spent, b.delay, b.heard = 0, p.Delay, now
 
@@ -95,7 +94,7 @@ func (b *budget) step(p Pressure, now time.Time) {
 	if change := min(max(1+(1-expected/delayTarget.Seconds())/10, 0.7), 1.15); change < 1 {
 		b.rate = min(b.rate, 1.25*b.used) * change
 	} else {
-		b.rate = min(b.rate*change, max(2*b.used, restingFanOut/consumers/nodes, 0.9*b.rate))
+		b.rate = min(b.rate*change, max(3*b.used, restingFanOut/consumers/nodes, 0.98*b.rate))
 	}
 	floor := min(max(leastFanOut/consumers/nodes, lowestFloor), highestFloor)
 	b.rate, b.bound = max(b.rate, floor), model.ThrottleConsumers

@@ -16,7 +16,7 @@ const (
 	networkWeight = 32
 	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.
 	decayInterval = 5 * time.Second
-	// noticeable is a wait that makes a host count as throttled even though its socket is still read.
+	// A host counts as throttled once it has waited so long since its last report.
 	noticeable = 100 * time.Millisecond
 )
 
@@ -39,7 +39,9 @@ type Lane struct {
 	disk     model.DiskUse
 	pending  int // bytes that may yet reach the disk
 
-	throttle model.Throttle // since the last report
+	throttle model.Throttle // the last cause
+	waiting  time.Time      // since when, if it waits now
+	waited   time.Duration  // before that, since the last report
 }
 
 func (l *Lane) weight(p *Pressure) int64 {
@@ -85,6 +87,19 @@ func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	age := l.age(now)
 	l.lag = max(l.lag, age-maxSlip)
 	return age >= l.lag && l.ownFull-clock < maxSlip
+}
+
+func (l *Lane) stop(cause model.Throttle, now time.Time) {
+	if l.throttle = cause; l.waiting.IsZero() {
+		l.waiting = now
+	}
+}
+
+func (l *Lane) wait(now time.Time) time.Duration {
+	if l.waiting.IsZero() {
+		return l.waited
+	}
+	return l.waited + now.Sub(l.waiting)
 }
 
 // pop takes the first item, and charges the host for it.

@@ -22,8 +22,8 @@ const (
 	MaxAhead = 512 << 10
 	// retryInterval spaces the looks at hosts that could not go on.
 	retryInterval = 10 * time.Millisecond
-	// throttleMemory is how long the node counts as throttled after a host was.
-	throttleMemory = time.Second
+	// throttleMemory is how long the node counts as throttled after a host was reported so.
+	throttleMemory = 1500 * time.Millisecond
 )
 
 // Queue holds the frames that have been read and may not yet go on.
@@ -72,7 +72,7 @@ func (q *Queue) Put(l *Lane, it *triage.Item) <-chan struct{} {
 		l.room = make(chan struct{})
 	}
 	if q.Full() {
-		q.blame(l, model.ThrottleBusy, it.Read)
+		l.stop(model.ThrottleBusy, it.Read)
 	}
 	return l.room
 }
@@ -115,7 +115,7 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		(*list)[0], *list = nil, (*list)[1:]
 		switch {
 		case stop != 0:
-			q.blame(l, stop, now)
+			l.stop(stop, now)
 			q.stopped = append(q.stopped, l)
 		case len(l.items) > 0:
 			q.next = append(q.next, l)
@@ -145,24 +145,17 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		close(l.room)
 		l.room = nil
 	}
+	if l.room == nil {
+		l.waited, l.waiting = l.wait(now), time.Time{}
+	}
 	return append(items, it), 0
-}
-
-func (q *Queue) blame(l *Lane, cause model.Throttle, now time.Time) {
-	if l.room == nil && now.Sub(l.items[0].Read) < noticeable {
-		return
-	}
-	l.throttle = cause
-	if cause.Shared() {
-		q.throttle, q.throttledAt = cause, now
-	}
 }
 
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
 func (q *Queue) Release(l *Lane, cost int, extra bool) {
 	q.window.used, l.pending = q.window.used-cost, l.pending-cost
 	if extra {
-		q.budget.spend(-cost)
+		q.budget.left += float64(cost)
 	}
 }
 
@@ -171,7 +164,7 @@ func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.disk.Bytes += int64(cost - triage.ItemOverhead)
 	l.disk.Recent += int64(cost - triage.ItemOverhead)
 	if extra {
-		q.budget.spend(cost)
+		q.budget.left -= float64(cost)
 	}
 }
 
@@ -201,11 +194,12 @@ func (q *Queue) Throttle(now time.Time) model.Throttle {
 }
 
 // Report returns what has held a host back since its last report, and its use of the disk.
-func (q *Queue) Report(l *Lane, now time.Time) (model.Throttle, model.DiskUse) {
-	if l.throttle == 0 && len(l.items) > 0 && q.Full() {
-		q.blame(l, model.ThrottleBusy, now)
+func (q *Queue) Report(l *Lane, now time.Time) (cause model.Throttle, use model.DiskUse) {
+	if l.wait(now) >= noticeable {
+		cause = l.throttle
 	}
-	cause := l.throttle
-	l.throttle = 0
+	if l.waited = 0; cause.Shared() {
+		q.throttle, q.throttledAt = cause, now
+	}
 	return cause, l.diskUse(&q.pressure, now)
 }

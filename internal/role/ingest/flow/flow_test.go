@@ -1,0 +1,185 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const prompt = 250 * time.Millisecond
+
+func TestNothingWaitsWhileThereIsRoom(t *testing.T) {
+	for _, consumers := range []int{0, 40, 300} {
+		seeded(t, func(w *world, _ []*host) {
+			w.consumers = consumers
+			w.add(1, 3, megabyte)
+			w.add(1, 20, megabyte)[0].repeats = true
+			w.run(2 * time.Second)
+			w.run(10 * time.Second)
+			require.Less(t, w.p99(w.order), 50*time.Millisecond, consumers)
+			require.Empty(t, throttles(w.order))
+		})
+	}
+}
+
+func TestAFloodDelaysOnlyItself(t *testing.T) {
+	for name, c := range map[string]struct {
+		size         int
+		relay, links float64
+		repeats      bool
+		cause        model.Throttle
+	}{
+		"28 KB on a slow disk":   {28_000, 60, 1000, false, model.ThrottleBusy},
+		"1 MB on a slow disk":    {megabyte, 60, 1000, false, model.ThrottleBusy},
+		"28 KB on narrow links":  {28_000, 400, 20, false, model.ThrottleConsumers},
+		"1 MB on narrow links":   {megabyte, 400, 30, false, model.ThrottleConsumers},
+		"repeats on a slow core": {100_000, 60, 20, true, model.ThrottleBusy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seeded(t, func(w *world, healthy []*host) {
+				w.relay, w.links, w.consumers = c.relay*megabyte, c.links*megabyte, 300
+				w.run(3 * time.Second)
+				flood := w.add(1, 300*megabyte/float64(c.size), c.size)
+				flood[0].repeats = c.repeats
+				for range 2 {
+					w.run(10 * time.Second)
+					require.Less(t, w.p99(healthy), prompt)
+					require.Empty(t, throttles(healthy))
+				}
+				require.Contains(t, throttles(flood), c.cause)
+			})
+		})
+	}
+}
+
+func TestOverloadKeepsTheRateAndSparesSmallHosts(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.relay = 40 * megabyte
+		large := w.add(30, 300, usualSize)
+		w.run(20 * time.Second)
+		require.Greater(t, sent(w.order)/20, 0.97*w.relay)
+		require.Less(t, w.p99(healthy), prompt)
+		require.Equal(t, model.ThrottleBusy, w.queue.Throttle(w.now))
+		queued := 0
+		for _, h := range large {
+			require.InEpsilon(t, sent(large)/30, h.bytes, 0.05)
+			queued += h.Lane.bytes
+		}
+		require.Less(t, queued, memory/4, "the backlog waits at the hosts")
+	})
+}
+
+func TestAHostWithMoreAccountsGetsMore(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.relay = 30 * megabyte
+		pair := w.add(2, 10_000, usualSize)
+		pair[0].Configure(model.Host{Accounts: 1000})
+		w.run(5 * time.Second)
+		require.Greater(t, pair[0].bytes, 2*pair[1].bytes)
+		require.Positive(t, pair[1].bytes)
+	})
+}
+
+func TestTheBacklogOfAPauseIsReadAtOnce(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers, w.links = 300, 100*megabyte
+		w.run(3 * time.Second)
+		w.stalledUntil = w.now.Add(time.Second)
+		w.run(time.Second + 200*time.Millisecond)
+		w.run(time.Second)
+		require.Less(t, w.p99(healthy), 50*time.Millisecond)
+	})
+}
+
+func TestALongWayToTheReceiptIsNoQueue(t *testing.T) {
+	for _, way := range [][2]time.Duration{{400 * time.Millisecond, 0}, {20 * time.Millisecond, 700 * time.Millisecond}} {
+		seeded(t, func(w *world, _ []*host) {
+			w.run(time.Second)
+			w.trip, w.fence = way[0], way[1]
+			w.add(40, 100, usualSize)
+			w.run(20 * time.Second)
+			w.run(5 * time.Second)
+			require.Less(t, w.p99(w.order), way[0]+way[1]+100*time.Millisecond)
+		})
+	}
+}
+
+func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
+	for _, limits := range [][2]float64{{50, 1000}, {400, 50}} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.relay, w.links, w.consumers = limits[0]*megabyte, limits[1]*megabyte, 300
+			behind(time.Hour, w.add(60, 50, usualSize))
+			w.run(5 * time.Second)
+			require.Less(t, w.p99(healthy), time.Second)
+			w.run(15 * time.Second)
+			require.Greater(t, sent(w.order)/15, 0.9*50*megabyte)
+			require.Less(t, w.p99(healthy), prompt)
+		})
+	}
+}
+
+func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers, w.links = 1000, 1000
+		late := behind(time.Hour, w.add(20, 100, usualSize))
+		healthy[0].clock, healthy[1].clock = -time.Hour, time.Hour
+		w.run(5 * time.Second)
+		w.run(20 * time.Second)
+		for _, h := range healthy {
+			require.Less(t, w.now.Sub(h.next), 50*time.Millisecond)
+			require.Less(t, len(h.items), 3)
+		}
+		for _, h := range late {
+			require.Less(t, w.now.Sub(h.next), time.Hour)
+		}
+		require.Less(t, sent(late)/20, 1.2*20*100*usualSize)
+		require.Equal(t, []model.Throttle{model.ThrottleConsumers}, throttles(late))
+	})
+}
+
+func TestABacklogSlowsBeforeTheStoresFill(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.free, w.freeing = 2000*megabyte, 40*megabyte
+		late := behind(time.Hour, w.add(100, 2, 10*usualSize))
+		w.run(time.Minute)
+		require.Greater(t, w.leastFree, int64(200*megabyte))
+		require.Contains(t, throttles(late), model.ThrottleRoom)
+		require.Less(t, w.p99(healthy), prompt)
+	})
+}
+
+func TestFloodsLeaveRoomOnASmallDisk(t *testing.T) {
+	for count, left := range map[int]int64{1: 220, 10: 50} {
+		seeded(t, func(w *world, healthy []*host) {
+			w.free, w.freeing = 300*megabyte, 11*megabyte
+			floods := w.add(count, 300, megabyte)
+			w.run(15 * time.Second)
+			require.Greater(t, w.leastFree, left*megabyte)
+			require.Contains(t, throttles(floods), model.ThrottleQuota)
+			require.Empty(t, throttles(healthy))
+		})
+	}
+}
+
+func TestAHostsOwnLimitsStopOnlyIt(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		limited, paused := healthy[0], healthy[1]
+		limited.Configure(model.Host{Limits: model.Limits{EventsPerSecond: 10}})
+		paused.Pause(true)
+		w.run(5 * time.Second)
+		require.InDelta(t, 60, len(limited.delays), 2, "a second's worth may come at once")
+		require.Empty(t, paused.delays)
+		require.Equal(t, []model.Throttle{model.ThrottleRate, model.ThrottleDirectory}, slices.Concat(throttles(healthy[:1]), throttles(healthy[1:])))
+		require.Zero(t, w.queue.Throttle(w.now))
+
+		limited.Configure(model.Host{})
+		paused.Pause(false)
+		w.run(time.Second)
+		w.run(time.Second)
+		require.Less(t, w.p99(healthy), 50*time.Millisecond)
+	})
+}

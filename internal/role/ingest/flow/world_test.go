@@ -1,0 +1,217 @@
+package flow
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+)
+
+const (
+	step      = 5 * time.Millisecond
+	usualSize = 5500
+	megabyte  = 1_000_000
+	memory    = 48 << 20
+	// hearing is how late a node learns of its consumers and stores.
+	hearing = 300 * time.Millisecond
+)
+
+// world is one node, with its hosts before it and first-in, first-out stages behind it.
+type world struct {
+	t      *testing.T
+	random *rand.Rand
+	queue  *Queue
+	now    time.Time
+	hosts  map[*triage.Source]*host
+	order  []*host
+
+	// These are bytes a second. The stores free room at the third.
+	relay, links, freeing float64
+	trip, fence           time.Duration
+	consumers             int
+	free                  int64
+
+	stalledUntil, relayBusy, linksBusy time.Time
+	batches                            []batch
+	pressures                          []Pressure
+	leastFree                          int64
+}
+
+type batch struct {
+	items          []*triage.Item
+	admitted, done time.Time
+	fenced         time.Duration
+}
+
+type host struct {
+	Lane
+	source  triage.Source
+	rate    float64 // events a second
+	size    int
+	repeats bool
+	clock   time.Duration // how wrong it is
+
+	next      time.Time // when its oldest unread event is written
+	room      <-chan struct{}
+	delays    []time.Duration // until consumers have the events
+	bytes     int
+	throttles map[model.Throttle]bool
+}
+
+// seeded runs a test in several worlds that have 50 healthy hosts, which send 11 MB/s, and room for everything.
+func seeded(t *testing.T, test func(w *world, healthy []*host)) {
+	for seed := range uint64(2) {
+		now := time.Unix(1e9, 0)
+		w := &world{
+			t: t, random: rand.New(rand.NewPCG(seed, 1)), queue: NewQueue(memory, now), now: now, hosts: map[*triage.Source]*host{},
+			relay: 400 * megabyte, links: 1000 * megabyte, trip: 20 * time.Millisecond, consumers: 1, free: 1e13, leastFree: 1e13,
+		}
+		healthy := slices.Concat(w.add(20, 97, usualSize), w.add(30, 2, usualSize))
+		t.Logf("seed %d", seed)
+		test(w, healthy)
+	}
+}
+
+func (w *world) add(count int, rate float64, size int) (added []*host) {
+	for range count {
+		h := &host{Lane: NewLane(model.DiskUse{}), rate: rate, size: size, next: w.now}
+		w.write(h)
+		w.hosts[&h.source], w.order, added = h, append(w.order, h), append(added, h)
+	}
+	return added
+}
+
+func (w *world) write(h *host) { h.next = h.next.Add(seconds(w.random.ExpFloat64() / h.rate)) }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// run starts each host's figures anew.
+func (w *world) run(length time.Duration) {
+	for _, h := range w.order {
+		h.delays, h.bytes, h.throttles = nil, 0, map[model.Throttle]bool{}
+	}
+	for range length / step {
+		w.now = w.now.Add(step)
+		if w.now.UnixNano()%int64(PressureInterval) == 0 {
+			w.report()
+		}
+		if w.now.After(w.stalledUntil) {
+			w.confirm()
+			w.admit()
+		}
+	}
+}
+
+func (w *world) report() {
+	w.leastFree, w.free = min(w.leastFree, w.free), w.free+int64(w.freeing*PressureInterval.Seconds())
+	w.pressures = append(w.pressures, Pressure{
+		Following: model.Following{Consumers: w.consumers, Delay: max(w.linksBusy.Sub(w.now), 0)},
+		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1,
+	})
+	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)
+	if len(w.pressures)%10 > 0 {
+		return
+	}
+	for _, h := range w.order {
+		if cause, _ := w.queue.Report(&h.Lane, w.now); cause != 0 {
+			h.throttles[cause] = true
+		}
+	}
+}
+
+// read lets a host's reader go on for as long as it may.
+func (w *world) read(h *host) {
+	for !h.next.After(w.now) {
+		if h.room != nil {
+			select {
+			case <-h.room:
+			default:
+				return
+			}
+		}
+		h.room = w.queue.Put(&h.Lane, &triage.Item{Source: &h.source, Event: &event.Event{Time: h.next.Add(h.clock)}, Read: w.now, Cost: h.size})
+		w.write(h)
+	}
+}
+
+func (w *world) admit() {
+	var items []*triage.Item
+	for before := -1; len(items) > before; {
+		for _, h := range w.order {
+			w.read(h)
+		}
+		before, items = len(items), w.queue.Take(items, w.now)
+	}
+	require.LessOrEqual(w.t, w.queue.window.used, memory+megabyte)
+	if len(items) == 0 {
+		return
+	}
+	w.relayBusy = later(w.relayBusy, w.now)
+	for _, it := range items {
+		w.relayBusy = w.relayBusy.Add(seconds(float64(it.Cost) / w.relay))
+	}
+	done := w.relayBusy.Add(w.trip)
+	fenced := done.Truncate(cmp.Or(w.fence, 1)).Add(w.fence).Sub(done)
+	w.batches = append(w.batches, batch{items, w.now, done.Add(fenced), fenced})
+}
+
+func (w *world) confirm() {
+	for ; len(w.batches) > 0 && !w.batches[0].done.After(w.now); w.batches = w.batches[1:] {
+		b := w.batches[0]
+		w.queue.Confirmed(b.admitted, b.fenced, w.now)
+		for _, it := range b.items {
+			h := w.hosts[it.Source]
+			if !h.repeats {
+				w.queue.Stored(&h.Lane, it.Cost, it.Extra)
+				w.linksBusy, w.free = later(w.linksBusy, w.now).Add(seconds(float64(it.Cost)/w.links)), w.free-int64(it.Cost)
+			}
+			w.queue.Release(&h.Lane, it.Cost, it.Extra)
+			h.delays, h.bytes = append(h.delays, later(w.linksBusy, w.now).Sub(it.Event.Time.Add(-h.clock))), h.bytes+it.Cost
+		}
+	}
+}
+
+// behind gives hosts a backlog.
+func behind(by time.Duration, hosts []*host) []*host {
+	for _, h := range hosts {
+		h.next = h.next.Add(-by)
+	}
+	return hosts
+}
+
+// p99 counts what is still unread too.
+func (w *world) p99(hosts []*host) time.Duration {
+	var delays []time.Duration
+	var unread time.Duration
+	for _, h := range hosts {
+		delays, unread = append(delays, h.delays...), max(unread, w.now.Sub(h.next))
+	}
+	slices.Sort(delays)
+	return max(delays[len(delays)*99/100], unread)
+}
+
+func sent(hosts []*host) (bytes float64) {
+	for _, h := range hosts {
+		bytes += float64(h.bytes)
+	}
+	return bytes
+}
+
+func throttles(hosts []*host) (causes []model.Throttle) {
+	for _, h := range hosts {
+		for cause := range h.throttles {
+			causes = append(causes, cause)
+		}
+	}
+	slices.Sort(causes)
+	return slices.Compact(causes)
+}
