@@ -58,6 +58,3 @@ type Config struct {
 func (c *Config) extentAge() time.Duration {
 	return min(max(c.Retention/10, time.Second), cmp.Or(c.RewriteAfter, 30*time.Second))
 }
-
-// chunkRecords makes a chunk of order records a small part of a short retention too.
-func (c *Config) chunkRecords() int { return int(min(max(c.Retention.Seconds()*16, 256), 16384)) }

@@ -174,7 +174,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
-		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, ChunkRecords: n.chunkRecords(), Log: n.Log, Metrics: n.metrics,
+		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {
 		return nil, err

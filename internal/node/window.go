@@ -29,8 +29,8 @@ func (n *Node) openArchive() error {
 func (n *Node) rewriteLog(ctx context.Context) error {
 	rewriter := rewrite.Rewriter{
 		Self: n.self.ID, Control: n.control, Keep: n.store.Keep, Archive: n.archive, Log: n.Log,
-		Source:     assemble.New(n.control, extent.NewReader(n.net, n.control), n.archive),
-		FrameBytes: min(memory.Shares().Store*3/4, 128*memory.MiB, n.store.Usage().Workspace/4),
+		Source:     assemble.New(n.control, extent.NewUpkeepReader(n.net, n.control), n.archive),
+		FrameBytes: min(memory.Shares().Store*3/4, 128*memory.MiB),
 	}
 	return rewriter.Run(ctx)
 }

@@ -62,7 +62,7 @@ func (st *store) follow(report *control.StoreReport, next *control.StorePlan) {
 	for _, e := range findings.Mend {
 		// A failure is tried again with the next plan.
 		for whole, err := false, error(nil); !whole && err == nil; {
-			_, whole, err = st.disk.Mend(e, st.fetcher(e))
+			whole, err = st.disk.Mend(e, false, st.fetcher(e))
 		}
 	}
 }

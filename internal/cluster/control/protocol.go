@@ -138,6 +138,8 @@ type StorePlan struct {
 	Issued  model.ExtentID   // the next id to be issued
 	Keep    []model.ExtentID // in rising order
 	Tag     uint64
+	// Urgent are the drafts that may take the workspace.
+	Urgent []model.ExtentID `cbor:",omitempty"`
 	// Partial means that Extents and Gone, both by id, are only what differs from the plan that the store has.
 	Partial bool
 	Gone    []model.ExtentID

@@ -53,6 +53,7 @@ type TaskRequest struct {
 // Task has at most one of Write, Search, Upload and Sweep.
 type Task struct {
 	Write  *model.Segment
+	Urgent bool // Write may take the workspace
 	Search []model.Segment
 	Upload *model.Segment
 	Sweep  *Sweep
@@ -79,6 +80,8 @@ type Outcome struct {
 	Node model.NodeID
 	// Written is synced on the store, and was read back and compared.
 	Written *model.Segment
+	// Abandoned is a draft that the store could not write.
+	Abandoned model.ExtentID
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64

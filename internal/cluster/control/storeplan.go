@@ -25,7 +25,9 @@ func (p *StorePlan) Complete(last *StorePlan) *StorePlan {
 		return gone
 	})
 	slices.SortFunc(extents, func(a, b model.Extent) int { return hasID(a, b.ID) })
-	return &StorePlan{Extents: extents, Issued: p.Issued, Keep: p.Keep, Tag: p.Tag}
+	whole := *p
+	whole.Extents, whole.Partial, whole.Gone = extents, false, nil
+	return &whole
 }
 
 func hasID(e model.Extent, id model.ExtentID) int { return cmp.Compare(e.ID, id) }

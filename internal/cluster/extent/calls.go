@@ -58,8 +58,8 @@ type ReadRequest struct {
 	Extent model.ExtentID
 	Offset uint32
 	Limit  uint32
-	Cover  model.Cover `cbor:",omitempty"` // the events wanted, if not all
-	Repair bool        `cbor:",omitempty"`
+	Cover  model.Cover `cbor:",omitempty"`       // the events wanted, if not all
+	Upkeep bool        `cbor:"Repair,omitempty"` // it is for a copy or a segment, and so waits for no replay
 }
 
 // ReadReply holds whole records with their headers: at least one, whatever the

@@ -25,12 +25,20 @@ type Reader struct {
 	net     *rpc.Network
 	cluster Cluster
 	ranking *ranking
+	upkeep  bool
 }
 
 // NewReader returns a reader. Share it, since it learns which stores are slow.
 func NewReader(net *rpc.Network, cluster Cluster) *Reader {
 	r := &Reader{net: net, cluster: cluster, ranking: newRanking(net.Addr())}
 	r.forwardReads()
+	return r
+}
+
+// NewUpkeepReader returns a reader for making copies and segments.
+func NewUpkeepReader(net *rpc.Network, cluster Cluster) *Reader {
+	r := NewReader(net, cluster)
+	r.upkeep = true
 	return r
 }
 
@@ -112,7 +120,7 @@ func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
 // at least one, and otherwise at most limit bytes. It serves re-replication, which knows
 // no locations.
 func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
-	return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit, Repair: true})
+	return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit})
 }
 
 type answer struct {
@@ -171,7 +179,7 @@ func (r *Reader) ask(ctx context.Context, store model.Node, request ReadRequest,
 	if lane == rpc.Bulk {
 		call = BulkRead
 	}
-	request.Store = store.ID
+	request.Store, request.Upkeep = store.ID, r.upkeep
 	start := time.Now()
 	reply, err := r.reach(ctx, call, store, &request)
 	return answer{store.ID, reply, err, time.Since(start)}

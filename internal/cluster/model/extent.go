@@ -23,6 +23,8 @@ type Extent struct {
 	// ReportsDue is the log time by which the stores that it was written to should
 	// have reported it whole. It is 0 once a copy is known to need making.
 	ReportsDue time.Duration
+	// Limit is the size at which the writer is to leave it, if that is below the usual one. Only the writer is told.
+	Limit uint32 `cbor:",omitempty"`
 }
 
 // HeldBy reports whether a store has a copy, or should have one.

@@ -10,3 +10,6 @@ func (v *View) LacksStores() bool {
 	}
 	return usable < v.SyncCopies
 }
+
+// Workspace is what a store of some capacity keeps from new events, so that it can rewrite when it is full.
+func Workspace(capacity int64) int64 { return min(1<<30, capacity/8) }

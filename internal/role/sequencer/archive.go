@@ -14,14 +14,14 @@ func (o *leadership) archiveReaders() model.ArchiveStatus {
 // watchArchive keeps what heartbeat replies say of the archive.
 func (o *leadership) watchArchive() error {
 	status, view := o.archiveReaders(), o.state.Summary().View
-	o.upkeepTasks.mu.Lock()
-	defer o.upkeepTasks.mu.Unlock()
+	o.upkeep.mu.Lock()
+	defer o.upkeep.mu.Unlock()
 	for _, n := range view.Nodes {
-		if problem := o.upkeepTasks.problems[problemKey{n.ID, archiving}]; problem != "" && !n.Down {
+		if problem := o.upkeep.problems[problemKey{n.ID, archiving}]; problem != "" && !n.Down {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
 		}
 	}
-	status.Warning = cmp.Or(status.Warning, o.upkeepTasks.archiving.Kept())
+	status.Warning = cmp.Or(status.Warning, o.upkeep.archiving.Kept())
 	o.archive.Store(&status)
 	return nil
 }

@@ -18,7 +18,6 @@ func (s *Service) handleCalls() {
 	probeDirectory.Handle(s.Net, s.probeDirectory)
 
 	serve(s, control.BeginSession, (*leadership).beginSession)
-	serve(s, control.OpenExtent, (*leadership).openExtent)
 	serve(s, control.Assignments, (*leadership).assignments)
 	serve(s, control.ReportHosts, (*leadership).reportHosts)
 	serve(s, control.Identities, (*leadership).storedIdentities)
@@ -35,7 +34,6 @@ func (s *Service) handleCalls() {
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
 	s.handleTaskCalls()
-	serve(s, control.PlanStore, (*leadership).planStore)
 	serve(s, control.ReadOrder, (*leadership).readCheckedOrder)
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 
@@ -125,5 +123,5 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 }
 
 func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
-	return new(o.order.offered(o.state.Summary().Bounds)), nil
+	return new(o.upkeep.offered(o.state.Summary().Bounds)), nil
 }

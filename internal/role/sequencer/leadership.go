@@ -11,7 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -22,7 +21,7 @@ type leadership struct {
 	term       *consensus.Term
 	identities *identities
 	fence      *gate
-	order      *orderLog
+	upkeep     *Upkeep
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
@@ -32,11 +31,8 @@ type leadership struct {
 	noHosts      atomic.Bool
 	offlineHosts atomic.Bool
 	recentStatus recentStatus
-	upkeepTasks  upkeepTasks
 	archive      atomic.Pointer[model.ArchiveStatus]
 	pressure     pressure
-	writers      plan.Writers
-	storePlans   StorePlans
 	traffic      atomic.Pointer[recentTraffic]
 }
 
@@ -48,7 +44,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	if o.prepare() != nil {
 		return
 	}
-	o.identities, o.order = newIdentities(o), newOrderLog(o)
+	o.identities, o.upkeep = newIdentities(o), newUpkeep(o)
 	o.fence = newGate(o)
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	_ = o.watchArchive()    // likewise
@@ -66,7 +62,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
-		{repairInterval, o.watchCopies()},
+		{repairInterval, o.placeCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
 		{pressureInterval, o.measurePressure},
@@ -77,9 +73,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{awaitInterval, o.watchAwaited},
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
-		{tickInterval, o.order.trim},
-		{tickInterval, o.order.seal},
-		{tickInterval, o.watchErasure},
+		{tickInterval, o.upkeep.Free},
+		{tickInterval, o.upkeep.WatchErasure},
 		{tickInterval / 4, o.watchArchive},
 	} {
 		tasks.Go(func() { o.every(d.interval, d.do) })

@@ -38,11 +38,11 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
-		Bounds: o.order.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
+		Bounds: o.upkeep.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.Head > summary.Bounds.Trimmed {
-		status.Kept = summary.Now - time.Duration(o.order.oldest.Load())
+		status.Kept = summary.Now - time.Duration(o.upkeep.oldest.Load())
 	}
 	status.Window = o.windowStatus(summary)
 	if recent := o.traffic.Load(); recent != nil {

@@ -7,17 +7,18 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (o *leadership) offerOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
-	return new(o.upkeepTasks.orphans.Offer(o.state, offered)), nil
+// OfferOrphans answers control.OfferOrphans.
+func (u *Upkeep) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
+	return new(u.orphans.Offer(u.State, offered)), nil
 }
 
 // readOrphan returns nil unless the first event above after is to be read from an orphan.
-func (o *leadership) readOrphan(after model.Seq) *control.OrderReply {
-	orphan, stores := o.upkeepTasks.orphans.Find(o.state, after)
+func (u *Upkeep) readOrphan(after model.Seq) *control.OrderReply {
+	orphan, stores := u.orphans.Find(u.State, after)
 	if orphan == nil {
 		return nil
 	}
-	bounds := o.state.Summary().Bounds
+	bounds := u.State.Summary().Bounds
 	if after < bounds.Trimmed {
 		return nil
 	}

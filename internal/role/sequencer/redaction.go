@@ -3,13 +3,11 @@ package sequencer
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -53,49 +51,4 @@ func (o *leadership) banAndList(ctx context.Context, name, after string) (dids [
 	}
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
 	return didsOf(accounts), err
-}
-
-func (o *leadership) nextErasure(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	o.upkeepTasks.drafting.Lock()
-	defer o.upkeepTasks.drafting.Unlock()
-	if err := o.abandonDrafts(ctx, r.Node, true); err != nil {
-		return control.Task{}, err
-	}
-	if outdated := o.upkeepTasks.orphans.Outdated(o.state); outdated != nil {
-		return o.beginDraft(ctx, upkeep.Replacement(outdated, r.Node))
-	}
-	o.upkeepTasks.mu.Lock()
-	replace, search := o.upkeepTasks.erasure.Next(o.state, r.Node, time.Now())
-	target := o.upkeepTasks.erasure.Target()
-	o.upkeepTasks.mu.Unlock()
-	if replace == nil {
-		return control.Task{Search: search, Redactions: target}, nil
-	}
-	return o.beginDraft(ctx, upkeep.Replacement(replace, r.Node))
-}
-
-// watchErasure records when the bytes of redacted events have left every disk.
-func (o *leadership) watchErasure() error {
-	o.upkeepTasks.mu.Lock()
-	erased := o.upkeepTasks.erasure.Step(o.state, &o.upkeepTasks.archiving, o.storePlans.sent.Load())
-	o.upkeepTasks.mu.Unlock()
-	if erased == 0 {
-		return nil
-	}
-	_, err := o.commit(o.ctx, &state.Command{Erased: erased})
-	if err == nil {
-		o.Log.Info("redacted events have left every store and the archive", "redactions", erased)
-	}
-	return err
-}
-
-// noteDropped tells the erasure which dropped extents a store still has.
-func (o *leadership) noteDropped(r *control.StoreReport) {
-	dropped := slices.DeleteFunc(slices.Clone(r.Unplaced), func(id model.ExtentID) bool {
-		_, live := o.state.Extent(id)
-		return live
-	})
-	o.upkeepTasks.mu.Lock()
-	defer o.upkeepTasks.mu.Unlock()
-	o.upkeepTasks.erasure.Reported(r.Node, o.storePlans.answered(r), dropped)
 }

@@ -61,8 +61,6 @@ type Config struct {
 	RepairAfter time.Duration
 	// RewriteAfter is how old events are when they are rewritten into segments; 0 means the default.
 	RewriteAfter time.Duration
-	// ChunkRecords is how many order records are sealed at a time; 0 means the default.
-	ChunkRecords int
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

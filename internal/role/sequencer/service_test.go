@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"cmp"
+	"context"
 	"iter"
 	"slices"
 	"testing"
@@ -9,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -17,12 +21,32 @@ import (
 
 // newSealedRig has seqs 1 to 6, of which the state holds only the last two.
 func newSealedRig(t *testing.T) *rig {
-	r := newRig(t, Config{ChunkRecords: 2})
+	r := newRig(t, Config{})
 	for range 6 {
 		require.Equal(t, model.Sequenced, <-r.send())
 	}
-	r.eventually(func() bool { return r.state.Summary().SealedThrough == 4 })
+	r.sealOrder(2)
+	r.sealOrder(2)
 	return r
+}
+
+// sealOrder moves the oldest records to the store, as the released programs did.
+func (r *rig) sealOrder(count int) {
+	records := call(r, control.ReadOrder, control.OrderRequest{After: r.state.Summary().SealedThrough, Limit: count}).Records
+	last := records[count-1]
+	for sealed := false; !sealed; { // the leader may close the extent first
+		ctx, cancel := context.WithCancel(r.t.Context())
+		writer := extent.NewWriter(r.Net, r.Control, func(context.Context, []model.NodeID) (model.Extent, error) {
+			issued, err := control.Call(ctx, r.Control, control.OpenExtent, &control.ExtentRequest{Node: r.Self.ID})
+			return *cmp.Or(issued, &model.Extent{}), err
+		}, time.Hour, quiet)
+		go func() { _ = writer.Run(ctx) }()
+		at, err := writer.Append(codec.Marshal(records)).Wait(ctx)
+		cancel()
+		require.NoError(r.t, err)
+		_, err = r.leadership.Load().commit(r.t.Context(), &state.Command{SealOrder: &state.Chunk{Last: last.Last(), Time: last.Time, Location: at}})
+		sealed = err == nil
+	}
 }
 
 func (r *rig) age(by time.Duration) {
@@ -36,7 +60,7 @@ func (r *rig) awaitTrimmed(through model.Seq) {
 	r.eventually(func() bool { return r.state.Summary().Bounds.Trimmed == through })
 }
 
-func TestOrderRecordsAreSealedReadBackAndTrimmed(t *testing.T) {
+func TestSealedOrderRecordsAreReadBackAndTrimmed(t *testing.T) {
 	r := newSealedRig(t)
 	r.restart()
 	require.Equal(t, []model.Seq{1, 2, 3, 4, 5, 6}, r.orderLog())

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ const (
 	voterInterval  = 100 * time.Millisecond
 	repairInterval = time.Second
 	tickInterval   = time.Second
-	maxPlacements  = 1000 // in one entry
 )
 
 func (o *leadership) stores() plan.Stores {
@@ -66,15 +64,6 @@ func (o *leadership) seatVoters() error {
 		_, err = o.commit(o.ctx, &state.Command{Formed: true})
 	}
 	return err
-}
-
-func (o *leadership) place(ctx context.Context, placements []state.Placement) error {
-	for some := range slices.Chunk(placements, maxPlacements) {
-		if _, err := o.commit(ctx, &state.Command{Place: some}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // keepTime advances log time by this process's monotonic clock, so that no

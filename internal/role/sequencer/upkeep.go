@@ -4,22 +4,46 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 const defaultRewriteAfter = 30 * time.Second
 
-// upkeepTasks hands the upkeep of the window to the stores. The drafts are in the state, and the rest is found again by each leader.
-type upkeepTasks struct {
+// Upkeep is one leader's care of the window: it places extents, hands tasks to the stores and frees
+// room. The drafts are in the state, and the rest is found again by each leader. It has no clock
+// or goroutine of its own, so that a simulation can run it. It is safe for concurrent use.
+type Upkeep struct {
+	State *state.Machine
+	// Commit returns once a command is applied, or the term is over.
+	Commit    func(*state.Command) (*state.Result, error)
+	Stores    func() plan.Stores
+	Readers   func() model.ArchiveStatus
+	Retention func() time.Duration
+	Now       func() time.Time
+	// ReadChunk reads order records that a leader before Version3 moved to the stores.
+	ReadChunk    func(context.Context, model.Location) ([]model.OrderRecord, error)
+	RewriteAfter time.Duration // 0 for the default
+	Log          *slog.Logger
+
+	writers plan.Writers
+	plans   StorePlans
+	copies  plan.CopyWatch
+	orphans upkeep.Orphans
+	hurry   atomic.Bool
+	oldest  atomic.Int64             // the log time of the oldest event
+	expired atomic.Pointer[logPoint] // after the last event that is older than the retention
+
 	drafting sync.Mutex // held from the choice of a draft to its commit
-	orphans  upkeep.Orphans
 
 	mu        sync.Mutex
 	erasure   upkeep.Erasure
@@ -34,15 +58,32 @@ type problemKey struct {
 	work string
 }
 
+func newUpkeep(o *leadership) *Upkeep {
+	return &Upkeep{
+		State: o.state, Commit: func(c *state.Command) (*state.Result, error) { return o.commit(o.ctx, c) },
+		Stores: o.stores, Readers: o.archiveReaders, Retention: o.retention, Now: time.Now, ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
+	}
+}
+
+// ofUpkeep answers a call with a method of the leader's Upkeep.
+func ofUpkeep[Q, A any](method func(*Upkeep, context.Context, *Q) (*A, error)) func(*leadership, context.Context, *Q) (*A, error) {
+	return func(o *leadership, ctx context.Context, request *Q) (*A, error) {
+		return method(o.upkeep, ctx, request)
+	}
+}
+
 func (s *Service) handleTaskCalls() {
-	serve(s, control.NextRewrite, storeTask(rewriting, (*leadership).nextRewrite))
-	serve(s, control.NextErasure, storeTask("erase", (*leadership).nextErasure))
-	serve(s, control.NextArchiving, storeTask(archiving, (*leadership).nextArchiving))
-	serve(s, control.FinishTask, (*leadership).finishTask)
+	serve(s, control.OpenExtent, ofUpkeep((*Upkeep).OpenExtent))
+	// The store deletes what the plan leaves out, so a deposed leader must not answer.
+	serve(s, control.PlanStore, current(ofUpkeep((*Upkeep).PlanStore)))
+	serve(s, control.NextRewrite, ofUpkeep((*Upkeep).NextRewrite))
+	serve(s, control.NextErasure, ofUpkeep((*Upkeep).NextErasure))
+	serve(s, control.NextArchiving, ofUpkeep((*Upkeep).NextArchiving))
+	serve(s, control.FinishTask, ofUpkeep((*Upkeep).FinishTask))
+	serve(s, control.OfferOrphans, current(ofUpkeep((*Upkeep).OfferOrphans)))
 	serve(s, control.Garbage, current(func(o *leadership, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
 	}))
-	serve(s, control.OfferOrphans, current((*leadership).offerOrphans))
 	serve(s, control.SkipLost, (*leadership).skipLost)
 	serve(s, control.Redact, (*leadership).redact)
 	serve(s, control.ListRedactions, func(o *leadership, _ context.Context, after *uint64) (*[]model.Redaction, error) {
@@ -51,103 +92,123 @@ func (s *Service) handleTaskCalls() {
 	})
 }
 
-// storeTask notes the store's problem, and says where the segments of its next task are.
-func storeTask(work string, next func(*leadership, context.Context, *control.TaskRequest) (control.Task, error)) func(*leadership, context.Context, *control.TaskRequest) (*control.Task, error) {
-	return func(o *leadership, ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
-		view := o.state.Summary().View
-		if _, member := view.Node(r.Node); !member {
-			return &control.Task{}, nil
-		}
-		o.upkeepTasks.noteProblem(problemKey{r.Node, work}, r.Problem)
-		task, err := next(o, ctx, r)
-		task.Stores = o.storesOf(task.Search)
-		if task.Upload != nil {
-			task.Stores[task.Upload.ID] = o.state.StoresOf(task.Upload.ID)
-		}
-		return &task, err
+// admit notes why a store's last task failed, and reports whether it may have another.
+func (u *Upkeep) admit(r *control.TaskRequest, work string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.problems == nil {
+		u.problems = map[problemKey]string{}
 	}
+	u.problems[problemKey{r.Node, work}] = r.Problem
+	_, member := u.State.Summary().View.Node(r.Node)
+	return member
 }
 
-func (t *upkeepTasks) noteProblem(key problemKey, problem string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.problems == nil {
-		t.problems = map[problemKey]string{}
-	}
-	t.problems[key] = problem
-}
-
-func (o *leadership) storesOf(segments []model.Segment) map[model.ExtentID][]model.NodeID {
+func (u *Upkeep) storesOf(segments ...model.Segment) map[model.ExtentID][]model.NodeID {
 	stores := map[model.ExtentID][]model.NodeID{}
 	for _, s := range segments {
 		if !s.Archived {
-			stores[s.ID] = o.state.StoresOf(s.ID)
+			stores[s.ID] = u.State.StoresOf(s.ID)
 		}
 	}
 	return stores
 }
 
 // rewriteAfter is also the most log time that a segment spans, by which its events outlive the retention.
-func (o *leadership) rewriteAfter() time.Duration {
-	return min(cmp.Or(o.RewriteAfter, defaultRewriteAfter), max(o.retention()/10, time.Second))
+func (u *Upkeep) rewriteAfter() time.Duration {
+	return min(cmp.Or(u.RewriteAfter, defaultRewriteAfter), max(u.Retention()/10, time.Second))
 }
 
-func (o *leadership) nextRewrite(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	o.upkeepTasks.drafting.Lock()
-	defer o.upkeepTasks.drafting.Unlock()
-	if err := o.abandonDrafts(ctx, r.Node, false); err != nil {
-		return control.Task{}, err
+// NextRewrite answers control.NextRewrite.
+func (u *Upkeep) NextRewrite(ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
+	u.drafting.Lock()
+	defer u.drafting.Unlock()
+	if err := u.abandon(upkeep.Unwritten(u.State.Summary().Drafts, r.Node, false)...); err != nil || !u.admit(r, rewriting) {
+		return &control.Task{}, err
 	}
-	cut := upkeep.NewCut(o.state.Summary(), o.rewriteAfter(), r.FrameBytes)
+	cut := upkeep.NewCut(u.State.Summary(), u.rewriteAfter(), u.Stores().SegmentBytes(r.FrameBytes))
+	cut.Hurry = u.hurry.Load()
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
-		_, records, err := o.order.read(ctx, cut.Segment.Last, limit)
+		_, records, err := u.order(ctx, cut.Segment.Last, limit)
 		if err != nil {
 			// The order records of an orphan's events may be gone as well.
-			orphan, _ := o.upkeepTasks.orphans.Find(o.state, cut.Segment.Last)
+			orphan, _ := u.orphans.Find(u.State, cut.Segment.Last)
 			if orphan == nil {
-				return control.Task{}, err
+				return nil, err
 			}
 			cut.AddOrphan(orphan)
 		}
 		more = cut.Add(records)
 	}
 	if cut.Segment.Last == cut.Segment.After {
-		return control.Task{}, nil
+		return &control.Task{}, nil
 	}
-	return o.beginDraft(ctx, state.Draft{Segment: cut.Segment, Writer: r.Node})
+	return u.begin(state.Draft{Segment: cut.Segment, Writer: r.Node})
 }
 
-// abandonDrafts gives up what a store has left unwritten, and what keeps full stores from rewriting.
-func (o *leadership) abandonDrafts(ctx context.Context, writer model.NodeID, replacing bool) error {
-	summary := o.state.Summary()
-	for _, id := range append(upkeep.Unwritten(summary.Drafts, writer, replacing), upkeep.InTheWay(summary)...) {
-		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
+// NextErasure answers control.NextErasure.
+func (u *Upkeep) NextErasure(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
+	u.drafting.Lock()
+	defer u.drafting.Unlock()
+	if err := u.abandon(upkeep.Unwritten(u.State.Summary().Drafts, r.Node, true)...); err != nil || !u.admit(r, "erase") {
+		return &control.Task{}, err
+	}
+	if outdated := u.orphans.Outdated(u.State); outdated != nil {
+		return u.begin(upkeep.Replacement(outdated, r.Node))
+	}
+	u.mu.Lock()
+	replace, search := u.erasure.Next(u.State, r.Node, u.Now())
+	target := u.erasure.Target()
+	u.mu.Unlock()
+	if replace == nil {
+		return &control.Task{Search: search, Stores: u.storesOf(search...), Redactions: target}, nil
+	}
+	return u.begin(upkeep.Replacement(replace, r.Node))
+}
+
+func (u *Upkeep) abandon(drafts ...model.ExtentID) error {
+	for _, id := range drafts {
+		if _, err := u.Commit(&state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (o *leadership) beginDraft(ctx context.Context, d state.Draft) (control.Task, error) {
-	d.Stores = o.stores().NewSegment(d.Writer)
-	if !slices.Contains(d.Stores, d.Writer) || upkeep.TooEarly(o.state.Summary(), &d) {
-		return control.Task{}, nil
+func (u *Upkeep) begin(d state.Draft) (*control.Task, error) {
+	urgent := upkeep.Urgent(u.State.Summary(), &d)
+	if d.Stores = u.Stores().NewSegment(d.Writer, urgent); !slices.Contains(d.Stores, d.Writer) {
+		return &control.Task{}, nil
 	}
-	// The store may hang up meanwhile, and the next draft must still be chosen with this one in view.
-	result, err := o.commit(o.ctx, &state.Command{Segment: &state.SegmentChange{Begin: &d}})
+	result, err := u.Commit(&state.Command{Segment: &state.SegmentChange{Begin: &d}})
 	if err != nil {
-		return control.Task{}, err
+		return nil, err
 	}
-	return control.Task{Write: &result.Segment}, ctx.Err()
+	return &control.Task{Write: &result.Segment, Urgent: urgent}, nil
+}
+
+// WatchErasure records when the bytes of redacted events have left every disk.
+func (u *Upkeep) WatchErasure() error {
+	u.mu.Lock()
+	erased := u.erasure.Step(u.State, &u.archiving, u.plans.sent.Load())
+	u.mu.Unlock()
+	if erased == 0 {
+		return nil
+	}
+	_, err := u.Commit(&state.Command{Erased: erased})
+	if err == nil {
+		u.Log.Info("redacted events have left every store and the archive", "redactions", erased)
+	}
+	return err
 }
 
 func (o *leadership) skipLost(ctx context.Context, _ *control.None) (*control.None, error) {
 	failing := false
-	o.upkeepTasks.mu.Lock()
-	for key, problem := range o.upkeepTasks.problems {
+	o.upkeep.mu.Lock()
+	for key, problem := range o.upkeep.problems {
 		failing = failing || (key.work == rewriting && problem != "")
 	}
-	o.upkeepTasks.mu.Unlock()
+	o.upkeep.mu.Unlock()
 	if !failing {
 		return nil, fmt.Errorf("%w: no store reports that it cannot rewrite the log", control.ErrUnsafe)
 	}
@@ -155,31 +216,39 @@ func (o *leadership) skipLost(ctx context.Context, _ *control.None) (*control.No
 	return &control.None{}, err
 }
 
-func (o *leadership) nextArchiving(ctx context.Context, r *control.TaskRequest) (control.Task, error) {
-	if r.Archive != 0 && r.Archive != o.state.Summary().Archive {
-		if _, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}); err != nil {
-			return control.Task{}, err
+// NextArchiving answers control.NextArchiving.
+func (u *Upkeep) NextArchiving(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
+	if !u.admit(r, archiving) {
+		return &control.Task{}, nil
+	}
+	if r.Archive != 0 && r.Archive != u.State.Summary().Archive {
+		if _, err := u.Commit(&state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}); err != nil {
+			return nil, err
 		}
 	}
-	o.upkeepTasks.mu.Lock()
-	defer o.upkeepTasks.mu.Unlock()
-	task := o.upkeepTasks.archiving.Next(o.state, r, o.rewriteAfter(), time.Now())
-	if task.Upload != nil && o.archiveReaders().Held {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	task := u.archiving.Next(u.State, r, u.rewriteAfter(), u.Now())
+	if task.Upload != nil && u.Readers().Held {
 		task.Upload = nil
 	}
-	return task, nil
+	if task.Upload != nil {
+		task.Stores = u.storesOf(*task.Upload)
+	}
+	return &task, nil
 }
 
-func (o *leadership) finishTask(ctx context.Context, outcome *control.Outcome) (*control.None, error) {
-	if outcome.Written != nil || outcome.Uploaded != nil {
-		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive}
-		_, err := o.commit(ctx, &state.Command{Segment: change})
+// FinishTask answers control.FinishTask.
+func (u *Upkeep) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
+	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
+		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
+		_, err := u.Commit(&state.Command{Segment: change})
 		return &control.None{}, err
 	}
-	o.upkeepTasks.mu.Lock()
-	defer o.upkeepTasks.mu.Unlock()
-	o.upkeepTasks.erasure.Searched(outcome.Redactions, outcome.Searched)
-	o.upkeepTasks.archiving.Swept(outcome.Swept)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.erasure.Searched(outcome.Redactions, outcome.Searched)
+	u.archiving.Swept(outcome.Swept)
 	return &control.None{}, nil
 }
 
@@ -197,9 +266,9 @@ func (o *leadership) windowStatus(summary *state.Summary) (status control.Window
 	case len(records) > 0:
 		status.Waiting = max(summary.Now-records[0].Time, 0)
 	}
-	o.upkeepTasks.mu.Lock()
-	defer o.upkeepTasks.mu.Unlock()
-	for key, problem := range o.upkeepTasks.problems {
+	o.upkeep.mu.Lock()
+	defer o.upkeep.mu.Unlock()
+	for key, problem := range o.upkeep.problems {
 		if n, member := summary.View.Node(key.node); member && !n.Down && problem != "" {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
 		}
@@ -208,7 +277,7 @@ func (o *leadership) windowStatus(summary *state.Summary) (status control.Window
 		status.Problems = []string{warning}
 	}
 	slices.Sort(status.Problems)
-	status.Unerasable = o.upkeepTasks.erasure.Obstacle(&o.upkeepTasks.archiving)
-	status.Erasing = o.upkeepTasks.erasure.Waiting()
+	status.Unerasable = o.upkeep.erasure.Obstacle(&o.upkeep.archiving)
+	status.Erasing = o.upkeep.erasure.Waiting()
 	return status
 }

@@ -126,8 +126,6 @@ func (s *Store) sync(file *disk.Appender) (uint32, error) {
 		s.log.Error("cannot sync an extent", "extent", file.Extent(), "error", err)
 		return 0, err
 	}
-	took := time.Since(start)
-	s.metrics.syncSeconds.Observe(took.Seconds())
-	s.pacer.observeSync(took, start.Add(took))
+	s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 	return end, nil
 }

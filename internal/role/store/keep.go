@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -12,9 +11,9 @@ import (
 // keepStep bounds what a live sync can find waiting before it.
 const keepStep = 128 * model.PageSize
 
-// Keep writes a segment's file to a new extent, behind live work. It returns once
-// that is synced, and the disk has given the same bytes back.
-func (s *Store) Keep(ctx context.Context, id model.ExtentID, file []byte) error {
+// Keep writes a segment's file to a new extent. It returns once that is synced,
+// and the disk has given the same bytes back. Only an urgent one may take the workspace.
+func (s *Store) Keep(id model.ExtentID, file []byte, urgent bool) error {
 	out, err := s.disk.Create(id)
 	if err != nil {
 		return err
@@ -23,10 +22,10 @@ func (s *Store) Keep(ctx context.Context, id model.ExtentID, file []byte) error 
 	offset := uint32(0)
 	for step := range slices.Chunk(file, keepStep) {
 		// Other segments are being written and fetched meanwhile.
-		if !s.disk.CanRewrite(model.PagedLength(uint32(len(file)) - offset)) {
+		if !s.disk.Fits(model.PagedLength(uint32(len(file))-offset), urgent) {
 			return extent.ErrFull
 		}
-		if err := s.pacer.do(ctx, func() (int, error) { return len(step), out.AppendPages(offset, step) }); err != nil {
+		if err := out.AppendPages(offset, step); err != nil {
 			return fmt.Errorf("extent %d: %w", id, err)
 		}
 		offset += uint32(len(step))

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,37 +18,39 @@ const menders = 3
 func (s *Store) mendCopies(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: time.Minute} // an outage fails thousands at once
 	for ctx.Err() == nil {
-		e, idle := s.workQueue.take(time.Now())
+		idle, err := s.MendNext(ctx, time.Now())
+		if err != nil && ctx.Err() == nil {
+			complaints.Do(func() { s.log.Warn("cannot complete a copy yet", "error", err) })
+		}
 		if idle != nil {
 			select {
 			case <-idle:
 			case <-ctx.Done():
 			}
-			continue
-		}
-		err := s.mend(ctx, e)
-		if s.workQueue.finish(e.ID, err, time.Now()) == maxMendPause && ctx.Err() == nil {
-			complaints.Do(func() { s.log.Warn("cannot complete a copy yet", "extent", e.ID, "error", err) })
 		}
 	}
 }
 
-func (s *Store) mend(ctx context.Context, e model.Extent) error {
+// MendNext checks or completes one copy, and reports a failure that has lasted.
+// If none is due, it returns a channel that is closed when one may be.
+func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct{}, err error) {
+	e, urgent, idle := s.workQueue.take(now)
+	if idle != nil {
+		return idle, nil
+	}
 	// A copy that is not whole may still have the records that all others lack.
 	sources := slices.DeleteFunc(slices.Concat(e.Whole, e.Stores), func(id model.NodeID) bool { return id == s.self })
 	fetch := func(offset, limit uint32) ([]byte, error) {
-		records, err := s.reader.Records(ctx, sources, e.ID, offset, limit)
+		records, err := s.peers.Records(ctx, sources, e.ID, offset, limit)
 		s.metrics.repaired.Add(float64(len(records)))
 		return records, err
 	}
-	for whole := false; !whole; {
-		err := s.pacer.do(ctx, func() (n int, err error) {
-			n, whole, err = s.disk.Mend(e, fetch)
-			return n, err
-		})
-		if err != nil {
-			return err
-		}
+	for whole := false; !whole && err == nil; {
+		whole, err = s.disk.Mend(e, urgent, fetch)
+		err = cmp.Or(err, ctx.Err())
 	}
-	return nil
+	if s.workQueue.finish(e.ID, err, now) < mendPauses.Most {
+		return nil, nil
+	}
+	return nil, fmt.Errorf("extent %d: %w", e.ID, err)
 }

@@ -23,7 +23,6 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 	gauge("stored_bytes", "Bytes in this store's copies.", func() float64 { return float64(s.Usage().Stored) })
 	gauge("disk_free_bytes", "Free bytes on the store's disk.", func() float64 { return float64(s.Usage().DiskFree) })
 	gauge("repair_backlog", "Copies that wait to be checked or fetched.", func() float64 { return float64(s.workQueue.backlog()) })
-	gauge("bulk_limit_bytes_per_second", "What history and repair may take of the disk.", func() float64 { return float64(s.pacer.limiter.Limit()) })
 	gauge("full", "1 while the store refuses records for lack of room.", func() float64 {
 		if s.Usage().Full {
 			return 1

@@ -16,28 +16,33 @@ const (
 	planTimeout       = 30 * time.Second
 )
 
-// followPlan reports to the sequencer and acts on its plans.
-func (s *Store) followPlan(ctx context.Context) {
-	plan := &control.StorePlan{}
+func (s *Store) followPlans(ctx context.Context) {
 	for {
-		s.disk.Recount()
-		report := Review(s.self, plan, s.disk.Copies()).Report
-		report.Has = plan.Tag
-		next, err := s.exchange(ctx, report)
-		if err == nil {
-			plan = next.Complete(plan)
-			copies := s.disk.Copies()
-			findings := Review(s.self, plan, copies)
-			s.losses.review(s.self, plan, copies, time.Now())
-			s.workQueue.set(findings)
-			s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, plan.Keep)))
-		} else if ctx.Err() == nil {
+		if err := s.FollowPlan(ctx); err != nil && ctx.Err() == nil {
 			s.log.Warn("the store got no plan", "error", err)
 		}
-		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(plan.Extents)+len(plan.Keep))*planTimePerExtent)) {
+		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(s.plan.Extents)+len(s.plan.Keep))*planTimePerExtent)) {
 			return
 		}
 	}
+}
+
+// FollowPlan reports to the sequencer once. It deletes what the answer releases, and queues what is to be mended.
+func (s *Store) FollowPlan(ctx context.Context) error {
+	s.disk.Recount()
+	report := Review(s.self, s.plan, s.disk.Copies()).Report
+	report.Has = s.plan.Tag
+	next, err := s.exchange(ctx, report)
+	if err != nil {
+		return err
+	}
+	s.plan = next.Complete(s.plan)
+	copies := s.disk.Copies()
+	findings := Review(s.self, s.plan, copies)
+	s.losses.review(s.self, s.plan, copies, time.Now())
+	s.workQueue.set(findings)
+	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, s.plan.Keep)))
+	return nil
 }
 
 func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*control.StorePlan, error) {

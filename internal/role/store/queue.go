@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 // workQueue hands the newest findings to the menders and the scrubber. It is safe
@@ -26,10 +27,7 @@ type setback struct {
 	until time.Time
 }
 
-const (
-	minMendPause = 250 * time.Millisecond
-	maxMendPause = 15 * time.Second
-)
+var mendPauses = backoff.Doubling{First: 250 * time.Millisecond, Most: 15 * time.Second}
 
 func newWorkQueue() *workQueue {
 	return &workQueue{busy: map[model.ExtentID]bool{}, setbacks: map[model.ExtentID]setback{}, changed: make(chan struct{})}
@@ -39,18 +37,18 @@ func (c *workQueue) set(findings Findings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.findings, c.next = findings, 0
-	wanted := make(map[model.ExtentID]bool, len(findings.Mend))
+	waits := make(map[model.ExtentID]bool, len(findings.Mend))
 	for _, e := range findings.Mend {
-		wanted[e.ID] = true
+		waits[e.ID] = !slices.Contains(findings.Urgent, e.ID)
 	}
-	maps.DeleteFunc(c.setbacks, func(id model.ExtentID, _ setback) bool { return !wanted[id] })
+	maps.DeleteFunc(c.setbacks, func(id model.ExtentID, _ setback) bool { return !waits[id] })
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
 // take returns a copy to mend, which the caller must finish, or else a channel
 // that is closed when there may be one.
-func (c *workQueue) take(now time.Time) (model.Extent, <-chan struct{}) {
+func (c *workQueue) take(now time.Time) (_ model.Extent, urgent bool, idle <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.next < len(c.findings.Mend) {
@@ -58,10 +56,10 @@ func (c *workQueue) take(now time.Time) (model.Extent, <-chan struct{}) {
 		c.next++
 		if !c.busy[e.ID] && !now.Before(c.setbacks[e.ID].until) {
 			c.busy[e.ID] = true
-			return e, nil
+			return e, slices.Contains(c.findings.Urgent, e.ID), nil
 		}
 	}
-	return model.Extent{}, c.changed
+	return model.Extent{}, false, c.changed
 }
 
 // finish returns how long the copy is now left alone: 0 after a success.
@@ -73,7 +71,7 @@ func (c *workQueue) finish(id model.ExtentID, err error, now time.Time) time.Dur
 		delete(c.setbacks, id)
 		return 0
 	}
-	pause := min(max(2*c.setbacks[id].pause, minMendPause), maxMendPause)
+	pause := mendPauses.Next(c.setbacks[id].pause)
 	c.setbacks[id] = setback{pause, now.Add(pause)}
 	return pause
 }

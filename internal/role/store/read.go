@@ -24,22 +24,16 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	// Re-replication queues apart, or dozens of replays would leave it almost nothing.
+	// Upkeep queues apart, or dozens of replays would leave it almost nothing.
 	turns := s.historyTurns
-	if request.Repair {
-		turns = s.copyTurns
+	if request.Upkeep {
+		turns = s.upkeepTurns
 	}
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer turns.Release(1)
-	var reply *extent.ReadReply
-	err := s.pacer.do(ctx, func() (n int, err error) {
-		if reply, err = s.read(request, disk.Once, "bulk"); err != nil {
-			return 0, err
-		}
-		return len(reply.Records), nil
-	})
+	reply, err := s.read(request, disk.Once, "bulk")
 	if err != nil {
 		return nil, err
 	}

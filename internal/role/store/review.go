@@ -12,13 +12,14 @@ import (
 // Findings is how a store's copies differ from its plan.
 type Findings struct {
 	Report control.StoreReport
-	Mend   []model.Extent // to check or complete, those with the fewest whole copies first
-	Scrub  []model.Extent // believed whole
+	Mend   []model.Extent   // to check or complete, those with the fewest whole copies first
+	Urgent []model.ExtentID // of those, the ones that may take the workspace
+	Scrub  []model.Extent   // believed whole
 }
 
 // Review compares a store's copies with its plan. It does no I/O.
 func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentID]disk.Copy) Findings {
-	f := Findings{Report: control.StoreReport{Node: self}}
+	f := Findings{Report: control.StoreReport{Node: self}, Urgent: plan.Urgent}
 	named := make(map[model.ExtentID]bool, len(plan.Extents))
 	for _, e := range plan.Extents {
 		named[e.ID] = true

@@ -2,7 +2,6 @@ package store
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,34 +44,4 @@ func TestReviewSparesOpenExtentsAndThoseNewerThanThePlan(t *testing.T) {
 	plan := &control.StorePlan{Issued: 4, Extents: []model.Extent{{ID: 2, Stores: []model.NodeID{1}, Length: 50}}}
 	f := Review(1, plan, map[model.ExtentID]disk.Copy{1: {}, 2: {}, 3: {}, 4: {}, 5: {}})
 	require.Equal(t, Findings{Report: control.StoreReport{Node: 1, Unplaced: []model.ExtentID{1, 3}}}, f)
-}
-
-func TestBulkWorkYieldsToSlowSyncsDownToAFloor(t *testing.T) {
-	p, now := pace{rate: bulkCeiling}, time.Unix(1e9, 0)
-	run := func(d, sync time.Duration, bulk bool) {
-		for range d / (10 * time.Millisecond) {
-			now = now.Add(10 * time.Millisecond)
-			p.synced(sync, now)
-			if bulk {
-				p.began(now)
-				p.ended(int(min(p.rate, 800<<20)/100), now)
-			}
-		}
-	}
-	run(time.Second, 2*time.Millisecond, true)
-	require.EqualValues(t, bulkCeiling, p.rate)
-	run(time.Second, 40*time.Millisecond, true)
-	require.EqualValues(t, bulkFloor, p.rate)
-	run(3*time.Second, 2*time.Millisecond, true)
-	require.Greater(t, p.rate, float64(500<<20))
-
-	for range 20 {
-		run(10*time.Millisecond, 30*time.Millisecond, true)
-		run(90*time.Millisecond, 2*time.Millisecond, true)
-	}
-	require.Greater(t, p.rate, float64(500<<20), "one slow sync in ten is not blamed on bulk work")
-
-	run(2*time.Second, 40*time.Millisecond, false)
-	run(2*time.Second, 50*time.Millisecond, true)
-	require.Greater(t, p.rate, float64(500<<20), "a disk whose syncs are always slow is not blamed on bulk work")
 }

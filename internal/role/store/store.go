@@ -49,21 +49,26 @@ type Usage = disk.Usage
 
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
-	self                    model.NodeID
-	control                 *control.Client
-	log                     *slog.Logger
-	disk                    *disk.Disk
-	recent                  *recent
-	reader                  *extent.Reader
-	pacer                   *pacer
-	historyTurns, copyTurns *semaphore.Weighted
-	workQueue               *workQueue
-	orphans                 orphans // used only by followPlan
-	losses                  losses
-	metrics                 *metrics
-	stopped                 chan struct{}
-	failAfter               time.Duration
-	troubled                atomic.Pointer[time.Time] // when the first probe since the last good one began
+	self                      model.NodeID
+	control                   *control.Client
+	log                       *slog.Logger
+	disk                      *disk.Disk
+	recent                    *recent
+	peers                     Peers
+	historyTurns, upkeepTurns *semaphore.Weighted
+	workQueue                 *workQueue
+	plan                      *control.StorePlan // used only by FollowPlan, as are the orphans
+	orphans                   orphans
+	losses                    losses
+	metrics                   *metrics
+	stopped                   chan struct{}
+	failAfter                 time.Duration
+	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
+}
+
+// Peers reads other stores' copies. An *extent.Reader is one.
+type Peers interface {
+	Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error)
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -72,16 +77,21 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
+	return New(d, extent.NewUpkeepReader(config.Net, config.Control), config), nil
+}
+
+// New is Open for files that are counted already.
+func New(d *disk.Disk, peers Peers, config Config) *Store {
 	s := &Store{
 		self:         config.Self,
 		control:      config.Control,
 		log:          cmp.Or(config.Log, slog.Default()),
 		disk:         d,
 		recent:       newRecent(),
-		reader:       extent.NewReader(config.Net, config.Control),
-		pacer:        newPacer(),
+		peers:        peers,
+		plan:         &control.StorePlan{},
 		historyTurns: semaphore.NewWeighted(bulkReads),
-		copyTurns:    semaphore.NewWeighted(bulkReads),
+		upkeepTurns:  semaphore.NewWeighted(bulkReads),
 		workQueue:    newWorkQueue(),
 		stopped:      make(chan struct{}),
 		failAfter:    cmp.Or(config.FailAfter, defaultFailAfter),
@@ -90,7 +100,7 @@ func Open(config Config) (*Store, error) {
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
 	extent.LiveRead.Handle(config.Net, s.serveLiveRead)
 	extent.BulkRead.Handle(config.Net, s.serveBulkRead)
-	return s, nil
+	return s
 }
 
 // Run re-replicates, scrubs and deletes copies until ctx ends. After that the store
@@ -99,7 +109,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.probeDisk(ctx) })
-	workers.Go(func() { s.followPlan(ctx) })
+	workers.Go(func() { s.followPlans(ctx) })
 	workers.Go(func() { s.scrub(ctx) })
 	for range menders {
 		workers.Go(func() { s.mendCopies(ctx) })

@@ -19,3 +19,6 @@ func SyncFolder(fs vfs.FS, path string) error {
 
 // IsFull reports whether err comes from a disk that has no room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Reserve is what is kept free on a disk of some size for the sequencer's log and state, without which nothing could expire.
+func Reserve(total int64) int64 { return min(256<<20, total/4) }

@@ -3,7 +3,6 @@ package window
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,26 +13,22 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
-const (
-	ingestNode model.NodeID = 1000
-	span                    = 2 * time.Second
-)
+const span = 2 * time.Second
 
-// leader applies each command at once. It stands in for the sequencer's service and for Raft.
+var quiet = slog.New(slog.DiscardHandler)
+
+// leader runs the real upkeep on a state that applies each command at once, in place of Raft.
 type leader struct {
 	*state.Machine
+	upkeep *sequencer.Upkeep
 	world  *world
 	disk   vfs.FS
 	client *control.Client
-
-	erasure   upkeep.Erasure
-	archiving upkeep.Archiving
-	plans     uint64
 }
 
 func newLeader(w *world) *leader {
@@ -41,11 +36,13 @@ func newLeader(w *world) *leader {
 	l.open()
 	w.t.Cleanup(func() { require.NoError(w.t, l.Close()) })
 	l.apply(state.Command{Upgrade: model.NewestVersion})
-	l.apply(state.Command{SetNodes: []model.Node{{ID: ingestNode, Roles: model.Ingest}}})
-	l.apply(state.Command{Crawl: &control.Crawl{Names: []string{"host.test"}, ByOperator: true}})
-	l.apply(state.Command{Assign: []state.Assignment{{Host: 1, Node: ingestNode}}})
-	for i := range accounts {
-		l.apply(state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did(i), Identity: model.Identity{Host: "host.test"}, Create: true}}}})
+	for i := range writers {
+		l.apply(state.Command{SetNodes: []model.Node{{ID: ingestNode(i), Roles: model.Ingest}}})
+		l.apply(state.Command{Crawl: &control.Crawl{Names: []string{hostName(i)}, ByOperator: true}})
+		l.apply(state.Command{Assign: []state.Assignment{{Host: model.HostID(i + 1), Node: ingestNode(i)}}})
+	}
+	for i := range accounts + writers {
+		l.apply(state.Command{Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did(i), Identity: model.Identity{Host: hostName(i % writers)}, Create: true}}}})
 	}
 	l.listen()
 	return l
@@ -53,15 +50,33 @@ func newLeader(w *world) *leader {
 
 func (l *leader) open() {
 	var err error
-	l.Machine, err = state.Open(l.disk, "state", slog.New(slog.DiscardHandler))
+	l.Machine, err = state.Open(l.disk, "state", quiet)
 	require.NoError(l.world.t, err)
+	l.upkeep = &sequencer.Upkeep{
+		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Log: quiet,
+		Readers: func() (all model.ArchiveStatus) { return all },
+		Commit: func(c *state.Command) (*state.Result, error) {
+			result := l.apply(*c)
+			if c.Erased > 0 {
+				l.world.checkErased(c.Erased)
+			}
+			return &result, result.Err
+		},
+	}
+}
+
+func (l *leader) stores() plan.Stores {
+	contacts := map[model.NodeID]plan.Contact{}
+	for _, s := range l.world.stores {
+		contacts[s.id] = plan.Contact{Vitals: control.Vitals{DiskFree: s.usage.DiskFree, DiskTotal: s.usage.DiskTotal, Room: s.usage.Room}}
+	}
+	return plan.NewStores(l.Summary().View, contacts, 0, time.Hour)
 }
 
 // replace leaves only what is stored.
 func (l *leader) replace() {
 	require.NoError(l.world.t, l.Close())
 	l.open()
-	l.erasure, l.archiving = upkeep.Erasure{}, upkeep.Archiving{}
 }
 
 func (l *leader) now() time.Time { return time.Unix(1.8e9, 0).Add(l.Summary().Now) }
@@ -79,18 +94,24 @@ func handle[Q, A any](net *rpc.Network, method rpc.Method[Q, A], answer func(*Q)
 	})
 }
 
+// serve answers with whichever upkeep is the present leader's.
+func serve[Q, A any](l *leader, net *rpc.Network, method rpc.Method[Q, A], answer func(*sequencer.Upkeep, context.Context, *Q) (*A, error)) {
+	method.Handle(net, func(ctx context.Context, request *Q) (*A, error) { return answer(l.upkeep, ctx, request) })
+}
+
 func (l *leader) listen() {
 	net := rpc.NewLone()
 	handle(net, control.Beat, func(*control.Heartbeat) (control.HeartbeatReply, error) {
 		return control.HeartbeatReply{Term: 1, Leading: true}, nil
 	})
-	handle(net, control.ReadOrder, l.readOrder)
+	serve(l, net, control.ReadOrder, (*sequencer.Upkeep).ReadOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
-	handle(net, control.OfferOrphans, func(r *control.Orphans) ([]model.ExtentID, error) { return new(upkeep.Orphans).Offer(l, r), nil })
-	handle(net, control.NextRewrite, l.given(l.nextRewrite))
-	handle(net, control.NextErasure, l.given(l.nextErasure))
-	handle(net, control.NextArchiving, l.given(l.nextArchiving))
+	serve(l, net, control.OfferOrphans, (*sequencer.Upkeep).OfferOrphans)
+	serve(l, net, control.PlanStore, (*sequencer.Upkeep).PlanStore)
+	handle(net, control.NextRewrite, l.given((*sequencer.Upkeep).NextRewrite))
+	handle(net, control.NextErasure, l.given((*sequencer.Upkeep).NextErasure))
+	handle(net, control.NextArchiving, l.given((*sequencer.Upkeep).NextArchiving))
 	handle(net, control.FinishTask, l.finish)
 	l.client = control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
 	var beating sync.WaitGroup
@@ -98,17 +119,11 @@ func (l *leader) listen() {
 	l.world.t.Cleanup(beating.Wait)
 }
 
-func (l *leader) readOrder(r *control.OrderRequest) (reply control.OrderReply, err error) {
-	reply.Bounds, reply.Records, _, err = l.Order(r.After, r.Limit)
-	if _, segments := l.Segments(r.After, 1); len(segments) > 0 && r.After >= reply.Bounds.Trimmed {
-		reply.Segment = &segments[0]
-	}
-	return reply, err
-}
-
-func (l *leader) given(next func(*control.TaskRequest) control.Task) func(*control.TaskRequest) (control.Task, error) {
+func (l *leader) given(next func(*sequencer.Upkeep, context.Context, *control.TaskRequest) (*control.Task, error)) func(*control.TaskRequest) (control.Task, error) {
 	return func(r *control.TaskRequest) (control.Task, error) {
-		task, s := next(r), l.world.store(r.Node)
+		given, err := next(l.upkeep, l.world.t.Context(), r)
+		require.NoError(l.world.t, err)
+		task, s := *given, l.world.store(r.Node)
 		switch {
 		case task.Write != nil && task.Write.Last <= l.Summary().Bounds.Rewritten:
 			return task, s.interrupt("given a replacement")
@@ -125,58 +140,12 @@ func (l *leader) given(next func(*control.TaskRequest) control.Task) func(*contr
 	}
 }
 
-func (l *leader) abandon(writer model.NodeID, replacing bool) {
-	for _, id := range upkeep.Unwritten(l.Summary().Drafts, writer, replacing) {
-		l.apply(state.Command{Segment: &state.SegmentChange{Abandon: id}})
-	}
-}
-
-func (l *leader) begin(d state.Draft) control.Task {
-	d.Stores = plan.Stores{View: l.Summary().View}.NewExtent(d.Writer, nil, nil)
-	if !slices.Contains(d.Stores, d.Writer) {
-		return control.Task{}
-	}
-	return control.Task{Write: new(l.apply(state.Command{Segment: &state.SegmentChange{Begin: &d}}).Segment)}
-}
-
-func (l *leader) nextRewrite(r *control.TaskRequest) control.Task {
-	l.abandon(r.Node, false)
-	cut := upkeep.NewCut(l.Summary(), span, r.FrameBytes)
-	_, records, _, err := l.Order(cut.Segment.After, 1000)
-	require.NoError(l.world.t, err)
-	cut.Add(records)
-	if cut.Segment.Last == cut.Segment.After {
-		return control.Task{}
-	}
-	return l.begin(state.Draft{Segment: cut.Segment, Writer: r.Node})
-}
-
-func (l *leader) nextErasure(r *control.TaskRequest) control.Task {
-	l.abandon(r.Node, true)
-	replace, search := l.erasure.Next(l, r.Node, l.now())
-	if replace == nil {
-		return control.Task{Search: search, Redactions: l.erasure.Target()}
-	}
-	return l.begin(upkeep.Replacement(replace, r.Node))
-}
-
-func (l *leader) nextArchiving(r *control.TaskRequest) control.Task {
-	if r.Archive != 0 {
-		require.NoError(l.world.t, l.apply(state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}).Err)
-	}
-	return l.archiving.Next(l, r, span, l.now())
-}
-
 func (l *leader) finish(outcome *control.Outcome) (none control.None, err error) {
 	s := l.world.store(outcome.Node)
 	if err := s.interrupt("reporting"); err != nil {
 		return none, err
 	}
-	if outcome.Written != nil || outcome.Uploaded != nil {
-		err = l.apply(state.Command{Segment: &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive}}).Err
-	}
-	l.erasure.Searched(outcome.Redactions, outcome.Searched)
-	l.archiving.Swept(outcome.Swept)
+	_, err = l.upkeep.FinishTask(l.world.t.Context(), outcome)
 	if lost := s.interrupt("reported"); lost != nil {
 		return none, lost
 	}
@@ -185,18 +154,9 @@ func (l *leader) finish(outcome *control.Outcome) (none control.None, err error)
 
 // tick is a second of the leader's own work.
 func (l *leader) tick() {
-	tick := &state.Tick{Elapsed: time.Second, Retention: retention}
-	if _, oldest := l.Segments(0, 1); len(oldest) > 0 && l.world.faulty && l.Summary().Now-oldest[0].LastTime > retention {
-		tick.Trim, tick.TrimMicros = oldest[0].Last, oldest[0].EndMicros
-	}
-	l.apply(state.Command{Tick: tick})
-	l.world.sealExtent()
-	sealed, _ := l.Extents(func(e *model.Extent) bool { return e.Sealed })
-	if placements := (plan.Stores{View: l.Summary().View}).Rereplicate(sealed); len(placements) > 0 {
-		l.apply(state.Command{Place: placements})
-	}
-	if erased := l.erasure.Step(l, &l.archiving, l.plans); erased > 0 {
-		l.apply(state.Command{Erased: erased})
-		l.world.checkErased(erased)
-	}
+	l.apply(state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: l.world.retention}})
+	require.NoError(l.world.t, l.upkeep.Free())
+	_, err := l.upkeep.PlaceCopies()
+	require.NoError(l.world.t, err)
+	require.NoError(l.world.t, l.upkeep.WatchErasure())
 }

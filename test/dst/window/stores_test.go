@@ -3,8 +3,8 @@ package window
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -29,11 +29,22 @@ var (
 	errDead = errors.New("the store has stopped")
 )
 
+// flaw is something that stays wrong with a store.
+type flaw string
+
+const (
+	cannotWrite flaw = "a store cannot write, and nobody notices"
+	cutOff      flaw = "a store is demoted, and cannot reach the others"
+)
+
 type store struct {
 	world *world
 	id    model.NodeID
 	fs    *vfs.MemFS
 	disk  *disk.Disk
+	*stores.Store
+	usage disk.Usage // as of its last heartbeat
+	flaw  flaw
 	down  bool   // its disk can still be read, as that of a store that will return
 	busy  bool   // within a task, or a plan
 	doing string // the step in which its writes may be struck, or ""
@@ -67,16 +78,33 @@ func (s *store) open() {
 		if s.disk != opened {
 			return errDead
 		}
+		if s.flaw == cannotWrite && op.Kind == errorfs.OpFileWriteAt {
+			return syscall.EIO
+		}
 		return nil
-	})), folder, 0)
+	})), folder, s.world.capacity)
 	require.NoError(s.world.t, err)
-	s.disk = opened
+	s.disk, s.usage = opened, opened.Usage()
+	s.Store = stores.New(opened, s, stores.Config{Self: s.id, Net: rpc.NewLone(), Control: s.world.leader.client, Log: quiet})
 }
 
 func (s *store) start() {
 	if !s.busy {
 		s.down = false
-		s.world.leader.apply(state.Command{SetNodes: []model.Node{{ID: s.id, Roles: model.Store}}})
+		s.beat()
+	}
+}
+
+// beat tells the leader of the store's room.
+func (s *store) beat() {
+	require.NoError(s.world.t, s.disk.Measure())
+	s.usage = s.Usage()
+	node := model.Node{ID: s.id, Addr: s.id.String(), Roles: model.Store, Full: s.usage.Full}
+	if s.flaw == cutOff {
+		node.Degraded, node.Relieved = "slow links", model.Store
+	}
+	if known, _ := s.world.leader.Summary().View.Node(s.id); known != node {
+		s.world.leader.apply(state.Command{SetNodes: []model.Node{node}})
 	}
 }
 
@@ -85,7 +113,7 @@ func (s *store) strike(step string) {
 	w := s.world
 	fault := faults[w.random.IntN(len(faults))]
 	switch {
-	case fault == "lost disk" && w.repaired():
+	case fault == "lost disk" && s.flaw == "" && len(w.stores) > 1 && w.repaired():
 		s.down, s.disk = true, nil
 		for e := range w.leader.Catalog().HeldBy(s.id) {
 			w.exposed = append(w.exposed, e.ID)
@@ -104,7 +132,7 @@ func (s *store) strike(step string) {
 	s.down = true
 	s.open()
 	if w.chance(0.5) { // or else it is back before the leader notices
-		w.leader.apply(state.Command{SetNodes: []model.Node{{ID: s.id, Roles: model.Store, Down: true}}})
+		w.leader.apply(state.Command{SetNodes: []model.Node{{ID: s.id, Addr: s.id.String(), Roles: model.Store, Down: true}}})
 	}
 }
 
@@ -118,10 +146,10 @@ func (w *world) repaired() bool {
 
 // interrupt lets the world go on in the middle of a task, and may end it.
 func (s *store) interrupt(step string) error {
-	w := s.world
 	if s == nil {
 		return errDead
 	}
+	w := s.world
 	for w.chance(0.5) {
 		w.step()
 	}
@@ -141,47 +169,44 @@ func (s *store) work() {
 	w := s.world
 	s.busy = true
 	defer func() { s.busy = false }()
-	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Log: slog.Default()}
-	request := &control.TaskRequest{Node: s.id, FrameBytes: 1000}
+	r := rewrite.Rewriter{Self: s.id, Control: w.leader.client, Source: assemble.New(w.leader.client, w, w.archive()), Keep: s.keep, Log: quiet}
+	request := &control.TaskRequest{Node: s.id, FrameBytes: 4000}
 	next := []rpc.Method[control.TaskRequest, control.Task]{control.NextRewrite, control.NextErasure, control.NextArchiving}[w.random.IntN(3)]
 	if next == control.NextArchiving && w.bucket != nil {
 		r.Archive, request.Archives = w.archiveOf(s), true
 		request.Archive, _ = r.Archive.Identify(w.t.Context(), true)
 	}
-	if _, err := r.Do(w.t.Context(), next, request); !w.faulty && !errors.Is(err, control.ErrTaskOver) {
+	if _, err := r.Do(w.t.Context(), next, request); !w.faulty && s.flaw == "" && !errors.Is(err, control.ErrTaskOver) && !errors.Is(err, extent.ErrFull) {
 		require.NoError(w.t, err)
 	}
 }
 
-func (s *store) keep(_ context.Context, id model.ExtentID, file []byte) error {
+func (s *store) keep(id model.ExtentID, file []byte, urgent bool) error {
+	if s.down {
+		return errDead
+	}
 	s.doing = "writing"
 	defer func() { s.doing = "" }()
-	out, err := s.disk.Create(id)
-	if err != nil {
-		return err
-	}
-	return errors.Join(out.AppendPages(0, file), out.Close())
+	return s.Keep(id, file, urgent)
 }
 
 // followPlan is one exchange with the leader, and the work that follows from it.
 func (s *store) followPlan() {
-	l, d := s.world.leader, s.disk
-	var plan control.StorePlan
-	plan.Extents, plan.Issued = l.Extents(func(e *model.Extent) bool { return e.HeldBy(s.id) })
-	l.plans++
-	findings := stores.Review(s.id, &plan, d.Copies())
-	l.erasure.Reported(s.id, l.plans, findings.Report.Unplaced)
-	l.apply(state.Command{Copies: &findings.Report})
+	ctx, process := s.world.t.Context(), s.Store
 	s.doing = "copying"
 	defer func() { s.doing = "" }()
-	for _, id := range findings.Report.Unplaced {
-		if s.world.random.IntN(2) == 0 {
-			_ = d.Remove(id) // the next plan finds it again
-		}
+	_ = process.FollowPlan(ctx) // it fails once the store has been removed
+	for idle := (<-chan struct{})(nil); idle == nil; {
+		idle, _ = process.MendNext(ctx, s.world.leader.now()) // the next plan finds it again
 	}
-	for _, e := range findings.Mend {
-		_, _, _ = d.Mend(e, s.world.records(e.ID)) // as it does this
+}
+
+// Records implements store.Peers.
+func (s *store) Records(_ context.Context, from []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
+	if s.flaw == cutOff {
+		return nil, rpc.ErrUnreachable
 	}
+	return s.world.records(from, id)(offset, limit)
 }
 
 func (s *store) files() (files [][]byte) {
@@ -195,10 +220,10 @@ func (s *store) files() (files [][]byte) {
 	return files
 }
 
-// records reads from the stores that the state names, and no others.
-func (w *world) records(id model.ExtentID) disk.Fetch {
+// records reads from the stores that the leader has named, and no others.
+func (w *world) records(from []model.NodeID, id model.ExtentID) disk.Fetch {
 	return func(offset, limit uint32) ([]byte, error) {
-		for _, holder := range w.leader.StoresOf(id) {
+		for _, holder := range from {
 			if s := w.store(holder); s != nil {
 				if records, err := s.disk.Read(id, offset, limit, disk.Cached); err == nil {
 					return records, nil
@@ -210,9 +235,9 @@ func (w *world) records(id model.ExtentID) disk.Fetch {
 }
 
 // ReadShards implements assemble.Stores.
-func (w *world) ReadShards(_ context.Context, _ []model.NodeID, locations []model.Location, _ model.Cover, _ rpc.Lane) (payloads [][]byte, err error) {
+func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []model.Location, _ model.Cover, _ rpc.Lane) (payloads [][]byte, err error) {
 	for _, at := range locations {
-		record, err := w.records(at.Extent)(at.Offset, at.Length)
+		record, err := w.records(from, at.Extent)(at.Offset, at.Length)
 		if err != nil {
 			return nil, err
 		}
@@ -222,40 +247,6 @@ func (w *world) ReadShards(_ context.Context, _ []model.NodeID, locations []mode
 }
 
 // ReadPaged implements assemble.Stores.
-func (w *world) ReadPaged(_ context.Context, _ []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
-	return extent.ReadPages(offset, length, w.records(id))
+func (w *world) ReadPaged(_ context.Context, from []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
+	return extent.ReadPages(offset, length, w.records(from, id))
 }
-
-// writing stands in for ingest.
-type writing struct {
-	session model.Session
-	hostSeq int64
-}
-
-// submit writes a payload to an extent of its own on three stores, and claims it.
-func (w *world) submit(payload model.Payload, claims []model.Claim) (receipt model.Receipt, stored bool) {
-	var ids []model.NodeID
-	for _, i := range w.random.Perm(len(w.stores)) {
-		if s := w.stores[i]; !s.down && s.doing == "" && len(ids) < model.Copies {
-			ids = append(ids, s.id)
-		}
-	}
-	if len(ids) < 2 {
-		return receipt, false
-	}
-	w.writing.session = w.leader.apply(state.Command{BeginSession: new(ingestNode)}).Session
-	id := w.leader.apply(state.Command{OpenExtent: &state.OpenExtent{Node: ingestNode, Session: w.writing.session, Stores: ids}}).Extent.ID
-	at := model.Location{Extent: id, Length: extent.HeaderSize + uint32(len(payload)), Checksum: extent.Checksum(payload)}
-	for _, holder := range ids {
-		out, err := w.store(holder).disk.Create(id)
-		require.NoError(w.t, err)
-		require.NoError(w.t, out.Append(at, payload))
-		_, err = out.Sync()
-		require.NoError(w.t, errors.Join(err, out.Close()))
-	}
-	result := w.leader.apply(state.Command{Batch: &model.Batch{Node: ingestNode, Session: w.writing.session, Number: 1, Location: at, Claims: claims}})
-	require.NoError(w.t, result.Err)
-	return result.Receipt, true
-}
-
-func (w *world) sealExtent() { w.leader.apply(state.Command{BeginSession: new(ingestNode)}) }

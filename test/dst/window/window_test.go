@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -28,17 +27,22 @@ var (
 const (
 	faultySteps, restSteps = 500, 4000
 	accounts               = 12
-	retention              = 40 * time.Second
+	forever                = 1000 * time.Hour
 )
 
 // world is a cluster, and all that it was ever given.
 type world struct {
-	t      *testing.T
-	random *rand.Rand
-	leader *leader
-	stores []*store
-	bucket *memoryBucket // nil if segments stay on the stores
-	reader *assemble.Assembler
+	t       *testing.T
+	random  *rand.Rand
+	leader  *leader
+	stores  []*store
+	writers []*writer
+	bucket  *memoryBucket // nil if segments stay on the stores
+	reader  *assemble.Assembler
+
+	retention time.Duration
+	capacity  int64   // of each store; 0 for no limit
+	load      float64 // the share of the steps that post
 
 	faulty bool
 	struck map[string]bool // each kind of fault, with the step that it met
@@ -47,7 +51,7 @@ type world struct {
 	dids     []string             // of those events
 	secrets  map[model.Seq][]byte // a hash that only that event holds
 	redacted map[model.Seq]uint64 // by the number of the redaction
-	writing  writing
+	claims   int
 	exposed  []model.ExtentID // lost a copy with a disk
 	lastNode model.NodeID
 }
@@ -56,8 +60,11 @@ func TestTheWindowSurvivesFaultsAtEveryStep(t *testing.T) {
 	struck := map[string]bool{}
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), struck: struck, secrets: map[model.Seq][]byte{}, redacted: map[model.Seq]uint64{}}
-			w.run(seed%2 == 0)
+			w := newWorld(t, seed, 4, 0)
+			w.struck, w.retention, w.load = struck, 40*time.Second, 0.1
+			w.suffer()
+			w.retention, w.load = forever, 0
+			w.await(w.unfinished)
 		})
 	}
 	if *seeds < 12 {
@@ -70,23 +77,41 @@ func TestTheWindowSurvivesFaultsAtEveryStep(t *testing.T) {
 	}
 }
 
-func (w *world) run(archived bool) {
-	if archived {
+// newWorld has a bucket if the seed is even.
+func newWorld(t *testing.T, seed uint64, stores int, capacity int64) *world {
+	w := &world{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, retention: forever,
+		struck: map[string]bool{}, secrets: map[model.Seq][]byte{}, redacted: map[model.Seq]uint64{},
+	}
+	if seed%2 == 0 {
 		w.bucket = &memoryBucket{world: w, objects: map[string][]byte{}}
 	}
 	w.leader = newLeader(w)
-	for range 4 {
+	for range stores {
 		w.stores = append(w.stores, w.newStore())
 	}
+	for i := range writers {
+		w.writers = append(w.writers, &writer{world: w, index: i})
+		w.writers[i].begin(nil)
+	}
 	w.reader = assemble.New(w.leader.client, w, w.archive())
+	return w
+}
+
+func (w *world) suffer() {
 	w.faulty = true
 	for range faultySteps {
 		w.step()
 		w.check()
 	}
 	w.faulty = false
-	for i := 0; w.unfinished() != ""; i++ {
-		require.Less(w.t, i, restSteps, w.unfinished())
+}
+
+// await steps until there is no problem left.
+func (w *world) await(problem func() string) {
+	w.t.Helper()
+	for i := 0; problem() != ""; i++ {
+		require.Less(w.t, i, restSteps, problem())
 		w.step()
 	}
 	w.check()
@@ -98,8 +123,8 @@ func (w *world) chance(p float64) bool { return w.faulty && w.random.Float64() <
 func (w *world) step() {
 	s := w.stores[w.random.IntN(len(w.stores))]
 	switch {
-	case w.chance(0.1):
-		w.post()
+	case w.random.Float64() < w.load:
+		w.writers[w.random.IntN(writers)].post()
 	case w.chance(0.015):
 		w.redact()
 	case w.chance(0.01):
@@ -107,7 +132,7 @@ func (w *world) step() {
 	case w.chance(0.02) && w.bucket != nil:
 		w.bucket.refusing = !w.bucket.refusing
 	case w.random.IntN(8) == 0:
-		w.leader.tick()
+		w.tick()
 	case s.down:
 		s.start()
 	case w.random.IntN(2) == 0:
@@ -117,27 +142,17 @@ func (w *world) step() {
 	}
 }
 
-func did(account int) string { return fmt.Sprintf("did:web:account%d.test", account) }
-
-// post sequences a batch, some of whose events are refused.
-func (w *world) post() {
-	var payload model.Payload
-	var claims []model.Claim
-	var secrets [][]byte
-	for range 1 + w.random.IntN(3) {
-		author, secret := did(w.random.IntN(accounts)), cid.Sum(fmt.Append(nil, w.random.Uint64()))
-		payload = payload.Append(event.NewSync(author, 1, slices.Concat([]byte("\xd8\x2a\x58\x25\x00"+cid.Prefix), secret[:])), time.Unix(1, 0))
-		w.writing.hostSeq++
-		claims, secrets = append(claims, model.Claim{Kind: model.ClaimIdentity, DID: author, Host: 1, Assignment: 1, HostSeq: w.writing.hostSeq}), append(secrets, secret[:])
-	}
-	receipt, stored := w.submit(payload, claims)
-	for i := range claims {
-		if stored && !slices.ContainsFunc(receipt.Refused, func(r model.RefusedClaim) bool { return r.Index == i }) {
-			w.dids = append(w.dids, claims[i].DID)
-			w.secrets[model.Seq(len(w.dids))] = secrets[i]
+// tick is a second.
+func (w *world) tick() {
+	for _, s := range w.stores {
+		if !s.down {
+			s.beat()
 		}
 	}
-	w.learn()
+	w.leader.tick()
+	for _, wr := range w.writers {
+		wr.idle()
+	}
 }
 
 func (w *world) redact() {
@@ -231,7 +246,7 @@ func (w *world) unfinished() string {
 	case max(bounds.Rewritten, bounds.Trimmed) < bounds.Head || len(summary.Drafts) > 0:
 		return fmt.Sprintf("rewritten up to %d of %d, with the drafts %+v", bounds.Rewritten, bounds.Head, summary.Drafts)
 	case bounds.Redactions.Erased < bounds.Redactions.Made:
-		return "erasing: " + w.leader.erasure.Waiting()
+		return fmt.Sprintf("%d of %d redactions are erased", bounds.Redactions.Erased, bounds.Redactions.Made)
 	case files != wanted:
 		return fmt.Sprintf("the stores have %d files, and not %d", files, wanted)
 	case w.bucket != nil && len(w.bucket.objects) != 1+len(segments):

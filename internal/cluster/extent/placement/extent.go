@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,10 +9,8 @@ import (
 )
 
 const (
-	// RollSize is the size at which the writer moves to its spare extent.
+	// RollSize is the most at which the writer moves to its spare extent. At twice that it waits for one.
 	RollSize = 128 << 20
-	// hardSize is the size at which it waits for one.
-	hardSize = 4 * RollSize
 
 	issuePause = 50 * time.Millisecond
 	// reissuePause is the wait to replace a useless spare although nothing has changed.
@@ -38,6 +37,8 @@ type replica struct {
 	synced  uint32
 	dropped bool // its link ended, so it gets no more
 }
+
+func (e *extent) rollSize() uint32 { return cmp.Or(e.Limit, RollSize) }
 
 func (e *extent) holders(end uint32) int {
 	return count(e.copies, func(c *replica) bool { return c.synced >= end })
@@ -107,7 +108,7 @@ func (m *Machine[T]) roll(good []model.NodeID, now time.Time) {
 
 func (m *Machine[T]) rollDue(current, spare *extent, good []model.NodeID, now time.Time) bool {
 	switch {
-	case current.overtaken, current.length >= RollSize, !m.writable(current):
+	case current.overtaken, current.length >= current.rollSize(), !m.writable(current):
 		return true
 	case current.length > 0 && now.Sub(current.begun) >= m.maxAge:
 		return true

@@ -125,7 +125,7 @@ func (m *Machine[T]) Step(now time.Time) Output[T] {
 func (m *Machine[T]) place(good []model.NodeID, now time.Time) {
 	for m.roll(good, now); m.placed < len(m.queue) && m.current != nil; m.roll(good, now) {
 		r, e := &m.queue[m.placed], m.current
-		if r.length > 0 && (!m.writable(e) || e.length >= hardSize) {
+		if r.length > 0 && (!m.writable(e) || e.length >= 2*e.rollSize()) {
 			return
 		}
 		r.extent, r.offset, r.placedAt = e, e.length, now

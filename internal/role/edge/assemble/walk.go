@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -71,7 +72,7 @@ func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, draft *model.Se
 		case plan.Segment != nil:
 			err = a.each(ctx, plan, model.Selection{}, rpc.Bulk, visit)
 		case err == nil:
-			err = eachInRecords(plan, payloads[i], nil, plan.redacted.before(visit))
+			work.Do(work.Upkeep, func() { err = eachInRecords(plan, payloads[i], nil, plan.redacted.before(visit)) })
 		case draft.SkipsLost:
 			draft.NoteLost(model.SeqRange{After: plan.After, Last: plan.Last})
 			err = ctx.Err()

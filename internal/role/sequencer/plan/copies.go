@@ -13,6 +13,9 @@ type Stores struct {
 	View *model.View
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
+	Room map[model.NodeID]int64 // the part of Free that new events may take
+	// Workspace is the least that any store keeps for rewriting, or 0 if that is unknown.
+	Workspace int64
 }
 
 // roomiest lists the stores that take new data, those with most room first.
@@ -52,10 +55,42 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 	return ids[:min(model.Copies, max(liked, s.View.SyncCopies, 1))]
 }
 
-// NewSegment chooses by room alone, since a segment stays for days. Full stores keep
-// some room for rewriting, which is what frees them, and are chosen when the others are too few.
-func (s Stores) NewSegment(writer model.NodeID) []model.NodeID {
-	if ids := s.NewExtent(writer, nil, nil); ids != nil {
+// Extents are freed only whole, and a store has those of three writers. So a full store's workspace must hold
+// the segments of three extents, and beside them twice the next segment.
+const extentsPerWorkspace, segmentsPerWorkspace = 8, 4
+
+// ExtentBytes is the size at which a writer is to leave an extent, or 0 if any will do.
+func (s Stores) ExtentBytes() uint32 {
+	stores := int64(max(s.View.Taking(model.Store), 1))
+	return uint32(s.Workspace / extentsPerWorkspace * stores / max(int64(s.View.Taking(model.Ingest)), stores))
+}
+
+// SegmentBytes lowers what a writer can put into a segment to what every store can take.
+func (s Stores) SegmentBytes(most int64) int64 {
+	return min(most, cmp.Or(s.Workspace/segmentsPerWorkspace, most))
+}
+
+// Excess returns those of the extents that, with the ones before them, take more of some store than half the room that it has left.
+func (s Stores) Excess(extents []*model.Extent) (excess []model.ExtentID) {
+	taken := map[model.NodeID]int64{}
+	for _, e := range extents {
+		fits := true
+		for _, id := range e.Holders() {
+			taken[id] += int64(e.Length)
+			room, known := s.Room[id]
+			fits = fits && (!known || taken[id] <= room/2)
+		}
+		if !fits {
+			excess = append(excess, e.ID)
+		}
+	}
+	return excess
+}
+
+// NewSegment chooses by room alone, since a segment stays for days. An urgent one
+// may go into the workspace of full stores, if the others are too few.
+func (s Stores) NewSegment(writer model.NodeID, urgent bool) []model.NodeID {
+	if ids := s.NewExtent(writer, nil, nil); ids != nil || !urgent {
 		return ids
 	}
 	view := model.View{SyncCopies: s.View.SyncCopies, Nodes: slices.Clone(s.View.Nodes)}

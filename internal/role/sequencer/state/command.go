@@ -111,9 +111,13 @@ type Tick struct {
 	Trim      model.Seq
 	// TrimMicros is just above the time of the last op that is trimmed. It is 0 in Version1.
 	TrimMicros int64 `cbor:",omitempty"`
+	// LetGo names extents that only parked commits need, and whose room is wanted. It needs Version3.
+	LetGo []model.ExtentID `cbor:",omitempty"`
+	// SealIdle seals the extents that their writers cannot go on with. It needs Version3.
+	SealIdle bool `cbor:",omitempty"`
 }
 
-// Chunk is a run of order records that has been moved to the stores. Sealing one
+// Chunk is a run of order records that a leader before Version3 moved to the stores. Sealing one
 // closes the extents that were opened for it, which is all that the zero value does.
 type Chunk struct {
 	Last      model.Seq

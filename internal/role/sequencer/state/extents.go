@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,8 +10,14 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// reportTime is ample for a store to learn of a seal, and to answer.
-const reportTime = 5 * time.Second
+const (
+	// reportTime is ample for a store to learn of a seal, and to answer.
+	reportTime = 5 * time.Second
+	// parkTime is the longest that an extent waits for its parked commits. Their accounts are then resynced instead.
+	parkTime = time.Hour
+	// idleTime is ample for a writer to submit what it has stored.
+	idleTime = 2 * time.Second
+)
 
 // An extent's lists of stores are replaced, never edited, because queries hand them out.
 
@@ -51,6 +58,24 @@ func (m *Machine) sealBelow(open []model.ExtentID, limit model.ExtentID) []model
 		open = open[1:]
 	}
 	return open
+}
+
+// sealIdle does for writers that find no room what their next batch would do. Each keeps its last two
+// extents if it has claimed nothing in them, since to claim in a sealed one ends its session.
+func (m *Machine) sealIdle() {
+	for _, n := range m.nodes {
+		var limit model.ExtentID
+		for i, id := range n.Open {
+			e := m.extents[id]
+			if e.Length > 0 && m.totals.Now-e.Used < idleTime {
+				break
+			}
+			if e.Length > 0 || i < len(n.Open)-2 {
+				limit, m.dirty.nodes[n.ID] = id+1, true
+			}
+		}
+		n.Open = m.sealBelow(n.Open, limit)
+	}
 }
 
 func (m *Machine) deleteExtent(id model.ExtentID) {
@@ -106,17 +131,40 @@ func without[T comparable](list []T, item T) []T {
 }
 
 // tendExtents deletes the extents whose events have expired or been rewritten, and the copies that are no longer needed.
-func (m *Machine) tendExtents(retention time.Duration) {
+func (m *Machine) tendExtents(t *Tick) {
 	m.fileChanges()
 	catalog := m.Catalog()
 	for surplus := range catalog.walk(surplusList, 0, 0) {
 		m.dropSurplus(m.extents[surplus.ID])
 	}
-	for expired := range catalog.walk(expiryList, 0, uint64(max(m.totals.Trimmed, m.totals.Rewritten))) {
-		if e := m.extents[expired.ID]; e.Pins <= 0 || m.totals.Now-e.Used >= retention+pinLimit || m.overridesPins(e, retention) {
+	patience := parkTime
+	if !m.reached(model.Version3) {
+		patience += t.Retention
+	}
+	for spent := range catalog.walk(expiryList, 0, m.spentThrough()) {
+		e := m.extents[spent.ID]
+		if e.Pins <= 0 || slices.Contains(t.LetGo, e.ID) || m.totals.Now-e.Used >= patience || m.overridesPins(e, t.Retention) {
 			m.deleteExtent(e.ID)
 		}
 	}
+}
+
+// spentThrough is the seq up to which no event is read from an extent.
+func (m *Machine) spentThrough() uint64 { return uint64(max(m.totals.Trimmed, m.totals.Rewritten)) }
+
+// Unsettled returns the extents that ingest wrote: those whose events are yet to be
+// rewritten, and those that are left only for their parked commits, newest first.
+func (m *Machine) Unsettled() (waiting, parked []*model.Extent) {
+	m.mu.RLock()
+	catalog, through := m.Catalog(), m.spentThrough()
+	for spent := range catalog.walk(expiryList, 0, through) {
+		if m.extents[spent.ID].Pins > 0 {
+			parked = append(parked, spent)
+		}
+	}
+	m.mu.RUnlock()
+	slices.Reverse(parked)
+	return slices.AppendSeq(slices.Collect(catalog.Open()), catalog.walk(expiryList, through+1, math.MaxUint64)), parked
 }
 
 // Extents lists the extents that match, by id, and the next id to be issued. It looks at every one.

@@ -43,7 +43,6 @@ type Machine struct {
 	byName   map[string]*hostRow
 	changes  hostChanges
 	tail     []model.OrderRecord // the newest records, for live readers
-	records  uint64              // made by this process
 	verdicts map[model.Verdict]uint64
 	arrivals map[model.HostID]int64
 

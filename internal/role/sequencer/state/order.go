@@ -13,12 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const (
-	tailRecords = 8192
-	// pinLimit is how long past retention parked commits keep an extent. After
-	// that their accounts are resynced instead.
-	pinLimit = time.Hour
-)
+const tailRecords = 8192
 
 // sequence gives the next seq to a stored event.
 func (m *Machine) sequence(at spot) model.Seq {
@@ -100,7 +95,6 @@ func (m *Machine) endRecord() {
 		m.tail = slices.Clone(m.tail[tailRecords/2:])
 	}
 	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
-	m.records++
 }
 
 // dropRecords deletes the order records through a seq, which ends one of them.
@@ -111,7 +105,7 @@ func (m *Machine) dropRecords(through model.Seq) {
 	}
 }
 
-// sealOrder swaps order records for a durable copy in the stores.
+// sealOrder swaps order records for a durable copy in the stores. Only a leader before Version3 asks for that.
 func (m *Machine) sealOrder(chunk *Chunk) error {
 	defer func() { m.totals.OrderExtents = m.sealBelow(m.totals.OrderExtents, m.totals.LastExtent+1) }()
 	if chunk.Last == 0 {
@@ -135,7 +129,10 @@ func (m *Machine) tick(t *Tick) {
 		m.trimSegments()
 	}
 	m.tendDrafts()
-	m.tendExtents(t.Retention)
+	if t.SealIdle {
+		m.sealIdle()
+	}
+	m.tendExtents(t)
 }
 
 // dropOrder deletes the order records through a seq, in the state and in chunks.

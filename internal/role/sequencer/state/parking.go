@@ -43,6 +43,10 @@ func (m *Machine) park(a open, c *model.Claim, at spot) {
 	if c.Kind != model.ClaimCommit {
 		return
 	}
+	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
+	for i := 0; i < 2 && m.reached(model.Version3); i++ {
+		m.takeParked(a, func(p *parkedCommit) bool { return m.extents[p.At.Location.Extent] == nil })
+	}
 	place := c.Since
 	if m.fillsSince(c) {
 		place = c.Head.Rev - 1

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// writeLimit is how long a store may take to write a draft.
+	// writeLimit is how long a draft may take to be written and copied.
 	writeLimit = 5 * time.Minute
 	// copyTime is ample for the other stores to fetch a draft.
 	copyTime = time.Minute
@@ -109,7 +109,7 @@ func (m *Machine) tendDrafts() {
 		switch {
 		case !wanted || m.stalled(&d, e):
 			m.abandonDraft(d.ID)
-		case !m.fullyCopied(e):
+		case !m.copied(e):
 		case old != nil:
 			m.removeDraft(d.ID)
 			m.dropSegmentExtent(old)
@@ -130,27 +130,32 @@ func (m *Machine) serves(id model.NodeID) bool {
 	return n != nil && n.Serves()
 }
 
-// stalled reports that a draft is quicker begun again than waited for.
-func (m *Machine) stalled(d *Draft, e *extentRow) bool {
-	if e.Sealed {
-		return !slices.ContainsFunc(e.Whole, m.serves)
-	}
-	return !m.serves(d.Writer) || m.totals.Now-d.Begun > writeLimit
+func (m *Machine) takes(id model.NodeID) bool {
+	n := m.nodes[id]
+	return n != nil && n.Takes(model.Store)
 }
 
-// fullyCopied reports that enough stores have an extent, and that no other that could still lacks it.
-func (m *Machine) fullyCopied(e *extentRow) bool {
-	copies := 0
-	for _, id := range e.Holders() {
-		switch {
-		case !m.serves(id):
-		case slices.Contains(e.Whole, id):
-			copies++
-		case !m.nodes[id].Full:
-			return false
-		}
+// stalled reports that a draft is quicker begun again than waited for.
+func (m *Machine) stalled(d *Draft, e *extentRow) bool {
+	sources, late := e.Whole, m.totals.Now-d.Begun > writeLimit
+	if !e.Sealed {
+		sources = []model.NodeID{d.Writer}
 	}
-	return copies >= max(m.totals.SyncCopies, 1)
+	if !m.reached(model.Version3) {
+		return !slices.ContainsFunc(sources, m.serves) || late && !e.Sealed
+	}
+	return !m.copied(e) && (late || !slices.ContainsFunc(sources, m.takes) || !m.enough(e.Holders()))
+}
+
+func (m *Machine) enough(stores []model.NodeID) bool {
+	away := func(id model.NodeID) bool { return !m.serves(id) }
+	return len(slices.DeleteFunc(slices.Clone(stores), away)) >= max(m.totals.SyncCopies, 1)
+}
+
+// copied reports that a draft is as safe as a batch must be. Before Version3 it waits for every store that could have it.
+func (m *Machine) copied(e *extentRow) bool {
+	awaited := func(id model.NodeID) bool { return m.serves(id) && !m.nodes[id].Full && !slices.Contains(e.Whole, id) }
+	return m.enough(e.Whole) && (m.reached(model.Version3) || !slices.ContainsFunc(e.Stores, awaited))
 }
 
 func (m *Machine) useArchive(id uint64) error {

@@ -20,11 +20,10 @@ type Summary struct {
 	Drafts          []Draft
 	Archive         uint64
 	RedactedExtents model.ExtentID // the last that may hold redacted events as ingest wrote them
-	Sealing         bool           // extents are open for order records
+	Sealing         bool           // a leader before Version3 has extents open for order records
 	View            *model.View
 	Removed         []model.NodeID
 	hostsVersion    uint64
-	Records         uint64 // order records that this process has made
 	Unassigned      uint64 // rises when a host may need a reader
 	DirectoryCursor string
 	Import          Import
@@ -42,7 +41,7 @@ func (m *Machine) publish() {
 	t, old := &m.totals, m.Summary()
 	s := &Summary{
 		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
-		Removed: m.policy.Removed, Records: m.records, hostsVersion: m.changes.version, Unassigned: m.changes.unassigned(),
+		Removed: m.policy.Removed, hostsVersion: m.changes.version, Unassigned: m.changes.unassigned(),
 		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),

@@ -31,6 +31,12 @@ func Unwritten(drafts []state.Draft, writer model.NodeID, replacing bool) (ids [
 	return ids
 }
 
+// Urgent reports whether a draft frees room as soon as it is copied. Only those may take
+// a store's workspace, or later ones would leave none for the draft that they wait for.
+func Urgent(s *state.Summary, d *state.Draft) bool {
+	return d.Replaces != 0 || d.After <= max(s.Bounds.Rewritten, s.Bounds.Trimmed)
+}
+
 // Replacement is the draft that writes a segment again.
 func Replacement(old *model.Segment, writer model.NodeID) state.Draft {
 	fresh := model.Segment{After: old.After, Last: old.Last, FirstTime: old.FirstTime, LastTime: old.LastTime, EndMicros: old.EndMicros}
@@ -40,6 +46,7 @@ func Replacement(old *model.Segment, writer model.NodeID) state.Draft {
 // Cut finds where the next segment ends.
 type Cut struct {
 	Segment model.Segment // empty at first, and for as long as no event is due
+	Hurry   bool          // room is short, so events are due from the next tick on
 
 	until     model.Seq
 	now, span time.Duration
@@ -75,7 +82,7 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 			s.FirstTime = r.Time
 		}
 		// The newest events stay for a third of the span, for edges that are a little behind.
-		due := c.now-s.FirstTime >= c.span+c.span/3
+		due := c.now-s.FirstTime >= c.span+c.span/3 || c.Hurry && r.Time < c.now
 		if !due || r.Time-s.FirstTime >= c.span || r.First > c.until || (c.room <= 0 && s.Last > s.After) {
 			return false
 		}

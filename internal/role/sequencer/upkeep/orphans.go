@@ -11,8 +11,8 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// Orphans are segment files that the state does not name, and that hold some of its events in a
-// newer form than it knows of. After a restore they may be the only copies. No seq is used twice,
+// Orphans are segment files from before a jump that the state does not name, and that hold some of its
+// events in a newer form than it knows of. After a restore they may be the only copies. No seq is used twice,
 // so any file of this cluster has the right event for a seq. An orphan is read in place of the
 // older form until its events are in a new segment, and is then deleted like any other unplaced copy.
 //
@@ -32,6 +32,10 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 	bounds := s.Summary().Bounds
 	var wanted offer
 	for _, run := range offered.Runs {
+		// A jump raises the ids as well. This state itself issued any later one, and has given it up.
+		if !slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return run.ID <= model.ExtentID(j.Next) }) {
+			continue
+		}
 		run.Last, run.Archived = bounds.BeforeJumps(min(run.Last, bounds.Head)), offered.Store == 0
 		if run.Last > max(run.After, bounds.Trimmed) && (run.Last > bounds.Rewritten || olderSegment(s, &run, nil) != nil) {
 			wanted.runs, wanted.longest = append(wanted.runs, run), max(wanted.longest, run.Last-run.After)

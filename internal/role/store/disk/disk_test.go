@@ -77,7 +77,7 @@ func put(t testing.TB, files vfs.FS, name string, content []byte) {
 
 func mend(d *disk.Disk, length uint32, fetch disk.Fetch) error {
 	for {
-		if _, whole, err := d.Mend(model.Extent{ID: id, Length: length}, fetch); whole || err != nil {
+		if whole, err := d.Mend(model.Extent{ID: id, Length: length}, false, fetch); whole || err != nil {
 			return err
 		}
 	}
@@ -143,7 +143,7 @@ func TestPowerLossKeepsWhatWasSyncedAndTheRestMends(t *testing.T) {
 			require.GreaterOrEqual(t, len(got), int(synced), "seed %d", seed)
 			require.Equal(t, s.file[:len(got)], got, "seed %d", seed)
 			var err error
-			_, whole, err = d.Mend(model.Extent{ID: id, Length: s.length()}, s.fetch)
+			whole, err = d.Mend(model.Extent{ID: id, Length: s.length()}, false, s.fetch)
 			require.NoError(t, err)
 			synced = max(synced, d.Copies()[id].Sound)
 			if rng.IntN(4) == 0 {
@@ -305,10 +305,11 @@ func TestFullDiskKeepsItsReserveAndRecoversWithAMargin(t *testing.T) {
 	require.NoError(t, s.append(a, 1))
 	setFree(reserve - 1)
 	require.True(t, d.Usage().Full, "something else filled the disk")
-	require.True(t, d.CanRewrite(128<<20), "rewriting is what frees a full store")
-	setFree(256<<20 + 1000)
-	require.True(t, d.CanRewrite(500))
-	require.False(t, d.CanRewrite(501), "it leaves room for a smaller segment")
+	require.True(t, d.Fits(128<<20, true), "rewriting is what frees a full store")
+	require.False(t, d.Fits(1, false), "the workspace is for the draft whose turn it is")
+	setFree(128<<20 + 1000)
+	require.True(t, d.Fits(500, true), "even if the sequencer's state has taken the workspace")
+	require.False(t, d.Fits(501, true), "it leaves room for a smaller segment")
 }
 
 func FuzzReadServesOnlySoundRecords(f *testing.F) {

@@ -12,7 +12,7 @@ import (
 const checkStep = 16 * model.PageSize
 
 // AppendPages writes the part of a segment's file that starts at an offset, which is that of a page.
-// It syncs, and checks that the disk itself gives the same bytes back. Ask CanRewrite first.
+// It syncs, and checks that the disk itself gives the same bytes back. Ask Fits first.
 func (a *Appender) AppendPages(offset uint32, part []byte) error {
 	at := model.Location{Extent: a.Extent(), Offset: model.PagedLength(offset)}
 	for page := range slices.Chunk(part, model.PageSize) {

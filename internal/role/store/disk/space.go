@@ -7,23 +7,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
-const (
-	// maxReserve is kept free for the sequencer's log, without which nothing
-	// could be trimmed.
-	maxReserve = 256 << 20
-	// maxWorkspace is kept from new events for rewriting, without which no redaction could free a full store.
-	maxWorkspace = 1 << 30
-	// maxMargin is the room that a full store waits for, so that it does not flap.
-	maxMargin = 64 << 20
-)
+// maxMargin is the room that a full store waits for, so that it does not flap.
+const maxMargin = 64 << 20
 
 // Usage is how much room a store takes and has.
 type Usage struct {
 	DiskFree, DiskTotal, Stored int64
 	Room                        int64 // what new events may still take
-	Workspace                   int64 // what is kept beside that for rewriting
 	Full                        bool
 }
 
@@ -46,13 +40,12 @@ func (s *space) capacity() int64 {
 	return s.DiskTotal
 }
 
-func (s *space) unused() int64 {
-	return min(s.capacity()-s.Stored, s.DiskFree-min(maxReserve, s.DiskTotal/4))
+// unused is what the store could take if it left so much of the disk.
+func (s *space) unused(left int64) int64 { return min(s.capacity()-s.Stored, s.DiskFree-left) }
+
+func (s *space) room() int64 {
+	return s.unused(volume.Reserve(s.DiskTotal)) - model.Workspace(s.capacity())
 }
-
-func (s *space) workspace() int64 { return min(maxWorkspace, s.capacity()/8) }
-
-func (s *space) room() int64 { return s.unused() - s.workspace() }
 
 func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 
@@ -93,19 +86,15 @@ func (d *Disk) Measure() error {
 	return nil
 }
 
-// CanRewrite reports whether a new segment may take n bytes, even on a full store. It must leave as
-// much again, so that there is always room for a smaller one, such as a redaction makes.
-func (d *Disk) CanRewrite(n uint32) bool {
+// Fits reports whether a segment or a further copy may take n more bytes. It must not be what makes the store
+// refuse live writes. An urgent one, which frees room, may take the workspace and half the reserve. It
+// must leave as much again, so that there is always room for a smaller one, such as a redaction makes.
+func (d *Disk) Fits(n uint32, urgent bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return 2*int64(n) <= d.space.unused()
-}
-
-// canRereplicate reports whether re-replication may take n more bytes. It must not be what
-// makes the store refuse live writes.
-func (d *Disk) canRereplicate(n uint32) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	if urgent {
+		return 2*int64(n) <= d.space.unused(volume.Reserve(d.space.DiskTotal)/2)
+	}
 	return int64(n) <= d.space.room()-d.space.margin()
 }
 
@@ -114,7 +103,7 @@ func (d *Disk) Usage() Usage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	usage := d.space.Usage
-	usage.Room, usage.Workspace = max(d.space.room(), 0), d.space.workspace()
+	usage.Room = max(d.space.room(), 0)
 	if limit := d.space.limit; limit > 0 {
 		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
 	}

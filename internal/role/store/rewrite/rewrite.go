@@ -19,14 +19,16 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	idlePause   = 500 * time.Millisecond
-	maxPause    = 8 * time.Second
 	callTimeout = 30 * time.Second
 )
+
+var failurePauses = backoff.Doubling{First: idlePause, Most: 8 * time.Second}
 
 // Source reads the sequenced log as a replay does.
 type Source interface {
@@ -44,7 +46,7 @@ type Rewriter struct {
 	Control *control.Client
 	Source  Source
 	// Keep makes a file durable in a new extent on this store. It keeps no reference to the file.
-	Keep    func(ctx context.Context, id model.ExtentID, file []byte) error
+	Keep    func(id model.ExtentID, file []byte, urgent bool) error
 	Archive *archive.Archive // nil if segments stay on the stores
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
@@ -72,7 +74,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next step) {
 		request.Problem = ""
 		switch {
 		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
-			request.Problem, pause = err.Error(), min(max(2*pause, idlePause), maxPause)
+			request.Problem, pause = err.Error(), failurePauses.Next(pause)
 			complaints.Do(func() { r.Log.Warn(name+" failed, and will be tried again", "problem", err) })
 		case busy:
 			pause = 0
@@ -94,7 +96,10 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case err != nil:
 		return false, err
 	case task.Write != nil:
-		outcome.Written, err = r.write(ctx, *task.Write)
+		outcome.Written, err = r.write(ctx, *task.Write, task.Urgent)
+		if err != nil { // another store gets the range while this one pauses
+			_, _ = call(ctx, r, control.FinishTask, &control.Outcome{Node: r.Self, Abandoned: task.Write.ID}) // or else the next request says so
+		}
 	case len(task.Search) > 0:
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)

@@ -15,13 +15,18 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
-// maxFile is above what the frames of any segment take.
-const maxFile = 256 << 20
+const (
+	// maxFile is above what the frames of any segment take.
+	maxFile = 256 << 20
+	// sliceBytes of frames take about a millisecond.
+	sliceBytes = 256 << 10
+)
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
-func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segment, error) {
+func (r *Rewriter) write(ctx context.Context, draft model.Segment, urgent bool) (*model.Segment, error) {
 	// On the heap a file would take two and a half times its size.
 	buffer, err := memory.Reserve(maxFile)
 	if err != nil {
@@ -31,7 +36,6 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segme
 	writer := segment.Writer{Buffer: buffer[:0]}
 	var read, decoded digest
 	decoded.SetSeed(read.Seed())
-	var pace pace
 	err = r.Source.Walk(ctx, &draft, func(ev segment.Event) error {
 		if draft.Events == 0 {
 			draft.FirstMicros = ev.Wall
@@ -39,7 +43,7 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segme
 		draft.Events, draft.LastMicros = draft.Events+1, ev.Wall
 		writer.Add(ev)
 		read.add(ev)
-		return pace.yield(ctx, ev)
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
@@ -53,11 +57,17 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segme
 	if len(draft.Lost) > 0 {
 		r.Log.Error("a segment is written without events that are lost", "seqs", draft.Lost)
 	}
+	slot, sliced := work.Enter(work.Upkeep), 0
 	file := writer.Finish()
 	err = segment.Walk(file, func(ev segment.Event) error {
 		decoded.add(ev)
-		return pace.yield(ctx, ev)
+		if sliced += len(ev.Before) + len(ev.After); sliced >= sliceBytes {
+			slot.Leave()
+			slot, sliced = work.Enter(work.Upkeep), 0
+		}
+		return ctx.Err()
 	})
+	slot.Leave()
 	if err == nil && decoded.Sum64() != read.Sum64() {
 		err = errors.New("they decode to other events")
 	}
@@ -66,7 +76,7 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment) (*model.Segme
 	}
 	indexSize, _ := segment.IndexSize(file) // Walk has read it
 	draft.Size, draft.IndexSize = uint32(len(file)), uint32(indexSize)
-	return &draft, r.Keep(ctx, draft.ID, file)
+	return &draft, r.Keep(draft.ID, file, urgent)
 }
 
 // digest sums all that a replay shows of a run of events.
