@@ -116,7 +116,7 @@ func (c *Client) toLeader(ctx context.Context) (string, context.Context, context
 		c.mu.Lock()
 		l, changed := c.leader, c.changed
 		c.mu.Unlock()
-		if l != nil {
+		if l != nil && ctx.Err() == nil {
 			attempt, cancel := context.WithCancel(ctx)
 			stop := context.AfterFunc(l.leading, cancel)
 			return l.addr, attempt, func() { stop(); cancel() }, nil
@@ -124,6 +124,9 @@ func (c *Client) toLeader(ctx context.Context) (string, context.Context, context
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			if l != nil {
+				return "", nil, nil, ctx.Err()
+			}
 			return "", nil, nil, errors.Join(ctx.Err(), errors.New("the cluster has no leader"))
 		}
 	}

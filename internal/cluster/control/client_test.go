@@ -102,3 +102,14 @@ func TestAHeartbeatThatHangsHoldsUpNoOther(t *testing.T) {
 		t.Fatal("the heartbeats went one at a time")
 	}
 }
+
+// A call within one process need not look at its context, so a loop of them could go on for ever.
+func TestNoCallIsMadeOnceItsContextHasEnded(t *testing.T) {
+	client := NewClient(rpc.NewLone(), nil, nil)
+	client.absorb(rpc.LoneAddr, time.Now(), HeartbeatReply{Term: 1, Leading: true})
+	ConfirmBounds.Handle(client.net, func(context.Context, *None) (*Bounds, error) { return &Bounds{}, nil })
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Call(ctx, client, ConfirmBounds, &None{})
+	require.ErrorIs(t, err, context.Canceled)
+}
