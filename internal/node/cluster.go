@@ -220,7 +220,6 @@ func (n *Node) heartbeat() control.Heartbeat {
 	}
 	if n.edge != nil {
 		beat.Vitals.Audience = n.edge.Audience()
-		n.edge.Measure(&beat.Vitals.Progress)
 	}
 	return beat
 }

@@ -15,8 +15,6 @@ type Progress struct {
 	Sockets int           // for hosts, in all
 
 	Disk    time.Duration // for a sync
-	Batches time.Duration // for the receipt of a batch
-	Feed    time.Duration // for an event that the leader has announced
 	Outside time.Duration // for a frame or a connection from beyond the cluster
 	Links   []LinkDelay
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,8 +21,8 @@ func (p *Probes) probeDisk(ctx context.Context) {
 	defer os.Remove(p.config.File)
 	for ctx.Err() == nil {
 		if err := p.fill(ctx); err != nil {
-			p.disk.Reset() // a disk that is full or refuses writes is reported as that
-			wait.Sleep(ctx, recent)
+			p.disk.stop(0) // a disk that is full or refuses writes is reported as that
+			wait.Sleep(ctx, time.Second)
 		}
 	}
 }
@@ -39,12 +40,14 @@ func (p *Probes) fill(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	for size := 0; size < maxFileSize && ctx.Err() == nil; size += appendSize {
-		p.disk.Start()
+		began := time.Now()
+		p.disk.start()
 		_, err := file.Write(make([]byte, appendSize))
 		if err := errors.Join(err, file.SyncData()); err != nil {
 			return err
 		}
-		wait.Sleep(ctx, diskInterval-p.disk.Stop())
+		p.disk.stop(time.Since(began))
+		wait.Sleep(ctx, diskInterval-time.Since(began))
 	}
 	return nil
 }

@@ -41,12 +41,12 @@ func neighbours(self model.NodeID, view *model.View) (peers []model.Node) {
 type peerProbe struct {
 	addr string
 	stop context.CancelFunc
-	trip wait.Stopwatch
+	trip stopwatch
 	best atomic.Int64 // a time.Duration; 0 until there has been a round trip
 }
 
 func (l *peerProbe) delay() time.Duration {
-	return max(0, l.trip.Read(recent)-time.Duration(l.best.Load()))
+	return max(0, l.trip.read()-time.Duration(l.best.Load()))
 }
 
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
@@ -73,17 +73,17 @@ func (p *Probes) probeLink(ctx context.Context, l *peerProbe) {
 	const unknown = time.Hour
 	bests, since := [2]time.Duration{unknown, unknown}, time.Now()
 	for ctx.Err() == nil {
-		l.trip.Start()
+		l.trip.start()
 		took, retried := p.roundTrip(ctx, l)
 		if time.Since(since) > bestPeriod {
 			bests, since = [2]time.Duration{bests[1], unknown}, time.Now()
 		}
 		bests[1] = min(bests[1], took)
 		l.best.Store(int64(min(bests[0], bests[1])))
-		l.trip.Stop()
 		if retried {
-			l.trip.Reset() // the outage is over, and was reported while it lasted
+			took = 0 // the outage is over, and was reported while it lasted
 		}
+		l.trip.stop(took)
 		wait.Sleep(ctx, linkInterval-took)
 	}
 }

@@ -17,8 +17,6 @@ const (
 	linkInterval = 100 * time.Millisecond
 	diskInterval = 200 * time.Millisecond
 	coreInterval = 50 * time.Millisecond
-	// A probe's result stands until the next one's, which begins well within this.
-	recent = time.Second
 )
 
 // Config is what the probes need.
@@ -33,7 +31,7 @@ type Config struct {
 type Probes struct {
 	config  Config
 	started time.Time
-	disk    wait.Stopwatch
+	disk    stopwatch
 
 	mu    sync.Mutex
 	links map[model.NodeID]*peerProbe
@@ -68,7 +66,7 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.Read(recent), Stall: p.stalled()}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.read(), Stall: p.stalled()}
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: l.delay()})
 	}

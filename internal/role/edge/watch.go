@@ -80,13 +80,6 @@ func (w *watcher) check(now time.Time) {
 	}
 }
 
-// Measure fills in the figure of the edge role.
-func (e *Edge) Measure(progress *control.Progress) {
-	if status := e.feed.Check(time.Now()); status.Running {
-		progress.Feed = status.Behind + time.Microsecond
-	}
-}
-
 // balance divides the edge between live consumers and laggards.
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
 	var all census

@@ -98,7 +98,6 @@ func (in *Ingest) Run(ctx context.Context) error {
 		in.current.Store(s)
 		err := s.run(ctx)
 		in.current.Store(nil)
-		in.gauges.batches.Reset()
 		if ctx.Err() != nil {
 			return nil
 		}

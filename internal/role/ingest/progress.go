@@ -12,18 +12,12 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const (
-	// recentBatch is how long a batch speaks for the node. It is short, so that a node with
-	// nothing in flight does not look quick beside those that a stall of the cluster holds up.
-	recentBatch = 200 * time.Millisecond
-	intakeLooks = 10
-)
+const intakeLooks = 10
 
 // gauges measure how well this node carries its hosts' events. They are safe for concurrent use.
 type gauges struct {
 	frames, bytes atomic.Int64           // from all hosts, since the last look
 	heard         atomic.Pointer[string] // a host that sent a frame lately
-	batches       wait.Stopwatch         // from their packing to their receipts
 
 	mu     sync.Mutex
 	reach  stream.Reach
@@ -42,8 +36,7 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	g := &in.gauges
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	progress.Batches, progress.Outside, progress.Intake = g.batches.Read(recentBatch), g.reach.Wait(time.Now()), g.intake
-	progress.Sockets = in.config.Sockets.Size()
+	progress.Outside, progress.Intake, progress.Sockets = g.reach.Wait(time.Now()), g.intake, in.config.Sockets.Size()
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {

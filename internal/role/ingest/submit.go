@@ -90,7 +90,6 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
 	sub.message.Ops = countOps(batch.Items)
-	s.gauges.batches.Start()
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
 }
@@ -199,7 +198,6 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 				s.metrics.latency.Observe(now.Sub(it.Read).Seconds())
 			}
 		}
-		s.gauges.batches.Stop()
 		s.metrics.batches.Inc()
 		wait.Send(s.running, s.loop.actions, func(now time.Time) {
 			s.loop.queue.confirmed(sub.batch, receipt.Fenced, now)

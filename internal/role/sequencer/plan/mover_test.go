@@ -179,7 +179,7 @@ func TestNoHostWaitsForASocketWhileAnotherReaderHasOne(t *testing.T) {
 		weight  float64 // of node 2
 		want    [2]int
 	}{
-		"orphans, when a reader has only just returned": {0, [2]int{160, 160}, 0, [2]int{160, 140}},
+		"orphans, when a reader has only just returned": {0, [2]int{160, 160}, 0, [2]int{150, 150}},
 		"hosts that one reader had to take":             {1, [2]int{160, 160}, 0, [2]int{160, 140}},
 		"readers of different sizes":                    {0, [2]int{1000, 50}, 1, [2]int{250, 50}},
 		"too few sockets in all":                        {1, [2]int{100, 100}, 0, [2]int{200, 100}},

@@ -12,8 +12,6 @@ import (
 const (
 	// A host below quietCost sends less than an event in ten seconds, and smallCost is about 100 a second.
 	quietCost, smallCost = 4 * model.EventCost, 4000 * model.EventCost
-	// minWeight lets a node that has earned nothing yet take hosts that no other can.
-	minWeight = 0.001
 	// roundsToMoveAll bounds the traffic that slow moves interrupt at one time.
 	roundsToMoveAll = 20
 )
@@ -29,6 +27,9 @@ type reader struct {
 	given   int // those that it has yet to dial
 }
 
+// weighed is what an amount comes to on this reader. With no weight, even nothing is too much.
+func (r *reader) weighed(amount int64) float64 { return float64(amount+1) / r.weight }
+
 func (r *reader) free() int { return r.sockets - r.held }
 
 // placement is one pass of a Mover over the hosts.
@@ -41,7 +42,7 @@ func newPlacement(c Cluster) (p placement) {
 	for _, n := range c.View.Nodes {
 		if n.Takes(model.Ingest) {
 			sockets := cmp.Or(c.Contacts[n.ID].Vitals.Progress.Sockets, everything)
-			p.readers = append(p.readers, &reader{id: n.ID, weight: max(c.Standings[n.ID].Weight, minWeight), sockets: sockets})
+			p.readers = append(p.readers, &reader{id: n.ID, weight: c.Standings[n.ID].Weight, sockets: sockets})
 		}
 	}
 	return p
@@ -89,14 +90,15 @@ func (p *placement) give(h HostLoad, to *reader) {
 	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})
 }
 
-// deal hands hosts out in turn, so that the readers share both the traffic and the dialling. Sockets are a hard limit while any reader has one.
+// deal hands hosts out in turn, whatever the weights, so that the readers share both the traffic and the dialling.
+// Sockets are a hard limit while any reader has one.
 func (p *placement) deal(hosts []HostLoad) {
 	slices.SortFunc(hosts, costliestFirst)
 	for _, h := range hosts {
 		p.give(h, slices.MinFunc(p.readers, func(a, b *reader) int {
 			return cmp.Or(
 				cmp.Compare(min(b.free(), 1), min(a.free(), 1)),
-				cmp.Compare(float64(a.given+1)/a.weight, float64(b.given+1)/b.weight),
+				cmp.Compare(a.given, b.given),
 				cmp.Compare(a.cost+int64(a.held), b.cost+int64(b.held)),
 			)
 		}))
@@ -133,9 +135,9 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 	for _, from := range givers {
 		taker := func() *reader {
 			to := slices.MinFunc(p.readers, func(a, b *reader) int {
-				return cmp.Or(cmp.Compare(min(b.free(), 1), min(a.free(), 1)), cmp.Compare(float64(has(a))/a.weight, float64(has(b))/b.weight))
+				return cmp.Or(cmp.Compare(min(b.free(), 1), min(a.free(), 1)), cmp.Compare(a.weighed(has(a)), b.weighed(has(b))))
 			})
-			if len(p.moves) < slowMoves && budget >= 0 && to.free() > 0 && farApart(float64(has(from)), float64(has(to))/to.weight) {
+			if len(p.moves) < slowMoves && budget >= 0 && to.free() > 0 && farApart(float64(has(from)+1), to.weighed(has(to))) {
 				return to
 			}
 			return nil
@@ -147,7 +149,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		slices.SortFunc(from.hosts, costliestFirst)
 		for _, h := range from.hosts {
 			// A move that swapped the two readers' ranks could be undone by the next.
-			if to != nil && size(h) > 0 && float64(has(to)+size(h))/to.weight <= float64(has(from)-size(h)) {
+			if to != nil && size(h) > 0 && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {
 				from.cost, from.held, budget = from.cost-h.Cost, from.held-1, budget-h.Cost
 				p.give(h, to)
 				to = taker()
