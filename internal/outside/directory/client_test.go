@@ -89,10 +89,18 @@ func webDID(t *testing.T, handler http.HandlerFunc) string {
 
 func TestAFailingSiteIsNoTombstone(t *testing.T) {
 	client := serve(t, http.NotFoundHandler())
-	for _, site := range []http.HandlerFunc{answering(404, ""), answering(410, ""), answering(200, "<html>"), answering(200, "{}")} {
+	for _, site := range []http.HandlerFunc{answering(404, ""), answering(410, ""), answering(200, `{"id":"did:web:other.example"}`)} {
 		got, err := client.Resolve(t.Context(), webDID(t, site))
 		require.NoError(t, err)
 		require.Equal(t, model.Unusable, got)
+	}
+}
+
+func TestASiteThatServesAMaintenancePageIsAway(t *testing.T) {
+	client := serve(t, http.NotFoundHandler())
+	for _, page := range []string{"<html>", `{"status":"maintenance"}`, "", strings.Repeat("<p>", maxDocument)} {
+		_, err := client.Resolve(t.Context(), webDID(t, answering(200, page)))
+		require.Error(t, err, "%.20s", page)
 	}
 }
 

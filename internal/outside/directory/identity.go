@@ -20,10 +20,13 @@ type document struct {
 	Service            []struct{ ID, Type, ServiceEndpoint string }
 }
 
-// readDocument fails only if the body is not JSON.
+// readDocument fails only if the body is no DID document, such as the page of a site that is away.
 func (c *Client) readDocument(did string, body []byte) (model.Identity, error) {
 	var doc document
-	if err := decode(body, &doc); err != nil || doc.ID != did {
+	switch err := decode(body, &doc); {
+	case err == nil && doc.ID == "":
+		return model.Unusable, errors.New("the answer is not a DID document")
+	case err != nil || doc.ID != did:
 		return model.Unusable, err
 	}
 	for _, service := range doc.Service {

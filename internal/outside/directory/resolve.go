@@ -106,7 +106,7 @@ func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identi
 		return c.readDocument(did, body)
 	case refusal.Status == http.StatusGone, refusal.Status == http.StatusNotFound && strings.HasPrefix(refusal.Message, tombstoneMessage):
 		return model.Identity{}, nil
-	case namesNobody(err):
+	case namesNobody(err), errors.Is(err, outbound.ErrTooLarge):
 		return model.Unusable, nil
 	}
 	return model.Unusable, err
@@ -118,7 +118,7 @@ func namesNobody(err error) bool {
 	case http.StatusNotFound, http.StatusGone, http.StatusBadRequest:
 		return true
 	}
-	return errors.Is(err, outbound.ErrTooLarge)
+	return false
 }
 
 func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity, error) {
@@ -133,11 +133,13 @@ func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity
 		}
 		defer c.webSlots.Release(1)
 		body, err := c.web.Get(ctx, c.web.HostURL(host)+"/.well-known/did.json", maxDocument)
-		if err != nil && !namesNobody(err) && !errors.Is(err, outbound.ErrForbiddenAddress) {
+		switch {
+		case namesNobody(err), errors.Is(err, outbound.ErrForbiddenAddress):
+			return model.Unusable, nil
+		case err != nil:
 			return model.Unusable, err
 		}
-		identity, _ := c.readDocument(did.String(), body) // what the domain serves is its answer, even if that is not JSON
-		return identity, nil
+		return c.readDocument(did.String(), body)
 	})
 }
 
