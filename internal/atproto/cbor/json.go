@@ -3,25 +3,29 @@ package cbor
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
+	"math/big"
 	"strconv"
+	"unicode/utf8"
 
+	anycbor "github.com/fxamacker/cbor/v2"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// maxJSONDepth leaves room for an envelope below 128, where common parsers give up.
-const maxJSONDepth = 100
+// maxJSONDepth is Jetstream's. A much deeper record would overflow the stack of some consumers' parsers.
+const maxJSONDepth = 128
 
 // The reasons why a record has no JSON form. Their texts are shown to consumers.
 var (
 	errNotAMap    = errors.New("the record is not one CBOR map")
-	errTooDeep    = errors.New("the record is nested more than 100 deep")
-	errBadText    = errors.New("the record has text that is not UTF-8")
-	errBadKey     = errors.New("the record has a key that is repeated or is not text")
-	errNoSuchKind = errors.New("the record has a float, or another value that the data model lacks")
+	errTooDeep    = errors.New("the record is nested more than 128 deep")
+	errBadKey     = errors.New("the record has a key that is repeated or is not UTF-8 text")
+	errNoSuchKind = errors.New("the record has a value that JSON lacks")
 )
 
-// AppendJSON appends a record in the protocol's JSON form. After an error dst has its old length.
+// AppendJSON appends a record in the protocol's JSON form. Real records go beyond the data model, so floats
+// are written as numbers, and bytes that are not UTF-8 as U+FFFD. After an error dst has its old length.
 func AppendJSON(dst, record []byte) ([]byte, error) {
 	if !Value(record).IsMap() {
 		return dst, errNotAMap
@@ -39,7 +43,7 @@ func AppendJSON(dst, record []byte) ([]byte, error) {
 
 type jsonWriter struct{ out, rest []byte }
 
-func (w *jsonWriter) value(depth int) (err error) {
+func (w *jsonWriter) value(depth int) error {
 	item := w.rest
 	major, argument, size := head(item)
 	w.rest = item[size:]
@@ -48,9 +52,7 @@ func (w *jsonWriter) value(depth int) (err error) {
 	}
 	switch major {
 	case majorText:
-		if w.out, err = jsontext.AppendQuote(w.out, w.rest[:argument]); err != nil {
-			return errBadText
-		}
+		w.out, _ = jsontext.AppendQuote(w.out, w.rest[:argument]) // it replaces what is not UTF-8
 		w.rest = w.rest[argument:]
 	case majorBytes:
 		w.out = append(base64.RawStdEncoding.AppendEncode(append(w.out, `{"$bytes":"`...), w.rest[:argument]), `"}`...)
@@ -84,8 +86,25 @@ func (w *jsonWriter) scalar(item []byte) error {
 	} else if v.IsNull() {
 		w.out = append(w.out, "null"...)
 	} else {
+		return w.unusualNumber(v)
+	}
+	return nil
+}
+
+// unusualNumber writes a float of any width, or an integer beyond 64 signed bits.
+func (w *jsonWriter) unusualNumber(v Value) error {
+	var number any
+	if major, _, size := head(v); major == majorTag || size < 3 || anycbor.Unmarshal(v, &number) != nil {
 		return errNoSuchKind
 	}
+	if large, ok := number.(big.Int); ok {
+		number = &large
+	}
+	text, err := json.Marshal(number)
+	if err != nil { // NaN or an infinity
+		return errNoSuchKind
+	}
+	w.out = append(w.out, text...)
 	return nil
 }
 
@@ -119,6 +138,9 @@ func (w *jsonWriter) object(item []byte, count, depth int) error {
 			return err
 		}
 		key, _ = Value(key[:len(key)-len(w.rest)]).Text()
+		if !utf8.Valid(key) { // two such keys could become the same
+			return errBadKey
+		}
 		sorted = sorted && (i == 0 || len(previous) < len(key) || len(previous) == len(key) && bytes.Compare(previous, key) < 0)
 		previous, w.out = key, append(w.out, ':')
 		if err := w.value(depth + 1); err != nil {

@@ -37,14 +37,13 @@ func TestRecordsWithoutAJSONForm(t *testing.T) {
 		"\xa0\x00":  "one CBOR map",
 		"\xa1\x61a": "truncated",
 		"\xa1\x61a\x9b\xff\xff\xff\xff\xff\xff\xff\xff": "truncated",
-		"\xa1\x01\x01":                                     "key",
-		"\xa3\x61b\x01\x61a\x01\x61b\x02":                  "key",
-		"\xa1\x61a\x61\xff":                                "UTF-8",
-		"\xa1\x61a\xf9\x3c\x00":                            "float",
-		"\xa1\x61a\xf7":                                    "data model",
-		"\xa1\x61a\xc1\x01":                                "data model",
-		"\xa1\x61a\x1b\xff\xff\xff\xff\xff\xff\xff\xff":    "data model",
-		"\xa1\x61a" + strings.Repeat("\x81", 100) + "\x01": "nested",
+		"\xa1\x01\x01":                    "key",
+		"\xa3\x61b\x01\x61a\x01\x61b\x02": "key",
+		"\xa1\x61\xff\x01":                "key",
+		"\xa1\x61a\xf9\x7e\x00":           "JSON lacks",
+		"\xa1\x61a\xf7":                   "JSON lacks",
+		"\xa1\x61a\xc1\x01":               "JSON lacks",
+		"\xa1\x61a" + strings.Repeat("\x81", 128) + "\x01": "nested",
 	} {
 		text, err := cbor.AppendJSON([]byte("kept"), []byte(record))
 		require.ErrorContains(t, err, cause, "%q", record)
@@ -62,4 +61,20 @@ func TestAnyBytesGiveValidJSONOrAnError(t *testing.T) {
 		text, err := cbor.AppendJSON(nil, []byte(record))
 		require.True(t, err != nil || json.Valid(text), "%s", text)
 	})
+}
+
+func TestRecordsBeyondTheDataModelKeepTheirJSONForm(t *testing.T) {
+	for value, want := range map[string]string{
+		"\xfb\x40\x49\xc0\xe5\x60\x41\x89\x37": "51.507",
+		"\xfa\x3f\xc0\x00\x00":                 "1.5",
+		"\xf9\xbc\x00":                         "-1",
+		"\x1b\xff\xff\xff\xff\xff\xff\xff\xff": "18446744073709551615",
+		"\x3b\xff\xff\xff\xff\xff\xff\xff\xff": "-18446744073709551616",
+		"\x63a\xffb":                           "\"a\ufffdb\"",
+		strings.Repeat("\x81", 127) + "\x01":   strings.Repeat("[", 127) + "1" + strings.Repeat("]", 127),
+	} {
+		text, err := cbor.AppendJSON(nil, []byte("\xa1\x61a"+value))
+		require.NoError(t, err, "%q", value)
+		require.Equal(t, `{"a":`+want+`}`, string(text))
+	}
 }
