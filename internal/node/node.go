@@ -17,7 +17,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
@@ -143,8 +142,8 @@ func (n *Node) openRoles() (err error) {
 		verifier := verify.New()
 		n.repair = repair.New(repair.Config{
 			Dir: n.dir.Path("exports"), Control: n.control, Outbound: out, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
-			Payloads: extent.NewReader(n.net, n.control), SweepInterval: n.SweepInterval,
-			Progress: func(host model.HostID) (model.StreamProgress, bool) { return n.ingest.Progress(host) },
+			SweepInterval: n.SweepInterval,
+			Progress:      func(host model.HostID) (model.StreamProgress, bool) { return n.ingest.Progress(host) },
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,

@@ -99,7 +99,7 @@ func TestSweepFindsWhatTheStreamLeftOut(t *testing.T) {
 	w.host.Omit(t, deleted.AccountFrame(w.next(), false, "deleted"), nil)
 	feed.AwaitHead(t, behind.DID, behind.Head.Commit.String())
 	feed.AwaitStatus(t, suspended.DID, "suspended")
-	history := feed.AwaitStatus(t, deleted.DID, "deleted")
+	history := feed.AwaitAbsent(t, deleted.DID)
 	require.Equal(t, map[string]int{harness.Commit: 4, harness.Sync: 1, harness.Account: 2}, kinds(history))
 	require.Len(t, history.Of(healthy.DID), 1)
 
@@ -118,7 +118,7 @@ func TestAccountOfAHostThatRanEmptyComesBack(t *testing.T) {
 	w.host.RunEmpty(true)
 	a.Post()
 	w.host.Send(t, a.Post().Frame(w.next()), a.Export(0))
-	feed.AwaitStatus(t, a.DID, "deleted")
+	feed.AwaitAbsent(t, a.DID)
 	w.host.RunEmpty(false)
 	feed.AwaitStatus(t, a.DID, "")
 	require.NoError(t, feed.AwaitHead(t, a.DID, a.Head.Commit.String()).Check())

@@ -123,6 +123,15 @@ func (f *Feed) AwaitStatus(t *testing.T, did, status string) History {
 	})
 }
 
+// AwaitAbsent waits until an account's last #account says that it is inactive, and gives no reason.
+func (f *Feed) AwaitAbsent(t *testing.T, did string) History {
+	t.Helper()
+	return f.Await(t, did+" to be absent", func(h History) bool {
+		last := h.Of(did, Account).Last()
+		return last.Seq != 0 && !last.Active && last.Status == ""
+	})
+}
+
 // RequireReplay checks that each node's feed begins with the same bytes as a history.
 func RequireReplay(t *testing.T, history History, nodes ...*Node) {
 	t.Helper()

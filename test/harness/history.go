@@ -36,8 +36,9 @@ func (h History) Contents() []Content {
 }
 
 // Check returns the first event whose seq or rev does not rise, or that does not chain from its account's last.
+// An account that has been inactive may return with a #sync of the head that it had.
 func (h History) Check() error {
-	heads := map[string]Head{}
+	heads, dropped := map[string]Head{}, map[string]bool{}
 	var seq int64
 	for _, e := range h {
 		if e.Seq <= seq {
@@ -45,17 +46,18 @@ func (h History) Check() error {
 		}
 		seq = e.Seq
 		if !e.HasHead() {
+			dropped[e.DID] = dropped[e.DID] || e.Type == Account && !e.Active
 			continue
 		}
 		switch last, known := heads[e.DID]; {
 		case e.Rev != e.Head.Rev:
 			return fmt.Errorf("%v has rev %s in its envelope", e, e.Rev)
-		case e.Rev <= last.Rev:
+		case e.Rev <= last.Rev && (e.Type != Sync || e.Head != last || !dropped[e.DID]):
 			return fmt.Errorf("%v follows rev %s", e, last.Rev)
 		case known && e.Type == Commit && (e.Since != last.Rev || e.PrevData != last.Data):
 			return fmt.Errorf("%v chains from %s %s, and follows %s %s", e, e.Since, e.PrevData, last.Rev, last.Data)
 		}
-		heads[e.DID] = e.Head
+		heads[e.DID], dropped[e.DID] = e.Head, false
 	}
 	return nil
 }

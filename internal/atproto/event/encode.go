@@ -69,13 +69,13 @@ func (ev *Event) appendBeforeSeq(dst []byte) []byte {
 	switch ev.Kind {
 	case Commit:
 		dst = cbor.AppendMap(dst, 11+countIf(!ev.PrevData.IsZero()))
-		dst = cbor.AppendArray(cbor.AppendText(dst, "ops"), len(ev.Ops))
-		for i := range ev.Ops {
-			dst = ev.Ops[i].appendTo(dst)
+		return appendRev(ev.appendOps(dst), "rev", ev.Rev)
+	case Sync:
+		dst = appendText(cbor.AppendMap(dst, 5+2*countIf(len(ev.Ops) > 0)), "did", ev.DID)
+		if len(ev.Ops) > 0 {
+			dst = ev.appendOps(dst)
 		}
 		return appendRev(dst, "rev", ev.Rev)
-	case Sync:
-		return appendRev(appendText(cbor.AppendMap(dst, 5), "did", ev.DID), "rev", ev.Rev)
 	case Identity:
 		return appendText(cbor.AppendMap(dst, 3+countIf(ev.Handle != "")), "did", ev.DID)
 	case Account:
@@ -91,7 +91,11 @@ func (ev *Event) appendAfterSeq(dst []byte, at time.Time) []byte {
 	dst = appendTime(dst, at)
 	switch ev.Kind {
 	case Sync:
-		return cbor.AppendBytes(cbor.AppendText(dst, "blocks"), ev.Blocks)
+		dst = cbor.AppendBytes(cbor.AppendText(dst, "blocks"), ev.Blocks)
+		if len(ev.Ops) > 0 {
+			dst = cbor.AppendBytes(cbor.AppendText(dst, "records"), ev.Records)
+		}
+		return dst
 	case Identity:
 		return appendOptionalText(dst, "handle", ev.Handle)
 	case Account:
@@ -107,6 +111,14 @@ func (ev *Event) appendAfterSeq(dst []byte, at time.Time) []byte {
 		return dst
 	}
 	return cbor.AppendCID(cbor.AppendText(dst, "prevData"), &ev.PrevData)
+}
+
+func (ev *Event) appendOps(dst []byte) []byte {
+	dst = cbor.AppendArray(cbor.AppendText(dst, "ops"), len(ev.Ops))
+	for i := range ev.Ops {
+		dst = ev.Ops[i].appendTo(dst)
+	}
+	return dst
 }
 
 func (op *Op) appendTo(dst []byte) []byte {

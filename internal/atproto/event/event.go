@@ -71,7 +71,8 @@ type Event struct {
 	Since    tid.TID // #commit
 	Commit   cid.CID // #commit
 	PrevData cid.CID // #commit
-	Ops      []Op    // #commit
+	Ops      []Op    // #commit, and a #sync that stands for one
+	Records  []byte  // such a #sync: a CAR of what its ops write
 
 	Handle string // #identity; "" if missing or bad
 	Active bool   // #account

@@ -101,7 +101,7 @@ func kindOf(t cbor.Value) Kind {
 // the last counts, for the checks and for the frame that is written out alike.
 type fields struct {
 	seq, did, repo, time, rev, since, commit, prevData, blocks, ops, tooBig cbor.Value
-	handle, active, status, name, error, message                            cbor.Value
+	handle, active, status, name, error, message, records                   cbor.Value
 }
 
 func readFields(body cbor.Value) (f fields) {
@@ -135,6 +135,8 @@ func (f *fields) named(name []byte) *cbor.Value {
 		return &f.blocks
 	case "ops":
 		return &f.ops
+	case "records":
+		return &f.records
 	case "tooBig":
 		return &f.tooBig
 	case "handle":

@@ -12,7 +12,7 @@ type View struct {
 	DID, Time, Rev, Handle, Status []byte
 
 	Active bool
-	Blocks []byte
+	Blocks []byte // has the records of the ops
 	Ops    []Op
 }
 
@@ -25,6 +25,9 @@ func (v *View) Load(frame []byte) error {
 	f := readFields(body)
 	if kind == Commit {
 		f.did = f.repo
+	}
+	if f.records != nil {
+		f.blocks = f.records
 	}
 	v.Kind, v.Ops = kind, v.Ops[:0]
 	v.DID, _ = f.did.Text()

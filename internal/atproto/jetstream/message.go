@@ -40,12 +40,14 @@ func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) 
 	if err := e.view.Load(frame); err != nil {
 		return 0, err
 	}
+	if len(e.view.Ops) > 0 {
+		_, e.blocks, _ = car.Sections(e.blocks[:0], e.view.Blocks) // a record that is not found gets a note
+	}
 	switch e.view.Kind {
 	case event.Commit:
-		_, e.blocks, _ = car.Sections(e.blocks[:0], e.view.Blocks) // a record that is not found gets a note
 		return len(e.view.Ops), nil
 	case event.Sync, event.Identity, event.Account:
-		return 1, nil
+		return len(e.view.Ops) + 1, nil // a #sync that stands for a commit comes after its ops
 	}
 	return 0, nil
 }

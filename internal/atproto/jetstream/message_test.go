@@ -3,6 +3,7 @@ package jetstream
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func TestTheSampleGivesWhatJetstreamGave(t *testing.T) {
 func TestEachKindOfEvent(t *testing.T) {
 	a := atptest.NewAccount("alice")
 	a.Now = func() time.Time { return time.Unix(1_800_000_000, 0) }
-	commit := a.Commit(atptest.Write{Path: "a.b.c/one", Record: []byte("\xa1\x61a\x01")}, atptest.Write{Path: "a.b.d/two", Record: []byte("\xa1\x61a\xf9\x3c\x00")})
+	commit := a.Commit(atptest.Write{Path: "a.b.c/one", Record: []byte("\xa1\x61a\x01")}, atptest.Write{Path: "a.b.d/two", Record: []byte("\xa1\x61a\xf7")})
 	ops, rev := commit.Message.Ops, commit.Message.Rev
 	got := messages(t, commit.Frame(1))
 	removal := a.Commit(atptest.Write{Path: "a.b.c/one"})
@@ -60,7 +61,7 @@ func TestEachKindOfEvent(t *testing.T) {
 	require.Equal(t, strings.ReplaceAll(strings.Join([]string{
 		head + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"create","collection":"a.b.c","rkey":"one","record":{"a":1},"cid":"%s"}}`, rev, ops[0].Cid),
 		strings.Replace(head, "1000", "1001", 1) + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"create","collection":"a.b.d","rkey":"two",`+
-			`"record":{},"note":"the record has a float, or another value that the data model lacks","cid":"%s"}}`, rev, ops[1].Cid),
+			`"record":{},"note":"the record has a value that JSON lacks","cid":"%s"}}`, rev, ops[1].Cid),
 		head + fmt.Sprintf(`"kind":"commit","commit":{"rev":"%s","operation":"delete","collection":"a.b.c","rkey":"one"}}`, removal.Message.Rev),
 		head + fmt.Sprintf(`"kind":"sync","sync":{"did":"DID","rev":"%s","seq":7,`, removal.Message.Rev) + tail,
 		head + `"kind":"identity","identity":{"did":"DID","handle":"alice.test","seq":7,` + tail,
@@ -116,4 +117,24 @@ func BenchmarkSample(b *testing.B) {
 	for b.Loop() {
 		write()
 	}
+}
+
+func TestTheSyncThatStandsForACommitGivesItsRecordsFirst(t *testing.T) {
+	a := atptest.NewAccount("alice")
+	frame := a.Commit(a.NewPosts(2)...).Frame(1)
+	ev, err := event.Parse(frame)
+	require.NoError(t, err)
+	ev.BecomeSync()
+	before, slot := ev.AppendCanonical(nil, time.Time{})
+	sync := slices.Concat(before[:slot], event.AppendSeq(nil, 7), before[slot:])
+
+	var e Event
+	count, err := e.Load(sync, 7, 1000)
+	require.NoError(t, err)
+	require.Equal(t, 3, count)
+	for i, want := range messages(t, frame) {
+		require.Equal(t, want, string(e.Append(nil, i)))
+	}
+	require.Contains(t, string(e.Append(nil, 2)), `"time_us":1002,"cursor":7,"kind":"sync"`)
+	require.Equal(t, "#sync", string(e.Topic(2)))
 }

@@ -22,6 +22,9 @@ type Status struct {
 	Reason   string // deactivated, takendown, ...; an open set
 }
 
+// ReplayWindow is the oldest that a host's stream is taken to reach back.
+const ReplayWindow = 72 * time.Hour
+
 // MaxParked is the most commits of one account that wait for the ones before them.
 const MaxParked = 16_384
 
@@ -45,6 +48,8 @@ type Account struct {
 	Rewound bool
 	// Refused is set from a refused event of its own host's until the next accepted commit.
 	Refused bool `cbor:",omitempty"`
+	// OwesSync and OwesIdentity are set while consumers are yet to get such an event.
+	OwesSync, OwesIdentity bool `cbor:",omitempty"`
 	// Miscounted is set if it was deleted before Version2, and its host's count still has it.
 	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
@@ -100,7 +105,7 @@ type Finding struct {
 	// Status is set for StatusDiffers.
 	Status Status
 	// Head and Frame are set for Resynced: the verified head, and a payload
-	// that holds its #sync.
+	// that holds its #sync. With no Frame, parked commits alone go out, up to Head.Rev.
 	Head  Head
 	Frame Payload
 }
@@ -119,7 +124,9 @@ const (
 	// HostRewound: the host's rev is not above ours, and its commit differs. It
 	// sets Account.Rewound and clears the mark; the next commit marks it again.
 	HostRewound
-	// Resynced: the repository was fetched and verified. If identity and head are
-	// still those of Basis, a #sync goes out, then the parked commits that chain.
+	// Resynced: the repository was fetched and verified. The parked commits go
+	// out, each run of them starting with a #sync, or else a #sync of that head.
 	Resynced
+	// Unannounced: the stream has had its turn, and brought no #identity. The mark stays. It needs Version3.
+	Unannounced
 )

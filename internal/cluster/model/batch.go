@@ -66,7 +66,7 @@ type Claim struct {
 	Epoch      uint32
 	HostSeq    int64
 
-	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone.
+	// For ClaimCommit and ClaimSync; Since and PrevData for ClaimCommit alone. A refusal has the rev that its event gave.
 	Key      sig.Key // the key that verified it
 	Head     Head
 	Since    tid.TID

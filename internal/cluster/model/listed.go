@@ -5,8 +5,15 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
 
-// Deleted is the status of an account that its host does not have.
-var Deleted = Status{Inactive: true, Reason: "deleted"}
+var (
+	// Deleted is the status of an account that its host or the directory has said is deleted. Consumers purge it.
+	Deleted = Status{Inactive: true, Reason: "deleted"}
+	// Absent is that of an account that its host does not have. The host may be on the wrong disk, so it gives no reason.
+	Absent = Status{Inactive: true}
+)
+
+// Gone reports whether the account's repository may no longer exist.
+func (s Status) Gone() bool { return s == Deleted || s == Absent }
 
 // Listed is a host's word on an account that has no head here. It is shown in the
 // sync API, and no rule of the feed reads it. The zero value is none.

@@ -28,7 +28,7 @@ type OrderRecord struct {
 	Micros int64
 	// Widths are the microseconds that the events take, one for each op. Those past its end take one.
 	Widths []byte
-	// Since is set for a single commit that was stored without one. Pass it to StoredEvent.WithSince.
+	// Since is set for a single commit that was stored without one, or goes out as a #sync. Pass it to StoredEvent.WithSince.
 	Since tid.TID
 }
 

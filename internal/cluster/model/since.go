@@ -1,6 +1,8 @@
 package model
 
 import (
+	"math"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 )
@@ -10,9 +12,14 @@ func (c *Claim) LacksSince() bool {
 	return c.Kind == ClaimCommit && c.Since == 0 && !c.PrevData.IsZero()
 }
 
+// AsSync, as an OrderRecord's Since, says that the commit follows nothing that consumers have. It needs Version3.
+const AsSync tid.TID = math.MaxUint64
+
 // WithSince returns the event with an OrderRecord's Since filled in. It copies the event, unless since is 0.
 func (e StoredEvent) WithSince(since tid.TID) StoredEvent {
-	if since != 0 {
+	if since == AsSync {
+		e.Before, e.After = event.CommitAsSync(e.Before, e.After)
+	} else if since != 0 {
 		e.After = event.FillSince(e.After, since)
 	}
 	return e

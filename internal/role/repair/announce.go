@@ -4,72 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 )
 
-// releaseParked puts a #sync at the start of each run of parked commits up to a rev, so that the
-// rest go out as commits. It reports whether the account has reached the rev, or the stream may yet bring it there.
-func (j *job) releaseParked(ctx context.Context, through tid.TID) (released bool, err error) {
-	basis := &j.facts.Current
-	for basis.Head.Rev < through {
-		first, err := control.Call(ctx, j.config.Control, control.FirstParked, &j.did)
-		switch {
-		case err != nil:
-			return false, err
-		case first.Head.Rev == 0:
-			return released, nil
-		case first.Head.Rev > through:
-			return false, nil
-		}
-		block, err := j.readParked(ctx, first)
-		if err != nil {
-			return false, fmt.Errorf("reading a held commit: %w", err)
-		}
-		finding := j.resynced(first.Head, block)
-		if basis.ParkedRev < through {
-			finding.Basis.Mark = 0 // the mark stays, in case the stream never brings the rest
-		}
-		after, err := j.conclude(ctx, finding)
-		if err != nil || after.Head.Rev < first.Head.Rev || after.Identity != basis.Identity {
-			return true, err
-		}
-		basis.Head, released = after.Head, true
-	}
-	return released, nil
-}
-
-// readParked returns the signed block of a parked commit.
-func (j *job) readParked(ctx context.Context, parked *control.ParkedCommit) ([]byte, error) {
-	payloads, err := j.config.Payloads.Read(ctx, parked.Stores, []model.Location{parked.Location}, rpc.Bulk)
-	if err != nil {
-		return nil, err
-	}
-	var stored model.StoredEvent
-	rest := model.Payload(payloads[0])
-	for range parked.Index + 1 {
-		if stored, rest, err = rest.Next(); err != nil {
-			return nil, err
-		}
-	}
-	ev, err := event.Parse(slices.Concat(stored.Before, event.AppendSeq(nil, 1), stored.After))
-	if err != nil {
-		return nil, err
-	}
-	return car.FindBlock(ev.Blocks, parked.Head.Commit)
-}
-
-// fetchHead is the finding for a host that gives no export. Its signed head is then enough.
+// fetchHead is the finding for a host that gives no export. A signed head is then enough, and a parked commit is one.
 func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
+	if a := &j.facts.Current; a.Parked > 0 && j.config.Control.View().Reached(model.Version3) {
+		return model.Finding{Kind: model.Resynced, Basis: *a, Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
+	}
 	var blocks []byte
 	var named cid.CID
 	err := j.call(ctx, func(ctx context.Context) (err error) {
@@ -86,7 +35,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 	switch basis := &j.facts.Current; {
 	case absent != nil || malformed != nil:
 		return model.Finding{}, fmt.Errorf("getBlocks: %w", errors.Join(absent, malformed))
-	case commit.Head.Rev <= basis.Head.Rev:
+	case !policy.Advances(basis, commit.Head):
 		return j.imported(commit.Head), nil
 	default:
 		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, time.Now()); err != nil {

@@ -14,7 +14,7 @@ const callTimeout = 20 * time.Second
 
 // inactiveErrors are the statuses that hosts report as errors.
 var inactiveErrors = map[string]model.Status{
-	"RepoNotFound":    model.Deleted,
+	"RepoNotFound":    model.Absent,
 	"RepoDeactivated": {Inactive: true, Reason: "deactivated"},
 	"RepoTakendown":   {Inactive: true, Reason: "takendown"},
 	"RepoSuspended":   {Inactive: true, Reason: "suspended"},

@@ -22,6 +22,7 @@ var errGone = errors.New("the account is no longer marked at this host")
 
 var outcomes = map[model.FindingKind]string{
 	model.InStep: "in_step", model.StatusDiffers: "status_corrected", model.HostRewound: "rewound", model.Resynced: "resynced",
+	model.Unannounced: "identity_announced",
 }
 
 // job is one attempt to bring an account in step. Other goroutines may read its atomic fields.
@@ -74,8 +75,7 @@ func (j *job) check(ctx context.Context) error {
 	case decision.Action == policy.Postpone:
 		return errors.New(decision.Reason)
 	}
-	_, err = j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
-	return err
+	return j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
 }
 
 // question reads the account and then asks the host, in that order.
@@ -121,23 +121,25 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	}
 }
 
-func (j *job) conclude(ctx context.Context, finding model.Finding) (*model.Account, error) {
+func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	account, err := control.Call(ctx, j.config.Control, control.Conclude, &finding)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	applied := account.Mark == 0
 	switch finding.Kind {
 	case model.StatusDiffers:
 		applied = account.HostStatus == finding.Status
+	case model.Unannounced:
+		applied = !account.OwesIdentity
 	case model.Resynced:
-		applied = account.Head.Rev >= finding.Head.Rev
+		applied = account.Head.Rev >= finding.Head.Rev || account.Head != finding.Basis.Head
 	}
 	if !applied {
 		j.metrics.checks.WithLabelValues("overtaken").Inc()
-		return account, nil
+		return nil
 	}
-	if finding.Kind == model.StatusDiffers && finding.Status == model.Deleted {
+	if finding.Kind == model.StatusDiffers && finding.Status.Gone() {
 		j.plan(func(s *policy.Sweeps) { s.Lost(time.Now()) })
 	}
 	j.past.BadSigning = policy.Signing{}
@@ -145,5 +147,5 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) (*model.Accou
 	if finding.Kind != model.InStep {
 		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", finding.Basis.Trouble)
 	}
-	return account, nil
+	return nil
 }

@@ -34,7 +34,7 @@ func TestQuietHost(t *testing.T) {
 	w.requireEnd(healthy, model.InStep)
 	w.requireEnd(lost, model.Resynced)
 	w.requireEnd(rotated, model.Resynced)
-	w.await(func() bool { return deleted.HostStatus == model.Deleted })
+	w.await(func() bool { return deleted.HostStatus == model.Absent })
 	w.do(func() { require.Equal(t, 2, w.calls["getRepo"]) })
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -61,7 +60,6 @@ type Config struct {
 	Control  *control.Client
 	Outbound *outbound.Client
 	Verifier *verify.Verifier
-	Payloads *extent.Reader
 	// SweepInterval is how often each host's list is compared with ours; 0 for only after a reset of its stream.
 	SweepInterval time.Duration
 	// Progress reports on a host's stream. It must be quick, and safe for concurrent use.

@@ -20,41 +20,31 @@ const (
 	maxRounds = 12
 	// exportPatience is how long downloads may fail before a signed head is enough.
 	exportPatience = 2 * time.Minute
-	// So are this many held commits, since the oldest would soon be dropped to make room.
+	// So are this many parked commits, since the oldest would soon be dropped to make room.
 	crowded = model.MaxParked / 2
 )
 
-var errCrowded = errors.New("the account's held commits cannot wait for the export")
+var errCrowded = errors.New("the account's parked commits cannot wait for the export")
 
 // downloadError is a failure to get an export, as against one that does not verify.
 type downloadError struct{ error }
 
 func (e downloadError) Unwrap() error { return e.error }
 
-// resync brings the account to its host's head, with as many held commits as can be saved.
+// resync brings the account to its host's head.
 func (j *job) resync(ctx context.Context) error {
+	if j.facts.Current.Parked > 0 && !j.config.Control.View().Reached(model.Version3) {
+		return errors.New("its parked commits wait until every node has been upgraded")
+	}
 	began := time.Now()
 	finding, err := j.fetchInTurn(ctx)
-	unexported := j.givesUpOnExport(err, began)
-	through := finding.Head.Rev
-	switch {
-	case unexported:
+	if j.givesUpOnExport(err, began) {
 		j.log.Debug("a resync goes by the signed head", "did", j.did, "host", j.name, "cause", err)
-		through = max(j.facts.Answer.Rev, j.facts.Current.ParkedRev)
-	case err != nil:
-		return err
+		finding, err = j.fetchHead(ctx)
 	}
-	if released, err := j.releaseParked(ctx, through); released || err != nil {
-		return err
+	if err == nil {
+		err = j.conclude(ctx, finding)
 	}
-	if unexported {
-		if finding, err = j.fetchHead(ctx); err != nil {
-			return err
-		}
-	} else if finding.Kind == model.Resynced {
-		finding.Basis = j.facts.Current
-	}
-	_, err = j.conclude(ctx, finding)
 	return err
 }
 
@@ -129,7 +119,7 @@ func (j *job) complete(ctx context.Context, repo *export.Repo, lane *fetchSlot) 
 		if hasHead && !j.facts.Answer.ReachedBy(head) {
 			return model.Finding{}, errors.New("the host's export is older than the head that it named")
 		}
-		if hasHead && head.Rev <= j.facts.Current.Head.Rev {
+		if hasHead && !policy.Advances(&j.facts.Current, head) {
 			return j.imported(head), nil
 		}
 		finding, err = j.prove(ctx, repo)

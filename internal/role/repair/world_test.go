@@ -160,7 +160,6 @@ func (w *world) serveControl(network *rpc.Network) {
 		}
 		return none
 	})
-	handle(w, network, control.FirstParked, func(string) (none control.ParkedCommit) { return none })
 	handle(w, network, control.Compared, func(c control.Comparison) (none control.None) { w.compared = c.Epoch; return none })
 	handle(w, network, control.Conclude, func(f model.Finding) model.Account {
 		a := w.accounts[f.Basis.DID]

@@ -28,7 +28,6 @@ func (s *Service) handleCalls() {
 	serve(s, control.Marked, (*leadership).marked)
 	serve(s, control.Hosted, (*leadership).hosted)
 	serve(s, control.Conclude, (*leadership).conclude)
-	serve(s, control.FirstParked, (*leadership).firstParked)
 	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
@@ -98,10 +97,6 @@ func (o *leadership) marked(_ context.Context, r *control.AccountsOfHost) (*[]mo
 func (o *leadership) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
-}
-
-func (o *leadership) firstParked(_ context.Context, did *string) (*control.ParkedCommit, error) {
-	return o.state.FirstParked(*did)
 }
 
 // releasePause lets parked commits out at about 1,500 a second.

@@ -119,6 +119,11 @@ func (h *history) judgeAccount(a *account) {
 			h.judgeNotice(a, d)
 		}
 	}
+	for _, cutoff := range a.cutoffs {
+		if !cutoff.Erased {
+			h.judgeIdentity(a, cutoff)
+		}
+	}
 	h.judgeCompleteness(a, &c)
 }
 
@@ -196,11 +201,42 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 	case !a.mayResync() && !bridges:
 		h.blame(Resync, a, "seq %d is a #sync that nothing called for", d.Seq)
 	}
+	if named >= 0 && !a.taken[named] {
+		h.judgeOpsOfSync(a, a.sent[named], d)
+	}
 	if bridges {
 		c.bridged = append(c.bridged, bridge)
 	}
 	c.moveTo(d)
 	c.synced = d.Rev
+}
+
+// judgeOpsOfSync judges a #sync that stands in the place of a commit. Behind a gap, the relay had that commit whole.
+func (h *history) judgeOpsOfSync(a *account, sent *record.Event, d *delivery) {
+	switch {
+	case d.Ops == sent.Ops:
+	case d.Ops != 0:
+		h.blame(Chain, a, "the #sync at seq %d has other ops than its host sent", d.Seq)
+	case sent.Verdict == record.Must && a.hasGap():
+		h.blame(ThrownAway, a, "the #sync at seq %d lacks the ops of %s", d.Seq, describe(sent))
+	}
+}
+
+// judgeIdentity demands an #identity between the last commit under an identity and the first under the next.
+func (h *history) judgeIdentity(a *account, cutoff record.Cutoff) {
+	owed := false
+	for _, d := range a.delivered {
+		switch {
+		case d.Kind == record.Identity:
+			owed = false
+		case d.Kind != record.Commit || d.source == nil:
+		case d.Rev <= cutoff.Through:
+			owed = true
+		case owed && d.source.Verdict == record.Must:
+			h.blame(Unannounced, a, "seq %d has a new host or key, and no #identity came before it", d.Seq)
+			return
+		}
+	}
 }
 
 // judgeNotice judges an #identity or #account. A relay may send its own, but only for an account that had some trouble.
@@ -219,7 +255,7 @@ func (h *history) judgeNotice(a *account, d *delivery) {
 			return
 		}
 	}
-	if !slices.ContainsFunc(a.faults, mayChangeStatus) && h.hosts[a.head.Host].Healthy() {
+	if (d.Kind != record.Identity || len(a.cutoffs) == 0) && !slices.ContainsFunc(a.faults, mayChangeStatus) && h.hosts[a.head.Host].Healthy() {
 		h.blame(Chain, a, "no host sent the #identity or #account at seq %d", d.Seq)
 	}
 }

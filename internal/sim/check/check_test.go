@@ -231,9 +231,21 @@ func TestAMoveExcusesOnlyWhatItOvertook(t *testing.T) {
 			w.scenario.Expect.P99 = 0
 			w.ledger.Cutoffs = []record.Cutoff{{Through: w.feed[last].rev, At: start + last*1e6 + 100}}
 			c.change(w)
+			w.announceAfter(w.ledger.Cutoffs[0].Through)
 			rules, _ := w.judge()
 			assert.ElementsMatch(t, c.want, rules)
 		})
+	}
+}
+
+func TestAChangeOfIdentityMustBeAnnouncedBeforeItsFirstCommit(t *testing.T) {
+	const last = 10
+	for after, want := range map[int][]check.Rule{last: nil, last - 1: {check.Unannounced}, last + 1: {check.Unannounced}} {
+		w := newWorld(t)
+		w.ledger.Cutoffs = []record.Cutoff{{Through: w.feed[last].rev, At: start + (last+0.5)*1e6}}
+		w.announceAfter(w.feed[after].rev)
+		rules, _ := w.judge()
+		assert.Equal(t, want, rules, "after commit %d", after)
 	}
 }
 

@@ -62,7 +62,11 @@ func (h *history) cutOff(a *account, e *record.Event) bool {
 // thrownAway reports a commit behind a gap that a #sync at an earlier commit would have saved.
 func (a *account) thrownAway(e *record.Event, c *chain) bool {
 	_, wasHead := slices.BinarySearch(c.visited, e.Rev)
-	return e.Kind == record.Commit && !wasHead && e.Rev > c.first && slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Gap })
+	return e.Kind == record.Commit && !wasHead && e.Rev > c.first && a.hasGap()
+}
+
+func (a *account) hasGap() bool {
+	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Gap })
 }
 
 // mayChangeStatus reports whether a fault can call for an #identity or #account of the relay's own.

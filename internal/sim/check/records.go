@@ -47,24 +47,30 @@ func (h *history) judgeLines() {
 	}
 }
 
-// mismatch says how the lines differ from the event. A record that breaks the data model need not survive as JSON.
+// mismatch says how the lines differ from the event. A record that breaks the data model need not hash to its CID again.
 func mismatch(d delivery, lines []frame.Line, oddRecords bool) string {
 	var ops uint32
-	for _, line := range lines {
+	for i, line := range lines {
+		kind := d.Kind
+		if kind == record.Sync && i < len(lines)-1 {
+			kind = record.Commit // a #sync that stands for a commit gives its ops first
+		}
 		switch {
 		case line.Seq != d.Seq:
 			return "follows a seq that the whole feed lacks"
-		case line.Kind != d.Kind || line.DID != d.DID || line.Rev != d.Rev || line.Active != d.Active || line.TakenDown != d.TakenDown:
+		case line.Kind != kind || line.DID != d.DID || line.Rev != d.Rev || line.Active != d.Active || line.TakenDown != d.TakenDown:
 			return "has another kind, DID, rev or status"
-		case line.WrongRecord && !oddRecords:
+		case line.Noted || line.WrongRecord && !oddRecords:
 			return "has a record that is not the one its CID names"
 		}
-		ops = record.AddOp(ops, line.Op)
+		if kind == record.Commit {
+			ops = record.AddOp(ops, line.Op)
+		}
 	}
 	switch {
-	case d.Kind == record.Commit && ops != d.Ops:
+	case ops != d.Ops:
 		return "lacks, repeats, reorders or changes an op"
-	case d.Kind != record.Commit && len(lines) != 1:
+	case d.Kind != record.Commit && (len(lines) == 0 || d.Kind != record.Sync && len(lines) > 1):
 		return "lacks or repeats the event"
 	}
 	return ""

@@ -105,6 +105,7 @@ func TestTheRecordsFeedIsJudgedAgainstTheWholeFeed(t *testing.T) {
 		"the last op missing": {without(2*commits-1, 2*commits), check.Records},
 		"a silent stop":       {without(10, 2*commits), check.NoSkip},
 		"another record":      {swapped(4, 5, `"n":2`, `"n":3`), check.Records},
+		"a note":              {swapped(4, 5, `"record"`, `"note":"none","record"`), check.Records},
 		"no record":           {swapped(4, 5, `"record"`, `"other"`), check.Records},
 		"another rkey":        {swapped(4, 5, `"k2"`, `"k9"`), check.Records},
 		"another operation":   {swapped(4, 5, "create", "update"), check.Records},
@@ -230,4 +231,34 @@ func TestACatchUpEndsWithinASecondOfTheHead(t *testing.T) {
 	rules, m := w.judge(late)
 	assert.Empty(t, rules)
 	assert.Equal(t, []check.CatchUp{{FirstEvent: check.Latency(333333 * time.Microsecond), Seconds: 10, Events: 30, Rate: 3, Reached: true}}, m.CatchUps)
+}
+
+func TestTheSyncBehindAGapMustBringItsCommitsRecords(t *testing.T) {
+	const at = 2
+	for name, c := range map[string]struct {
+		inFrame, inLines bool
+		want             check.Rule
+	}{
+		"both feeds":      {true, true, ""},
+		"the frame alone": {true, false, check.Records},
+		"neither":         {false, false, check.ThrownAway},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			lines := w.withOps()
+			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true, Gap: true}}
+			e := &w.feed[at]
+			e.kind = "#sync"
+			lines = slices.Insert(lines, 2*at+2, fmt.Appendf(nil, `{"did":%q,"time_us":%d,"cursor":%d,"kind":"sync","sync":{"did":%[1]q,"rev":%[4]q,"seq":%[3]d}}`,
+				e.did, lineTime(at+1)+2, at+1, syntax.NewTIDFromInteger(e.rev)))
+			if !c.inFrame {
+				e.ops = nil
+			}
+			if !c.inLines {
+				lines = without(2*at, 2*at+2)(lines)
+			}
+			rules, _ := w.judge(heard(recordsWitness, lines))
+			assertRules(t, c.want, rules)
+		})
+	}
 }

@@ -67,6 +67,12 @@ func (w *world) sync(e event) event {
 	return e
 }
 
+// announceAfter puts an #identity of the relay's own before the first event above a rev.
+func (w *world) announceAfter(rev uint64) {
+	at := slices.IndexFunc(w.feed, func(e event) bool { return e.rev > rev })
+	w.feed = slices.Insert(w.feed, at, event{kind: "#identity", did: w.feed[0].did})
+}
+
 func binaryCID(n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{1, 0x71, 0x12, 0x20}, make([]byte, 24)...), n)
 }

@@ -67,7 +67,9 @@ type Line struct {
 	Collection Collections
 	Kind       record.Kind
 	// WrongRecord says that the record is missing, or is not the one that its CID names.
-	WrongRecord       bool
+	WrongRecord bool
+	// Noted says that a note stands in for the record. Each of the simulator's has a JSON form.
+	Noted             bool
 	Active, TakenDown bool
 }
 
@@ -81,6 +83,7 @@ type subject struct {
 	RKey       string          `json:"rkey"`
 	CID        string          `json:"cid"`
 	Record     json.RawMessage `json:"record"`
+	Note       string          `json:"note"`
 	Active     bool            `json:"active"`
 	Status     string          `json:"status"`
 }
@@ -106,7 +109,7 @@ func ReadLine(h Header) (Line, error) {
 	if h.Kind == record.Commit {
 		id, _ := cid.Decode(s.CID) // a bad one gives the wrong Op
 		line.Op = record.HashOp(s.Operation, []byte(s.Collection+"/"+s.RKey), record.ShortCID(id.Bytes()))
-		line.Collection, line.WrongRecord = collectionOf(s.Collection), !names(id, s.Record)
+		line.Collection, line.WrongRecord, line.Noted = collectionOf(s.Collection), !names(id, s.Record), s.Note != ""
 	}
 	return line, nil
 }

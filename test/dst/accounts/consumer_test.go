@@ -26,6 +26,10 @@ type heard struct {
 	head   *commit
 	status model.Status
 	any    bool // a commit or a status
+	// purged is set from a status after which consumers drop the repository, until a #sync.
+	purged bool
+	// identity is the one under which its last commit came, until an #identity has consumers look again.
+	identity model.Identity
 }
 
 func (c *consumer) store(at model.Location, payload []*frame) {
@@ -64,7 +68,9 @@ func (c *consumer) read(asked time.Duration) {
 		}
 		for _, stored := range c.stored[r.Location][r.Skip:][:r.Count] {
 			f := *stored
-			if r.Since != 0 && !c.sabotage.sinceNotFilled {
+			if r.Since == model.AsSync {
+				f.Kind, f.own = event.Sync, true
+			} else if r.Since != 0 && !c.sabotage.sinceNotFilled {
 				f.Since = r.Since
 				c.tally["since filled"]++
 			}
@@ -85,7 +91,7 @@ func (c *consumer) ownFrame(payload model.Payload, asked time.Duration) *frame {
 			must(err)
 		}
 	}
-	return &frame{Event: *ev, sent: asked}
+	return &frame{Event: *ev, sent: asked, own: true}
 }
 
 func (c *consumer) receive(f *frame) {
@@ -106,21 +112,37 @@ func (c *consumer) receive(f *frame) {
 		failf("relayed while taken down: %s", what)
 	case signed != nil && a.heard.status.Inactive:
 		failf("relayed while inactive: %s", what)
-	case f.host == nil && !a.faulty:
+	case f.own && !a.faulty:
 		failf("needless resync: %s", what)
-	case signed != nil && !follows(f, a.heard.head):
+	case signed != nil && !a.heard.leadsTo(f, signed):
 		failf("broken chain: %s, after %s", what, a.heard.head.block)
+	case signed != nil && a.heard.identity.Exists() && (signed.key != a.heard.identity.Key || f.host != nil && f.host.name != a.heard.identity.Host):
+		failf("unannounced identity: %s", what)
+	case f.own && status == model.Deleted && !a.saidDeleted && !slices.ContainsFunc(a.namings, func(n naming) bool { return n.Deleted() }):
+		failf("deleted on nobody's word: %s", what)
 	}
 	a.heard.any = a.heard.any || f.Kind != event.Identity
-	if signed != nil {
-		a.heard.head = signed
-	} else if f.Kind == event.Account {
-		a.heard.status = status
+	switch {
+	case signed != nil && f.host != nil:
+		a.heard.identity = model.Identity{Host: f.host.name, Key: signed.key}
+		fallthrough
+	case signed != nil:
+		a.heard.head, a.heard.purged = signed, false
+	case f.Kind == event.Account:
+		a.heard.status, a.heard.purged = status, a.heard.purged || status.Gone() && a.heard.head != nil
+	default:
+		a.heard.identity = model.Identity{}
 	}
 }
 
-func follows(f *frame, head *commit) bool {
-	return head == nil || f.Rev > head.Rev && (f.Kind == event.Sync || f.Since == head.Rev && f.PrevData == head.Root)
+func (h *heard) leadsTo(f *frame, signed *commit) bool {
+	switch {
+	case h.head == nil:
+		return true
+	case f.Kind == event.Sync:
+		return f.Rev > h.head.Rev || signed == h.head && f.own
+	}
+	return !h.purged && f.Rev > h.head.Rev && f.Since == h.head.Rev && f.PrevData == h.head.Root
 }
 
 // awaitRest runs until the feed is complete, and has stayed so for longer than any event waits.
@@ -174,12 +196,16 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 		return fmt.Sprintf("is %+v on the feed, and %+v at its host", heard.status, r.status)
 	case r.status.Inactive:
 		return ""
-	case heard.head != r.head && r.head.key != r.key:
+	case heard.identity.Exists() && heard.identity != a.identity():
+		return "has changed its identity with no #identity"
+	case (heard.head != r.head || stored.OwesSync) && r.head.key != r.key:
 		return "" // nothing that verifies leads there
 	case heard.head == nil:
 		return "has no commit on the feed, and its host is at " + r.head.block
 	case heard.head.Rev < r.head.Rev:
 		return fmt.Sprintf("is at %s on the feed, and at %s at its host", heard.head.block, r.head.block)
+	case heard.purged && heard.head == r.head:
+		return "has returned with no #sync"
 	case stored.Mark != 0 && !stored.Rewound || stored.Parked > 0: // each sweep has a rewound one checked again
 		return "is still marked, or has parked commits"
 	}
@@ -193,7 +219,7 @@ func (w *world) audit() {
 		must(err)
 		var want model.Host
 		for _, a := range hosted {
-			want.Accounts, want.Held, want.Marked = want.Accounts+oneIf(a.HostStatus != model.Deleted), want.Held+oneIf(a.Held), want.Marked+oneIf(a.Mark != 0)
+			want.Accounts, want.Held, want.Marked = want.Accounts+oneIf(!a.HostStatus.Gone()), want.Held+oneIf(a.Held), want.Marked+oneIf(a.Mark != 0)
 		}
 		want.Accounts += w.sabotage.miscount
 		if h.Accounts != want.Accounts || h.Held != want.Held || h.Marked != want.Marked {

@@ -34,6 +34,7 @@ type frame struct {
 	event.Event
 	host *host
 	sent time.Duration
+	own  bool // the relay made it, or made it a #sync
 }
 
 // repo is an account as one host has it.
@@ -72,6 +73,7 @@ type account struct {
 	// leftToSweep is set if it had no commit on the feed when its host listed it as inactive, or before the directory named that host.
 	leftToSweep bool
 	takenDown   bool // as the log has it
+	saidDeleted bool // by a host
 	withHost    bool // it was taken down with its host
 	// Until disputedUntil, the fence cannot vouch for its events.
 	disputedUntil time.Duration
@@ -170,6 +172,7 @@ func (h *host) sendSync(a *account) {
 
 func (h *host) sendStatus(a *account) {
 	status := h.repos[a.did].status
+	a.saidDeleted = a.saidDeleted || status == model.Deleted
 	h.send(*event.NewAccount(a.did, !status.Inactive, status.Reason))
 }
 
@@ -180,7 +183,7 @@ func (h *host) send(ev event.Event) {
 		ev.Time = h.world.clock().Add(time.Duration(h.seq) * time.Microsecond)
 	}
 	h.world.tracef("%s sends %d: %s", h.name, ev.Seq, describe(&ev))
-	h.stream = append(h.stream, &frame{ev, h, h.world.now})
+	h.stream = append(h.stream, &frame{Event: ev, host: h, sent: h.world.now})
 }
 
 func describe(ev *event.Event) string {
@@ -208,8 +211,8 @@ func (h *host) answer(did string) policy.Answer {
 		return answer
 	}
 	switch r := h.repos[did]; {
-	case r == nil || r.head == nil:
-		return policy.Answer{Status: model.Deleted}
+	case r == nil || r.head == nil || r.status == model.Deleted:
+		return policy.Answer{Status: model.Absent}
 	case r.status.Inactive:
 		return policy.Answer{Status: r.status}
 	default:

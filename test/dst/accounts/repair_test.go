@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -195,14 +194,14 @@ func (j *job) decide() (decision policy.Decision, err error) {
 }
 
 var findingNames = map[model.FindingKind]string{
-	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced",
+	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced", model.Unannounced: "unannounced",
 }
 
 func (j *job) conclude(f model.Finding) model.Account {
 	after := j.leader.conclude(f)
 	j.tally["finding: "+findingNames[f.Kind]]++
 	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, f.Basis.Trouble, after.Mark)
-	if f.Kind == model.StatusDiffers && after.HostStatus == model.Deleted {
+	if f.Kind == model.StatusDiffers && after.HostStatus.Gone() {
 		j.sweeps.Lost(j.clock())
 	}
 	if after.Mark == 0 {
@@ -213,14 +212,10 @@ func (j *job) conclude(f model.Finding) model.Account {
 
 func (j *job) resync() error {
 	finding, err := j.fetch()
-	if err != nil || j.releaseParked(finding.Head.Rev) {
-		return err
+	if err == nil {
+		j.conclude(finding)
 	}
-	if finding.Kind == model.Resynced {
-		finding.Basis = j.facts.Current
-	}
-	j.conclude(finding)
-	return nil
+	return err
 }
 
 func (j *job) fetch() (model.Finding, error) {
@@ -241,9 +236,9 @@ func (j *job) fetch() (model.Finding, error) {
 		return model.Finding{}, errors.New("no export")
 	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
 		return model.Finding{}, errors.New("an old export")
-	case head.Commit == basis.Head.Commit:
+	case head.Commit == basis.Head.Commit && !basis.OwesSync:
 		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
-	case head.Rev <= basis.Head.Rev:
+	case !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
 		return model.Finding{Kind: model.HostRewound, Basis: *basis}, nil
 	case head.key != basis.Identity.Key:
 		if fresh, err := j.leader.lookUp(j.did); err == nil && fresh.Host == j.host.name {
@@ -259,27 +254,6 @@ func (j *job) fetch() (model.Finding, error) {
 
 func (j *job) resynced(c *commit) model.Finding {
 	return model.Finding{Kind: model.Resynced, Basis: j.facts.Current, Head: c.Head, Frame: model.Payload(nil).Append(event.NewSync(j.did, c.Rev, []byte(c.block)), j.clock())}
-}
-
-func (j *job) releaseParked(through tid.TID) (released bool) {
-	for basis := &j.facts.Current; basis.Head.Rev < through; released = true {
-		j.leader.reach()
-		first, err := j.leader.FirstParked(j.did)
-		must(err)
-		if first.Head.Rev == 0 || first.Head.Rev > through {
-			return released && first.Head.Rev == 0
-		}
-		finding := j.resynced(j.commits[string(j.consumer.stored[first.Location][first.Index].Blocks)])
-		if basis.ParkedRev < through {
-			finding.Basis.Mark = 0
-		}
-		after := j.conclude(finding)
-		if after.Head.Rev < first.Head.Rev || after.Identity != basis.Identity {
-			return true
-		}
-		basis.Head = after.Head
-	}
-	return released
 }
 
 // listed is an entry of a host's list, with what the relay had when it was read.
@@ -347,7 +321,7 @@ func (p *repairer) awaitCaughtUp() {
 func (p *repairer) readList() (list []listed) {
 	page := func() {
 		for _, a := range p.accounts {
-			if answer := p.host.answer(a.did); answer.Status != model.Deleted {
+			if answer := p.host.answer(a.did); answer.Status != model.Absent {
 				list = append(list, listed{answer, model.Account{DID: a.did}})
 			}
 		}

@@ -19,7 +19,7 @@ type sabotage struct {
 	noFence, anyKey, anyChain, sinceNotFilled bool
 	noStatus, noTakedown, noRelease           bool
 	noChecks, noSweeps, noPatience            bool
-	replicaSkips                              bool
+	replicaSkips, version2                    bool
 	miscount                                  int64
 }
 
@@ -41,6 +41,7 @@ func TestSabotageIsCaught(t *testing.T) {
 		{"marks are not checked", sabotage{noChecks: true}, "incomplete"},
 		{"lists are not compared", sabotage{noSweeps: true}, "incomplete"},
 		{"held accounts stay held", sabotage{noRelease: true}, "has room for its held accounts"},
+		{"a new key is not announced", sabotage{version2: true}, "unannounced identity"},
 		{"a count is off", sabotage{miscount: 1}, "miscounted"},
 		{"a replica skips an entry", sabotage{replicaSkips: true}, "the replicas differ"},
 	} {
@@ -61,6 +62,9 @@ func TestSabotageIsCaught(t *testing.T) {
 func (s sabotage) command(l *leader, c *state.Command) {
 	if m := c.Moderate; s.noTakedown && m != nil && m.Action == control.TakeDownAccount {
 		m.Undo = true
+	}
+	if s.version2 && c.Upgrade != 0 {
+		c.Upgrade = model.Version2
 	}
 	if c.Batch == nil {
 		return

@@ -93,7 +93,7 @@ func (it *Item) Claim() model.Claim {
 	}
 	switch {
 	case it.Err != nil:
-		claim.Kind, claim.Reason = model.ClaimRefusal, Describe(it.Err)
+		claim.Kind, claim.Reason, claim.Head.Rev = model.ClaimRefusal, Describe(it.Err), ev.Rev
 	case it.signed():
 		claim.Key, claim.Since, claim.PrevData = it.key, ev.Since, ev.PrevData
 		claim.Head = model.Head{Rev: it.head.Rev, Commit: it.head.Commit, Root: it.head.Root}

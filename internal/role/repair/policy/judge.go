@@ -12,13 +12,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const (
-	// settlingIn is how long after a move the new host may know the account as
-	// inactive, or not at all, before consumers are told so.
-	settlingIn = time.Hour
-	// replayWindow is the oldest that a host's stream is taken to reach back.
-	replayWindow = 72 * time.Hour
-)
+// settlingIn is how long after a move the new host may know the account as
+// inactive, or not at all, before consumers are told so.
+const settlingIn = time.Hour
 
 // Answer is what a host said of an account. Only an active one has a head, and
 // Commit is zero if the host gave the rev alone.
@@ -95,10 +91,16 @@ func Judge(c *Case) Decision {
 	switch {
 	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
 		return overtaken
+	case c.Current.OwesIdentity && c.Evidence < CaughtUp:
+		return waitForStream
+	case c.Current.OwesIdentity:
+		return conclude(model.Unannounced)
 	case !SameStatus(c.Current.HostStatus, c.Answer.Status):
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
+	case c.Current.OwesSync && (c.hostIsAt(c.Current.Head) || c.Answer.Rev > c.Basis.Head.Rev):
+		return c.judgeGap()
 	case c.hostIsAt(c.Basis.Head):
 		return c.judgeSameHead()
 	case c.Answer.Rev <= c.Basis.Head.Rev:
@@ -107,6 +109,11 @@ func Judge(c *Case) Decision {
 		return conclude(model.InStep)
 	}
 	return c.judgeGap()
+}
+
+// Advances reports whether a #sync of a head would tell consumers anything.
+func Advances(a *model.Account, head verify.Head) bool {
+	return head.Rev > a.Head.Rev || a.OwesSync && head.Commit == a.Head.Commit
 }
 
 // Plain drops the reason "active", which some hosts give and which says nothing.
@@ -135,7 +142,7 @@ func (c *Case) hostIsAt(head model.Head) bool {
 // to have been on the stream: whatever marked it was not its own commit. A head
 // that changes is not old, whatever its rev says.
 func (c *Case) dormant() bool {
-	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && c.HostAdded.Sub(c.Answer.Rev.Time()) > replayWindow
+	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
 }
 
 func (c *Case) judgeStatus() Decision {

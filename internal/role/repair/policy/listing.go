@@ -43,5 +43,5 @@ func Unnoted(a *model.Account, listed Answer) bool {
 
 // Counted reports whether an account is sure to be in its host's count of accounts.
 func Counted(a *model.Account) bool {
-	return (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0) && a.HostStatus != model.Deleted
+	return (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0) && !a.HostStatus.Gone()
 }

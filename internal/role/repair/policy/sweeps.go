@@ -13,7 +13,7 @@ const (
 	// leastFollowUp is the shortest pause before a list is read again out of turn.
 	leastFollowUp = 5 * time.Second
 	// emptyPatience is how long a host may list none of its accounts before they count as
-	// deleted. It may have started on the wrong disk, and consumers purge a deleted account.
+	// absent. It may have started on the wrong disk, and each that returns costs a resync.
 	emptyPatience = 5 * time.Minute
 )
 
@@ -67,7 +67,7 @@ func (s *Sweeps) notAfter(moment time.Time) {
 // Unfinished says that a sweep had to leave something undecided.
 func (s *Sweeps) Unfinished(now time.Time) { s.doubted = cmp.Or(s.doubted, now) }
 
-// Lost says that an account was announced as deleted although the stream never said so. It may well come back.
+// Lost says that an account was announced as gone although the stream never said so. It may well come back.
 func (s *Sweeps) Lost(now time.Time) {
 	s.doubted = now
 	s.notAfter(now.Add(leastFollowUp))

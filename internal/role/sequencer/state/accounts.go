@@ -39,6 +39,7 @@ func (a *account) export(did string) model.Account {
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
 		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
+		OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
 }
@@ -52,7 +53,7 @@ func unixOrZero(seconds int64) time.Time {
 
 func (m *Machine) setHead(a open, head model.Head) {
 	m.change(a)
-	a.Head, a.Rewound, a.Refused, a.Skipped, a.Listed = head, false, false, false, model.Listed{}
+	a.Head, a.Rewound, a.Refused, a.OwesSync, a.Listed = head, false, false, false, model.Listed{}
 	if a.ParkedRev <= head.Rev {
 		a.ParkedRev = 0
 	}
@@ -129,7 +130,7 @@ func (m *Machine) followMove(a open) {
 	switch {
 	case h == nil:
 		a.Missed = a.Missed || owed && m.upgraded()
-	case a.hasHead() || a.HostStatus.Inactive || a.Skipped || owed:
+	case a.hasHead() || a.HostStatus.Inactive || a.OwesSync || owed:
 		m.mark(a, model.MovedTo+h.Name)
 	}
 }
@@ -137,7 +138,7 @@ func (m *Machine) followMove(a open) {
 // announce tells consumers of a status that no host's event has told them.
 func (m *Machine) announce(a open) {
 	if status := a.status(); status != a.Announced {
-		m.change(a).Announced = status
+		m.setAnnounced(a, status)
 		a.StatusSeq = m.sequenceOwn(model.Payload(nil).Append(event.NewAccount(a.did, !status.Inactive, status.Reason), m.at))
 	}
 	m.resume(a)
@@ -198,8 +199,11 @@ func (m *Machine) conclude(f *model.Finding) (_ model.Account, more bool) {
 	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
 		return a.export(a.did), false
 	}
+	m.payIdentity(a)
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	switch {
+	case f.Kind == model.Resynced && m.reached(model.Version3):
+		more = m.resync(a, f, sameMark)
 	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
 		m.unmark(a)
 		a.Rewound, a.Refused = false, a.Refused && !a.hasHead()
@@ -224,16 +228,4 @@ func (m *Machine) conclude(f *model.Finding) (_ model.Account, more bool) {
 		more = m.releaseAfterResync(a, sameMark)
 	}
 	return a.export(a.did), more
-}
-
-func (m *Machine) releaseAfterResync(a open, sameMark bool) (more bool) {
-	limit := model.MaxParked
-	if m.upgraded() {
-		limit = ReleaseStep
-	}
-	more = m.releaseSome(a, limit)
-	if sameMark && a.ParkedRev == 0 {
-		m.unmark(a)
-	}
-	return more
 }

@@ -84,7 +84,7 @@ func TestResyncReleasesWhatChainsFromIt(t *testing.T) {
 	basis := r.get(alice)
 	r.resync(basis, 3)
 	r.resync(basis, 9) // its basis is gone
-	r.expect("alice 0>1", "alice own sync 3", "alice 3>4")
+	r.expect("alice 0>1", "alice 2>3 as sync", "alice 3>4")
 	require.Empty(t, r.markedOn(hostA))
 }
 
@@ -120,7 +120,7 @@ func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {
 	refused := r.submit(r.commit(alice, 1, 2), r.status(alice, "deactivated"), from(hostB, r.commit(alice, 1, 2)))
 	require.Equal(t, []model.RefusedClaim{{Index: 0, Verdict: model.WrongHost}, {Index: 1, Verdict: model.WrongHost}}, refused)
 	r.resync(basis, 8)
-	r.expect("alice 0>1", "alice 1>2") // and not the old host's parked commit
+	r.expect("alice 0>1", "alice own identity", "alice 1>2") // and not the old host's parked commit
 	require.Empty(t, r.markedOn(hostA))
 	require.Equal(t, []string{alice}, r.markedOn(hostB))
 }
@@ -133,7 +133,7 @@ func TestReplacedKeyCountsNeitherForNewNorForParkedCommits(t *testing.T) {
 	signedAgain := r.commit(alice, 1, 2)
 	signedAgain.Key = key2
 	r.submit(signedAgain)
-	r.expect("alice 0>1", "alice 1>2")
+	r.expect("alice 0>1", "alice own identity", "alice 1>2")
 }
 
 func TestCommitsWaitWhileTheAccountIsInactive(t *testing.T) {
@@ -172,7 +172,7 @@ func TestRevsNeverGoBack(t *testing.T) {
 	require.Equal(t, "desynchronized", new(r.get(alice)).Status().Reason)
 	r.submit(r.commit(alice, 3, 6))
 	r.resync(r.get(alice), 6)
-	r.expect("alice 4>5", "alice own sync 6")
+	r.expect("alice 4>5", "alice 3>6 as sync")
 	require.Zero(t, new(r.get(alice)).Status())
 }
 

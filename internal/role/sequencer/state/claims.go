@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -72,6 +74,7 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 		if a.Identity.Exists() && a.Mark == 0 {
 			m.note(a, "refused an event from "+h.Name+", which the directory does not name")
 		}
+		m.noteUnheard(a, c)
 		if c.Kind == model.ClaimRefusal {
 			return model.Noted
 		}
@@ -91,6 +94,7 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at spot) model.Verdic
 	case model.ClaimIdentity, model.ClaimAccount:
 		return m.judgeNotice(a, c, at)
 	}
+	m.noteUnheard(a, c)
 	m.mark(a, "refused an event: "+c.Reason)
 	a.Refused = m.upgraded()
 	return model.Noted
@@ -119,10 +123,12 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 	}
 	switch {
 	case c.Key != a.Identity.Key:
+		m.noteUnheard(a, c)
 		m.mark(a, "refused a commit signed with a key that the directory has replaced")
 		a.Refused = m.upgraded()
 		return model.WrongKey
 	case a.TakenDown:
+		m.noteUnheard(a, c)
 		m.change(a).Missed = true
 		return model.TakenDown
 	case a.HostStatus.Inactive:
@@ -142,15 +148,25 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at spot) model.Verdict {
 // chains reports whether a claim with a higher rev may follow the head. A #sync
 // always may, since it announces the break, and so may an account's first commit.
 func (m *Machine) chains(a open, c *model.Claim) bool {
-	return c.Kind == model.ClaimSync || (!a.hasHead() && !a.Skipped) || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
+	first := !a.hasHead() && (!a.OwesSync || m.reached(model.Version3))
+	return c.Kind == model.ClaimSync || first || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
 }
 
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.upgraded() }
 
 func (m *Machine) accept(a open, c *model.Claim, at spot) {
-	if m.fillsSince(c) && a.hasHead() {
+	m.payIdentity(a)
+	breaks := m.followsUnheard(a, c) || a.OwesSync || c.Kind == model.ClaimSync
+	if breaks {
+		a.Unheard = 0
+	}
+	switch {
+	case breaks && c.Kind == model.ClaimCommit && m.reached(model.Version3):
+		at.Width = cmp.Or(at.Width, event.MaxOps) + 1 // the records feed gives its ops and then the break
+		m.sequenceWithSince(at, model.AsSync)
+	case m.fillsSince(c) && a.hasHead():
 		m.sequenceWithSince(at, a.Head.Rev)
-	} else {
+	default:
 		m.sequence(at)
 	}
 	m.setHead(a, c.Head)

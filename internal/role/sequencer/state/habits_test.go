@@ -34,22 +34,6 @@ func TestCommitsWithoutSinceChainOnPrevData(t *testing.T) {
 	}
 }
 
-func TestFirstParkedStartsARun(t *testing.T) {
-	r := newRig(t)
-	first := func() tid.TID {
-		parked, err := r.FirstParked(alice)
-		require.NoError(t, err)
-		return parked.Head.Rev
-	}
-	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 4, 5), r.commit(alice, 5, 6), r.commit(alice, 7, 8))
-	for _, want := range []tid.TID{5, 8} {
-		require.Equal(t, want, first())
-		r.resync(r.get(alice), want)
-	}
-	require.Zero(t, first())
-	r.expect("alice 0>1", "alice own sync 5", "alice 5>6", "alice own sync 8")
-}
-
 func TestAHostsTimeHoldsNoNewEventBack(t *testing.T) {
 	r := newRig(t)
 	at := func(c model.Claim, seconds int, epoch uint32) model.Claim {
@@ -120,7 +104,7 @@ func TestAResyncReleasesParkedCommitsInStepsAndLaterOnesQueueBehindThem(t *testi
 	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
 	first := r.must(Command{Conclude: finding})
 	require.True(t, first.More)
-	require.Equal(t, head(3+ReleaseStep), first.Account.Head)
+	require.Equal(t, head(2+ReleaseStep), first.Account.Head)
 
 	r.submit(r.commit(alice, last, last+1))
 	second := r.must(Command{Conclude: finding})

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -42,6 +43,7 @@ type rig struct {
 	hostSeq int64
 	labels  map[spot]string
 	read    model.Seq
+	now     time.Time // if not start
 }
 
 func openMachine(t require.TestingT, fs vfs.FS) *Machine {
@@ -74,7 +76,7 @@ func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
 // do applies a command as a follower would log it, and as the leader would apply it.
 func (r *rig) do(c Command) Result {
 	if c.At.IsZero() {
-		c.At = start
+		c.At = cmp.Or(r.now, start)
 	}
 	r.log = append(r.log, c.Encode())
 	require.NoError(r.t, r.Apply([]consensus.Entry{{Index: uint64(len(r.log)), Data: r.log[len(r.log)-1], Local: &c}}))
@@ -158,10 +160,13 @@ func (r *rig) feed() (events []string) {
 	for _, record := range records {
 		require.Equal(r.t, r.read+1, record.First)
 		for i := range record.Count {
-			if record.Inline == nil {
-				events = append(events, r.labels[spot{Location: record.Location, Index: record.Skip + i}])
-			} else {
+			switch stored := r.labels[spot{Location: record.Location, Index: record.Skip + i}]; {
+			case record.Inline != nil:
 				events = append(events, r.ownLabel(record.Inline))
+			case record.Since == model.AsSync:
+				events = append(events, stored+" as sync")
+			default:
+				events = append(events, stored)
 			}
 		}
 		r.read = record.Last()
@@ -174,9 +179,12 @@ func (r *rig) ownLabel(payload model.Payload) string {
 	require.NoError(r.t, err)
 	ev, err := event.Parse(append(event.AppendSeq(append([]byte(nil), stored.Before...), 1), stored.After...))
 	require.NoError(r.t, err)
-	if name := ev.DID[len("did:plc:"):]; ev.Kind == event.Sync {
+	switch name := ev.DID[len("did:plc:"):]; ev.Kind {
+	case event.Sync:
 		return fmt.Sprintf("%s own sync %d", name, ev.Rev)
-	} else {
+	case event.Identity:
+		return name + " own identity"
+	default:
 		return fmt.Sprintf("%s own status %q", name, ev.Status)
 	}
 }

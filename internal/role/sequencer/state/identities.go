@@ -34,16 +34,22 @@ func (m *Machine) installIdentities(ids *Identities) {
 		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
 			continue
 		}
-		m.setIdentity(a, change.Identity, resolved)
+		// An operation that leaves host and key alone has changed something else, such as the handle.
+		changed := change.FromFeed || change.Identity != a.Identity
+		m.setIdentity(a, change.Identity, resolved, changed)
 	}
 }
 
-func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64) {
+func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, changed bool) {
 	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
 	m.change(a)
 	a.Identity, a.Resolved = identity, resolved
+	a.OwesIdentity = a.OwesIdentity || changed && a.relayed() && m.reached(model.Version3)
 	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.upgraded()) {
 		m.followMove(a)
+	}
+	if changed && a.OwesIdentity && a.Mark == 0 {
+		m.mark(a, "its identity has changed")
 	}
 	if a.TakenDown {
 		m.announce(a)

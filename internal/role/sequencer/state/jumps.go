@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -48,8 +47,6 @@ func (m *Machine) doubtPinned() {
 
 // confirmTime is how long after a jump the stores have to show that. A resync then goes on without the commits.
 const confirmTime = 2 * time.Minute
-
-var errUnconfirmed = errors.New("the stores have yet to confirm the account's parked commits")
 
 func (e *extentRow) unconfirmed() bool { return e != nil && e.Doubted && len(e.Whole) == 0 }
 

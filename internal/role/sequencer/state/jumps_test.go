@@ -95,15 +95,20 @@ func TestAfterAJumpAResyncWaitsForTheStoresToConfirmParkedCommits(t *testing.T) 
 		r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
 		pinned := r.extent
 		r.jumpTo(1000)
-		_, err := r.FirstParked(alice)
-		require.ErrorIs(t, err, errUnconfirmed)
+		r.resync(r.get(alice), 4)
+		require.EqualValues(t, 1, r.get(alice).Head.Rev)
+		require.EqualValues(t, 2, r.get(alice).Parked)
 		if confirmed {
 			r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
 		} else {
-			r.at = r.at.Add(confirmTime)
+			r.now = r.at.Add(confirmTime)
 		}
-		first, err := r.FirstParked(alice)
-		require.NoError(t, err)
-		require.Equal(t, confirmed, first.Head.Rev != 0)
+		r.read = r.Summary().Bounds.Head
+		r.resync(r.get(alice), 4)
+		if confirmed {
+			r.expect("alice 2>3 as sync", "alice 3>4")
+		} else {
+			r.expect("alice own sync 4")
+		}
 	}
 }

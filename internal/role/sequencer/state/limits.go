@@ -101,9 +101,9 @@ func heldKey(host model.HostID, did string) []byte {
 
 // judgeHeld drops an event, and notes that the account must be checked once it is released.
 func (m *Machine) judgeHeld(a open, c *model.Claim) model.Verdict {
-	skipped := a.Skipped || c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync
-	if !a.Missed || skipped != a.Skipped {
-		m.change(a).Missed, a.Skipped = true, skipped
+	skipped := a.OwesSync || c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync
+	if !a.Missed || skipped != a.OwesSync {
+		m.change(a).Missed, a.OwesSync = true, skipped
 	}
 	if c.Kind == model.ClaimRefusal {
 		return model.Noted

@@ -70,10 +70,8 @@ func TestOnlySurplusAccountsAreHeld(t *testing.T) {
 	require.Equal(t, []string{carol}, r.heldOn(hostA))
 	require.Equal(t, []string{bob}, r.markedOn(hostA))
 
-	r.submit(r.commit(bob, 1, 2))
-	r.expect() // consumers lack its first commit
-	r.resync(r.get(bob), 1)
-	require.Len(t, r.feed(), 2)
+	r.submit(r.commit(bob, 1, 2), r.commit(bob, 2, 3))
+	r.expect("bob 1>2 as sync", "bob 2>3") // consumers lack its first commit
 
 	r.resolve(carol, hostB, key1)
 	require.Empty(t, r.heldOn(hostA))

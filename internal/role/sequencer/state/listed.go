@@ -33,7 +33,7 @@ func (a *account) deletedAtHome() bool { return a.Home != 0 && a.HostStatus == m
 
 // recount leaves a deleted account out of its host's count, and puts it back if it returns.
 func (m *Machine) recount(a open) {
-	deleted := a.deletedAtHome() && m.upgraded()
+	deleted := a.deletedAtHome() && m.upgraded() || a.Home != 0 && a.HostStatus.Gone() && m.reached(model.Version3)
 	if deleted == a.Uncounted {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,8 +66,11 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 		var at, since, rev tid.TID
 		var status string
 		for _, event := range r.feed() {
+			if event == "alice own identity" {
+				continue
+			}
 			if n, _ := fmt.Sscanf(event, "alice %d>%d", &since, &rev); n == 2 {
-				require.True(t, at == 0 || since == at, "%s after rev %d", event, at)
+				require.True(t, at == 0 || since == at || strings.HasSuffix(event, "as sync"), "%s after rev %d", event, at)
 			} else if n, _ := fmt.Sscanf(event, "alice own sync %d", &rev); n == 0 {
 				status = event[bytes.IndexByte([]byte(event), '"'):]
 				continue

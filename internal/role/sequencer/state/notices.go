@@ -31,6 +31,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
 		return model.TakenDown
 	case !isStatus:
 		m.sequence(at)
+		m.change(a).OwesIdentity = false
 		return model.Sequenced
 	}
 	switch {
@@ -44,7 +45,8 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at spot) model.Verdict {
 	if a.TakenDown {
 		return model.TakenDown
 	}
-	a.StatusSeq, a.Announced = m.sequence(at), c.Status
+	a.StatusSeq = m.sequence(at)
+	m.setAnnounced(a, c.Status)
 	m.resume(a)
 	return model.Sequenced
 }

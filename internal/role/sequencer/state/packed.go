@@ -28,8 +28,11 @@ func (a *account) pack(p *codec.Packer) {
 	a.HostStatus.Pack(p)
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
-	listed := a.Listed.Rev != 0
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.Skipped, &a.WithHost)
+	listed, unheard := a.Listed.Rev != 0, a.Unheard != 0
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard)
+	if unheard {
+		codec.Number(p, &a.Unheard)
+	}
 	if listed {
 		codec.Number(p, &a.Listed.Rev)
 		p.Fixed(a.Listed.Commit[:])

@@ -2,11 +2,9 @@ package state
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -136,33 +134,4 @@ func (m *Machine) dropParked(a open) {
 	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
 	}
 	m.change(a).ParkedRev = 0
-}
-
-// FirstParked returns the start of the account's first run of parked commits. It passes
-// over a lone commit that has others behind it, since a #sync there would release nothing.
-// It gives errUnconfirmed while a resync would drop commits that a store may yet confirm.
-func (m *Machine) FirstParked(did string) (*control.ParkedCommit, error) {
-	accounts, err := m.readAccounts([]string{did})
-	if err = errors.Join(err, m.flush()); err != nil {
-		return nil, err
-	}
-	a, first, found := &accounts[0], new(control.ParkedCommit), false
-	var unconfirmed error
-	err = eachRow(m.db.Reader, parkedPrefix(did), number(uint64(a.ParkedFrom)), func(_ []byte, p *parkedCommit) bool {
-		m.mu.RLock()
-		defer m.mu.RUnlock()
-		switch c := &p.Claim; {
-		case m.awaitsStores() && m.extents[p.At.Location.Extent].unconfirmed():
-			unconfirmed = errUnconfirmed
-			return false
-		case found || !m.releasable(a, p):
-		case first.Head.Rev != 0 && c.PrevData == first.Head.Root && (c.Since == first.Head.Rev || c.LacksSince()):
-			found = true
-			return m.awaitsStores()
-		default:
-			*first = control.ParkedCommit{Head: c.Head, Location: p.At.Location, Index: p.At.Index, Stores: m.extents[p.At.Location.Extent].Holders()}
-		}
-		return true
-	})
-	return first, errors.Join(err, unconfirmed)
 }

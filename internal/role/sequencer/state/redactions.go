@@ -20,7 +20,9 @@ func (m *Machine) redact(r model.Redaction) {
 	m.write.Blind.Set(redactionTable.byNumber(r.Number), codec.Marshal(&r))
 	for _, did := range r.DIDs {
 		m.takeDown(did, true)
-		if a := m.account(did); a.Parked > 0 {
+		a := m.account(did)
+		m.oweSync(a)
+		if a.Parked > 0 {
 			m.dropParked(a)
 		}
 	}

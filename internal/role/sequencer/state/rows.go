@@ -171,6 +171,8 @@ type account struct {
 	Home   model.HostID
 	Head   model.Head
 	Listed model.Listed
+	// Unheard is a recent rev from before its chain began: a refused commit's, and later the since of its first.
+	Unheard tid.TID
 	// LastCommit and LastNotice are the host's newest events of each sort.
 	LastCommit, LastNotice sighting
 	HostStatus             model.Status
@@ -182,7 +184,8 @@ type account struct {
 	Refused                bool // its host's last commit was
 	Uncounted              bool // it is deleted, and left out of Home's count
 	Held                   bool // it turned up while Home had its limit of accounts
-	Skipped                bool // its first commits were dropped, so its chain starts with a #sync
+	OwesSync               bool // consumers may lack something, so its chain goes on with a #sync
+	OwesIdentity           bool // its identity has changed since its last #identity
 	WithHost               bool // it was taken down with its whole host
 	Mark                   uint64
 	Parked                 uint32
