@@ -81,9 +81,9 @@ func (g *gate) enter(class Class) Slot {
 	return Slot{g, class, time.Now()}
 }
 
-// hasRoom keeps one core for live events and for all that takes no slot, such as system calls.
+// hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
 func (g *gate) hasRoom(class Class) bool {
-	return g.total < g.cores && (class == Live || g.total-g.busy[Live] < max(1, g.cores-1))
+	return g.total < g.cores && (class <= Dial || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {

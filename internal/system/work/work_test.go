@@ -38,7 +38,8 @@ func TestOneCoreIsKeptForLiveWork(t *testing.T) {
 	g := &gate{cores: 3}
 	g.enter(Replay)
 	g.enter(Upkeep)
-	require.False(t, g.hasRoom(Dial))
+	require.False(t, g.hasRoom(Upkeep))
+	require.True(t, g.hasRoom(Dial))
 	g.enter(Live)
 	require.False(t, g.hasRoom(Live))
 }
