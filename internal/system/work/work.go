@@ -56,6 +56,15 @@ func (s Slot) Leave() {
 	}
 }
 
+// Renew lets others have a turn, if the slot has been held for its millisecond.
+func (s Slot) Renew() Slot {
+	if time.Since(s.since) < time.Millisecond {
+		return s
+	}
+	s.Leave()
+	return s.gate.enter(s.class)
+}
+
 // gate is a weighted fair queue: the class that has used the least of its weight goes next.
 type gate struct {
 	cores int
