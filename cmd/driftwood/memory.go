@@ -20,7 +20,7 @@ func divideMemory(total, edgeCache byteSize) (memory.Budget, error) {
 		return budget, fmt.Errorf("--memory must be at least %s", humanize.IBytes(memory.Least))
 	}
 	if edgeCache > 0 {
-		budget.Edge, budget.EdgeSpare = int64(edgeCache), 0
+		budget.Edge = int64(edgeCache)
 	}
 	if total > 0 && budget.Edge > budget.Heap/2 {
 		return budget, fmt.Errorf("--edge-cache does not fit in --memory: lower it to %s, or raise --memory", humanize.IBytes(uint64(budget.Heap/2)))

@@ -219,7 +219,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 		n.ingest.Measure(&beat.Vitals.Progress)
 	}
 	if n.edge != nil {
-		beat.Vitals.Audience = n.edge.Audience()
+		beat.Vitals.Audience, beat.Vitals.EdgeErased = n.edge.Audience(), n.edge.Erased()
 	}
 	return beat
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"sync"
@@ -135,7 +136,8 @@ func (n *Node) openRoles() (err error) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
 			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, AlwaysDeflate: n.AlwaysDeflate, TrustedProxies: n.TrustedProxies,
-			CacheBytes: memory.Shares().Edge, SpareBytes: memory.Shares().EdgeSpare,
+			CacheBytes: memory.Shares().Edge, Dir: n.dir.Path(""), DiskBytes: cmp.Or(n.MaxDisk/8, math.MaxInt64),
+			SharesDisk: n.Roles.Has(model.Store) || n.Roles.Has(model.Sequencer),
 		})
 	}
 	if n.Roles.Has(model.Ingest) {

@@ -38,7 +38,9 @@ type Vitals struct {
 	Room    int64               `cbor:",omitempty"`
 	Archive model.ArchiveAccess `cbor:",omitzero"`
 	Audience
-	Progress Progress
+	// EdgeErased is how many redactions have left nothing on an edge's disk.
+	EdgeErased uint64 `cbor:",omitempty"`
+	Progress   Progress
 	// Throttle is set while an ingest node holds hosts back because of load.
 	Throttle model.Throttle `cbor:",omitempty"`
 }
@@ -53,8 +55,6 @@ type Audience struct {
 	// Lagging is set by an edge that is falling behind the head, or most of whose
 	// live consumers are.
 	Lagging bool
-	// Shedding is set while an edge sends consumers elsewhere.
-	Shedding bool
 }
 
 // HeartbeatReply is a sequencer's answer to a heartbeat.
@@ -71,8 +71,6 @@ type HeartbeatReply struct {
 	Following model.Following
 	// EdgeShare is how many consumers each edge would have if all had as many.
 	EdgeShare int
-	// Shedding is set while any edge says so.
-	Shedding bool
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`

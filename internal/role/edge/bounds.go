@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/role/edge/history"
+	"driftwood.example/driftwood/internal/role/edge/cache"
 )
 
 // confirmTimeout outlasts an election.
@@ -16,8 +16,8 @@ const confirmTimeout = 1500 * time.Millisecond
 // the leader at a time. It is safe for concurrent use.
 type confirmer struct {
 	control *control.Client
-	history *history.Cache // is told of redactions before any caller reads
-	calling sync.Mutex     // taken before mu
+	cache   *cache.Cache // is told of redactions before any caller reads
+	calling sync.Mutex   // taken before mu
 
 	mu   sync.Mutex
 	next func() (*control.Bounds, error) // a call that has not begun yet
@@ -45,7 +45,7 @@ func (c *confirmer) call(ctx context.Context) (*control.Bounds, error) {
 	defer cancel()
 	bounds, err := control.Call(ctx, c.control, control.ConfirmBounds, &control.None{})
 	if err == nil {
-		c.history.NoteRedactions(bounds.Redactions)
+		c.cache.NoteRedactions(bounds.Redactions)
 	}
 	return bounds, err
 }

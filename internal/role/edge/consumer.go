@@ -22,12 +22,8 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
-const (
-	// pingInterval keeps proxies from closing a quiet stream.
-	pingInterval = 25 * time.Second
-	// One write looks at no more blocks than these allow, and rendering runs no further ahead.
-	maxScanBytes, maxScanBlocks = 6 << 20, 128
-)
+// pingInterval keeps proxies from closing a quiet stream.
+const pingInterval = 25 * time.Second
 
 // consumer is a connection and a position. It holds blocks only while it offers
 // them to the kernel, and never while it waits.
@@ -53,7 +49,6 @@ type consumer struct {
 	skipping  skipping
 	skipUntil model.Seq // the end of the segments when it connected
 	messages  render.Stream
-	blocks    []*block.Block
 	batch     block.Batch
 	pings     <-chan time.Time
 	deflating pace.DeflateSwitch
@@ -61,8 +56,7 @@ type consumer struct {
 	micros    int64 // of the last message sent or passed over
 	told      int64 // the mark that the consumer knows of
 	toldAt    time.Time
-	prepared  model.Seq // the end of the block beyond which rendering was last started
-	informed  bool      // that its start is not the log's first event
+	informed  bool // that its start is not the log's first event
 
 	started       atomic.Bool
 	shown         atomic.Pointer[shown]
@@ -74,9 +68,9 @@ type consumer struct {
 
 // stream sends events until it has a reason to stop.
 func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
-	c.messages = render.Stream{Cache: c.edge.renderings, Form: c.form, Shard: c.shard, Filter: new(filter.Filter), Untimed: bounds.Untimed}
+	c.messages = render.Stream{Form: c.form, Shard: c.shard, Filter: new(filter.Filter)}
 	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
-	c.chooseCompression(false, false)
+	c.chooseCompression(false)
 	c.show()
 	pings := time.NewTicker(c.pingInterval())
 	defer pings.Stop()
@@ -89,7 +83,7 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 		return err
 	}
 	c.skipUntil = bounds.Rewritten
-	c.reader = c.edge.feed.Join(bounds.Head, c.selection())
+	c.reader = c.edge.feed.Join(ctx, bounds.Head, c.selection(), bounds.Untimed)
 	defer c.reader.Close()
 	c.started.Store(true)
 	defer c.started.Store(false)
@@ -122,23 +116,21 @@ func (c *consumer) step(ctx context.Context) error {
 	if after < c.edge.trimmed.Load() {
 		return assemble.ErrTrimmed
 	}
-	found, err := c.fill(ctx, block.Position{Through: after, Part: c.part})
-	if err != nil {
+	at, head := block.Position{Through: after, Part: c.part}, c.reader.Head()
+	if err := c.fill(ctx, at); err != nil {
 		return err
 	}
-	if found.Later != nil {
-		return c.rest(ctx, found.Later)
+	if c.batch.Position() == at {
+		return c.rest(ctx, c.reader.Later(after))
 	}
 	start := time.Now()
-	sent, err := c.write(ctx)
-	// Nobody shares a replay's compression, which costs more than the bytes that it saves on a link with room.
-	c.chooseCompression(found.more || found.InHistory, found.InHistory && c.edge.strained.Load() && sent.prompt)
+	more := c.batch.Full || c.batch.Position().Through < head
+	whole, err := c.write(ctx)
+	c.chooseCompression(more)
 	switch {
 	case err != nil:
 		return err
-	case found.InHistory:
-		return c.edge.payForHistory(ctx, found.costPerSeq*int(sent.Through-after))
-	case !sent.whole || found.more:
+	case !whole || more:
 	case c.sharedRounds() != nil:
 		return c.rest(ctx, nil)
 	default:
@@ -156,76 +148,21 @@ func (c *consumer) pause() time.Duration {
 	return c.edge.pause()
 }
 
-// filling is what fill found.
-type filling struct {
-	feed.Found
-	more       bool // the batch may not reach the head
-	costPerSeq int
-}
-
-// fill makes the next batch, and has the blocks after it rendered meanwhile.
-func (c *consumer) fill(ctx context.Context, at block.Position) (found filling, err error) {
-	defer func() {
-		clear(c.blocks)
-		c.blocks = c.blocks[:0]
-	}()
-	size := 0
-	collect := func(b *block.Block) bool { // it runs under the ring's lock, so it must not render
-		c.blocks, size = append(c.blocks, b), size+len(b.Data)
-		found.more = size >= maxScanBytes || len(c.blocks) >= maxScanBlocks
-		return !found.more
-	}
+// fill makes the next batch.
+func (c *consumer) fill(ctx context.Context, at block.Position) error {
 	c.batch.Reset(at)
 	if passed := c.skip(ctx, at); passed != nil {
 		c.batch.Pass(passed)
-		return filling{Found: feed.Found{InHistory: true}, more: true, costPerSeq: skipCost}, nil
+		return nil
 	}
-	found.Found, err = c.read(ctx, at.Through, collect)
-	if err != nil || len(c.blocks) == 0 {
-		return found, err
-	}
-	first, usable := c.blocks[0], len(c.blocks)
-	if first.Last != c.prepared && c.messages.Current() != (render.Form{}) {
-		c.prepared = first.Last
-		if found.InHistory {
-			c.edge.history.Peek(c.blocks[usable-1].Last, c.selection(), collect)
-		}
-		c.prepare(c.blocks[1:])
-	}
-	if err := c.messages.Fill(&c.batch, c.blocks[:usable]); err != nil {
-		return found, fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	found.more, found.costPerSeq = found.more || c.batch.Full, costPerSeq(first)
-	return found, nil
+	return unreadable(ctx, c.messages.Fill(&c.batch, c.reader.Get))
 }
 
-// prepare has other cores render the blocks that are large enough to be worth it.
-func (c *consumer) prepare(blocks []*block.Block) {
-	const worthwhile = 32 << 10
-	room := c.edge.renderings.Ahead(int(c.edge.offHead.Load()))
-	for _, b := range blocks {
-		room -= len(b.Data)
-		if room < 0 || (len(b.Data) >= worthwhile && !c.messages.Prepare(b)) {
-			return
-		}
-	}
-}
-
-// costPerSeq is what passing a seq of the block takes from the budget for history.
-func costPerSeq(b *block.Block) int {
-	cost := len(b.Data) / int(max(1, b.Last-b.After))
-	if b.Detail == model.WithoutProofs { // rendering makes up for most of the bytes that are saved
-		cost *= 3
-	}
-	return cost
-}
-
-func (c *consumer) read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (feed.Found, error) {
-	found, err := c.reader.Read(ctx, after, visit)
+func unreadable(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%w: %w", errUnreadable, err)
+		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	return found, err
+	return err
 }
 
 // sharedRounds returns the rounds that the consumer gains by joining at the head, if any.

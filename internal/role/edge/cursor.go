@@ -106,7 +106,7 @@ func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 	case fromSeq:
 		after = c.cursor.value - 1
 	case fromTime:
-		after, expired, err = c.edge.history.Seek(ctx, bounds, c.cursor.value)
+		after, expired, err = c.edge.cache.Seek(ctx, bounds, c.cursor.value)
 		if err != nil {
 			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
 		}

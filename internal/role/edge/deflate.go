@@ -20,9 +20,8 @@ const (
 	declineDeflate
 )
 
-// chooseCompression turns permessage-deflate on or off between two writes. Behind says that there is
-// more to send, and spare that compressing it would take time from live consumers.
-func (c *consumer) chooseCompression(behind, spare bool) {
+// chooseCompression turns permessage-deflate on or off between two writes. Behind says that there is more to send.
+func (c *consumer) chooseCompression(behind bool) {
 	if c.form.Compression == render.Uncompressed || c.form.Compression == render.Zstd {
 		return
 	}
@@ -33,7 +32,7 @@ func (c *consumer) chooseCompression(behind, spare bool) {
 		c.deflating.Observe(now, time.Duration(c.logTime.Load()), link, reader)
 	}
 	form := c.form
-	if spare || !asked && !c.deflating.On(now) {
+	if !asked && !c.deflating.On(now) {
 		form.Compression = render.Uncompressed
 	}
 	if form != c.messages.Form {

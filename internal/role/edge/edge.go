@@ -1,8 +1,7 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
-// Events flow one way: assemble builds blocks, feed keeps the newest in a ring
-// and history caches older ones, render puts them in the forms that consumers
-// take, and each consumer's goroutine copies its messages to its socket. Consumers
+// Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the
+// forms that consumers take, and cache holds those, in memory and in the files of kept. Each consumer's goroutine copies its messages to its socket. Consumers
 // at the head can sleep instead, while one goroutine acts for them all in rounds:
 // the broadcast writes to them, and the waker wakes those that want few accounts.
 // The decisions are in pace, filter and tree.
@@ -18,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -28,16 +28,20 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/filter"
-	"driftwood.example/driftwood/internal/role/edge/history"
+	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/pace"
-	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
-const defaultCacheBytes = 384 << 20
+const (
+	defaultCacheBytes = 384 << 20
+	// Renderings take at most so many bytes a second of a disk, and less of one that must also sync events.
+	diskRate, sharedDiskRate = 400 << 20, 48 << 20
+)
 
 // Config describes an edge. Self, Net and Control are required.
 type Config struct {
@@ -53,10 +57,13 @@ type Config struct {
 	// MaxPerAddress is by default 64 for a public address, with no limit for a private one.
 	MaxPerAddress  int
 	TrustedProxies []netip.Prefix
-	// CacheBytes, 384 MiB by default, is a third for the newest events, half for history, and the rest for renderings.
+	// CacheBytes is the memory for events, 384 MiB by default.
 	CacheBytes int64
-	// SpareBytes more hold the newest events for as long as a consumer has yet to read them.
-	SpareBytes int64
+	// Dir is where renderings are kept, within DiskBytes and a share of the room there.
+	Dir       string
+	DiskBytes int64
+	// SharesDisk says that a store or a sequencer writes to that disk too.
+	SharesDisk bool
 	// ContinueExpired gives an expired cursor a notice and the oldest event, in place of an error.
 	ContinueExpired bool
 	// AlwaysDeflate compresses for every client that offers it, and not only for those whose link needs it.
@@ -65,6 +72,7 @@ type Config struct {
 
 // tuning holds the values that tests cannot wait for or fill.
 type tuning struct {
+	fs             vfs.FS
 	patience       pace.Patience
 	linger         time.Duration
 	sourcePatience time.Duration
@@ -79,6 +87,7 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
+	fs:             vfs.Default,
 	patience:       pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
 	sourcePatience: tree.Patience,
 	linger:         5 * time.Second,
@@ -93,8 +102,8 @@ type Edge struct {
 	tuning     tuning
 	metrics    *metrics
 	feed       *feed.Feed
-	history    *history.Cache
-	renderings *render.Cache
+	files      *kept.Files
+	cache      *cache.Cache
 	wanted     *filter.Index
 	broadcast  *rounds
 	wakeups    *rounds
@@ -103,14 +112,11 @@ type Edge struct {
 	roster     roster
 	confirmer  confirmer
 
-	pinned      *semaphore.Weighted
-	historyRate *rate.Limiter
-	historyRead atomic.Int64
-	trimmed     atomic.Int64
-	children    atomic.Int64
-	offHead     atomic.Int64 // consumers that are stalled or in history
-	strained    atomic.Bool  // history is held at the least rate that laggards are owed
-	vitals      atomic.Pointer[control.Audience]
+	pinned   *semaphore.Weighted
+	trimmed  atomic.Int64
+	children atomic.Int64
+	offHead  atomic.Int64 // consumers that are stalled or in history
+	vitals   atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
 	problem error
@@ -131,31 +137,36 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	assembler := assemble.New(config.Control, stores, config.Archive)
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
-		history:     history.New(assembler, cacheBytes/2),
-		wanted:      filter.NewIndex(cacheBytes/3 + config.SpareBytes/4),
-		broadcast:   newRounds(),
-		wakeups:     newRounds(),
-		rejections:  newRejections(),
-		inbox:       socket.NewInbox(cacheBytes / 12),
-		confirmer:   confirmer{control: config.Control},
-		pinned:      semaphore.NewWeighted(cmp.Or(tuning.pinnedBytes, cacheBytes/3)),
-		historyRate: rate.NewLimiter(rate.Inf, historyBurst),
+		wanted:     filter.NewIndex(cacheBytes / 3),
+		broadcast:  newRounds(),
+		wakeups:    newRounds(),
+		rejections: newRejections(),
+		inbox:      socket.NewInbox(cacheBytes / 12),
+		pinned:     semaphore.NewWeighted(cmp.Or(tuning.pinnedBytes, cacheBytes/3)),
 		roster: roster{
 			maxConsumers: cmp.Or(config.MaxConsumers, defaultMaxConsumers), maxPerAddress: config.MaxPerAddress,
 			consumers: map[uint64]*consumer{}, byAddress: map[netip.Prefix]int{},
 		},
 	}
-	e.renderings = render.NewCache(cacheBytes/6+config.SpareBytes/4, e.metrics.rendered)
-	e.confirmer.history = e.history
+	limit := rate.Limit(diskRate)
+	if config.SharesDisk {
+		limit = sharedDiskRate
+	}
+	e.files = kept.New(kept.Config{FS: tuning.fs, Dir: config.Dir, MaxBytes: config.DiskBytes, MaxMemory: cacheBytes / 6})
+	e.cache = cache.New(cache.Config{
+		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered,
+	})
+	e.confirmer = confirmer{control: config.Control, cache: e.cache}
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
-		Self: config.Self, Net: config.Net, Assembler: assembler, History: e.history, Log: config.Log,
-		Races: e.metrics.races, Patience: tuning.sourcePatience, RingBytes: cacheBytes / 3, Linger: tuning.linger,
+		Self: config.Self, Net: config.Net, Assembler: assembler, Cache: e.cache, Log: config.Log,
+		Races: e.metrics.races, Patience: tuning.sourcePatience, Linger: tuning.linger,
 	})
 	e.shift, e.endShift = context.WithCancelCause(context.Background())
 	feed.PackedRelay.Handle(config.Net, func(ctx context.Context, child *rpc.Pipe[feed.PackedUpdate, feed.Request]) error {
 		return e.serveChild(func() error { return e.feed.ServePacked(ctx, child) })
 	})
+	askReach.Handle(config.Net, e.reach)
 	return e
 }
 
@@ -168,7 +179,9 @@ func (e *Edge) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { e.broadcast.run(ctx, (&broadcast{pause: e.pause}).round) })
 	tasks.Go(func() { e.wakeups.run(ctx, (&waker{index: e.wanted, pause: e.pause}).round) })
+	tasks.Go(func() { e.cache.Keep(ctx) })
 	w := watcher{Edge: e, balanced: time.Now()}
+	tasks.Go(func() { w.consult(ctx) })
 	for {
 		w.check(time.Now())
 		select {
@@ -177,7 +190,7 @@ func (e *Edge) Run(ctx context.Context) error {
 			e.setHealth(errStopping, true)
 			e.serving.Wait()
 			e.feed.Close()
-			e.history.Close()
+			e.cache.Close()
 			return nil
 		}
 	}

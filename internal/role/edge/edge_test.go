@@ -150,6 +150,30 @@ func TestAnElectionClosesNobody(t *testing.T) {
 	c.expectAll()
 }
 
+func TestEdgesThatAllLackALeaderCloseNobody(t *testing.T) {
+	t.Parallel()
+	edges := startTree(t, 3, deadline)
+	log, c := edges[0].log, edges[0].connect(t, "", 0)
+	edges[2].config.Net.Close() // as if it had been the leader
+	log.silent.Store(true)
+	require.Eventually(t, func() bool { return edges[0].Health() != nil }, deadline, poll)
+	time.Sleep(time.Second)
+	log.silent.Store(false)
+	log.add(1, 5, 100)
+	c.expectAll()
+}
+
+func TestAnEdgeThatIsStuckWhileAPeerGoesOnClosesItsConsumers(t *testing.T) {
+	t.Parallel()
+	edges := startTree(t, 3, deadline, func(s *setup) { s.maxStuck = defaultTuning.maxStuck })
+	c := edges[0].connect(t, "shard=0/2", 0) // an edge with a part of the feed turns to no other
+	edges[0].stores.broken.Store(true)
+	start := time.Now()
+	c.log.add(1, 5, 100)
+	c.expectClose(c.frame(), ws.StatusGoingAway)
+	require.Less(t, time.Since(start), hopelessChecks*healthInterval)
+}
+
 func TestAnEdgeWithoutReadersFetchesNothing(t *testing.T) {
 	t.Parallel()
 	e := startLone(t, func(s *setup) { s.linger = 10 * time.Millisecond })
@@ -194,7 +218,7 @@ func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	var all census
-	require.Equal(t, keepingUp, all.count(&timing{inHistory: true, owedSince: now.Add(-time.Second)}, true, now))
+	require.False(t, all.count(&timing{inHistory: true, owedSince: now.Add(-time.Second)}, true, now))
 	require.True(t, all.mostlyLate())
 }
 
@@ -205,15 +229,15 @@ func TestLaggingMeansMostLiveConsumers(t *testing.T) {
 	late := func() *timing { return &timing{wasLive: true, owedSince: now.Add(-time.Second)} }
 	stalled := &timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
 	replaying := &timing{inHistory: true, owedSince: now.Add(-time.Second)}
-	for want, consumers := range map[bool][]*timing{
-		false: {prompt(), late(), stalled, stalled, replaying, replaying},
-		true:  {prompt(), late(), late()},
+	for want, consumers := range map[time.Duration][]*timing{
+		time.Millisecond: {prompt(), late(), stalled, stalled, replaying, replaying},
+		time.Second:      {prompt(), late(), late()},
 	} {
 		var all census
 		for _, c := range consumers {
 			all.count(c, false, now)
 		}
-		require.Equal(t, want, all.mostlyLate())
-		require.Equal(t, time.Millisecond, all.delay())
+		require.Equal(t, want, all.delay())
+		require.Equal(t, want == time.Second, all.mostlyLate())
 	}
 }

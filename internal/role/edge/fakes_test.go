@@ -22,18 +22,17 @@ type fakeLog struct {
 	orderReads, payloadReads, payloadBytes, edgeShare atomic.Int64
 	silent                                            atomic.Bool // no leader answers
 
-	shedding atomic.Bool
-
-	mu       sync.Mutex
-	random   *rand.Rand
-	view     *model.View
-	bounds   control.Bounds
-	now      time.Duration
-	records  []model.OrderRecord
-	payloads map[model.Location]model.Payload
-	ends     map[model.ExtentID]uint32
-	events   []loggedEvent
-	grown    chan struct{}
+	mu         sync.Mutex
+	random     *rand.Rand
+	view       *model.View
+	bounds     control.Bounds
+	now        time.Duration
+	records    []model.OrderRecord
+	payloads   map[model.Location]model.Payload
+	ends       map[model.ExtentID]uint32
+	events     []loggedEvent
+	grown      chan struct{}
+	redactions []model.Redaction
 }
 
 type loggedEvent struct {
@@ -51,10 +50,13 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.HeartbeatReply {
-		return &control.HeartbeatReply{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load()), Shedding: l.shedding.Load()}
+		return &control.HeartbeatReply{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)
+	}))
+	control.ListRedactions.Handle(net, whileLeading(l, func(_ context.Context, after *uint64) *[]model.Redaction {
+		return new(l.redactions[*after:])
 	}))
 	control.ReadOrder.Handle(net, whileLeading(l, l.readOrder))
 	return l
@@ -228,6 +230,14 @@ func (l *fakeLog) trim(seq model.Seq) {
 			}
 		}
 	}
+}
+
+// redact covers an account's events so far.
+func (l *fakeLog) redact(did string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bounds.Redactions.Made, l.bounds.Redactions.Through = l.bounds.Redactions.Made+1, l.bounds.Head
+	l.redactions = append(l.redactions, model.Redaction{Number: l.bounds.Redactions.Made, Through: l.bounds.Head, DIDs: []string{did}})
 }
 
 func (l *fakeLog) head() model.Seq {

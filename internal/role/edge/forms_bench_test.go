@@ -67,7 +67,7 @@ func BenchmarkReplayOfEachForm(b *testing.B) {
 // those, 20 are wanted by one consumer each, as they would be among 15 million accounts.
 func BenchmarkWantedDIDs(b *testing.B) {
 	const consumers, step = 1000, 5 * time.Millisecond
-	w := startWorld(b, func(s *setup) { s.SpareBytes = 1 << 30 })
+	w := startWorld(b, func(s *setup) { s.CacheBytes = 1 << 30 })
 	var frames [][]byte
 	heap := heapInUse()
 	for i := range consumers {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +37,7 @@ type testEdge struct {
 	*Edge
 	log    *fakeLog
 	stores *fakeStores
+	disk   *testDisk
 	server *httptest.Server
 	stop   func() // returns once Run has
 }
@@ -68,10 +70,12 @@ func startLone(tb testing.TB, adjust ...func(*setup)) *testEdge {
 func startEdge(tb testing.TB, log *fakeLog, id model.NodeID, network *rpc.Network, leader string, adjust ...func(*setup)) *testEdge {
 	client := control.NewClient(network, []string{leader}, func() control.Heartbeat { return control.Heartbeat{} })
 	s := setup{Config: Config{Self: id, Net: network, Control: client, Log: slog.New(slog.DiscardHandler)}, tuning: defaultTuning}
+	disk := &testDisk{FS: vfs.Default}
+	s.fs, s.Dir, s.DiskBytes = disk, tb.TempDir(), 1<<30
 	for _, f := range adjust {
 		f(&s)
 	}
-	e := &testEdge{log: log, stores: &fakeStores{log: log}}
+	e := &testEdge{log: log, disk: disk, stores: &fakeStores{log: log}}
 	e.Edge = newEdge(s.Config, e.stores, s.tuning)
 	listener, err := congestion.Listen("127.0.0.1:0")
 	require.NoError(tb, err)

@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"math"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -12,10 +10,10 @@ import (
 )
 
 type metrics struct {
-	events, bytes, historyBytes, races                      prometheus.Counter
-	refusals, disconnects, renders                          *prometheus.CounterVec
-	consumers, source                                       *prometheus.GaugeVec
-	children, behind, delay, ring, cached, renderings, rate prometheus.Gauge
+	events, bytes, historyBytes, races prometheus.Counter
+	refusals, disconnects, renders     *prometheus.CounterVec
+	consumers, source, cached          *prometheus.GaugeVec
+	children, behind, delay            prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		events:       with.NewCounter(counter("sent_events_total", "Events sent to consumers.")),
 		bytes:        with.NewCounter(counter("sent_bytes_total", "Bytes sent to consumers.")),
-		historyBytes: with.NewCounter(counter("history_bytes_total", "Bytes that consumers read from history rather than the ring.")),
+		historyBytes: with.NewCounter(counter("history_bytes_total", "Bytes sent to consumers that were behind the newest events in memory.")),
 		races:        with.NewCounter(counter("hedges_total", "Times that the live feed was taken from a second edge too, because its source was late.")),
 		refusals:     with.NewCounterVec(counter("refusals_total", "Requests refused before the upgrade."), []string{"error"}),
 		disconnects:  with.NewCounterVec(counter("disconnects_total", "Streams that ended."), []string{"reason"}),
@@ -37,11 +35,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		children:     with.NewGauge(gauge("children", "Edges that follow this one.")),
 		behind:       with.NewGauge(gauge("feed_lag_seconds", "How long the edge has lacked an event that it knows of.")),
 		delay:        with.NewGauge(gauge("live_delay_seconds", "From learning of an event to writing it, beyond the pause between writes.")),
-		ring:         with.NewGauge(gauge("ring_bytes", "Size of the newest events in memory. It grows while consumers are behind.")),
-		cached:       with.NewGauge(gauge("history_cache_bytes", "Size of the history cache.")),
-		renderings:   with.NewGauge(gauge("renderings_bytes", "Size of the events that are kept as JSON or compressed.")),
+		cached:       with.NewGaugeVec(gauge("cache_bytes", "Size of the events that are held ready to send."), []string{"place"}),
 		renders:      with.NewCounterVec(counter("rendered_events_total", "Events turned into JSON or compressed. Consumers share the work."), []string{"form"}),
-		rate:         with.NewGauge(gauge("history_budget_bytes_per_second", "How fast history may be read.")),
 	}
 }
 
@@ -49,7 +44,7 @@ func (m *metrics) rendered(form render.Form, events int) {
 	m.renders.WithLabelValues(form.String()).Add(float64(events))
 }
 
-func (m *metrics) observe(all census, children int, status feed.Status, cached int64, allowed float64) {
+func (m *metrics) observe(all census, children int, status feed.Status, memory, files int64) {
 	for state, count := range map[string]int{"live": all.live, "late": all.late, "replaying": all.laggards, "stalled": all.stalled} {
 		m.consumers.WithLabelValues(state).Set(float64(count))
 	}
@@ -59,15 +54,11 @@ func (m *metrics) observe(all census, children int, status feed.Status, cached i
 	} else if status.Running {
 		stores = 1
 	}
-	if allowed == math.MaxFloat64 {
-		allowed = math.Inf(1)
-	}
 	m.source.WithLabelValues("stores").Set(stores)
 	m.source.WithLabelValues("parent").Set(parent)
 	m.children.Set(float64(children))
 	m.behind.Set(status.Behind.Seconds())
 	m.delay.Set(all.delay().Seconds())
-	m.ring.Set(float64(status.Span.Size))
-	m.cached.Set(float64(cached))
-	m.rate.Set(allowed)
+	m.cached.WithLabelValues("memory").Set(float64(memory))
+	m.cached.WithLabelValues("disk").Set(float64(files))
 }

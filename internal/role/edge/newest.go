@@ -7,4 +7,4 @@ import (
 )
 
 // Newest is the seq of the last event that the edge has taken from the live feed.
-func (e *Edge) Newest() model.Seq { return e.feed.Check(time.Now()).Span.Last }
+func (e *Edge) Newest() model.Seq { return e.feed.Check(time.Now()).Last }

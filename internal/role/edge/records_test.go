@@ -144,8 +144,6 @@ func TestEachFormIsRenderedOnceAndOnlyIfWanted(t *testing.T) {
 		require.EqualValues(t, want, testutil.ToFloat64(w.metrics.renders.WithLabelValues(form)), form)
 	}
 	require.Less(t, listeners[0].wire, listeners[0].size/2, "the messages of a block share their context")
-	require.Positive(t, w.renderings.Sweep(time.Now(), 30))
-	require.Zero(t, w.renderings.Sweep(time.Now().Add(time.Minute), 30))
 }
 
 func TestDeflatedFramesAndWantedDIDs(t *testing.T) {

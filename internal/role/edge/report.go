@@ -84,7 +84,7 @@ func (c *consumer) describe() Consumer {
 
 // newest returns the head, and the log time of the newest event that it can find.
 func (e *Edge) newest() (model.Seq, time.Duration) {
-	span := e.feed.Check(time.Now()).Span
+	span := e.feed.Check(time.Now())
 	beatReply, _ := e.config.Control.LastReply()
 	head := max(span.Last, beatReply.Bounds.Head)
 	if span.Time == 0 && head > 0 { // no event has come since the feed started
@@ -107,3 +107,6 @@ func (e *Edge) Audience() control.Audience {
 	audience.Consumers = int(e.roster.count.Load())
 	return audience
 }
+
+// Erased is how many redactions have left nothing on the edge's disk.
+func (e *Edge) Erased() uint64 { return e.cache.Erased() }

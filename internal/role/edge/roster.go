@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"driftwood.example/driftwood/internal/role/edge/pace"
 )
 
 const (
@@ -23,13 +21,11 @@ const (
 type roster struct {
 	maxConsumers, maxPerAddress int
 	count                       atomic.Int64
-	share                       atomic.Int64 // a passing limit; 0 for none
 
 	mu        sync.Mutex
 	consumers map[uint64]*consumer
 	byAddress map[netip.Prefix]int
 	lastID    uint64
-	door      pace.Door
 }
 
 func (r *roster) limitFor(addr netip.Addr) int {
@@ -49,9 +45,6 @@ func (r *roster) admit(c *consumer) *refusal {
 	group := AddressGroup(c.address)
 	if len(r.consumers) >= r.maxConsumers {
 		return &refusal{http.StatusServiceUnavailable, "TooManyConsumers", fmt.Sprintf("this node has its limit of %d consumers", r.maxConsumers)}
-	}
-	if share := r.share.Load(); share > 0 && int64(len(r.consumers)) >= share && r.door.Refuses(c.since) {
-		return &refusal{http.StatusServiceUnavailable, "TooManyConsumers", "consumers are being spread out, and this node has its share; try another, or again in a second"}
 	}
 	if limit := r.limitFor(c.address); r.byAddress[group] >= limit {
 		return &refusal{http.StatusTooManyRequests, "RateLimitExceeded", fmt.Sprintf("%s has its limit of %d connections", group, limit)}

@@ -4,16 +4,13 @@ import (
 	"context"
 
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/filter"
-	"driftwood.example/driftwood/internal/role/edge/history"
 )
-
-// skipCost is what skipping a seq takes from the budget for history: its key is read, and looked up.
-const skipCost = 32
 
 // skipping is a skipper, and the filter that it is for.
 type skipping struct {
-	*history.Skipper
+	*cache.Skipper
 	filter *filter.Filter
 }
 
@@ -25,7 +22,7 @@ func (c *consumer) skip(ctx context.Context, at block.Position) *block.Block {
 		return nil
 	}
 	if c.skipping.filter != wanted {
-		c.skipping = skipping{c.edge.history.Skipper(wanted.MayWantKey), wanted}
+		c.skipping = skipping{c.edge.cache.Skipper(wanted.MayWantKey), wanted}
 	}
 	return c.skipping.Skip(ctx, at.Through)
 }

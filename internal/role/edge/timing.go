@@ -23,9 +23,9 @@ type timing struct {
 	mu        sync.Mutex
 	wasLive   bool
 	inHistory bool
-	owedSince time.Time // zero at the head
-	busySince time.Time // zero between writes
-	delay     time.Duration
+	owedSince time.Time     // zero at the head
+	busySince time.Time     // zero between writes
+	delay     time.Duration // the worst of this period, beyond the pause between writes
 	slip      pace.Slip
 	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
 	lag, bestLag time.Duration
@@ -53,8 +53,8 @@ func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.busySince = time.Time{}
-	if t.wasLive && !seen.IsZero() {
-		t.delay = max(t.delay, now.Sub(seen)-pause, time.Microsecond)
+	if !seen.IsZero() {
+		t.delay = max(t.delay, now.Sub(seen)-pause)
 	}
 }
 
@@ -75,26 +75,15 @@ func (t *timing) slipped(waited, passed time.Duration) time.Duration {
 	return time.Duration(t.slip)
 }
 
-// standing is how a consumer is getting on.
-type standing uint8
-
-const (
-	keepingUp standing = iota // or catching up
-	fallingBehind
-	stalled
-)
-
 // census sums up the consumers over one period.
 type census struct {
 	live, late, laggards, stalled int
-	inRing                        int             // the live ones that do not read history
-	delays                        []time.Duration // the worst of each prompt consumer
-	behind                        []time.Duration // of each live one
+	delays                        []time.Duration // of the live ones
 }
 
-// count adds a consumer, and starts its next period. One that is near the head is live even
-// if it has yet to reach it: after an outage, few of those who come back ever would.
-func (c *census) count(t *timing, near bool, now time.Time) standing {
+// count adds a consumer, starts its next period, and reports whether it is falling behind. One that is near
+// the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
+func (c *census) count(t *timing, near bool, now time.Time) (falling bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delay := t.delay
@@ -102,7 +91,7 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 	older := func(since time.Time, age time.Duration) bool { return !since.IsZero() && now.Sub(since) > age }
 	if older(t.busySince, stalledAfter) {
 		c.stalled++
-		return stalled
+		return false
 	}
 	if t.inHistory {
 		c.laggards++
@@ -111,42 +100,25 @@ func (c *census) count(t *timing, near bool, now time.Time) standing {
 	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
 	if near || recent {
 		c.live++
-		if !t.inHistory {
-			c.inRing++
-		}
-		behind := delay
-		if late || !t.busySince.IsZero() {
-			behind = max(delay, now.Sub(t.owedSince))
-		}
-		c.behind = append(c.behind, behind)
 		if late {
 			c.late++
-		} else if delay > 0 {
-			c.delays = append(c.delays, delay)
+			delay = max(delay, now.Sub(t.owedSince))
 		}
+		if t.inHistory { // the edge does not know when these events were new
+			delay = t.lag
+		}
+		c.delays = append(c.delays, delay)
 	}
-	if (recent || t.lag > t.bestLag+lateAfter) && late || time.Duration(t.slip) > lateAfter {
-		return fallingBehind
-	}
-	return keepingUp
+	return (recent || t.lag > t.bestLag+lateAfter) && late || time.Duration(t.slip) > lateAfter
 }
 
 func (c *census) mostlyLate() bool { return 2*c.late > c.live }
 
-func (c *census) median() time.Duration {
-	if len(c.behind) == 0 {
-		return 0
-	}
-	slices.Sort(c.behind)
-	return c.behind[(len(c.behind)-1)/2]
-}
-
-// delay is what three in four prompt consumers stayed within, so that a few
-// with poor links do not speak for the edge.
+// delay is the median live consumer's, so that a few with poor links do not speak for the edge.
 func (c *census) delay() time.Duration {
 	if len(c.delays) == 0 {
 		return 0
 	}
 	slices.Sort(c.delays)
-	return c.delays[(len(c.delays)-1)*3/4]
+	return c.delays[(len(c.delays)-1)/2]
 }

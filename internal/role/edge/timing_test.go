@@ -12,11 +12,11 @@ func TestAConsumerThatLosesGroundFallsBehindThoughItNeverReachedTheHead(t *testi
 	start := time.Now()
 	returned.writing(start, start)
 	returned.wrote(start, start, 0)
-	standingAt := func(lag time.Duration) standing {
+	standingAt := func(lag time.Duration) bool {
 		returned.lags(lag)
 		return new(census).count(&returned, true, start.Add(time.Minute))
 	}
-	require.Equal(t, keepingUp, standingAt(5*time.Second))
-	require.Equal(t, keepingUp, standingAt(2*time.Second))
-	require.Equal(t, fallingBehind, standingAt(3*time.Second))
+	require.False(t, standingAt(5*time.Second))
+	require.False(t, standingAt(2*time.Second))
+	require.True(t, standingAt(3*time.Second))
 }

@@ -26,14 +26,15 @@ func loopback(tb testing.TB) *rpc.Network {
 }
 
 // startTree starts edges, in the order of their places, that all know each other.
-func startTree(tb testing.TB, count int, patience time.Duration) []*testEdge {
+func startTree(tb testing.TB, count int, patience time.Duration, adjust ...func(*setup)) []*testEdge {
 	leader := loopback(tb)
 	log := newFakeLog(leader)
+	patient := func(s *setup) { s.maxStuck, s.sourcePatience = deadline, patience }
 	var edges []*testEdge
 	for id := range model.NodeID(count) {
 		network := loopback(tb)
 		log.join(model.Node{ID: id + 1, Addr: network.Addr(), Roles: model.Edge})
-		edges = append(edges, startEdge(tb, log, id+1, network, leader.Addr(), func(s *setup) { s.maxStuck, s.sourcePatience = deadline, patience }))
+		edges = append(edges, startEdge(tb, log, id+1, network, leader.Addr(), append([]func(*setup){patient}, adjust...)...))
 	}
 	for _, e := range edges {
 		require.Eventually(tb, func() bool { return len(e.config.Control.View().Nodes) == count }, deadline, poll)
@@ -66,10 +67,9 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	child.log.add(20, 20, 1000)
 	quarter.expectAll()
 
-	received, reader := 0, child.feed.Join(0, model.Selection{Cover: model.Cover{quarter.shard}})
+	received, reader := 0, child.feed.Join(t.Context(), 0, model.Selection{Cover: model.Cover{quarter.shard}}, model.Untimed{})
 	defer reader.Close()
-	_, err := reader.Read(t.Context(), 0, func(b *block.Block) bool { received += len(b.Events); return true })
-	require.NoError(t, err)
+	reader.Scan(0, func(b *block.Block) bool { received += len(b.Events); return true })
 	require.InDelta(t, 200, received, 100)
 	require.Zero(t, child.stores.reads.Load())
 
@@ -92,12 +92,12 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 func TestAChildIsSentProofsOnlyWhileAReaderNeedsThem(t *testing.T) {
 	t.Parallel()
 	child := startTree(t, 13, deadline)[12]
-	records := child.feed.Join(0, model.Selection{Detail: model.WithoutProofs})
+	records := child.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs}, model.Untimed{})
 	defer records.Close()
 	awaitDetail := func(want model.Detail) {
 		require.Eventually(t, func() (got bool) {
 			child.log.add(1, 5, 100)
-			records.Scan(child.feed.Check(time.Now()).Span.Last-1, func(b *block.Block) bool { got = b.Detail == want; return false })
+			records.Scan(child.feed.Check(time.Now()).Last-1, func(b *block.Block) bool { got = b.Detail == want; return false })
 			return got
 		}, deadline, poll)
 	}

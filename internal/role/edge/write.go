@@ -10,44 +10,42 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
-// write sends the batch, or as many whole messages of it as the socket has room for.
-func (c *consumer) write(ctx context.Context) (sent, error) {
+// write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all.
+func (c *consumer) write(ctx context.Context) (whole bool, err error) {
 	c.timing.writing(time.Now(), c.batch.Seen)
 	c.socket.Lock()
-	n, err := c.socket.Offer(c.batch.Buffers())
+	offer := c.socket.Offer
+	if c.batch.Seen.IsZero() {
+		offer = c.socket.OfferReplay
+	}
+	n, err := offer(c.batch.Buffers())
 	return c.complete(ctx, n, err)
-}
-
-const promptWrite = 20 * time.Millisecond
-
-type sent struct {
-	block.Progress
-	whole  bool // the socket took the batch at once
-	prompt bool // the write hardly waited for the peer
 }
 
 // complete takes the outcome of an offer, ends the message in which it stopped,
 // and unlocks the socket. It waits only if some of the batch was left.
-func (c *consumer) complete(ctx context.Context, n int, failure error) (sent, error) {
+func (c *consumer) complete(ctx context.Context, n int, failure error) (whole bool, err error) {
 	if failure != nil {
 		c.socket.Unlock()
-		return sent{}, failure
+		return false, failure
 	}
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
 	whole, seq := len(tail.Data) == 0, tail.Start.Through+1
 	c.batch.Reset(progress.Position)
-	err := c.finish(ctx, tail)
-	if err != nil {
+	if err = c.finish(ctx, tail); err != nil {
 		c.socket.Abort() // nothing can follow half a message
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()
 	if err != nil {
-		return sent{}, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
+		return false, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
 	}
 	c.timing.wrote(time.Now(), seen, c.pause())
-	return sent{progress, whole, waits.Total < promptWrite}, c.advance(progress, waits)
+	if seen.IsZero() {
+		c.edge.metrics.historyBytes.Add(float64(progress.Bytes))
+	}
+	return whole, c.advance(progress, waits)
 }
 
 // advance records a write, and judges the consumer's speed.
@@ -99,30 +97,8 @@ func (c *consumer) finish(ctx context.Context, tail block.Tail) error {
 			return err
 		}
 		var err error
-		if tail, err = c.reread(ctx, tail, left); err != nil {
-			return err
-		}
-	}
-}
-
-// reread returns the last bytes of a message.
-func (c *consumer) reread(ctx context.Context, lost block.Tail, size int) (block.Tail, error) {
-	for {
-		var source *block.Block
-		found, err := c.read(ctx, lost.Start.Through, func(b *block.Block) bool {
-			source = b
-			return false
-		})
-		switch {
-		case err != nil:
-			return block.Tail{}, err
-		case found.Later == nil:
-			return c.messages.Reread(source, lost, size)
-		}
-		select { // it came from history, which can be ahead of the ring
-		case <-found.Later:
-		case <-ctx.Done():
-			return block.Tail{}, ctx.Err()
+		if tail, err = c.messages.Reread(c.reader.Get, tail, left); err != nil {
+			return unreadable(ctx, err)
 		}
 	}
 }

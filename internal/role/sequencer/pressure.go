@@ -45,7 +45,7 @@ func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	beatReply.Following = model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Accounts: p.accounts}
-	beatReply.EdgeShare, beatReply.Shedding = p.edgeShare, p.audience.Shedding
+	beatReply.EdgeShare = p.edgeShare
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
 }
 

@@ -28,6 +28,7 @@ type Upkeep struct {
 	Commit    func(*state.Command) (*state.Result, error)
 	Stores    func() plan.Stores
 	Readers   func() model.ArchiveStatus
+	Vitals    func(model.NodeID) control.Vitals
 	Retention func() time.Duration
 	Now       func() time.Time
 	// ReadChunk reads order records that a leader before Version3 moved to the stores.
@@ -60,7 +61,8 @@ type problemKey struct {
 
 func newUpkeep(o *leadership) *Upkeep {
 	return &Upkeep{
-		State: o.state, Commit: func(c *state.Command) (*state.Result, error) { return o.commit(o.ctx, c) },
+		Vitals: o.contacts.Vitals,
+		State:  o.state, Commit: func(c *state.Command) (*state.Result, error) { return o.commit(o.ctx, c) },
 		Stores: o.stores, Readers: o.archiveReaders, Retention: o.retention, Now: time.Now, ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
 	}
 }
@@ -192,7 +194,7 @@ func (u *Upkeep) WatchErasure() error {
 	u.mu.Lock()
 	erased := u.erasure.Step(u.State, &u.archiving, u.plans.sent.Load())
 	u.mu.Unlock()
-	if erased == 0 {
+	if erased == 0 || u.unerasedEdge(erased) != "" {
 		return nil
 	}
 	_, err := u.Commit(&state.Command{Erased: erased})
@@ -200,6 +202,17 @@ func (u *Upkeep) WatchErasure() error {
 		u.Log.Info("redacted events have left every store and the archive", "redactions", erased)
 	}
 	return err
+}
+
+// unerasedEdge says which edge may still have renderings of what the first so many redactions cover, or "".
+func (u *Upkeep) unerasedEdge(redactions uint64) string {
+	for _, n := range u.State.Summary().View.Nodes {
+		// An edge of Version2 keeps none.
+		if n.Roles.Has(model.Edge) && u.Vitals(n.ID).Version != model.Version2 && u.Vitals(n.ID).EdgeErased < redactions {
+			return "waiting for the edge " + n.Addr + " to erase its renderings"
+		}
+	}
+	return ""
 }
 
 func (o *leadership) skipLost(ctx context.Context, _ *control.None) (*control.None, error) {
@@ -278,6 +291,6 @@ func (o *leadership) windowStatus(summary *state.Summary) (status control.Window
 	}
 	slices.Sort(status.Problems)
 	status.Unerasable = o.upkeep.erasure.Obstacle(&o.upkeep.archiving)
-	status.Erasing = o.upkeep.erasure.Waiting()
+	status.Erasing = cmp.Or(o.upkeep.erasure.Waiting(), o.upkeep.unerasedEdge(o.upkeep.erasure.Target().Made))
 	return status
 }

@@ -37,7 +37,6 @@ type Budget struct {
 	Sockets    int64 // open connections to hosts and clients
 	Store      int64 // a store's newest payloads and its working buffers
 	Edge       int64 // events that consumers are reading
-	EdgeSpare  int64 // more of those, while consumers are behind
 }
 
 // Divide shares out a total. Parts stop growing where more would gain nothing.
@@ -50,8 +49,7 @@ func Divide(total int64) Budget {
 		Identities: min(total/32, 64*MiB),
 		Sockets:    total / 4,
 		Store:      min(total/32, 256*MiB),
-		Edge:       min(total/8, 384*MiB),
-		EdgeSpare:  min(max(total-GiB, 0)/8, 2*GiB),
+		Edge:       min(total/8, GiB),
 	}
 	// The collector's limit is a soft one, which a burst overshoots.
 	b.Heap = (total - b.Accounts - b.Database - program) / 10 * 9

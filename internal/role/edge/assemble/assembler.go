@@ -59,14 +59,19 @@ func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*c
 	return reply, err
 }
 
-// each visits a plan's events that are in the cover, in order, with their redactions made.
-func (a *Assembler) each(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane, visit func(segment.Event) error) error {
+// events visits events that have been read, in order. It does no I/O.
+type events func(visit func(segment.Event) error) error
+
+// fetch reads a plan's events that are in the cover. Their redactions are yet to be made.
+func (a *Assembler) fetch(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (events, error) {
 	if plan.Segment != nil {
-		return a.eachInSegment(ctx, plan, selection, plan.redacted.before(visit))
+		return a.fetchBlock(ctx, plan, selection)
 	}
 	payloads, err := a.readPayloads(ctx, plan, selection.Cover, lane)
-	if err != nil {
-		return err
-	}
-	return eachInRecords(plan, payloads, selection.Cover, plan.redacted.before(visit))
+	return func(visit func(segment.Event) error) error {
+		return eachInRecords(plan, payloads, selection.Cover, visit)
+	}, err
 }
+
+// WithoutArchive returns an assembler that never waits for the bucket.
+func (a *Assembler) WithoutArchive() *Assembler { return New(a.Control, a.stores, nil) }

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Build reads a plan's events and frames those selected. It copies each byte once.
@@ -22,11 +23,25 @@ func (a *Assembler) Build(ctx context.Context, plan Plan, selection model.Select
 	if plan.Segment == nil {
 		selection.Detail = model.WithProofs
 	}
-	f := newFramer(plan, selection)
-	if err := a.each(ctx, plan, selection, lane, f.add); err != nil {
+	each, err := a.fetch(ctx, plan, selection, lane)
+	if err != nil {
 		return nil, err
 	}
-	return f.finish(plan), nil
+	class := work.Replay
+	if lane == rpc.Live {
+		class = work.Live
+	}
+	slot := work.Enter(class)
+	defer func() { slot.Leave() }()
+	f := newFramer(plan, selection)
+	err = each(plan.redacted.before(func(ev segment.Event) error {
+		slot = slot.Renew()
+		return f.add(ev)
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return f.finish(), nil
 }
 
 // framer joins the parts at the end where it can, since a join need not clear the memory first, and
@@ -80,15 +95,12 @@ func (f *framer) add(ev segment.Event) error {
 	return err
 }
 
-func (f *framer) finish(plan Plan) *block.Block {
+func (f *framer) finish() *block.Block {
 	b := f.block
 	if f.copies {
 		b.Data = f.added.Bytes()
 	} else {
 		b.Data = bytes.Join(f.parts, nil)
-	}
-	if len(b.Cover) > 0 || b.Detail != model.WithProofs {
-		b.Omitted = max(0, int(plan.Bytes)-len(b.Data))
 	}
 	return b
 }

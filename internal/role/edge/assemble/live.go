@@ -31,15 +31,6 @@ type Update struct {
 	Reached model.Seq
 }
 
-// Attachments implements rpc.Attached, so that a parent copies nothing for a child.
-func (u *Update) Attachments() []*[]byte {
-	data := make([]*[]byte, len(u.Blocks))
-	for i, b := range u.Blocks {
-		data[i] = &b.Data
-	}
-	return data
-}
-
 // Follow delivers a cover's events above after, in order, until a read or a delivery
 // fails. It asks for the next records while it reads the payloads of earlier ones.
 func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cover, deliver func(*Update) error) error {

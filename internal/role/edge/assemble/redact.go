@@ -45,16 +45,25 @@ func (r *redactions) load(ctx context.Context, leader *control.Client, count mod
 		r.set = &redactedSet{above: count.Erased, upTo: count.Erased, keys: map[uint32]bool{}, through: map[string]model.Seq{}}
 	}
 	for r.set.upTo < count.Made {
-		page, err := control.Call(ctx, leader, control.ListRedactions, new(r.set.upTo))
-		if err == nil && len(*page) == 0 {
-			err = errors.New("the leader does not know them yet")
-		}
+		page, err := ListRedactions(ctx, leader, r.set.upTo)
 		if err != nil {
-			return nil, fmt.Errorf("reading the redactions: %w", err)
+			return nil, err
 		}
-		r.set.add(*page)
+		r.set.add(page)
 	}
 	return r.set, nil
+}
+
+// ListRedactions returns the next few after a number. There must be some.
+func ListRedactions(ctx context.Context, leader *control.Client, after uint64) ([]model.Redaction, error) {
+	page, err := control.Call(ctx, leader, control.ListRedactions, &after)
+	if err == nil && len(*page) == 0 {
+		err = errors.New("the leader does not know them yet")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the redactions: %w", err)
+	}
+	return *page, nil
 }
 
 func (r *redactions) forget(erased uint64) {

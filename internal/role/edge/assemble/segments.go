@@ -66,8 +66,16 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 	return index, start, inSegment(s, err)
 }
 
-// eachInSegment reads the proofs only if they are wanted.
 func (a *Assembler) eachInSegment(ctx context.Context, plan Plan, selection model.Selection, visit func(segment.Event) error) error {
+	each, err := a.fetchBlock(ctx, plan, selection)
+	if err != nil {
+		return err
+	}
+	return each(visit)
+}
+
+// fetchBlock reads the proofs only if they are wanted.
+func (a *Assembler) fetchBlock(ctx context.Context, plan Plan, selection model.Selection) (events, error) {
 	var records, proofs []byte
 	reads, reading := errgroup.WithContext(ctx)
 	read := func(into *[]byte, span segment.Span) {
@@ -80,18 +88,17 @@ func (a *Assembler) eachInSegment(ctx context.Context, plan Plan, selection mode
 	if selection.Detail == model.WithProofs {
 		read(&proofs, plan.Block.Proofs)
 	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	return inSegment(plan.Segment, segment.Decode(records, proofs, selection.Cover, func(ev segment.Event) error {
-		switch {
-		case ev.Seq < plan.Block.First || ev.Seq > plan.Block.Last:
-			return segment.ErrCorrupt
-		case ev.Seq <= plan.After || ev.Seq > plan.Last:
-			return nil
-		}
-		return visit(ev)
-	}))
+	return func(visit func(segment.Event) error) error {
+		return inSegment(plan.Segment, segment.Decode(records, proofs, selection.Cover, func(ev segment.Event) error {
+			switch {
+			case ev.Seq < plan.Block.First || ev.Seq > plan.Block.Last:
+				return segment.ErrCorrupt
+			case ev.Seq <= plan.After || ev.Seq > plan.Last:
+				return nil
+			}
+			return visit(ev)
+		}))
+	}, reads.Wait()
 }
 
 // Mentions reports whether a segment may hold events that are redacted and not yet erased. It reads only the shard keys.

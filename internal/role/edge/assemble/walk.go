@@ -70,7 +70,7 @@ func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, draft *model.Se
 		err := failures[i]
 		switch {
 		case plan.Segment != nil:
-			err = a.each(ctx, plan, model.Selection{}, rpc.Bulk, visit)
+			err = a.eachInSegment(ctx, plan, model.Selection{}, plan.redacted.before(visit))
 		case err == nil:
 			work.Do(work.Upkeep, func() { err = eachInRecords(plan, payloads[i], nil, plan.redacted.before(visit)) })
 		case draft.SkipsLost:

@@ -72,10 +72,10 @@ func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
 	p := &b.whole
 	first := block.indexOf(p.Position)
 	for i := first; i < len(block.Events); i++ {
-		if wanted != nil && !wanted(i) {
+		size := block.offset(i+1) - block.offset(i)
+		if size == 0 || wanted != nil && !wanted(i) {
 			continue
 		}
-		size := block.offset(i+1) - block.offset(i)
 		if len(b.runs) == maxRuns || (p.Bytes > 0 && p.Bytes+size > b.Limit) {
 			if i > first {
 				p.pass(block, i-1)
@@ -202,4 +202,11 @@ func (b *Block) positionOf(i int) Position {
 	return Position{Through: through, Part: i - b.FirstAbove(through)}
 }
 
-func (b *Block) indexOf(at Position) int { return b.FirstAbove(at.Through) + at.Part }
+// indexOf stays within the position's seq, which a redaction may have left with fewer messages.
+func (b *Block) indexOf(at Position) int {
+	i := b.FirstAbove(at.Through)
+	if at.Part > 0 {
+		i = min(i+at.Part, b.FirstAbove(at.Through+1))
+	}
+	return i
+}

@@ -7,26 +7,34 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Block is the messages of every event in Cover with a seq above After, up to
-// Last. It is never modified once it is shared.
+// Last, in one form. It is never modified once it is shared.
 type Block struct {
 	After, Last model.Seq
-	Data        []byte `cbor:"-"` // travels as an attachment
-	Events      []Event
 	Cover       model.Cover
 	Detail      model.Detail `cbor:",omitempty"`
-	Omitted     int          // bytes of the whole feed that Cover and Detail leave out
 	// Redactions is how many had been made when the events were read. It shows them all.
 	Redactions uint64 `cbor:",omitempty"`
-	// Seen is when this edge learnt of the events.
+
+	// The rest does not travel between edges.
+	Data []byte `cbor:"-"`
+	// Events has an entry for each message, and one of no length for an event that has none.
+	Events []Event `cbor:"-"`
+	// Seen is when this edge learnt of the events from the live feed. It is zero for history.
 	Seen time.Time `cbor:"-"`
+	// ID names the deflate context that the messages share.
+	ID uint64 `cbor:"-"`
+	// Only records have a subject for each message.
+	Subjects    []Subject `cbor:"-"`
+	Collections []string  `cbor:"-"`
 }
 
 // Event describes one message in a block's Data.
 type Event struct {
-	_        struct{} `cbor:",toarray"`
 	Seq      model.Seq
 	Time     time.Duration // log time
 	End      uint32        // the offset just past the message
@@ -36,12 +44,37 @@ type Event struct {
 	Micros int64
 }
 
+// Subject is what a filter asks of a record.
+type Subject struct {
+	Account    filter.Fingerprint
+	Collection uint32 // an index
+	Size       uint32 // before compression
+}
+
+// Class is how urgent work on the block is.
+func (b *Block) Class() work.Class {
+	if b.Seen.IsZero() {
+		return work.Replay
+	}
+	return work.Live
+}
+
+// Until returns the part of the block that ends at or before last.
+func (b *Block) Until(last model.Seq) *Block {
+	part := *b
+	part.Last, part.Events = min(last, b.Last), b.Events[:b.FirstAbove(last)]
+	return &part
+}
+
 // Selection is the part of the log that the block holds.
 func (b *Block) Selection() model.Selection { return model.Selection{Cover: b.Cover, Detail: b.Detail} }
 
 // Frame returns event i without its WebSocket header.
 func (b *Block) Frame(i int) []byte {
 	message := b.Data[b.offset(i):b.offset(i+1)]
+	if len(message) == 0 {
+		return nil
+	}
 	switch message[1] { // a length, or the mark of a longer one
 	case 126:
 		return message[4:]
@@ -53,8 +86,8 @@ func (b *Block) Frame(i int) []byte {
 
 // Size is about how much memory the block takes.
 func (b *Block) Size() int64 {
-	const blockSize, eventSize = 128, 32
-	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events))
+	const blockSize, eventSize, subjectSize, collectionSize = 512, 32, 16, 48
+	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events) + subjectSize*cap(b.Subjects) + collectionSize*len(b.Collections))
 }
 
 // FirstAbove returns the index of the first event above a seq.

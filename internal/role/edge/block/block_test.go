@@ -16,10 +16,9 @@ type message struct {
 	data []byte
 }
 
-// drawLog returns a ring of blocks with gaps in their seqs, and their messages.
-func drawLog(t *rapid.T) (*Ring, []message) {
-	ring, seq := NewRing(0, 1<<30), model.Seq(0)
-	var all []message
+// drawLog returns blocks with gaps in their seqs, and their messages.
+func drawLog(t *rapid.T) (blocks []*Block, all []message) {
+	seq := model.Seq(0)
 	for range rapid.IntRange(1, 6).Draw(t, "blocks") {
 		b := &Block{After: seq}
 		for range rapid.IntRange(1, 8).Draw(t, "events") {
@@ -29,18 +28,19 @@ func drawLog(t *rapid.T) (*Ring, []message) {
 			ev := Event{Seq: seq, End: uint32(len(b.Data)), ShardKey: rapid.Uint32().Draw(t, "key")}
 			b.Events, all = append(b.Events, ev), append(all, message{ev, data})
 		}
-		require.True(t, ring.Append(b))
+		blocks = append(blocks, b)
 	}
-	return ring, all
+	return blocks, all
 }
 
 func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		ring, all := drawLog(t)
+		blocks, all := drawLog(t)
+		last := all[len(all)-1].Seq
 		of := rapid.Uint32Range(1, 3).Draw(t, "of")
 		index := rapid.Uint32Range(0, of-1).Draw(t, "index")
 		batch := Batch{Limit: rapid.IntRange(1, 200).Draw(t, "limit")}
-		position := rapid.Int64Range(0, ring.Span().Last).Draw(t, "cursor")
+		position := rapid.Int64Range(0, last).Draw(t, "cursor")
 		var want, got []byte
 		events := 0
 		for _, m := range all {
@@ -48,11 +48,13 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 				want, events = append(want, m.data...), events+1
 			}
 		}
-		for position < ring.Span().Last {
+		for position < last {
 			batch.Reset(Position{Through: position})
-			ring.Scan(position, func(b *Block) bool {
-				return batch.Add(b, func(i int) bool { return b.Events[i].ShardKey%of == index })
-			})
+			for _, b := range blocks {
+				if b.Last > position && !batch.Add(b, func(i int) bool { return b.Events[i].ShardKey%of == index }) {
+					break
+				}
+			}
 			offered := slices.Concat(batch.Buffers()...)
 			n := rapid.IntRange(0, len(offered)).Draw(t, "taken")
 			progress, tail := batch.Cut(n)
@@ -65,33 +67,35 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 	})
 }
 
-func TestRingGrowsForANeededEventOnlyWithinItsSpareBytes(t *testing.T) {
-	ring, last := NewRing(0, 2500), model.Seq(0)
-	oldestAfter := func(blocks int) model.Seq {
-		for range blocks {
-			require.True(t, ring.Append(&Block{After: last, Last: last + 10, Data: make([]byte, 1000)}))
-			last += 10
-		}
-		return ring.Span().After
-	}
-	ring.Keep(15, 4000)
-	require.EqualValues(t, 10, oldestAfter(6))
-	require.EqualValues(t, 30, oldestAfter(2))
-	ring.Keep(80, 4000)
-	require.EqualValues(t, 70, oldestAfter(1))
+func TestARedactionWithinACommitSkipsNoOtherEvent(t *testing.T) {
+	redacted := &Block{After: 4, Last: 7, Data: []byte("567"), Events: []Event{{Seq: 5, End: 1}, {Seq: 6, End: 2}, {Seq: 7, End: 3}}}
+	batch := Batch{Limit: 100}
+	batch.Reset(Position{Through: 4, Part: 2}) // seq 5 had three records
+	batch.Add(redacted, nil)
+	require.Equal(t, "67", string(slices.Concat(batch.Buffers()...)))
 }
 
-func TestRingKeepsTheNewestBlocksWithoutGaps(t *testing.T) {
-	block := func(after, last model.Seq) *Block { return &Block{After: after, Last: last, Data: make([]byte, 1000)} }
-	ring := NewRing(10, 2500)
-	_, later := ring.Scan(10, nil)
-	require.False(t, ring.Append(block(11, 20)), "a gap")
-	require.True(t, ring.Append(block(5, 20)), "an overlap, as a new parent sends")
-	require.True(t, ring.Append(block(10, 20)), "a repeat, as the slower of two parents sends")
-	<-later
-	require.True(t, ring.Append(block(20, 30)))
-	require.True(t, ring.Append(block(30, 40)))
-	span, later := ring.Scan(19, func(*Block) bool { t.Error("a reader behind the ring was given a block"); return false })
-	require.Equal(t, Span{After: 20, Last: 40, Appended: 3000, Size: 2256}, span)
-	require.Nil(t, later)
+type stretch struct{ model.SeqRange }
+
+func (s *stretch) Range() model.SeqRange { return s.SeqRange }
+
+func TestAShelfFindsWhateverItHasNotDisplaced(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shelf := NewShelf[*stretch]()
+		var all []*stretch
+		for range 20 {
+			after := rapid.Int64Range(0, 30).Draw(t, "after")
+			s := &stretch{model.SeqRange{After: after, Last: after + rapid.Int64Range(1, 10).Draw(t, "length")}}
+			displaced := shelf.Put(s)
+			all = append(slices.DeleteFunc(all, func(o *stretch) bool {
+				nested := o.After >= s.After && o.Last <= s.Last || o.After <= s.After && o.Last >= s.Last
+				require.Equal(t, nested, slices.Contains(displaced, o))
+				return nested
+			}), s)
+			for at := range model.Seq(41) {
+				covers := func(o *stretch) bool { return o != nil && o.After <= at && at < o.Last }
+				require.Equal(t, slices.ContainsFunc(all, covers), covers(shelf.Find(at)))
+			}
+		}
+	})
 }

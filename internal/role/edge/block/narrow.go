@@ -12,7 +12,7 @@ func (b *Block) Narrow(cover model.Cover) *Block {
 	if !slices.ContainsFunc(b.Events, func(ev Event) bool { return !cover.Has(ev.ShardKey) }) {
 		return b
 	}
-	narrow := &Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Redactions: b.Redactions, Omitted: b.Omitted + len(b.Data)}
+	narrow := &Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Redactions: b.Redactions}
 	var messages [][]byte
 	end := 0
 	for i, ev := range b.Events {
@@ -23,6 +23,6 @@ func (b *Block) Narrow(cover model.Cover) *Block {
 			messages, narrow.Events = append(messages, message), append(narrow.Events, ev)
 		}
 	}
-	narrow.Data, narrow.Omitted = bytes.Join(messages, nil), narrow.Omitted-end
+	narrow.Data = bytes.Join(messages, nil)
 	return narrow
 }

@@ -15,7 +15,7 @@ import (
 // Packed is a block as it travels between edges: compressed as in a segment, with its proofs apart.
 type Packed struct {
 	Head            Block  // without Data and Events
-	Count, Bytes    int    // of the block that was packed
+	Count           int    // of its events
 	Records, Proofs []byte `cbor:"-"` // travel as attachments
 }
 
@@ -43,7 +43,7 @@ func (b *Block) Pack() (Packed, error) {
 		stored := model.StoredEvent{Before: frame[:at+len(seqKey)], After: frame[at+len(field):], ShardKey: ev.ShardKey}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: *b, Count: len(b.Events), Bytes: len(b.Data)}
+	p := Packed{Head: *b, Count: len(b.Events)}
 	p.Head.Data, p.Head.Events = nil, nil
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
@@ -74,6 +74,6 @@ func (p Packed) Unpack() (*Block, error) {
 		b.Events = append(b.Events, Event{Seq: ev.Seq, Time: ev.Time, End: uint32(data.Len()), ShardKey: ev.ShardKey, Micros: ev.Wall})
 		return err
 	})
-	b.Data, b.Omitted = bytes.Clone(data.Bytes()), b.Omitted+p.Bytes-data.Len()
+	b.Data = bytes.Clone(data.Bytes())
 	return &b, err
 }

@@ -15,7 +15,7 @@ import (
 
 // sampleBlock also returns its frames without proofs.
 func sampleBlock(t testing.TB) (whole *Block, lean [][]byte) {
-	whole = &Block{After: 1 << 33, Omitted: 7}
+	whole = &Block{After: 1 << 33}
 	var data bytes.Buffer
 	for i, frame := range atptest.SampleFrames(t) {
 		ev, err := event.Parse(frame)
@@ -46,7 +46,6 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	records, err := packed.Unpack()
 	require.NoError(t, err)
 	require.Equal(t, model.WithoutProofs, records.Detail)
-	require.Equal(t, len(whole.Data)+whole.Omitted, len(records.Data)+records.Omitted)
 	for i := range lean {
 		require.Equal(t, lean[i], records.Frame(i))
 	}

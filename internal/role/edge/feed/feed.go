@@ -1,4 +1,4 @@
-// Package feed keeps an edge's ring at the head of the log, from the stores or
+// Package feed keeps an edge's cache at the head of the log, from the stores or
 // from a parent edge, for as long as anyone reads it.
 package feed
 
@@ -16,7 +16,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
-	"driftwood.example/driftwood/internal/role/edge/history"
+	"driftwood.example/driftwood/internal/role/edge/cache"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
@@ -25,12 +26,11 @@ type Config struct {
 	Self      model.NodeID
 	Net       *rpc.Network
 	Assembler *assemble.Assembler
-	History   *history.Cache
+	Cache     *cache.Cache
 	Log       *slog.Logger
 	Races     prometheus.Counter
 	// Patience is tree.Patience, except in tests.
-	Patience  time.Duration
-	RingBytes int64
+	Patience time.Duration
 	// Linger is how long the feed goes on without readers, in case they return.
 	Linger time.Duration
 }
@@ -52,7 +52,8 @@ type Feed struct {
 type Status struct {
 	Running bool
 	Source  tree.Source
-	Span    block.Span
+	Last    model.Seq
+	Time    time.Duration // log time of the newest event; 0 before the first
 	// Behind is how long it has lacked an event, and Stuck how long it has not moved since.
 	Behind, Stuck time.Duration
 }
@@ -62,18 +63,23 @@ func New(config Config) *Feed {
 	return &Feed{config: config, packed: packCache{byBlock: map[*block.Block]packer{}}, readers: map[model.Shard]int{}}
 }
 
-// Join returns a reader of a selection, which must be closed. An idle feed starts above head.
-func (f *Feed) Join(head model.Seq, selection model.Selection) *Reader {
+// Join returns a reader of a selection, which must be closed, and whose ctx must end. An idle feed starts above head.
+func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selection, untimed model.Untimed) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		r := &run{Config: f.config, ring: block.NewRing(head, f.config.RingBytes), stop: stop, packed: &f.packed, demand: f.demand}
+		r := &run{Config: f.config, grown: make(chan struct{}), stop: stop, packed: &f.packed, demand: f.demand}
+		r.last.Store(head)
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
 	}
 	f.count(selection, 1)
-	return &Reader{feed: f, run: f.run, selection: selection}
+	cover := func() model.Cover {
+		demand, _ := f.demand()
+		return demand.Cover
+	}
+	return &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover, Untimed: untimed})}
 }
 
 func (f *Feed) leave(selection model.Selection) {
@@ -125,15 +131,6 @@ func (f *Feed) Check(now time.Time) Status {
 	return f.run.status()
 }
 
-// Keep is the ring's Keep. An idle feed ignores it.
-func (f *Feed) Keep(after model.Seq, spare int64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.run != nil {
-		f.run.ring.Keep(after, spare)
-	}
-}
-
 // Close stops the feed. Call it once every reader is closed.
 func (f *Feed) Close() {
 	f.mu.Lock()
@@ -151,41 +148,43 @@ type Reader struct {
 	feed      *Feed
 	run       *run
 	selection model.Selection
+	cache     *cache.Reader
 }
 
 // Close lets the feed go idle.
 func (r *Reader) Close() { r.feed.leave(r.selection) }
 
-// Found tells where a read found its blocks.
-type Found struct {
-	InHistory bool
-	// Later is set if there were none yet. It is closed when there may be.
-	Later <-chan struct{}
+// Head is the newest seq that the feed has.
+func (r *Reader) Head() model.Seq { return r.run.last.Load() }
+
+// Get is a render.Blocks. It returns assemble.ErrTrimmed if the next event has expired.
+func (r *Reader) Get(want render.Want) (*block.Block, error) {
+	if head := r.run.last.Load(); want.After < head {
+		return r.cache.Get(want, head)
+	}
+	return nil, nil
 }
 
-// Read visits one or more blocks that continue from after, until visit returns
-// false. It returns assemble.ErrTrimmed if the next event has expired.
-func (r *Reader) Read(ctx context.Context, after model.Seq, visit func(*block.Block) bool) (Found, error) {
-	if later, held := r.Scan(after, visit); held || later != nil {
-		return Found{Later: later}, nil
+// Later returns a channel that is closed when there may be events above after, or nil if there are some now.
+func (r *Reader) Later(after model.Seq) <-chan struct{} {
+	r.run.mu.Lock()
+	defer r.run.mu.Unlock()
+	if after < r.run.last.Load() {
+		return nil
 	}
-	demand, _ := r.feed.demand() // and not this reader's alone, so that readers share blocks
-	b, err := r.run.History.Read(ctx, after, r.run.ring.Span().After, model.Selection{Cover: demand.Cover, Detail: r.selection.Detail})
-	if err == nil {
-		visit(b)
-	}
-	return Found{InHistory: true}, err
+	return r.run.grown
 }
 
-// Scan is Read for the ring alone, and never waits. It reports whether the ring
-// held the next block, or else when it may; neither, if that block is history.
+// Scan visits the frames in memory that continue from after, until visit returns false. It reports whether there
+// were any, or else when there may be; neither, if they must be read. Any goroutine may call it.
 func (r *Reader) Scan(after model.Seq, visit func(*block.Block) bool) (later <-chan struct{}, held bool) {
-	_, later = r.run.ring.Scan(after, func(b *block.Block) bool {
-		if !b.Selection().Includes(r.selection) || !r.run.History.Current(b) { // it was fetched before this reader came, or before a redaction
-			return false
+	later = r.Later(after)
+	for more := later == nil; more; {
+		b := r.run.Cache.Frames(after, r.selection)
+		if b == nil {
+			break
 		}
-		held = true
-		return visit(b)
-	})
+		after, held, more = b.Last, true, visit(b)
+	}
 	return later, held
 }

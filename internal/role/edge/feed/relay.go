@@ -7,7 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
-	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
@@ -33,23 +33,32 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 		return err
 	}
 	after := request.After
-	reader := f.Join(after, model.Selection{Cover: request.Cover, Detail: request.Detail})
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	reader := f.Join(ctx, after, model.Selection{Cover: request.Cover, Detail: request.Detail}, model.Untimed{})
 	defer reader.Close()
 	quiet := time.NewTimer(signOfLife)
 	defer quiet.Stop()
 	for {
 		update, size := &assemble.Update{}, 0
 		reached := reader.run.reachedHead() // before the read, so that no block below it is still to come
-		found, err := reader.Read(ctx, after, func(b *block.Block) bool {
+		for size < updateBytes {
+			b, err := reader.Get(render.Want{After: after, Wait: len(update.Blocks) == 0})
+			if err != nil {
+				return err
+			}
+			if b == nil {
+				break
+			}
 			update.Blocks, after, size = append(update.Blocks, b), b.Last, size+len(b.Data)
-			return size < updateBytes
-		})
-		if err != nil {
-			return err
 		}
-		if found.Later != nil {
+		if len(update.Blocks) == 0 {
+			later := reader.Later(after)
+			if later == nil {
+				continue
+			}
 			select {
-			case <-found.Later:
+			case <-later:
 				continue
 			case <-quiet.C:
 				update.Reached = reached

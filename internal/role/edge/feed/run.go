@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
-	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -23,7 +23,7 @@ const watchInterval = 15 * time.Millisecond
 // run is the feed from one start to the next stop.
 type run struct {
 	Config
-	ring   *block.Ring
+	last   atomic.Int64 // the newest seq; changed only under mu
 	packed *packCache
 	stop   context.CancelFunc
 	demand func() (model.Selection, bool)
@@ -33,7 +33,7 @@ type run struct {
 	view    *model.View
 	streams map[tree.Source]*stream
 	running sync.WaitGroup
-	// lag is the ring's. The source is judged by its own, which a rival does not hide.
+	// lag is the feed's. The source is judged by its own, which a rival does not hide.
 	lag, sourceLag pace.Lag
 	selection      model.Selection // what is asked of the sources
 	needed         time.Time       // when the readers last needed all of it
@@ -42,6 +42,7 @@ type run struct {
 	mu      sync.Mutex
 	state   Status
 	reached model.Seq
+	grown   chan struct{}
 }
 
 // stream is an open source. The run's mutex guards it.
@@ -55,11 +56,11 @@ func (r *run) status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status := r.state
-	status.Running, status.Span = true, r.ring.Span()
+	status.Running, status.Last = true, r.last.Load()
 	return status
 }
 
-// follow fills the ring from the sources that the route names, until ctx ends.
+// follow fills the cache from the sources that the route names, until ctx ends.
 func (r *run) follow(ctx context.Context) {
 	defer r.running.Wait()
 	r.route.Patience, r.streams, r.warnings.Interval = r.Patience, map[tree.Source]*stream{}, 5*time.Second
@@ -84,7 +85,7 @@ func (r *run) watch(ctx context.Context) {
 	}
 	r.dropFailed(now)
 	r.open(ctx, now)
-	r.state.Behind, r.state.Stuck = r.lag.Observe(now, beatReply.Bounds.Head, max(r.reached, r.ring.Span().Last))
+	r.state.Behind, r.state.Stuck = r.lag.Observe(now, beatReply.Bounds.Head, max(r.reached, r.last.Load()))
 	behind, _ := r.sourceLag.Observe(now, beatReply.Bounds.Head, r.streams[r.route.Source()].Sent)
 	r.route.Observe(now, behind, func(source tree.Source) tree.Stream { return r.streams[source].Stream })
 	r.open(ctx, now)
@@ -121,7 +122,7 @@ func (r *run) open(ctx context.Context, now time.Time) {
 		if i > 0 {
 			r.Races.Inc()
 		}
-		request := Request{After: r.ring.Span().Last, Cover: r.selection.Cover, Detail: r.selection.Detail}
+		request := Request{After: r.last.Load(), Cover: r.selection.Cover, Detail: r.selection.Detail}
 		reading, stop := context.WithCancel(ctx)
 		s := &stream{Stream: tree.Stream{Heard: now, Sent: request.After}, close: stop}
 		r.streams[source] = s
@@ -155,17 +156,27 @@ func (r *run) refit(now time.Time) bool {
 	return !enough || spare
 }
 
-// apply takes an update from a stream. The ring ignores what another has brought first.
+// apply takes an update from a stream, but for what another has brought first.
 func (r *run) apply(s *stream, update *assemble.Update) error {
-	sent := update.Reached
-	for _, b := range update.Blocks {
-		if !r.ring.Append(b) {
-			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, r.ring.Span().Last)
-		}
-		sent = max(sent, b.Last)
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	sent := update.Reached
+	for _, b := range update.Blocks {
+		last := r.last.Load()
+		if b.After > last {
+			return fmt.Errorf("a block of seqs %d to %d does not continue from %d", b.After+1, b.Last, last)
+		}
+		if sent = max(sent, b.Last); b.Last <= last {
+			continue
+		}
+		r.Cache.Append(b)
+		r.last.Store(b.Last)
+		if n := len(b.Events); n > 0 {
+			r.state.Time = b.Events[n-1].Time
+		}
+		close(r.grown)
+		r.grown = make(chan struct{})
+	}
 	r.reached = max(r.reached, update.Reached)
 	s.Stream = tree.Stream{Heard: time.Now(), Sent: max(s.Sent, sent), Alive: true}
 	return nil

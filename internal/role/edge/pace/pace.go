@@ -1,6 +1,5 @@
 // Package pace holds the edge's decisions about time: when to write, who is too
-// slow, how far the feed lags and how much history may flow. It does no I/O and
-// reads no clock.
+// slow, and how far the feed lags. It does no I/O and reads no clock.
 package pace
 
 import "time"

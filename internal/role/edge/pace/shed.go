@@ -2,62 +2,22 @@ package pace
 
 import "time"
 
-const (
-	// An overload must last this long, so that a hiccup moves nobody, and the other edges hear of it first.
-	shedNotice = 500 * time.Millisecond
-	// moveTime is how long those who are closed take to land elsewhere.
-	moveTime = time.Second
-	// They may know no other edge, so the waits between attempts grow.
-	minShedGap, maxShedGap = time.Second, 5 * time.Minute
-)
+// An overload must last this long, so that a hiccup moves nobody.
+const shedNotice = 500 * time.Millisecond
 
-// Shedder decides when an overloaded edge sends consumers elsewhere.
+// Shedder decides when an overloaded edge sends a consumer elsewhere. It sends one at a time, so that
+// they do not swamp the next edge, and none that came during the overload, which may know no other.
 type Shedder struct {
-	announced time.Time // zero unless it is about to
-	shedAt    time.Time
-	gap       time.Duration
+	began time.Time // zero unless overloaded
 }
 
-// Surplus returns how many consumers to close now. Overloaded means that most of them
-// are falling behind, and share is an even part of the cluster's, or 0 if unknown.
-func (s *Shedder) Surplus(now time.Time, overloaded bool, consumers, share int) int {
-	since := now.Sub(s.shedAt)
-	if !overloaded || share == 0 || consumers <= share || since < s.gap-shedNotice {
-		s.announced = time.Time{}
-		return 0
+// Observe reports whether to close one consumer now, which must have connected before a time. Overloaded
+// means that most are falling behind, and share is an even part of the cluster's, or 0 if unknown.
+func (s *Shedder) Observe(now time.Time, overloaded bool, consumers, share int) (shed bool, before time.Time) {
+	if !overloaded {
+		s.began = time.Time{}
+	} else if s.began.IsZero() {
+		s.began = now
 	}
-	if s.announced.IsZero() {
-		s.announced = now
-	}
-	if now.Sub(s.announced) < shedNotice {
-		return 0
-	}
-	if since > 2*s.gap+10*minShedGap { // the last time worked
-		s.gap = 0
-	}
-	s.announced, s.shedAt, s.gap = time.Time{}, now, min(max(2*s.gap, minShedGap), maxShedGap)
-	return consumers - share
-}
-
-// Shedding reports that consumers are about to be closed, or are on their way elsewhere.
-func (s *Shedder) Shedding(now time.Time) bool {
-	return !s.announced.IsZero() || now.Sub(s.shedAt) < moveTime
-}
-
-const (
-	// maxRefusal outlasts the notice, so that it meets those who are shed.
-	maxRefusal  = 2 * shedNotice
-	refusalRest = 3 * time.Second
-)
-
-// Door bounds how long an edge turns consumers away for the sake of an even spread:
-// some know no other edge, and slow readers elsewhere can make that one shed at will.
-type Door struct{ closed time.Time }
-
-// Refuses reports whether a consumer beyond the edge's share may be turned away now.
-func (d *Door) Refuses(now time.Time) bool {
-	if now.Sub(d.closed) >= maxRefusal+refusalRest {
-		d.closed = now
-	}
-	return now.Sub(d.closed) < maxRefusal
+	return overloaded && share > 0 && consumers > share && now.Sub(s.began) >= shedNotice, s.began
 }

@@ -66,24 +66,24 @@ var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 })
 
 // compress returns the same messages, compressed.
-func compress(plain *block.Block, form Form) *rendering {
-	w := workspaces.Get().(*workspace)
-	defer w.release()
-	if form.Compression == Zstd {
-		for i, ev := range plain.Events {
-			w.message = zstdEncoder().EncodeAll(plain.Frame(i), w.message[:0])
-			w.add(ev, ws.Header{OpCode: ws.OpBinary}, w.message)
-		}
-		return w.finish(plain)
-	}
+func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
 	d := deflaters.Get().(*deflater)
 	defer deflaters.Put(d)
+	begun := false
 	for i, ev := range plain.Events {
-		payload := plain.Frame(i)
-		afresh := i == 0 || form.Compression == DeflateEach || len(payload) > aloneAbove
-		w.add(ev, ws.Header{OpCode: form.opCode(), Rsv: ws.Rsv(true, false, false)}, d.compress(payload, afresh))
+		switch payload := plain.Frame(i); {
+		case len(payload) == 0:
+			w.add(ev, ws.Header{}, nil)
+		case form.Compression == Zstd:
+			w.message = zstdEncoder().EncodeAll(payload, w.message[:0])
+			w.add(ev, ws.Header{OpCode: ws.OpBinary}, w.message)
+		default:
+			afresh := !begun || form.Compression == DeflateEach || len(payload) > aloneAbove
+			w.add(ev, ws.Header{OpCode: form.opCode(), Rsv: ws.Rsv(true, false, false)}, d.compress(payload, afresh))
+			begun = true
+		}
 	}
-	return w.finish(plain)
+	return w.finish(plain, plain.Subjects)
 }
 
 func (f Form) opCode() ws.OpCode {

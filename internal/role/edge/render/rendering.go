@@ -1,5 +1,5 @@
-// Package render turns blocks into the forms in which consumers take them. It makes
-// each form of a block once, when it is first wanted, and all consumers share it.
+// Package render turns blocks into the forms in which consumers take them, and picks
+// each consumer's messages from those. It does no I/O.
 package render
 
 import (
@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // Form is a way to write events. The zero value is that of a block itself.
@@ -37,69 +38,68 @@ func (f Form) String() string {
 	return name + [...]string{Uncompressed: "", Deflate: "+deflate", DeflateEach: "+deflate-each", Zstd: "+zstd"}[f.Compression]
 }
 
-// rendering is a block in some form. It has one Event for each message, so a
-// commit's seq may have none or several. It does not refer to its source.
-type rendering struct {
-	block.Block
-	id     uint64
-	passed atomic.Bool // by a consumer
-
-	// Only records have these.
-	subjects    []subject // of each message
-	collections []string
+// Source is the form that this one is made from. Frames are made from none.
+func (f Form) Source() Form {
+	if f.Compression == Uncompressed {
+		return Form{}
+	}
+	f.Compression = Uncompressed
+	return f
 }
 
-// subject is what a filter asks of a message.
-type subject struct {
-	account    filter.Fingerprint
-	collection uint32 // an index
-	size       uint32 // before compression
+// Make returns a block in a form, given the same in the form's source. It keeps no reference to that.
+func Make(source *block.Block, form Form, untimed model.Untimed) (*block.Block, error) {
+	w := workspaces.Get().(*workspace)
+	w.slot = work.Enter(source.Class())
+	defer w.release()
+	if form.Compression == Uncompressed {
+		return w.renderRecords(source, form, untimed)
+	}
+	return w.compress(source, form), nil
 }
 
 var lastID atomic.Uint64
-
-func (r *rendering) size() int64 {
-	const subjectSize, collectionSize, overhead = 16, 48, 256
-	return r.Size() + int64(subjectSize*len(r.subjects)+collectionSize*len(r.collections)+overhead)
-}
 
 // workspace is the memory that rendering reuses.
 type workspace struct {
 	out         bytes.Buffer
 	message     []byte
 	events      []block.Event
-	subjects    []subject
+	subjects    []block.Subject
+	slot        work.Slot
 	collections map[string]uint32
 	event       jetstream.Event
 }
 
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
 
+// add leaves an empty payload without a message.
 func (w *workspace) add(ev block.Event, header ws.Header, payload []byte) {
-	header.Fin, header.Length = true, int64(len(payload))
-	_ = ws.WriteHeader(&w.out, header) // a buffer takes everything
-	w.out.Write(payload)
+	if len(payload) > 0 {
+		header.Fin, header.Length = true, int64(len(payload))
+		_ = ws.WriteHeader(&w.out, header) // a buffer takes everything
+		w.out.Write(payload)
+	}
 	ev.End = uint32(w.out.Len())
-	w.events = append(w.events, ev)
+	w.events, w.slot = append(w.events, ev), w.slot.Renew()
 }
 
 // finish copies the messages out.
-func (w *workspace) finish(source *block.Block) *rendering {
-	return &rendering{id: lastID.Add(1), Block: block.Block{
-		After: source.After, Last: source.Last, Seen: source.Seen, Data: bytes.Clone(w.out.Bytes()), Events: slices.Clone(w.events),
-	}}
+func (w *workspace) finish(source *block.Block, subjects []block.Subject) *block.Block {
+	b := *source
+	b.ID, b.Data, b.Events, b.Subjects = lastID.Add(1), bytes.Clone(w.out.Bytes()), slices.Clone(w.events), slices.Clone(subjects)
+	return &b
 }
 
 func (w *workspace) release() {
+	w.slot.Leave()
 	w.out.Reset()
 	w.events, w.subjects = w.events[:0], w.subjects[:0]
 	clear(w.collections)
 	workspaces.Put(w)
 }
 
-func renderRecords(source *block.Block, form Form, untimed model.Untimed) (*rendering, error) {
-	w := workspaces.Get().(*workspace)
-	defer w.release()
+func (w *workspace) renderRecords(source *block.Block, form Form, untimed model.Untimed) (*block.Block, error) {
 	write := w.event.Append
 	if form.V2 {
 		write = w.event.AppendV2
@@ -111,19 +111,23 @@ func renderRecords(source *block.Block, form Form, untimed model.Untimed) (*rend
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}
 		account := filter.FingerprintOf(w.event.DID())
+		if messages == 0 { // a redaction would give it one, and must find it here
+			w.add(ev, ws.Header{}, nil)
+			w.subjects = append(w.subjects, block.Subject{})
+		}
 		for part := range messages {
 			w.message = write(w.message[:0], part)
 			w.add(ev, ws.Header{OpCode: ws.OpText}, w.message)
-			w.subjects = append(w.subjects, subject{account, w.number(w.event.Topic(part)), uint32(len(w.message))})
+			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
 			ev.Micros++
 		}
 	}
-	r := w.finish(source)
-	r.subjects, r.collections = slices.Clone(w.subjects), make([]string, len(w.collections))
+	b := w.finish(source, w.subjects)
+	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {
-		r.collections[number] = name
+		b.Collections[number] = name
 	}
-	return r, nil
+	return b, nil
 }
 
 func (w *workspace) number(collection []byte) uint32 {

@@ -12,12 +12,10 @@ import (
 // Stream picks one consumer's messages from the shared renderings. It holds no
 // block between calls, and is not safe for concurrent use.
 type Stream struct {
-	Cache   *Cache
-	Form    Form // the best that the consumer accepts
-	Shard   model.Shard
-	Filter  *filter.Filter
-	Untimed model.Untimed
-	Start   Start
+	Form   Form // the best that the consumer accepts
+	Shard  model.Shard
+	Filter *filter.Filter
+	Start  Start
 
 	// followed names the renderings with a deflate context that went into the last
 	// batch. The consumer has had all their messages up to its position.
@@ -51,64 +49,71 @@ func (s *Stream) Current() Form {
 	return form
 }
 
-// Fill adds to a batch that has just been reset, from blocks that continue from
-// its position, until it is full.
-func (s *Stream) Fill(batch *block.Batch, blocks []*block.Block) error {
+// Want names a block: that in a form which continues from a seq.
+type Want struct {
+	Form  Form
+	After model.Seq
+	// Filter lets a block in which it wants no account come in any form, so that it need not be rendered.
+	Filter *filter.Filter
+	// Wait allows I/O. It also ends the life of the blocks that came before in this form.
+	Wait bool
+}
+
+// Unwanted looks at shard keys alone.
+func (w Want) Unwanted(b *block.Block) bool {
+	return w.Filter != nil && w.Filter.DIDs() > 0 &&
+		!slices.ContainsFunc(b.Events[b.FirstAbove(w.After):], func(ev block.Event) bool { return w.Filter.MayWantKey(ev.ShardKey) })
+}
+
+// Blocks returns a block, or nil if it does not exist yet or would have to be waited for.
+type Blocks func(Want) (*block.Block, error)
+
+// One write looks at no more than this.
+const maxScanBytes, maxScanBlocks = 6 << 20, 1024
+
+// Fill adds to a batch that has just been reset, until it is full or the next block is not at hand.
+func (s *Stream) Fill(batch *block.Batch, blocks Blocks) error {
 	s.followed, s.following = s.following, s.followed[:0]
-	for _, source := range blocks {
-		if room, err := s.add(batch, source); !room || err != nil {
+	for count, size := 0, 0; count < maxScanBlocks && size < maxScanBytes && !batch.Full; count++ {
+		b, err := s.add(batch, blocks, Want{Form: s.Current(), After: batch.Position().Through, Filter: s.Filter, Wait: count == 0})
+		if b == nil || err != nil {
 			return err
 		}
+		size += len(b.Data)
 	}
+	batch.Full = true
 	return nil
 }
 
-func (s *Stream) add(batch *block.Batch, source *block.Block) (room bool, err error) {
-	if !s.mayWant(source, batch.Position().Through) {
-		batch.Pass(source)
-		return true, nil
-	}
-	form := s.Current()
-	if form.Compression == Deflate {
-		r, err := s.Cache.get(source, form, s.Untimed)
-		if err != nil {
-			return false, err
+func (s *Stream) add(batch *block.Batch, blocks Blocks, want Want) (*block.Block, error) {
+	b, err := blocks(want)
+	switch {
+	case b == nil || err != nil:
+		return nil, err
+	case want.Unwanted(b):
+		batch.Pass(b)
+		return b, nil
+	case want.Form.Compression != Deflate:
+	case slices.Contains(s.followed, b.ID) || s.startsWith(b, batch.Position()):
+		s.following = append(s.following, b.ID)
+	default: // the consumer lacks this block's context, and so gets the rest of it as it is
+		last := b.Last
+		want.Form.Compression = Uncompressed
+		if b, err = blocks(want); b == nil || err != nil {
+			return nil, err
 		}
-		if slices.Contains(s.followed, r.id) || s.startsWith(r, batch.Position()) {
-			s.following = append(s.following, r.id)
-			return r.addTo(batch, nil), nil
-		}
-		form.Compression = Uncompressed // until the next block: the consumer lacks this one's context
+		b = b.Until(last)
 	}
-	if form == (Form{}) {
-		return batch.Add(source, s.frameTest(source)), nil
+	if want.Form.Records {
+		batch.Add(b, s.recordTest(b))
+	} else {
+		batch.Add(b, s.frameTest(b))
 	}
-	r, err := s.Cache.get(source, form, s.Untimed)
-	if err != nil {
-		return false, err
-	}
-	if form.Records {
-		return r.addTo(batch, s.recordTest(r)), nil
-	}
-	return r.addTo(batch, s.frameTest(source)), nil
+	return b, nil
 }
 
-func (r *rendering) addTo(batch *block.Batch, wanted func(int) bool) (room bool) {
-	room = batch.Add(&r.Block, wanted)
-	if room && !r.passed.Load() {
-		r.passed.Store(true)
-	}
-	return room
-}
-
-// mayWant looks at shard keys alone, so that a block without a wanted account is never rendered.
-func (s *Stream) mayWant(source *block.Block, after model.Seq) bool {
-	return s.Filter.DIDs() == 0 ||
-		slices.ContainsFunc(source.Events[source.FirstAbove(after):], func(ev block.Event) bool { return s.Filter.MayWantKey(ev.ShardKey) })
-}
-
-func (s *Stream) startsWith(r *rendering, at block.Position) bool {
-	return len(r.Events) == 0 || at.Part == 0 && at.Through < r.Events[0].Seq && s.Start.admits(&r.Events[0])
+func (s *Stream) startsWith(b *block.Block, at block.Position) bool {
+	return len(b.Events) == 0 || at.Part == 0 && at.Through < b.Events[0].Seq && s.Start.admits(&b.Events[0])
 }
 
 func (s *Stream) frameTest(source *block.Block) func(int) bool {
@@ -130,39 +135,30 @@ func (s *Stream) wantsLoaded(key uint32) bool {
 	return s.Filter.WantsAccount(key, filter.FingerprintOf(s.view.DID))
 }
 
-func (s *Stream) recordTest(r *rendering) func(int) bool {
+func (s *Stream) recordTest(r *block.Block) func(int) bool {
 	if s.WantsAll() && (len(r.Events) == 0 || s.Start.admits(&r.Events[0])) {
 		return nil
 	}
 	s.collections = s.collections[:0]
-	for _, name := range r.collections {
+	for _, name := range r.Collections {
 		s.collections = append(s.collections, s.Filter.WantsCollection(name))
 	}
 	return func(i int) bool {
-		ev, about := &r.Events[i], &r.subjects[i]
-		return s.collections[about.collection] && s.Start.admits(ev) && s.Shard.Has(ev.ShardKey) &&
-			s.Filter.WantsSize(int(about.size)) && s.Filter.WantsAccount(ev.ShardKey, about.account)
+		ev, about := &r.Events[i], &r.Subjects[i]
+		return s.collections[about.Collection] && s.Start.admits(ev) && s.Shard.Has(ev.ShardKey) &&
+			s.Filter.WantsSize(int(about.Size)) && s.Filter.WantsAccount(ev.ShardKey, about.Account)
 	}
 }
 
-// Prepare starts to render a block that the consumer will soon read, and reports whether to go on.
-func (s *Stream) Prepare(source *block.Block) bool {
-	form := s.Current()
-	return form != (Form{}) && (!s.mayWant(source, 0) || s.Cache.prepare(source, form, s.Untimed))
-}
-
-// Reread returns the rest of a large message, from a block that holds its event.
-func (s *Stream) Reread(source *block.Block, lost block.Tail, size int) (block.Tail, error) {
+// Reread returns the rest of a large message.
+func (s *Stream) Reread(blocks Blocks, lost block.Tail, size int) (block.Tail, error) {
 	form := s.Current()
 	if !lost.Deflated && form.Compression != Zstd {
 		form.Compression = Uncompressed
 	}
-	if form == (Form{}) {
-		return source.Tail(lost, size)
-	}
-	r, err := s.Cache.get(source, form, s.Untimed)
-	if err != nil {
+	b, err := blocks(Want{Form: form, After: lost.Start.Through, Wait: true})
+	if err != nil { // it exists, since it was begun
 		return block.Tail{}, err
 	}
-	return r.Tail(lost, size)
+	return b.Tail(lost, size)
 }

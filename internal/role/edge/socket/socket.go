@@ -17,6 +17,7 @@ import (
 
 	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/gather"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -122,6 +123,15 @@ func (s *Socket) Offer(buffers [][]byte) (n int, err error) {
 		return n, nil
 	}
 	return s.try(func(fd int) (int, error) { return unix.Writev(fd, buffers) })
+}
+
+// OfferReplay is Offer for a consumer that is behind, which takes its turn at the cores.
+func (s *Socket) OfferReplay(buffers [][]byte) (int, error) {
+	if s.gatherer != nil && len(buffers) > 0 {
+		s.gatherer.Hold() // this can wait for the peer, which nothing may do in a slot
+	}
+	defer work.Enter(work.Replay).Leave()
+	return s.Offer(buffers)
 }
 
 // try makes one system call, which does not wait.

@@ -11,7 +11,7 @@ import (
 // consumer, so neither one bad edge nor a minority of slow links holds a drain back.
 func Audience(edges []control.Audience) (all control.Audience) {
 	for _, edge := range edges {
-		all.Consumers, all.Live, all.Shedding = all.Consumers+edge.Consumers, all.Live+edge.Live, all.Shedding || edge.Shedding
+		all.Consumers, all.Live = all.Consumers+edge.Consumers, all.Live+edge.Live
 	}
 	slices.SortFunc(edges, func(a, b control.Audience) int { return cmp.Compare(a.Delay, b.Delay) })
 	for i, quicker := 0, 0; 2*quicker < all.Live; i++ {

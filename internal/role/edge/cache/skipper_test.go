@@ -1,4 +1,4 @@
-package history
+package cache
 
 import (
 	"context"
@@ -22,8 +22,10 @@ func (f oneFile) ReadPaged(_ context.Context, _ []model.NodeID, _ model.ExtentID
 	return f.file[offset : offset+length], nil
 }
 
-func TestOnlyBlocksWithoutAWantedAccountAreSkipped(t *testing.T) {
-	const events = 16 // two to a block, each of the account whose key is its seq
+const events = 16
+
+// oneSegment has two events to a block, each of the account whose key is its seq.
+func oneSegment(t *testing.T) (model.Segment, []byte) {
 	var writer segment.Writer
 	for seq := range model.Seq(events) {
 		writer.Add(segment.Event{Seq: seq + 1, Wall: 100 + seq + 1, StoredEvent: model.StoredEvent{ShardKey: uint32(seq + 1), After: make([]byte, 1<<20)}})
@@ -31,7 +33,11 @@ func TestOnlyBlocksWithoutAWantedAccountAreSkipped(t *testing.T) {
 	file := writer.Finish()
 	indexSize, err := segment.IndexSize(file)
 	require.NoError(t, err)
-	row := model.Segment{ID: 1, Last: events, Contents: model.Contents{Size: uint32(len(file)), IndexSize: uint32(indexSize), Events: events}}
+	return model.Segment{ID: 1, Last: events, Contents: model.Contents{Size: uint32(len(file)), IndexSize: uint32(indexSize), Events: events}}, file
+}
+
+func TestOnlyBlocksWithoutAWantedAccountAreSkipped(t *testing.T) {
+	row, file := oneSegment(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := cacheOf(t, oneFile{file: file}, func(after model.Seq) *control.OrderReply {
 			if after >= events {

@@ -1,4 +1,4 @@
-package history
+package cache
 
 import (
 	"context"
@@ -20,7 +20,7 @@ type Skipper struct {
 
 // Skipper returns one for the accounts whose shard keys pass a test.
 func (c *Cache) Skipper(wanted func(shardKey uint32) bool) *Skipper {
-	return &Skipper{assembler: c.assembler, wanted: wanted}
+	return &Skipper{assembler: c.config.Assembler, wanted: wanted}
 }
 
 // Skip returns nil if the events that follow after must be read. Otherwise it

@@ -1,4 +1,4 @@
-package history
+package cache
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package history
+package cache
 
 import (
 	"context"
@@ -13,7 +13,10 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
 const (
@@ -41,16 +44,22 @@ func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Lo
 
 func newCache(t *testing.T) (*Cache, *slowLog) {
 	log := new(slowLog)
-	return cacheOf(t, log, func(after model.Seq) *control.OrderReply {
-		reply := &control.OrderReply{Bounds: control.Bounds{Head: head}}
-		for seq := after + 1; seq <= min(head, after+planPieces); seq++ {
-			reply.Records = append(reply.Records, model.OrderRecord{First: seq, Count: 1, Location: model.Location{Extent: model.ExtentID(seq), Length: pieceBytes}})
-		}
-		return reply
-	}), log
+	return cacheOf(t, log, slowOrder), log
+}
+
+func slowOrder(after model.Seq) *control.OrderReply {
+	reply := &control.OrderReply{Bounds: control.Bounds{Head: head}}
+	for seq := after + 1; seq <= min(head, after+128); seq++ {
+		reply.Records = append(reply.Records, model.OrderRecord{First: seq, Count: 1, Location: model.Location{Extent: model.ExtentID(seq), Length: pieceBytes}})
+	}
+	return reply
 }
 
 func cacheOf(t *testing.T, log assemble.Stores, order func(after model.Seq) *control.OrderReply) *Cache {
+	return cacheWith(t, log, nil, 256<<20, order)
+}
+
+func cacheWith(t *testing.T, log assemble.Stores, bucket *archive.Archive, bytes int64, order func(after model.Seq) *control.OrderReply) *Cache {
 	net := rpc.NewLone()
 	control.Beat.Handle(net, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
 		return &control.HeartbeatReply{Term: 1, Leading: true}, nil
@@ -60,20 +69,23 @@ func cacheOf(t *testing.T, log assemble.Stores, order func(after model.Seq) *con
 	})
 	leader := control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
 	go leader.Run(t.Context())
-	c := New(assemble.New(leader, log, nil), 256<<20)
+	c := New(Config{Assembler: assemble.New(leader, log, bucket), Bytes: bytes, Files: kept.New(kept.Config{}), Rendered: func(render.Form, int) {}})
 	t.Cleanup(c.Close)
 	return c
 }
 
+func reader(ctx context.Context, c *Cache) *Reader {
+	return c.Reader(ctx, Needs{Cover: func() model.Cover { return nil }})
+}
+
 // read takes so many pieces, and returns how long that took.
-func read(ctx context.Context, t *testing.T, c *Cache, after model.Seq, pieces int) time.Duration {
+func read(t *testing.T, r *Reader, after model.Seq, pieces int) time.Duration {
 	start := time.Now()
 	for range pieces {
-		b, err := c.Read(ctx, after, head, model.Selection{})
+		b, err := r.Get(render.Want{After: after, Wait: true}, head)
 		require.NoError(t, err)
 		require.Equal(t, after+1, b.Last)
 		after = b.Last
-		c.Fit(1)
 	}
 	return time.Since(start)
 }
@@ -82,11 +94,12 @@ func TestReadingAheadHidesASlowSourceAndEndsWithItsReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, log := newCache(t)
 		ctx, hangUp := context.WithCancel(t.Context())
-		require.Equal(t, readTime, read(ctx, t, c, 0, 1))
+		r := reader(ctx, c)
+		require.Equal(t, readTime, read(t, r, 0, 1))
 		require.EqualValues(t, 1, log.begun.Load(), "nothing may delay the first event")
-		require.Less(t, read(ctx, t, c, 1, 2000), 2*time.Second, "1 GB a second")
+		require.Less(t, read(t, r, 1, 2000), 2*time.Second, "1 GB a second")
 		after := model.Seq(2002)
-		for read(ctx, t, c, after-1, 1) > 0 { // while it waited, all that was under way may have ended
+		for read(t, r, after-1, 1) > 0 { // while it waited, all that was under way may have ended
 			after++
 		}
 		synctest.Wait()
@@ -94,14 +107,14 @@ func TestReadingAheadHidesASlowSourceAndEndsWithItsReader(t *testing.T) {
 		hangUp()
 		synctest.Wait()
 		require.Zero(t, log.running.Load())
-		require.Less(t, read(t.Context(), t, c, after, 100), 20*readTime, "the next reader builds what was given up")
+		require.Less(t, read(t, reader(t.Context(), c), after, 100), 20*readTime, "the next reader builds what was given up")
 	})
 }
 
 func TestClientsThatHangUpDoNotStarveALaggard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := newCache(t)
-		alone := read(t.Context(), t, c, 0, 1000)
+		alone := read(t, reader(t.Context(), c), 0, 1000)
 
 		c, log := newCache(t)
 		var connections atomic.Int64
@@ -111,12 +124,12 @@ func TestClientsThatHangUpDoNotStarveALaggard(t *testing.T) {
 			go func() {
 				for strangers.Err() == nil {
 					ctx, cancel := context.WithTimeout(strangers, readTime*2/3)
-					_, _ = c.Read(ctx, 5000+connections.Add(1)*7919%(head-10000), head, model.Selection{})
+					_, _ = reader(ctx, c).Get(render.Want{After: 5000 + connections.Add(1)*7919%(head-10000), Wait: true}, head)
 					cancel()
 				}
 			}()
 		}
-		require.Less(t, read(t.Context(), t, c, 0, 1000), 3*alone)
+		require.Less(t, read(t, reader(t.Context(), c), 0, 1000), 3*alone)
 		require.LessOrEqual(t, log.begun.Load(), 1000+maxReadAhead/pieceBytes+connections.Load(), "a connection costs one piece")
 	})
 }
@@ -133,5 +146,52 @@ func TestSeekWaitsForASegmentThatCannotBeReadYet(t *testing.T) {
 		after, _, err := c.Seek(t.Context(), control.Bounds{Head: 2}, 102)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, after)
+	})
+}
+
+func TestAFastReplayLeavesASlowOneItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cacheWith(t, new(slowLog), nil, 32<<10, slowOrder)
+		slow := reader(t.Context(), c)
+		read(t, slow, 0, 1)
+		read(t, reader(t.Context(), c), 100, 1000)
+		require.Zero(t, read(t, slow, 0, 1))
+		memory, _ := c.Tend(time.Now(), 0, 0)
+		require.LessOrEqual(t, memory, int64(32<<10))
+		memory, _ = c.Tend(time.Now().Add(time.Minute), 0, 0)
+		require.Zero(t, memory)
+	})
+}
+
+// hungBucket gives a segment's index, and then answers nothing.
+type hungBucket struct {
+	archive.Bucket
+	file []byte
+}
+
+func (b hungBucket) Get(ctx context.Context, _ string, offset, length int64) ([]byte, error) {
+	if offset == 0 {
+		return b.file[:length], nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAHungBucketHoldsUpOnlyItsOwnReaders(t *testing.T) {
+	row, file := oneSegment(t)
+	row.Archived = true
+	synctest.Test(t, func(t *testing.T) {
+		bucket := &archive.Archive{Bucket: hungBucket{file: file}, Cluster: func() uint64 { return 1 }}
+		c := cacheWith(t, new(slowLog), bucket, 12<<20, func(after model.Seq) *control.OrderReply {
+			if after < events {
+				return &control.OrderReply{Segment: &row}
+			}
+			return slowOrder(after)
+		})
+		for after := range model.Seq(events) {
+			go func() { _, _ = reader(t.Context(), c).Get(render.Want{After: after, Wait: true}, head) }()
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, read(t, reader(t.Context(), c), 1000, 10), 10*readTime)
 	})
 }

@@ -1,0 +1,118 @@
+package cache
+
+import (
+	"slices"
+	"sync"
+	"weak"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+const (
+	// maxReadAhead is what a reader takes while a bucket answers twice, for an index and for a block.
+	maxReadAhead = 96 << 20
+	// A smaller block is not worth rendering on another core.
+	worthwhile = 32 << 10
+)
+
+// ahead is what is being made for a reader before it gets there.
+type ahead struct {
+	// window is in bytes. It is earned by waiting for blocks in a row, so that one
+	// who connects and hangs up, never reads, or skips, costs a piece or two.
+	window  int64
+	reached model.Seq
+
+	mu      sync.Mutex
+	pieces  []piece
+	walking bool
+}
+
+type piece struct {
+	last   model.Seq
+	weight int64
+}
+
+// readAhead notes that the reader has come to a block, and tops its window up.
+func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
+	a := &r.ahead
+	switch {
+	case b.After > a.reached || a.reached == 0 || b.Last >= head:
+		a.window = 0
+	case r.waited && b.Last > a.reached:
+		a.window = 2*a.window + 2*pieceBytes
+	}
+	a.window, a.reached = min(a.window, r.share.Load()), b.Last
+	if a.window == 0 {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.pieces = slices.DeleteFunc(a.pieces, func(p piece) bool { return p.last <= b.Last })
+	room := a.window
+	want.After, want.Wait = b.Last, true
+	for _, p := range a.pieces {
+		want.After, room = p.last, room-p.weight
+	}
+	if a.walking || room < a.window/4 || want.After >= head {
+		return
+	}
+	a.walking = true
+	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, sent: want.Form}
+	r.jobs.Go(func() {
+		pieces := walker.walk(want, head, room)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.pieces, a.walking = append(a.pieces, pieces...), false
+	})
+}
+
+// walk starts to make what is missing of the blocks that follow. The reader meets any error itself.
+func (s search) walk(want render.Want, head model.Seq, room int64) (pieces []piece) {
+	var plans []assemble.Plan
+	for room > 0 && want.After < head {
+		job := s
+		next, due := s.atHand(want)
+		if next.last == 0 {
+			plans = slices.DeleteFunc(plans, func(p assemble.Plan) bool { return p.Last <= want.After })
+			if len(plans) == 0 {
+				plans, _ = s.plans(want.After, room)
+			}
+			if len(plans) == 0 {
+				break
+			}
+			job.plan, next, due = new(plans[0]), piece{plans[0].Last, weightOf(plans[0], s.Selection)}, true
+		}
+		if wanted := want; due {
+			job.buffers = map[render.Form]weak.Pointer[kept.Buffer]{}
+			s.jobs.Go(func() { _, _ = job.get(wanted) })
+		}
+		pieces, want.After, room = append(pieces, next), next.last, room-next.weight
+	}
+	return pieces
+}
+
+// atHand returns the piece that needs neither the stores nor the archive, if any, and whether to render it now.
+func (s *search) atHand(want render.Want) (next piece, due bool) {
+	for form := want.Form; ; form = form.Source() {
+		if e := s.find(form, want.After, s.Selection); e != nil {
+			select {
+			case <-e.done:
+				if e.err == nil {
+					return piece{e.seqs.Last, max(e.block.Size(), worthwhile)}, form != want.Form && len(e.block.Data) >= worthwhile
+				}
+			default:
+			}
+			return piece{e.seqs.Last, pieceBytes}, form != want.Form
+		}
+		if p := s.page(form, want.After); p != nil {
+			return piece{p.Range().Last, pieceBytes}, false
+		}
+		if form == (render.Form{}) {
+			return piece{}, false
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+const (
+	pieceBytes = 1 << 20
+	// pieceRecords of the order log fill a piece, even when each holds one event.
+	pieceRecords, maxRecords = 256, 2048
+)
+
+// source is where history is read, and the room for the blocks that are on their way from there.
+type source struct {
+	assembler *assemble.Assembler
+	room      *semaphore.Weighted
+	size      int64
+}
+
+func newSource(assembler *assemble.Assembler, cacheBytes int64) source {
+	size := min(max(cacheBytes/6, pieceBytes), maxReadAhead)
+	return source{assembler, semaphore.NewWeighted(size), size}
+}
+
+func (s source) build(ctx context.Context, plan assemble.Plan, selection model.Selection) (*block.Block, error) {
+	weight := min(weightOf(plan, selection), s.size)
+	if err := s.room.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer s.room.Release(weight)
+	return s.assembler.Build(ctx, plan, selection, rpc.Bulk)
+}
+
+// weightOf is what a piece counts for. Even a tiny one costs requests.
+func weightOf(plan assemble.Plan, selection model.Selection) int64 {
+	return max(plan.Size(selection), pieceBytes/2)
+}
+
+// plans says how to build about so many bytes that continue from after. It waits only
+// where the seq has jumped and no event has followed yet, and may then return none.
+func (s *search) plans(after model.Seq, bytes int64) ([]assemble.Plan, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	request := control.OrderRequest{After: after, Limit: int(min(maxRecords, pieceRecords*(1+bytes/pieceBytes))), Wait: time.Second}
+	plans, bounds, err := s.config.Assembler.Plans(ctx, request, pieceBytes)
+	s.NoteRedactions(bounds.Redactions)
+	return plans, err
+}
+
+// build makes frames from the stores or the archive.
+func (s *search) build(want render.Want) (*block.Block, error) {
+	for s.waited = true; s.plan == nil; {
+		plans, err := s.plans(want.After, 0)
+		if err != nil {
+			return nil, err
+		}
+		if len(plans) > 0 {
+			s.plan = &plans[0]
+		}
+	}
+	plan, selection := *s.plan, model.Selection{Cover: s.Cover(), Detail: s.Selection.Detail}
+	s.plan, plan.After = nil, want.After
+	if plan.Segment == nil {
+		selection.Detail = model.WithProofs // as it is built anyway
+	}
+	mine := newEntry(render.Form{}, plan.After, plan.Last, selection)
+	e := s.claim(mine, want.After)
+	if e == mine {
+		b, err := s.fetch(plan.Until(e.seqs.Last), selection)
+		// Frames in an extent are nearly as they are sent. Those in a segment have every hash to be computed again.
+		s.finish(e, b, err, plan.Segment != nil && s.sent == render.Form{} && selection.Detail == model.WithProofs)
+	}
+	return s.take(e, true)
+}
+
+func (s *search) fetch(plan assemble.Plan, selection model.Selection) (*block.Block, error) {
+	var failure error
+	if plan.Segment == nil || !plan.Segment.Archived {
+		b, err := s.stores.build(s.ctx, plan, selection)
+		if err == nil || plan.Segment == nil { // a segment may have moved since
+			return b, err
+		}
+		failure = err
+	}
+	b, err := s.archive.build(s.ctx, plan, selection)
+	if err != nil {
+		return nil, errors.Join(failure, err)
+	}
+	return b, nil
+}

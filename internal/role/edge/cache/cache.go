@@ -1,0 +1,229 @@
+// Package cache holds the log in every form that consumers take, from the head to the oldest event.
+// A block is made when it is first wanted, shared in memory, and then kept in a file.
+package cache
+
+import (
+	"container/list"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+const (
+	keepUnused = 10 * time.Second
+	// pageReads at once keep a disk busy.
+	pageReads = 16
+)
+
+// Config is what a cache needs.
+type Config struct {
+	Assembler *assemble.Assembler
+	Bytes     int64 // of memory
+	Files     *kept.Files
+	DiskRate  rate.Limit // bytes a second that keeping and erasing may take
+	Log       *slog.Logger
+	Rendered  func(form render.Form, events int)
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	config Config
+	// Each has room of its own for the blocks that are being read, so one that hangs holds up only its own readers.
+	stores, archive source
+	disk            *semaphore.Weighted
+	redactions      redactions
+	jobs            sync.WaitGroup
+	warnings        rate.Sometimes
+
+	share          atomic.Int64 // of each reader, for reading ahead
+	trimmed, filed atomic.Int64
+	erased         atomic.Uint64
+
+	mu      sync.Mutex
+	now     time.Time // of the last Tend
+	shelves map[render.Form]*block.Shelf[*entry]
+	// The largest queue gives way. So replays push out neither the newest events, nor what a slower one has yet to read.
+	live, wanted, passed queue
+}
+
+// queue has its least recently used entry in front.
+type queue struct {
+	list.List
+	size int64
+}
+
+// entry is a block in memory, or one that is being made. It has its outcome once done is closed.
+type entry struct {
+	form      render.Form
+	seqs      model.SeqRange
+	selection model.Selection
+	done      chan struct{}
+	block     *block.Block
+	err       error
+
+	// The cache's mutex guards the rest.
+	unfiled    bool
+	made, used time.Time
+	queue      *queue // nil until it is made, and once it is dropped
+	place      *list.Element
+}
+
+func (e *entry) Range() model.SeqRange { return e.seqs }
+
+// New returns an empty cache. Call Tend regularly, and Keep beside that.
+func New(config Config) *Cache {
+	c := &Cache{
+		config: config, shelves: map[render.Form]*block.Shelf[*entry]{}, disk: semaphore.NewWeighted(pageReads),
+		stores: newSource(config.Assembler.WithoutArchive(), config.Bytes), archive: newSource(config.Assembler, config.Bytes),
+		redactions: redactions{leader: config.Assembler.Control, loading: semaphore.NewWeighted(1)},
+		warnings:   rate.Sometimes{Interval: time.Minute},
+	}
+	c.Tend(time.Now(), 0, 0)
+	return c
+}
+
+// Close waits for all reading ahead. Call it once every reader's context has ended.
+func (c *Cache) Close() { c.jobs.Wait() }
+
+// Tend divides the room for reading ahead, drops what has long been unused, and returns the bytes in memory and in files.
+func (c *Cache) Tend(now time.Time, laggards int, trimmed model.Seq) (memory, files int64) {
+	c.share.Store(min(maxReadAhead, c.config.Bytes/3/int64(max(laggards, 1))))
+	c.trimmed.Store(trimmed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.now = now
+	for _, q := range []*queue{&c.live, &c.wanted, &c.passed} {
+		for q.Len() > 0 && now.Sub(q.oldest().used) > keepUnused {
+			c.drop(q.oldest())
+		}
+	}
+	return c.size(), c.filed.Load()
+}
+
+func (c *Cache) size() int64 { return c.live.size + c.wanted.size + c.passed.size }
+
+func (q *queue) oldest() *entry { return q.Front().Value.(*entry) }
+
+// Append adds a block of frames from the live feed.
+func (c *Cache) Append(b *block.Block) {
+	e := newEntry(render.Form{}, b.After, b.Last, b.Selection())
+	c.mu.Lock()
+	c.put(e)
+	c.mu.Unlock()
+	c.finish(e, b, nil, false)
+}
+
+func newEntry(form render.Form, after, last model.Seq, selection model.Selection) *entry {
+	return &entry{form: form, seqs: model.SeqRange{After: after, Last: last}, selection: selection, done: make(chan struct{})}
+}
+
+// find returns the entry that continues from after and includes the selection, or nil.
+func (c *Cache) find(form render.Form, after model.Seq, selection model.Selection) *entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.shelves[form].Find(after)
+	if e == nil || !e.selection.Includes(selection) {
+		return nil
+	}
+	if e.queue == &c.passed {
+		c.enqueue(e, &c.wanted)
+	} else if e.queue != nil && e.used != c.now {
+		c.enqueue(e, e.queue)
+	}
+	return e
+}
+
+// claim returns e, which the caller must then finish, or else another entry that continues from after.
+func (c *Cache) claim(e *entry, after model.Seq) *entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for other := range c.shelves[e.form].Above(after) {
+		switch usable := other.selection.Includes(e.selection); {
+		case usable && other.seqs.After <= after:
+			return other
+		case usable && e.form == render.Form{}: // readers of what is at hand must not come to wait for a store
+			e.seqs.Last = min(e.seqs.Last, other.seqs.After)
+		}
+		if other.seqs.Last >= e.seqs.Last {
+			break
+		}
+	}
+	c.put(e)
+	return e
+}
+
+func (c *Cache) put(e *entry) {
+	if c.shelves[e.form] == nil {
+		c.shelves[e.form] = block.NewShelf[*entry]()
+	}
+	for _, displaced := range c.shelves[e.form].Put(e) {
+		c.enqueue(displaced, nil)
+	}
+}
+
+// finish gives an entry its outcome, and says whether that is worth a place in a file.
+func (c *Cache) finish(e *entry, b *block.Block, err error, file bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer close(e.done)
+	e.block, e.err, e.unfiled, e.made = b, err, file, c.now
+	switch {
+	case err != nil || !c.shelves[e.form].Has(e):
+		c.drop(e)
+	case b.Seen.IsZero():
+		c.enqueue(e, &c.wanted)
+	default:
+		c.enqueue(e, &c.live)
+	}
+	for c.size() > c.config.Bytes {
+		largest := &c.passed
+		for _, q := range []*queue{&c.live, &c.wanted} {
+			if q.size > largest.size {
+				largest = q
+			}
+		}
+		c.drop(largest.oldest())
+	}
+}
+
+// pass notes that a reader is done with the block that ends at a seq.
+func (c *Cache) pass(form render.Form, last model.Seq) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.shelves[form].Find(last - 1); e != nil && e.queue == &c.wanted && e.seqs.Last == last {
+		c.enqueue(e, &c.passed)
+	}
+}
+
+func (c *Cache) forget(e *entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.drop(e)
+}
+
+func (c *Cache) drop(e *entry) {
+	c.shelves[e.form].Remove(e)
+	c.enqueue(e, nil)
+}
+
+// enqueue moves an entry to the back of a queue, or out of any.
+func (c *Cache) enqueue(e *entry, to *queue) {
+	if e.queue != nil {
+		e.queue.Remove(e.place)
+		e.queue.size -= e.block.Size()
+	}
+	if e.queue, e.used = to, c.now; to != nil {
+		e.place = to.PushBack(e)
+		to.size += e.block.Size()
+	}
+}

@@ -1,0 +1,214 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"time"
+	"weak"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
+	"driftwood.example/driftwood/internal/role/edge/kept"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	retryPause = 50 * time.Millisecond
+	// patience is how long a read is retried before its reader is told to go elsewhere.
+	patience = 15 * time.Second
+)
+
+// errAgain means that what was found is gone or void, and the next try may do better at once.
+var errAgain = errors.New("the block was lost each time that it was made")
+
+// Needs is what stays the same for a reader.
+type Needs struct {
+	Selection model.Selection
+	// Cover is what to read from the stores. It includes the selection's, and may include others', so that they share.
+	Cover   func() model.Cover
+	Untimed model.Untimed
+}
+
+// Reader is one consumer's way to the cache. It is not safe for concurrent use.
+type Reader struct {
+	search
+	ahead ahead
+}
+
+// search is one look for a block, which makes whatever is missing.
+type search struct {
+	*Cache
+	Needs
+	ctx context.Context
+	// buffers has the last page of each form. The next read reuses it, and a reader that stalls loses it.
+	buffers map[render.Form]weak.Pointer[kept.Buffer]
+	sent    render.Form    // the form that the reader sends
+	plan    *assemble.Plan // if that is known already
+	waited  bool           // for work that is worth starting early
+}
+
+// Reader returns a reader. When ctx ends, so does all that was started for it.
+func (c *Cache) Reader(ctx context.Context, needs Needs) *Reader {
+	return &Reader{search: search{Cache: c, Needs: needs, ctx: ctx, buffers: map[render.Form]weak.Pointer[kept.Buffer]{}}}
+}
+
+// Get returns the block that is wanted, and reads ahead as far as head. Unless it may wait, it returns
+// nil in place of any I/O. It returns assemble.ErrTrimmed if the next event has expired.
+func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err error) {
+	r.sent, r.waited = want.Form, false
+	if !want.Wait {
+		b, _ = r.get(want) // a read that waits will meet the error
+	} else if err = retry(r.ctx, func() (err error) { b, err = r.get(want); return err }); err != nil {
+		return nil, err
+	}
+	if b != nil && b.Seen.IsZero() {
+		r.pass(want.Form, b.After)
+	}
+	if b != nil {
+		r.readAhead(want, b, head)
+	}
+	return b, nil
+}
+
+func retry(ctx context.Context, try func() error) error {
+	for start, failures := time.Now(), 0; ; failures++ {
+		err := try()
+		if err == nil || errors.Is(err, assemble.ErrTrimmed) || errors.As(err, new(assemble.LostError)) || time.Since(start) > patience {
+			return err
+		}
+		if (failures > 1 || !errors.Is(err, errAgain)) && !wait.Sleep(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Seek is the assembler's, and is tried for as long as a read is.
+func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
+	err = retry(ctx, func() (err error) {
+		after, expired, err = c.config.Assembler.Seek(ctx, bounds, micros)
+		return err
+	})
+	return after, expired, err
+}
+
+// Frames returns the block of frames that continues from after, if it is in memory.
+func (c *Cache) Frames(after model.Seq, selection model.Selection) *block.Block {
+	b, _ := (&search{Cache: c}).take(c.find(render.Form{}, after, selection), false)
+	return b
+}
+
+// get looks in memory, then in the files, and otherwise makes the block.
+func (s *search) get(want render.Want) (*block.Block, error) {
+	if e := s.find(want.Form, want.After, s.Selection); e != nil {
+		return s.take(e, want.Wait)
+	}
+	if p := s.page(want.Form, want.After); p != nil {
+		return s.load(p, want)
+	}
+	if want.Form != (render.Form{}) {
+		return s.derive(want)
+	}
+	if !want.Wait {
+		return nil, nil
+	}
+	return s.build(want)
+}
+
+// take waits for a rendering in any case, since that needs no I/O.
+func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
+	if e == nil {
+		return nil, nil
+	}
+	select {
+	case <-e.done:
+	default:
+		if !mayWait && e.form == (render.Form{}) {
+			return nil, nil
+		}
+		if _, err := wait.Receive(s.ctx, e.done); err != nil {
+			return nil, err
+		}
+		s.waited = s.waited || e.err == nil && e.block.Seen.IsZero()
+	}
+	if errors.Is(e.err, context.Canceled) { // by the reader that it was for
+		return nil, errAgain
+	}
+	if e.err != nil {
+		return nil, e.err
+	}
+	return s.checked(e.block, mayWait, func() { s.forget(e) })
+}
+
+// checked returns a block that shows every redaction which this edge has heard of. No other may be served.
+func (s *search) checked(b *block.Block, mayWait bool, forget func()) (*block.Block, error) {
+	if !s.doubted(b) {
+		return b, nil
+	}
+	if !mayWait {
+		return nil, nil
+	}
+	if void, err := s.redactions.void(s.ctx, b); err != nil {
+		return nil, err
+	} else if void {
+		forget()
+		return nil, errAgain
+	}
+	return b, nil
+}
+
+func (s *search) page(form render.Form, after model.Seq) *kept.Page {
+	if p := s.config.Files.Find(form, after); p != nil && p.Selection.Includes(s.Selection) {
+		return p
+	}
+	return nil
+}
+
+func (s *search) load(p *kept.Page, want render.Want) (*block.Block, error) {
+	buffer := s.buffers[want.Form].Value()
+	if buffer == nil || !buffer.Holds(p) {
+		if !want.Wait {
+			return nil, nil
+		}
+		if buffer == nil {
+			buffer = new(kept.Buffer)
+			s.buffers[want.Form] = weak.Make(buffer)
+		}
+		if err := s.disk.Acquire(s.ctx, 1); err != nil {
+			return nil, err
+		}
+		s.warn(s.config.Files.Read(p, buffer))
+		s.disk.Release(1)
+		if !buffer.Holds(p) {
+			return nil, errAgain
+		}
+	}
+	i := sort.Search(len(buffer.Blocks), func(i int) bool { return buffer.Blocks[i].Last > want.After })
+	return s.checked(buffer.Blocks[i], want.Wait, func() { s.config.Files.Forget(p) })
+}
+
+func (s *search) derive(want render.Want) (*block.Block, error) {
+	from := want
+	from.Form = want.Form.Source()
+	source, err := s.get(from)
+	if source == nil || want.Unwanted(source) {
+		return source, err
+	}
+	selection := source.Selection()
+	if want.Form.Records {
+		selection.Detail = model.WithoutProofs
+	}
+	mine := newEntry(want.Form, source.After, source.Last, selection)
+	e := s.claim(mine, want.After)
+	if e == mine {
+		s.config.Rendered(want.Form, len(source.Events))
+		b, err := render.Make(source, want.Form, s.Untimed)
+		s.finish(e, b, err, true)
+		s.pass(from.Form, source.Last)
+	}
+	s.waited = s.waited || len(source.Data) >= worthwhile
+	return s.take(e, want.Wait)
+}

@@ -1,0 +1,126 @@
+package kept
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+	"unsafe"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/block"
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("the bytes are not those that were written")
+)
+
+// Page is consecutive blocks in a file: their tables of events and subjects, their headers, and their data.
+// Only the process that wrote it reads it, so the tables are as they lie in memory, and need no decoding.
+type Page struct {
+	seqs      model.SeqRange
+	Selection model.Selection
+
+	file                     *file
+	offset                   int64
+	tables, headers, size    int // where each part ends
+	describedSum, messageSum uint32
+}
+
+// Range implements block.Stretch.
+func (p *Page) Range() model.SeqRange { return p.seqs }
+
+// header is a block, with the lengths of its parts.
+type header struct {
+	block.Block
+	events, subjects, data int64
+}
+
+func packHeaders(p *codec.Packer, headers *[]header) {
+	codec.Length(p, headers)
+	for i := range *headers {
+		h := &(*headers)[i]
+		for _, field := range []*int64{&h.After, &h.Last, &h.events, &h.subjects, &h.data} {
+			codec.Number(p, field)
+		}
+		codec.Number(p, &h.Redactions)
+		codec.Number(p, &h.ID)
+		codec.Length(p, &h.Collections)
+		for i := range h.Collections {
+			p.Text(&h.Collections[i])
+		}
+	}
+}
+
+// encode appends a page's bytes to an empty buffer.
+func encode(buffer []byte, blocks []*block.Block) (*Page, []byte) {
+	p := &Page{seqs: model.SeqRange{After: blocks[0].After, Last: blocks[len(blocks)-1].Last}, Selection: blocks[0].Selection()}
+	headers := make([]header, len(blocks))
+	for i, b := range blocks {
+		events, subjects := recast[byte](b.Events), recast[byte](b.Subjects)
+		headers[i] = header{*b, int64(len(events)), int64(len(subjects)), int64(len(b.Data))}
+		buffer = append(append(buffer, events...), subjects...)
+	}
+	p.tables = len(buffer)
+	packer := codec.Packing(buffer)
+	packHeaders(&packer, &headers)
+	buffer = packer.Packed()
+	p.headers = len(buffer)
+	for _, b := range blocks {
+		buffer = append(buffer, b.Data...)
+	}
+	p.size, p.describedSum, p.messageSum = len(buffer), checksum(buffer[:p.headers]), checksum(buffer[p.headers:])
+	return p, buffer
+}
+
+// Buffer holds one page that has been read. Its blocks are valid until the next read.
+type Buffer struct {
+	page   *Page
+	bytes  []byte
+	Blocks []*block.Block
+}
+
+// Holds reports whether the last read was of the page, and succeeded.
+func (b *Buffer) Holds(p *Page) bool { return b.page == p }
+
+// read takes the page's first bytes: all of them, or only as far as its headers end.
+func (b *Buffer) read(p *Page, size int) error {
+	b.bytes, b.Blocks = slices.Grow(b.bytes[:0], size)[:size], b.Blocks[:0]
+	if _, err := p.file.ReadAt(b.bytes, p.offset); err != nil {
+		return err
+	}
+	tables, data := b.bytes[:p.tables], b.bytes[p.headers:]
+	if checksum(b.bytes[:p.headers]) != p.describedSum || size == p.size && checksum(data) != p.messageSum {
+		return errDamaged
+	}
+	var headers []header
+	packer := codec.Unpacking(b.bytes[p.tables:p.headers])
+	packHeaders(&packer, &headers)
+	for i := range headers {
+		h := &headers[i]
+		h.Cover, h.Detail = p.Selection.Cover, p.Selection.Detail
+		h.Events, h.Subjects = recast[block.Event](tables[:h.events]), recast[block.Subject](tables[h.events:][:h.subjects])
+		tables = tables[h.events+h.subjects:]
+		if size == p.size {
+			h.Data, data = data[:h.data], data[h.data:]
+		}
+		b.Blocks = append(b.Blocks, &h.Block)
+	}
+	return packer.End()
+}
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// flat types hold no pointers, and their sizes keep a table aligned for the next.
+type flat interface {
+	byte | block.Event | block.Subject
+}
+
+func recast[To, From flat](items []From) []To {
+	if len(items) == 0 {
+		return nil
+	}
+	var to To
+	return unsafe.Slice((*To)(unsafe.Pointer(&items[0])), uintptr(len(items))*unsafe.Sizeof(items[0])/unsafe.Sizeof(to)) //nolint:gosec // see flat
+}

@@ -1,0 +1,191 @@
+package edge
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/test/atptest"
+)
+
+// testDisk has room unless it is told otherwise, and reaches the files that have no names.
+type testDisk struct {
+	vfs.FS
+	full atomic.Bool
+
+	mu    sync.Mutex
+	files []vfs.File
+}
+
+func (d *testDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{AvailBytes: 2 << 30}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
+}
+
+func (d *testDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		d.files = append(d.files, file)
+	}
+	return file, err
+}
+
+// each visits the files that are still open.
+func (d *testDisk) each(visit func(vfs.File, []byte)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, file := range d.files {
+		if data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30)); err == nil {
+			visit(file, data)
+		}
+	}
+}
+
+func (d *testDisk) holds(text string) (found bool) {
+	d.each(func(_ vfs.File, data []byte) { found = found || bytes.Contains(data, []byte(text)) })
+	return found
+}
+
+// work counts the events that were rendered, and the reads of the stores.
+func (w *world) work() (rendered float64, reads int64) {
+	for _, form := range []string{"records", "records+deflate", "records+zstd"} {
+		rendered += testutil.ToFloat64(w.metrics.renders.WithLabelValues(form))
+	}
+	return rendered, w.stores.reads.Load()
+}
+
+var keptForms = [][2]string{{"", ""}, {"", offerDeflate}, {"&compress=true", ""}}
+
+// startKept returns an edge whose 60 batches have been served live, and are now only in its files.
+// Batch 30 has the one commit of accounts[5], and batch 50 one of accounts[4] that has no record.
+func startKept(t *testing.T) *world {
+	w := startWorld(t, withTLS)
+	var live []*listener
+	for _, form := range keptForms {
+		live = append(live, w.listen(t, "/subscribe?"+form[0], form[1]))
+	}
+	for i := range 60 {
+		frames := [][]byte{w.commit(w.accounts[i%4], 3, 20_000), w.commit(w.accounts[0], 1, 100)}
+		switch i {
+		case 30:
+			frames = append(frames, w.accounts[5].Commit(atptest.Write{Path: "test.feed.post/1", Record: atptest.Record("a secret")}).Frame(1))
+		case 50:
+			frames = append(frames, w.commit(w.accounts[4], 0, 0))
+		}
+		before := w.log.head()
+		w.emit(t, frames...)
+		for _, l := range live { // so that each batch is a block
+			l.expect(w.records(t, before), nil)
+		}
+	}
+	require.Eventually(t, func() bool {
+		for _, compression := range []render.Compression{render.Uncompressed, render.Deflate, render.Zstd} {
+			if w.files.Find(render.Form{Records: true, Compression: compression}, w.log.head()-1) == nil {
+				return false
+			}
+		}
+		return true
+	}, deadline, poll)
+	w.forget(t)
+	return w
+}
+
+func (w *world) forget(t *testing.T) {
+	memory, _ := w.cache.Tend(time.Now().Add(time.Hour), 0, 0)
+	require.Zero(t, memory)
+}
+
+func (w *world) replayAll(t *testing.T) {
+	for _, form := range keptForms {
+		for _, cursor := range []int64{1, 2, 77} { // two of them are within a deflate context
+			w.listen(t, fmt.Sprint("/subscribe?cursor=", cursor, form[0]), form[1]).expect(w.records(t, cursor-1), nil)
+		}
+	}
+	w.listen(t, "/subscribe?cursor=0&wantedCollections=test.feed.like", "").expect(w.records(t, 0), func(r record) bool { return r.Commit.Collection == "test.feed.like" })
+}
+
+func TestAReplayOfWhatWasLiveIsOnlyCopied(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	rendered, reads := w.work()
+	w.replayAll(t)
+	renderedSince, readsSince := w.work()
+	require.Equal(t, []any{rendered, reads}, []any{renderedSince, readsSince})
+	names, err := w.disk.List(w.config.Dir)
+	require.NoError(t, err)
+	require.Empty(t, names, "nothing is left behind by a crash")
+}
+
+func TestADamagedFileCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	w.disk.each(func(file vfs.File, data []byte) {
+		for _, at := range []int{3, len(data) / 2, len(data) - 1} {
+			_, err := file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+			require.NoError(t, err)
+		}
+	})
+	_, reads := w.work()
+	w.replayAll(t)
+	require.Greater(t, w.stores.reads.Load(), reads)
+}
+
+func TestTheFilesGoLongBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	w.disk.full.Store(true)
+	open := func() (n int) {
+		w.disk.each(func(vfs.File, []byte) { n++ })
+		return n
+	}
+	require.Eventually(t, func() bool { return open() == 0 }, deadline, poll)
+	w.replayAll(t)
+	require.Zero(t, open())
+}
+
+func TestARedactionErasesOnlyWhatItTouches(t *testing.T) {
+	t.Parallel()
+	w := startKept(t)
+	require.True(t, w.disk.holds("a secret"))
+	w.log.redact(w.accounts[5].DID)
+	w.log.redact(w.accounts[4].DID)
+	require.Eventually(t, func() bool { return w.Erased() == 2 }, deadline, poll)
+	require.False(t, w.disk.holds("a secret"))
+	var void []model.Seq
+	for after := range w.log.head() {
+		if w.files.Find(render.Form{Records: true}, after) == nil {
+			void = append(void, after+1)
+		}
+	}
+	require.Subset(t, void, []model.Seq{63, 104})
+	require.Less(t, len(void), 30, "a page for each")
+	for _, form := range keptForms {
+		l := w.listen(t, "/subscribe?cursor=0"+form[0], form[1])
+		var takenDown []string
+		for _, want := range w.records(t, 0) {
+			got := l.record()
+			for ; got.Kind == "account"; got = l.record() {
+				takenDown = append(takenDown, got.DID)
+				if got.DID == want.DID {
+					break
+				}
+			}
+			require.True(t, got.text == want.text || got.Kind == "account")
+		}
+		require.Equal(t, []string{w.accounts[5].DID, w.accounts[4].DID}, takenDown)
+	}
+}
