@@ -143,7 +143,7 @@ func (h *Host) answerForAccount(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusBadRequest, object{"error": "Repo" + strings.ToUpper(status[:1]) + status[1:]})
 	case method == "getLatestCommit":
 		reply(w, http.StatusOK, object{"cid": head.Head.CID, "rev": head.Head.Rev})
-	case method == "getRepo" && h.exports[did] != nil:
+	case (method == "getRepo" || method == "getRecord") && h.exports[did] != nil:
 		_, _ = w.Write(h.exports[did])
 	default:
 		reply(w, http.StatusNotImplemented, object{"error": "MethodNotImplemented"})

@@ -1,6 +1,7 @@
 package car
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -38,4 +39,14 @@ func Sections(dst []Section, data []byte) (header []byte, blocks []Section, ok b
 // AppendSectionHead appends what stands before the digest of a CBOR block of the given size.
 func AppendSectionHead(dst []byte, size int) []byte {
 	return append(binary.AppendUvarint(dst, uint64(cid.BinarySize+size)), cid.Prefix...)
+}
+
+// Find returns the first of the blocks that has a link.
+func Find(blocks []Section, link cid.Link) (Section, bool) {
+	for _, b := range blocks {
+		if b.Link[len(b.Link)-1] == link[len(link)-1] && bytes.Equal(b.Link, link) {
+			return b, true
+		}
+	}
+	return Section{}, false
 }

@@ -5,7 +5,6 @@ package jetstream
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,12 +14,8 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 )
 
-// maxRepeatedBytes bounds the copies of records that one commit writes to several
-// paths. A frame holds each record once, so 1 MB could otherwise become 200.
-const maxRepeatedBytes = 128 << 10
-
 var (
-	errAbsent   = errors.New("the commit does not carry the record")
+	errAbsent   = errors.New("the host did not give the record")
 	errRepeated = errors.New("the record is that of an earlier operation of this commit, with the same CID")
 )
 
@@ -116,21 +111,17 @@ func (e *Event) appendCommit(dst []byte, i int) []byte {
 }
 
 func (e *Event) appendRecord(dst []byte, i int) ([]byte, error) {
-	link := e.view.Ops[i].CID
-	at := slices.IndexFunc(e.blocks, func(b car.Section) bool {
-		return b.Link[len(b.Link)-1] == link[len(link)-1] && bytes.Equal(b.Link, link)
-	})
-	if at < 0 {
+	record, found := car.Find(e.blocks, e.view.Ops[i].CID)
+	if !found {
 		return dst, errAbsent
 	}
-	record := e.blocks[at].Data
-	if slices.ContainsFunc(e.view.Ops[:i], func(earlier event.Op) bool { return bytes.Equal(earlier.CID, link) }) {
-		e.repeated += len(record)
-		if e.repeated > maxRepeatedBytes {
+	if event.Repeats(e.view.Ops, i) {
+		e.repeated += len(record.Data)
+		if e.repeated > event.MaxRepeatedBytes {
 			return dst, errRepeated
 		}
 	}
-	return cbor.AppendJSON(dst, record)
+	return cbor.AppendJSON(dst, record.Data)
 }
 
 // appendName is for values whose syntax was checked, and has nothing to escape.

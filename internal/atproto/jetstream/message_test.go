@@ -70,7 +70,7 @@ func TestEachKindOfEvent(t *testing.T) {
 }
 
 func TestOneRecordAtManyPathsIsNotMultiplied(t *testing.T) {
-	for size, wantNotes := range map[int]int{100: 0, 140_000: 199} {
+	for size, wantNotes := range map[int]int{9_000: 0, 140_000: 185} {
 		var writes []atptest.Write
 		for i := range 200 {
 			writes = append(writes, atptest.Write{Path: fmt.Sprint("a.b.c/", i), Record: atptest.Record(strings.Repeat("x", size))})
@@ -79,6 +79,9 @@ func TestOneRecordAtManyPathsIsNotMultiplied(t *testing.T) {
 		commit.Message.Blocks = car.Single(writes[0].Record)
 		got := messages(t, commit.Frame(1))
 		require.Len(t, got, 200)
+		ev, err := event.Parse(commit.Frame(1))
+		require.NoError(t, err)
+		require.Equal(t, min(199*len(writes[0].Record), event.MaxRepeatedBytes), ev.RepeatedBytes(), "what its host pays for")
 		require.Equal(t, wantNotes, strings.Count(strings.Join(got, ""), `"note"`))
 	}
 }

@@ -11,13 +11,13 @@ import (
 
 // checkOps proves, after undo, that the ops are the whole change from PrevData to the
 // signed root, and that a consumer is given every new record.
-func (w *workspace) checkOps(ev *event.Event) error {
+func (w *workspace) checkOps(ev *event.Event, whole bool) error {
 	before := w.tree.Root()
 	if !ev.PrevData.IsZero() && ev.PrevData != before {
 		return fmt.Errorf("%w: undoing them gives %s, but prevData is %s", ErrOps, before, ev.PrevData)
 	}
 	for i := range ev.Ops {
-		if err := w.checkRecord(ev.Ops, i); err != nil {
+		if err := w.checkRecord(ev.Ops, i, whole); err != nil {
 			return err
 		}
 	}
@@ -44,8 +44,20 @@ func (w *workspace) undo(ops []event.Op, root cid.CID) error {
 	return nil
 }
 
+// leadTo reports whether a tree is as the ops leave it, and their records are here.
+func (w *workspace) leadTo(ops []event.Op, root cid.CID) bool {
+	err := w.tree.Load(root, &w.blocks)
+	for i := 0; i < len(ops) && err == nil; i++ {
+		var held cid.Link
+		if held, err = w.tree.Set(ops[i].Path, ops[i].CID); !bytes.Equal(held, ops[i].CID) || w.checkRecord(ops, i, false) != nil {
+			return false
+		}
+	}
+	return err == nil
+}
+
 // checkRecord checks the record that op i writes, if any.
-func (w *workspace) checkRecord(ops []event.Op, i int) error {
+func (w *workspace) checkRecord(ops []event.Op, i int, whole bool) error {
 	op := &ops[i]
 	if op.CID == nil {
 		return nil
@@ -61,7 +73,7 @@ func (w *workspace) checkRecord(ops []event.Op, i int) error {
 		return fmt.Errorf("%w: the record %s has %d bytes, over the limit of %d", event.ErrTooLarge, op.Path, len(record), MaxRecordSize)
 	}
 	// Hosts leave out a record that only moves or is written again unchanged.
-	if !ok && !slices.ContainsFunc(ops, func(other event.Op) bool { return bytes.Equal(other.Prev, op.CID) }) {
+	if !ok && (whole || !slices.ContainsFunc(ops, func(other event.Op) bool { return bytes.Equal(other.Prev, op.CID) })) {
 		return fmt.Errorf("%w: %s", ErrMissingRecord, op.Path)
 	}
 	return nil

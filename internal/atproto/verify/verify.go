@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/mst"
 	"driftwood.example/driftwood/internal/atproto/sig"
@@ -46,6 +45,8 @@ func (v *Verifier) isFuture(rev, now time.Time) bool {
 type Job struct {
 	Event *event.Event
 	Key   sig.Key
+	// Whole makes it an error to leave out a record that only moves, as hosts may.
+	Whole bool
 	Head  Head
 	Err   error
 
@@ -55,7 +56,7 @@ type Job struct {
 
 // Events checks #commit and #sync events that event.Parse accepted, faster together
 // than apart. It fills in the PrevData of a #commit that has a Since but lacks it.
-// A signed #commit whose ops lack prev proves its head and no more, so it becomes a #sync.
+// A signed #commit whose ops lack prev cannot show that they are all, so it becomes a #sync.
 // After an error the event is unchanged, and may be tried again.
 func (v *Verifier) Events(jobs []Job, now time.Time) {
 	v.openAll(jobs, now)
@@ -144,13 +145,14 @@ func (j *Job) canUndo() bool {
 func (j *Job) finish() error {
 	switch ev := j.Event; {
 	case j.canUndo():
-		if err := j.workspace.checkOps(ev); err != nil {
+		if err := j.workspace.checkOps(ev, j.Whole); err != nil {
 			return err
 		}
 	case ev.Kind == event.Commit:
-		block, _ := j.workspace.blocks.Get(&ev.Commit)
-		sync := event.NewSync(ev.DID, ev.Rev, block)
-		ev.Kind, ev.Blocks, ev.Ops, ev.Since, ev.PrevData = sync.Kind, sync.Blocks, nil, 0, cid.CID{}
+		if !j.workspace.leadTo(ev.Ops, j.signed.Head.Root) {
+			ev.Ops = nil
+		}
+		ev.BecomeSync()
 	}
 	j.Head = j.signed.Head
 	return nil

@@ -206,6 +206,22 @@ func TestRecordThatTheOldTreeHeldMayBeLeftOut(t *testing.T) {
 	}
 }
 
+func TestACommitWithoutPrevKeepsOnlyOpsThatItsTreeBearsOut(t *testing.T) {
+	for _, lies := range []bool{false, true} {
+		account, records := accountWith(20)
+		update := atptest.Write{Path: records[5].Path, Record: atptest.Record("new")}
+		ev := parse(t, account.Commit(update, atptest.Write{Path: records[6].Path}).Frame(1))
+		ev.Blocks, ev.Ops[0].Prev = account.Export(0), nil
+		if lies {
+			ev.Ops[1].Path = []byte(records[7].Path)
+		}
+		require.NoError(t, check(account, ev))
+		require.Equal(t, event.Sync, ev.Kind)
+		require.Equal(t, [][]byte{account.CommitBlock}, blocksOf(ev))
+		require.Equal(t, !lies, len(ev.Ops) == 2 && bytes.Contains(ev.Records, update.Record))
+	}
+}
+
 func TestOnePathTwice(t *testing.T) {
 	account, records := accountWith(20)
 	held, fresh := records[5].Path, "a.b.c/fresh"

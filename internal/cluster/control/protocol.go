@@ -72,6 +72,9 @@ type AssignmentsReply struct {
 	Gone    []model.HostID // not assigned to it; may name hosts that it never had
 }
 
+// NotStored, as StoredIdentity.Fresh, says that the account is taken down, so its commits must not reach the stores.
+const NotStored time.Duration = -1
+
 // StoredIdentity is an identity as the sequencer has it.
 type StoredIdentity struct {
 	_        struct{} `cbor:",toarray"`

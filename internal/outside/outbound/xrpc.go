@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 
+	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -16,6 +17,7 @@ import (
 
 const (
 	maxAnswer = 64 << 10
+	maxBlock  = 1<<20 + maxAnswer // the largest record, and its proof
 	maxPage   = 4 << 20
 	pageSize  = "1000"
 )
@@ -111,9 +113,15 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 	return response.Body, nil
 }
 
-// Block returns a CAR that should hold one small block of a repository.
-func (c *Client) Block(ctx context.Context, host, did string, block cid.CID) ([]byte, error) {
-	body, err := c.Get(ctx, c.xrpcURL(host, "sync.getBlocks", url.Values{"did": {did}, "cids": {block.String()}}), maxAnswer)
+// Block returns one block of a repository, checked against its CID. A record's path, unless it is empty, serves for a host that has no getBlocks.
+func (c *Client) Block(ctx context.Context, host, did string, block cid.CID, path string) ([]byte, error) {
+	body, err := c.Get(ctx, c.xrpcURL(host, "sync.getBlocks", url.Values{"did": {did}, "cids": {block.String()}}), maxBlock)
+	if collection, key, isRecord := strings.Cut(path, "/"); err != nil && isRecord && RetryAfter(err) == 0 {
+		body, err = c.Get(ctx, c.xrpcURL(host, "sync.getRecord", url.Values{"did": {did}, "collection": {collection}, "rkey": {key}}), maxBlock)
+	}
+	if err == nil {
+		body, err = car.FindBlock(body, block)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("getBlocks: %w", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -318,4 +319,8 @@ func (p *pds) awaitCursor(epoch uint32, cursor int64) (claims []model.Claim) {
 		return at.Epoch == epoch && at.Cursor == cursor
 	})
 	return claims
+}
+
+func (*cluster) CompleteBlocks(_ context.Context, _ model.HostID, ev *event.Event) []byte {
+	return ev.Blocks
 }

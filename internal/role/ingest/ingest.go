@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -56,16 +57,22 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Watcher hears of each assigned host whenever it changes. It must not block.
+// Watcher hears of each assigned host whenever it changes. Watch and Forget must not block.
 type Watcher interface {
 	Watch(host model.Host)
 	Forget(model.HostID)
+	// CompleteBlocks returns a commit's blocks, with the records that it lacks if its host soon gives them.
+	CompleteBlocks(context.Context, model.HostID, *event.Event) []byte
 }
 
 type nobody struct{}
 
 func (nobody) Watch(model.Host)    {}
 func (nobody) Forget(model.HostID) {}
+
+func (nobody) CompleteBlocks(_ context.Context, _ model.HostID, ev *event.Event) []byte {
+	return ev.Blocks
+}
 
 // Ingest is the role. It is safe for concurrent use.
 type Ingest struct {

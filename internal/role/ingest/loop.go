@@ -81,6 +81,7 @@ func (l *loop) run(ctx context.Context) error {
 		case <-ticker.C:
 			beatReply, _ := l.config.Control.LastReply()
 			l.core.SetFollowed(!beatReply.Unfollowed)
+			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))
@@ -154,6 +155,12 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 			break
 		}
 		l.helpers.Go(func() { l.query(ctx, query) })
+	}
+	for it := l.core.NextIncomplete(); it != nil; it = l.core.NextIncomplete() {
+		l.helpers.Go(func() {
+			blocks := l.config.Watcher.CompleteBlocks(ctx, it.Source.ID, it.Event)
+			wait.Send(ctx, l.actions, func(time.Time) { l.core.Completed(it, blocks) })
+		})
 	}
 	for ; l.lookups < maxLookups; l.lookups++ {
 		lookup := l.core.NextLookup(now)

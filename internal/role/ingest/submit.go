@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/prefetch"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
@@ -89,15 +90,22 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 // pack writes a batch's payload and claims.
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
-	sub.message.Ops = countOps(batch.Items)
+	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
 }
 
-func countOps(items []*triage.Item) []byte {
+// countOps counts the messages that each event is on the records feed. Before Version3, a #sync can have no ops.
+func countOps(items []*triage.Item, syncsHaveOps bool) []byte {
 	ops := make([]byte, len(items))
 	for i, it := range items {
 		ops[i] = byte(len(it.Event.Ops)) // at most event.MaxOps, unless it is refused
+		if it.Event.Kind == event.Sync {
+			if !syncsHaveOps {
+				it.Event.Ops = nil
+			}
+			ops[i] = byte(len(it.Event.Ops) + 1)
+		}
 	}
 	return ops
 }

@@ -2,12 +2,9 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/car"
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -19,22 +16,21 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 	if a := &j.facts.Current; a.Parked > 0 && j.config.Control.View().Reached(model.Version3) {
 		return model.Finding{Kind: model.Resynced, Basis: *a, Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
 	}
-	var blocks []byte
-	var named cid.CID
-	err := j.call(ctx, func(ctx context.Context) (err error) {
-		if _, named, err = j.config.Outbound.LatestCommit(ctx, j.name, j.did); err == nil {
-			blocks, err = j.config.Outbound.Block(ctx, j.name, j.did, named)
+	var block []byte
+	err := j.call(ctx, func(ctx context.Context) error {
+		_, named, err := j.config.Outbound.LatestCommit(ctx, j.name, j.did)
+		if err == nil {
+			block, err = j.config.Outbound.Block(ctx, j.name, j.did, named, "")
 		}
 		return err
 	})
 	if err != nil {
 		return model.Finding{}, fmt.Errorf("the host gives neither an export nor its head, so the account waits for its next commit: %w", err)
 	}
-	block, absent := car.FindBlock(blocks, named)
 	commit, malformed := verify.ParseCommit(block)
 	switch basis := &j.facts.Current; {
-	case absent != nil || malformed != nil:
-		return model.Finding{}, fmt.Errorf("getBlocks: %w", errors.Join(absent, malformed))
+	case malformed != nil:
+		return model.Finding{}, fmt.Errorf("getBlocks: %w", malformed)
 	case !policy.Advances(basis, commit.Head):
 		return j.imported(commit.Head), nil
 	default:

@@ -132,6 +132,8 @@ func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]con
 			a := &accounts[i]
 			identities[i] = control.StoredIdentity{Identity: a.Identity, Relayed: a.Relayed}
 			switch trust := f.Trust(a.DID); {
+			case a.TakenDown:
+				identities[i].Fresh = control.NotStored
 			case trust == fence.LookUp || !a.Identity.Exists():
 			case trust == fence.Followed && freshness(a) > 0:
 				identities[i].Fresh = freshness(a)

@@ -127,7 +127,7 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 	for _, refused := range receipt.Refused {
 		it, did := batch.Items[refused.Index], claims[refused.Index].DID
 		it.rejected = true
-		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey {
+		if refused.Verdict == model.WrongHost || refused.Verdict == model.WrongKey || refused.Verdict == model.TakenDown {
 			c.cache.evict(did)
 		}
 		// After a stale assignment the host's new node reads the event again.

@@ -34,6 +34,8 @@ type cache struct {
 	limit      int
 	young, old map[uint64]cached
 	bypassed   bool
+	redactions uint64
+	emptied    time.Time
 }
 
 type cached struct {
@@ -85,12 +87,12 @@ func (c *cache) compact(id model.Identity) identity {
 
 // put returns the compact form of id. It keeps only identities that exist, so
 // that made-up DIDs push nothing out.
-func (c *cache) put(did string, id model.Identity, until time.Time) identity {
-	if !id.Exists() {
+func (c *cache) put(did string, id model.Identity, asked time.Time, fresh time.Duration) identity {
+	if !id.Exists() || asked.Before(c.emptied) {
 		c.evict(did)
-		return identity{}
+		return c.compact(id)
 	}
-	entry := cached{c.hash(id.Host), c.seconds(until), id.Key}
+	entry := cached{c.hash(id.Host), c.seconds(asked.Add(fresh)), id.Key}
 	c.store(c.hash(did), entry)
 	return identity{entry.host, entry.key}
 }

@@ -12,9 +12,10 @@ type Core struct {
 	lines  map[lineKey]*line
 	serial uint64
 
-	checks  checkQueue
-	queries fifo[*line]   // lines that want their stored identity
-	looking fifo[*Source] // hosts that want a lookup and can afford one
+	checks     checkQueue
+	incomplete fifo[*Item]   // those that want records from their hosts
+	queries    fifo[*line]   // lines that want their stored identity
+	looking    fifo[*Source] // hosts that want a lookup and can afford one
 
 	stalled fifo[*Source]
 	buffer  buffer

@@ -3,9 +3,9 @@
 // refused, and how far each host's cursor has come.
 //
 // It does no I/O, checks no signature and reads no clock. Its caller tells a
-// Core what has happened (Arrive, Verified, Stored, LookedUp, Committed, Drop,
+// Core what has happened (Arrive, Verified, Stored, LookedUp, Completed, Committed, Drop,
 // and Tick every TickInterval), and then asks it for work (NextChecks, NextQuery,
-// NextLookup, NextBatch). Nothing here is safe for concurrent use.
+// NextLookup, NextIncomplete, NextBatch). Nothing here is safe for concurrent use.
 //
 // Invariants:
 //   - The events that one host sends for one account enter batches in the order

@@ -112,10 +112,13 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 			continue
 		}
 		c.skipRelayed(l, answer[i].Relayed)
+		if answer[i].Fresh == control.NotStored {
+			l.refuseCommits()
+		}
 		switch stored := answer[i]; {
 		case l.unsure() == 0:
 		case stored.Fresh > 0:
-			c.learn(l, c.cache.put(l.did, stored.Identity, q.began.Add(stored.Fresh)), now)
+			c.learn(l, c.cache.put(l.did, stored.Identity, q.began, stored.Fresh), now)
 		case l.stall != nil && l.stall.denied && l.identity.host != l.source.name:
 			c.learn(l, l.identity, now)
 		default:
@@ -130,6 +133,23 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 			c.pursue(l, now)
 		}
 		c.advance(l, now)
+	}
+}
+
+// refuseCommits keeps an account's content out of the stores.
+func (l *line) refuseCommits() {
+	for _, it := range l.items {
+		if it.stage.needsIdentity() && it.signed() {
+			it.refuse(errTakenDown)
+		}
+	}
+}
+
+// SetRedactions says how many redactions have been made. After a new one, the sequencer is asked about every account again.
+func (c *Core) SetRedactions(made uint64, now time.Time) {
+	if made > c.cache.redactions {
+		c.cache.redactions, c.cache.emptied = made, now
+		c.cache.young, c.cache.old = map[uint64]cached{}, nil
 	}
 }
 

@@ -37,12 +37,13 @@ type Item struct {
 	serial uint64
 	stage  stage
 	// held means that Cost is charged to the waiting buffer, and no longer to the Reader.
-	held     bool
-	rejected bool  // by the sequencer
-	repeated bool  // its rev has been claimed before
-	doubt    error // why the account's identity speaks against the event
-	badKey   sig.Key
-	deniedAt time.Time // when the directory first answered against it
+	held      bool
+	rejected  bool  // by the sequencer
+	completed bool  // its host has been asked for the records that it lacks
+	repeated  bool  // its rev has been claimed before
+	doubt     error // why the account's identity speaks against the event
+	badKey    sig.Key
+	deniedAt  time.Time // when the directory first answered against it
 
 	// An unfinished item is a link in its source's ledger.
 	prev, next *Item
@@ -65,7 +66,7 @@ func (s stage) needsIdentity() bool { return s == unchecked || s == doubted }
 func Verify(group []*Item, check func([]verify.Job, time.Time), now time.Time) {
 	jobs := make([]verify.Job, len(group))
 	for i, it := range group {
-		jobs[i] = verify.Job{Event: it.Event, Key: it.key}
+		jobs[i] = verify.Job{Event: it.Event, Key: it.key, Whole: !it.completed}
 	}
 	check(jobs, now)
 	for i, it := range group {
@@ -117,6 +118,7 @@ var (
 	errUnknownDID = refusal{"unknown_did", "the directory has no host and key for the account"}
 	errWrongHost  = refusal{string(model.WrongHost), "the directory names another host for the account"}
 	errOverShare  = refusal{"over_share", "too many of the account's events were waiting for the directory"}
+	errTakenDown  = refusal{string(model.TakenDown), "the account is taken down"}
 	errNoDocument = refusal{"unresolved", "the account's did:web document could not be fetched"}
 )
 

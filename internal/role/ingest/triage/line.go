@@ -41,7 +41,7 @@ func (c *Core) line(s *Source, did string) *line {
 
 func (c *Core) join(it *Item, now time.Time) {
 	l := it.line
-	if l.stall != nil && l.unsure() > 0 {
+	if l.stall != nil && l.unsure() > 0 || len(l.items) > 0 && l.items[len(l.items)-1].held {
 		c.buffer.hold(it)
 	}
 	l.items = append(l.items, it)
@@ -128,10 +128,13 @@ func (c *Core) Verified(it *Item, now time.Time) {
 		return
 	}
 	l := it.line
-	if errors.Is(it.Err, verify.ErrSignature) {
+	switch {
+	case errors.Is(it.Err, verify.ErrSignature):
 		it.Err, it.badKey = nil, it.key
 		c.judge(it, now)
-	} else {
+	case errors.Is(it.Err, verify.ErrMissingRecord) && !it.completed:
+		c.awaitRecords(it)
+	default:
 		it.enter(ready)
 		if it.Err == nil && it.serial > l.provenSerial {
 			l.provenSerial, l.provenKey = it.serial, it.key

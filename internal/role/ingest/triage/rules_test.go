@@ -316,10 +316,10 @@ func TestIdleCoreSendsAnEmptyBatchEverySecond(t *testing.T) {
 func TestCacheKeepsWhatIsUsed(t *testing.T) {
 	now := time.Now()
 	c, id := newCache(100, now), model.Identity{Host: "pds.example", Key: key1}
-	c.put(alice, id, now.Add(time.Minute))
-	c.put(bob, id, now.Add(time.Minute))
+	c.put(alice, id, now, time.Minute)
+	c.put(bob, id, now, time.Minute)
 	for i := range 1000 {
-		c.put(fmt.Sprint(i), id, now.Add(time.Minute))
+		c.put(fmt.Sprint(i), id, now, time.Minute)
 		_, ok := c.get(alice, now)
 		require.True(t, ok)
 	}
