@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/role/sequencer"
@@ -16,7 +15,7 @@ type restoreCommand struct {
 func (restoreCommand) Help() string {
 	return `An old disk may lack events that consumers have seen, and their seqs must never
 be used again. At its next start the node becomes the only voter, and its seq
-jumps to the time in microseconds, which is above any that it can have reached.
+jumps above any that it can have reached.
 
 In a cluster, use this only when most voters are lost for good:
 
@@ -39,20 +38,15 @@ func (c *restoreCommand) Run() error {
 	if err := errors.Join(c.prepare(dir), dir.Close()); err != nil {
 		return err
 	}
-	_, err = fmt.Printf("The next seq will be %d or higher. Start the node as usual.\n", dir.FirstSeq)
+	_, err = fmt.Println("Restored. Start the node as usual.")
 	return err
 }
 
 func (c *restoreCommand) prepare(dir *datadir.Dir) error {
 	// An empty state knows of no extent, so the stores would delete them all.
-	head, err := sequencer.Inspect(dir.Path(datadir.SequencerFolder))
-	if err != nil {
+	if err := sequencer.Inspect(dir.Path(datadir.SequencerFolder)); err != nil {
 		return fmt.Errorf("%s cannot be restored: %w; run this on a node that was a voter", c.Data, err)
 	}
-	now := time.Now().UnixMicro()
-	if reached := max(head+1, dir.FirstSeq); now <= reached {
-		return fmt.Errorf("the seq has reached %d, so a jump to the time in microseconds, %d, would use seqs again: correct the clock", reached, now)
-	}
-	dir.ForceAlone, dir.FirstSeq = true, now
+	dir.ForceAlone = true
 	return dir.Save()
 }

@@ -209,7 +209,8 @@ func (n *Node) heartbeat() control.Heartbeat {
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room}
 	}
-	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, n.mayBeOld.Load()
+	reply, _ := n.control.LastReply()
+	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, !reply.Leading && !n.founded.Load()
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}

@@ -8,22 +8,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const stampInterval = time.Second
-
-// stampFolder vouches for the sequencer's folder, now and at a prompt restart. It begins
-// once a leader serves, for that has made the seq jump if the folder may have been an old copy.
-func (n *Node) stampFolder(ctx context.Context) error {
-	return n.onChange(ctx, stampInterval, func() error {
-		if _, led := n.control.LastReply(); led {
-			n.mayBeOld.Store(false)
-		}
-		if !n.mayBeOld.Load() {
-			_ = n.dir.Stamp(time.Now()) // without it the next start jumps
-		}
-		return nil
-	})
-}
-
 // watchLog stops a node whose leader it cannot follow: one that is too old, or one that lacks
 // a part of the log from which this node's memory holds events and sessions.
 func (n *Node) watchLog(ctx context.Context) error {

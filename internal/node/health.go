@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/clock"
 )
 
 // Health returns an error while the node cannot serve, and a warning while it serves with a caveat.
@@ -40,6 +42,8 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + beatReply.DirectoryProblem
 	case self.Degraded != "":
 		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
+	case time.Since(clock.Now()).Abs() > time.Minute:
+		warning = "this node's clock has leapt, and does not date events: correct it or, if it is right, restart the node"
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
 	case view.LacksStores():

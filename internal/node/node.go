@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -60,8 +59,7 @@ type Node struct {
 	cluster atomic.Uint64                  // dir.Cluster, for heartbeats
 	saved   atomic.Pointer[datadir.Record] // for those that cannot wait for a save
 	resting atomic.Bool
-	// mayBeOld is set while the sequencer's folder may be a copy that the cluster has since moved on from.
-	mayBeOld atomic.Bool
+	founded atomic.Bool // this process began the log, so there is no older copy of it
 }
 
 // Open claims the node's folder and ports. Run must follow.
@@ -169,7 +167,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 	n.dirMu.Lock()
 	defer n.dirMu.Unlock()
 	record := &n.dir.Record
-	n.mayBeOld.Store(record.Founders == nil && !n.dir.JustStamped(time.Now()))
+	n.founded.Store(record.Founders != nil)
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),

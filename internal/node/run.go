@@ -84,7 +84,6 @@ func (n *Node) startRoles(front, intake, core *stage) {
 			return
 		}
 		core.start(service.Run)
-		core.start(n.stampFolder)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
 	core.start(n.probes.Run)

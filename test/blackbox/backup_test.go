@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,22 +82,39 @@ func TestRestoredBackupReusesNoSeq(t *testing.T) {
 	require.NoError(t, err)
 	n.Start(t)
 	w.requireJump(saved, lost, n)
+
+	// A restore and a plain start jump on one scale.
+	lost = w.flow(n)
+	putBack()
+	n.Start(t)
+	w.requireJump(saved, lost, n)
 }
 
-func TestOnlyALongStopMakesTheSeqJumpAndNoCursorSuffers(t *testing.T) {
+func TestASnapshotThatIsStartedAtOnceReusesNoSeq(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.startRelay(1)[0]
+	saved := w.flow(n)
+	n.Kill()
+	// The folder itself waits, so that its files keep their inodes and times, as on a snapshot of the disk.
+	snapshot := n.Data
+	n.Data = filepath.Join(t.TempDir(), "original")
+	require.NoError(t, exec.Command("cp", "-a", snapshot, n.Data).Run())
+	n.Start(t)
+	lost := w.flow(n)
+	n.Kill()
+	n.Data = snapshot
+	n.Start(t)
+	w.requireJump(saved, lost, n)
+}
+
+func TestNoCursorSuffersFromTheJumpOfARestart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	n := w.startRelay(1)[0]
 	before := w.flow(n)
 	restart(t, n)
 	history := w.flow(n)
-	require.Equal(t, before.Last().Seq+1, history[len(before)].Seq)
-
-	n.Kill()
-	stopped := time.Now().Add(-time.Hour)
-	require.NoError(t, os.Chtimes(filepath.Join(n.Data, "sequencer", "mark"), stopped, stopped))
-	n.Start(t)
-	before, history = history, w.flow(n)
 	require.Greater(t, history[len(before)].Seq, before.Last().Seq+1)
 	for read := 1; read < len(history); read++ {
 		requireResumes(t, n, history, read)

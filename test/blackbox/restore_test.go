@@ -1,7 +1,7 @@
 package blackbox
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -66,21 +65,17 @@ func TestRestoreRefusesANodeWithNoLog(t *testing.T) {
 	require.Contains(t, output+err.Error(), "run this on a node that was a voter")
 }
 
-func TestRestoreRefusesAClockThatIsBehindTheSeq(t *testing.T) {
+func TestRestoreNeverLowersASeqThatIsAtTheUnixTime(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	n := w.startRelay(1)[0]
-	n.Stop(t)
-	// As an earlier restore leaves it, before the clock is set back by a day.
-	dir, err := datadir.Open(n.Data)
-	require.NoError(t, err)
-	dir.FirstSeq = time.Now().Add(24 * time.Hour).UnixMicro()
-	require.NoError(t, errors.Join(dir.Save(), dir.Close()))
+	n := w.startRelay(1, "--first-seq", fmt.Sprint(time.Now().UnixMicro()))[0]
+	saved := w.flow(n)
+	putBack := backUp(t, n)
 	n.Start(t)
-	w.flow(n)
-	n.Stop(t)
-
-	output, err := harness.Run(t, nil, "restore", "--data", n.Data)
-	require.Error(t, err)
-	require.Contains(t, output+err.Error(), "correct the clock")
+	lost := w.flow(n)
+	putBack()
+	_, err := harness.Run(t, nil, "restore", "--data", n.Data)
+	require.NoError(t, err)
+	n.Start(t)
+	w.requireJump(saved, lost, n)
 }

@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,19 +17,13 @@ func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 	require.EqualValues(t, 5000000000, history[0].Seq)
 	harness.Subscribe(t, n.URL, 4999999000).AwaitRefusal(t, "OutdatedCursor")
 
-	for _, step := range []struct {
-		flag string
-		next int64
-	}{
-		{"5000000000", history.Last().Seq + 1},
-		{"7000000000", 7000000000},
-	} {
+	for _, first := range []int64{5e9, 7e14} {
 		n.Stop(t)
-		n.Start(t, "--first-seq", step.flag)
+		n.Start(t, "--first-seq", fmt.Sprint(first))
 		before := history
 		history = w.flow(n)
 		require.Equal(t, before, history[:len(before)])
-		require.Equal(t, step.next, history[len(before)].Seq)
+		require.GreaterOrEqual(t, history[len(before)].Seq, max(first, before.Last().Seq+1))
 	}
 }
 

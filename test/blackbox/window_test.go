@@ -162,7 +162,7 @@ func requireRedacted(t *testing.T, n *harness.Node, before harness.History, did 
 			require.Equal(t, before[i].Frame, e.Frame)
 			continue
 		}
-		require.Equal(t, before[0].Seq+int64(i), e.Seq)
+		require.Equal(t, before[min(i, len(before)-1)].Seq+int64(max(i-len(before)+1, 0)), e.Seq)
 		require.Equal(t, harness.Content{Type: harness.Account, DID: did, Status: "takendown"}, e.Content)
 	}
 	return after

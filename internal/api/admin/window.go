@@ -59,7 +59,7 @@ func (a *API) skipLost(r *http.Request) error {
 func describeWindow(s *control.ClusterStatus) wire.Window {
 	w := &s.Window
 	return wire.Window{
-		Rewritten: s.Bounds.Rewritten, Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
+		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
 		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems,
 		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}

@@ -2,7 +2,7 @@ package wire
 
 // Window describes the segments in which the retention window is kept.
 type Window struct {
-	Rewritten     int64 `json:"rewritten"` // the last seq that is in a segment
+	Rewritten     int64 `json:"rewritten"` // the events up to this seq are in segments
 	Segments      int   `json:"segments"`
 	Events        int64 `json:"events"`
 	Bytes         int64 `json:"bytes"` // of one copy

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"driftwood.example/driftwood/internal/system/clock"
 )
 
 const (
@@ -20,7 +22,7 @@ func (c *Client) Run(ctx context.Context) {
 	var unanswered sync.Map // by address, when the newest call began
 	for {
 		beat := c.heartbeat()
-		beat.Clock, beat.ViewVersion = time.Now(), c.View().Version
+		beat.Clock, beat.Believed, beat.ViewVersion = time.Now(), clock.Now(), c.View().Version
 		addrs, pause := c.targets()
 		for _, addr := range addrs {
 			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search.

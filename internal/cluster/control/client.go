@@ -43,7 +43,7 @@ type leader struct {
 }
 
 // NewClient returns a client that finds the cluster through the seed addresses.
-// Heartbeat describes this node; the client fills in Clock and ViewVersion.
+// Heartbeat describes this node; the client fills in the clocks and ViewVersion.
 func NewClient(net *rpc.Network, seeds []string, heartbeat func() Heartbeat) *Client {
 	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, changed: make(chan struct{})}
 }

@@ -21,6 +21,7 @@ type Heartbeat struct {
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
 	Clock       time.Time
+	Believed    time.Time `cbor:",omitzero"` // Clock without its leaps
 	ViewVersion uint64
 	Vitals      Vitals
 }
@@ -30,7 +31,7 @@ type Vitals struct {
 	// Release names the node's program, and Version is the highest that it can apply.
 	Release string
 	Version model.ClusterVersion
-	// MayBeOld is set by a sequencer that cannot tell its folder from an older copy.
+	// MayBeOld is set until a leader has answered the node, since its folder may be an older copy.
 	MayBeOld bool
 
 	DiskFree, DiskTotal, Stored int64

@@ -183,7 +183,7 @@ type Bounds struct {
 	// Rewritten is the last seq that is in a segment.
 	Rewritten  model.Seq        `cbor:",omitempty"`
 	Redactions model.Redactions `cbor:",omitzero"`
-	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1.
+	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1, or were too many.
 	Jumps      []model.Jump  `cbor:",omitempty"`
 	Unrecorded model.Seq     `cbor:",omitempty"`
 	Untimed    model.Untimed `cbor:",omitzero"`

@@ -1,5 +1,8 @@
 package model
 
+// MaxJumps are listed. Every start of a lone node makes one, and each heartbeat's reply has them all.
+const MaxJumps = 256
+
 // Jump is a range of seqs that this log passed over: Next is the first after After.
 // Another relay, or a part of this one's past that was lost, may have issued them.
 type Jump struct {

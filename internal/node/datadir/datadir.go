@@ -43,7 +43,7 @@ type Record struct {
 	Clustered bool `json:"clustered"`
 	// Voters are those that the node last knew of.
 	Voters []consensus.Member `json:"voters,omitempty"`
-	// FirstSeq and ForceAlone are left by the restore command for the next start.
+	// ForceAlone is left by the restore command for the next start, as FirstSeq was before Version3.
 	FirstSeq   model.Seq `json:"firstSeq,omitempty"`
 	ForceAlone bool      `json:"forceAlone,omitempty"`
 }

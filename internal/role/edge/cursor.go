@@ -55,7 +55,8 @@ func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
 func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	after, expired, err := c.locate(ctx, bounds)
 	jump, stranded := bounds.Stranding(c.cursor.value)
-	stranded = stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq)
+	// An inclusive cursor just past the last event before a jump may only ask for the next.
+	stranded = stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq && (after > jump.After || after == 0))
 	// A seq below the first that this relay ever gave is a predecessor's, and no event of its own was undone.
 	if stranded && jump.After == 0 && c.edge.config.ContinueExpired {
 		stranded, expired = false, true
@@ -64,12 +65,12 @@ func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	case err != nil:
 		return err
 	case stranded:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d", c.cursor.value, jump.After, jump.Next)}
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.cursor.value, jump.After, jump.Next, jump.Next-1)}
 	case after > bounds.Head:
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor.value, bounds.Head)}
 	case !expired:
 		c.position.Store(after)
-		return c.checkTime(bounds)
+		return c.noteDoubt(bounds)
 	case c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.cursor.value, bounds.Trimmed)}
 	}
@@ -81,18 +82,21 @@ func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
 }
 
-// checkTime refuses a time at which the relay may have had events that it has since lost. A whole
-// millisecond gets only a notice: stock clients begin at their own clock, and never give up a cursor.
-func (c *consumer) checkTime(bounds control.Bounds) error {
-	i := slices.IndexFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(c.cursor.value) })
-	if c.cursor.kind != fromTime || i < 0 {
+// noteDoubt tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.
+func (c *consumer) noteDoubt(bounds control.Bounds) error {
+	at, doubtful := c.cursor.value, false
+	switch c.cursor.kind {
+	case fromTime:
+		doubtful = slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
+	case afterSeq, fromSeq:
+		_, doubtful = bounds.Stranding(at)
+	default:
 		return nil
 	}
-	text := fmt.Sprintf("at cursor %d this relay was down, or had events that it has lost; its log goes on at %d", c.cursor.value, bounds.Jumps[i].UntilMicros)
-	if c.cursor.value%1000 != 0 && !c.edge.config.ContinueExpired {
-		return &streamError{"OutdatedCursor", text}
+	if !doubtful && (len(bounds.Jumps) < model.MaxJumps || c.position.Load() >= bounds.Unrecorded) {
+		return nil
 	}
-	return c.notify(event.Info, "OutdatedCursor", text)
+	return c.notify(event.Info, "OutdatedCursor", fmt.Sprintf("at cursor %d this relay may have been down, or had events that it has lost; going on with the next that it has", at))
 }
 
 // locate returns the seq after which the cursor starts, and whether any event since has expired.
@@ -120,7 +124,7 @@ func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 }
 
 // namesSeq reports whether a cursor that is large enough for a time must be read as a seq,
-// since as a time it would start after that seq. Seqs get so large by restore or --first-seq.
+// since as a time it would start after that seq. Seqs get so large by --first-seq, or an earlier release's restore.
 func namesSeq(value int64, afterTime model.Seq, bounds control.Bounds, now time.Time) bool {
 	_, stranded := bounds.Stranding(value)
 	held := value > max(bounds.Trimmed, bounds.Unrecorded) && !stranded

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func TestATimeInsideAJumpIsNeverPassedInSilence(t *testing.T) {
+func TestATimeInsideAJumpGoesOnWithANotice(t *testing.T) {
 	t.Parallel()
 	for _, lenient := range []bool{false, true} {
 		w := startWorld(t, func(s *setup) { s.ContinueExpired = lenient })
@@ -22,15 +21,24 @@ func TestATimeInsideAJumpIsNeverPassedInSilence(t *testing.T) {
 		w.log.mu.Unlock()
 		for _, cursor := range []int64{from, from + 1, from + 1000, until - 1, until} {
 			l := w.listen(t, fmt.Sprint("/subscribe?cursor=", cursor), "")
-			switch {
-			case cursor == from || cursor == until:
-			case lenient || cursor == from+1000:
+			if cursor != from && cursor != until {
 				require.Equal(t, "OutdatedCursor", l.record().Info.Name)
-			default:
-				l.expectFailure("OutdatedCursor", ws.StatusPolicyViolation)
-				continue
 			}
 			l.expect(w.records(t, 0), nil)
 		}
 	}
+}
+
+func TestACursorAmongJumpsThatAreNoLongerListedGoesOnWithANotice(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	w.emit(t, w.commit(w.accounts[0], 1, 100))
+	w.jumpTo(t, 100)
+	w.log.mu.Lock()
+	w.log.bounds.Jumps, w.log.bounds.Unrecorded = make([]model.Jump, model.MaxJumps), 99
+	w.log.mu.Unlock()
+	l := w.subscribeAt(t, 50)
+	require.Equal(t, "OutdatedCursor", l.record().Info.Name)
+	require.EqualValues(t, 100, l.record().Cursor)
+	require.EqualValues(t, 100, w.subscribeAt(t, 100).record().Cursor)
 }

@@ -32,9 +32,12 @@ func TestAnInclusiveCursorInsideAJumpIsRefused(t *testing.T) {
 	w := startWorld(t)
 	w.emit(t, w.commit(w.accounts[0], 1, 100))
 	w.jumpTo(t, 100)
-	for _, lost := range []int64{2, 3, 98} {
+	for _, lost := range []int64{3, 98} {
 		w.subscribeAt(t, lost).expectFailure("OutdatedCursor", ws.StatusPolicyViolation)
 	}
+	next := w.subscribeAt(t, 2) // a lost event's seq, or the last one's plus one
+	require.Equal(t, "OutdatedCursor", next.record().Info.Name)
+	require.EqualValues(t, 100, next.record().Cursor)
 	// 99 was the head until an event followed, so a progress message may have named it.
 	for cursor, first := range map[int64]int64{1: 1, 99: 100, 100: 100} {
 		require.Equal(t, first, w.subscribeAt(t, cursor).record().Cursor)

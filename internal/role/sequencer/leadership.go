@@ -33,6 +33,7 @@ type leadership struct {
 	recentStatus recentStatus
 	archive      atomic.Pointer[model.ArchiveStatus]
 	pressure     pressure
+	clock        atomic.Pointer[clockSetting]
 	traffic      atomic.Pointer[recentTraffic]
 }
 
@@ -62,6 +63,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
+		{tickInterval, o.setClock},
 		{repairInterval, o.placeCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
@@ -89,7 +91,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 // prepare records what must precede the first batch.
 func (o *leadership) prepare() error {
 	current := o.disksAreCurrent()
-	if err := o.upgrade(); err != nil {
+	if err := errors.Join(o.setClock(), o.upgrade()); err != nil {
 		return err
 	}
 	summary := o.state.Summary()
@@ -124,7 +126,7 @@ type proposal struct {
 
 // propose appends a command. Commands apply in the order of the calls.
 func (o *leadership) propose(c *state.Command) proposal {
-	c.At = time.Now().UTC().Round(0)
+	c.At = o.now()
 	return proposal{c, o.term.Propose(c.Encode(), c)}
 }
 

@@ -73,7 +73,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		identity, err = *l.changed, nil
 	}
 	var group *install
-	if err == nil && readErr == nil && worthStoring(&stored[0], identity) {
+	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
 		group = ids.installSoon(state.IdentityChange{DID: did, Identity: identity, Create: true})
 	}
 	ids.mu.Unlock()
@@ -108,15 +108,15 @@ func (ids *identities) ask(did string) (model.Identity, error) {
 }
 
 // worthStoring counts a confirmation too, if commits may be parked for want of one.
-func worthStoring(stored *model.Account, answer model.Identity) bool {
-	confirms := answer.Exists() && (stored.Parked > 0 || freshness(stored) < model.IdentityLifetime/2)
+func worthStoring(stored *model.Account, answer model.Identity, now time.Time) bool {
+	confirms := answer.Exists() && (stored.Parked > 0 || freshness(stored, now) < model.IdentityLifetime/2)
 	return answer != model.Unusable && (stored.Identity != answer || confirms)
 }
 
 // freshness is how much longer a followed identity may be used. One dated in the future
 // was stored under a wrong clock, and is looked up again.
-func freshness(a *model.Account) time.Duration {
-	age := time.Since(a.Resolved)
+func freshness(a *model.Account, now time.Time) time.Duration {
+	age := now.Sub(a.Resolved)
 	if !a.Identity.Exists() || age < -time.Minute {
 		return 0
 	}
@@ -125,7 +125,7 @@ func freshness(a *model.Account) time.Duration {
 
 func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]control.StoredIdentity, error) {
 	accounts, err := o.state.Accounts(*dids)
-	lookupsFail := o.Directory.LookupsFail()
+	lookupsFail, now := o.Directory.LookupsFail(), o.now()
 	identities := read(o.fence, func(f *fence.Fence) []control.StoredIdentity {
 		identities := make([]control.StoredIdentity, len(accounts))
 		for i := range accounts {
@@ -135,8 +135,8 @@ func (o *leadership) storedIdentities(_ context.Context, dids *[]string) (*[]con
 			case a.TakenDown:
 				identities[i].Fresh = control.NotStored
 			case trust == fence.LookUp || !a.Identity.Exists():
-			case trust == fence.Followed && freshness(a) > 0:
-				identities[i].Fresh = freshness(a)
+			case trust == fence.Followed && freshness(a, now) > 0:
+				identities[i].Fresh = freshness(a, now)
 			case lookupsFail || f.InOutage():
 				identities[i].Fresh = usableOnce
 			}

@@ -22,7 +22,7 @@ func (o *leadership) resumeSeq(current bool) error {
 	summary := o.state.Summary()
 	next := max(summary.Bounds.Head+1, o.FirstSeq)
 	if !current {
-		next = plan.SafeSeq(next-1, time.Now())
+		next = plan.SafeSeq(next-1, o.now())
 	}
 	if next == summary.Bounds.Head+1 {
 		return nil
@@ -34,7 +34,8 @@ func (o *leadership) resumeSeq(current bool) error {
 	return nil
 }
 
-// disksAreCurrent reports whether most voters vouch for their disks. One of them was then in every quorum.
+// disksAreCurrent reports whether most voters have followed a leader since they started. One of them was
+// then in every quorum. A voter that has just started cannot tell its disk from an older copy, however it looks.
 func (o *leadership) disksAreCurrent() bool {
 	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
 	defer cancel()

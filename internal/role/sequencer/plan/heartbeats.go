@@ -40,6 +40,7 @@ type Heartbeats struct {
 type heartbeat struct {
 	*control.Heartbeat
 	at, skew time.Duration
+	received time.Time
 }
 
 // NewHeartbeats begins to listen.
@@ -61,7 +62,7 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 	at := h.advance(now)
 	if last, known := h.last[beat.Node.ID]; !known || !beat.Clock.Before(last.Clock) || at-last.at > control.HeartbeatInterval {
 		// Round drops the monotonic reading, which a heartbeat from this process still has.
-		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0))}
+		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0)), now}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 const (
 	// seqEpoch is the start of 2026, in Unix microseconds.
 	seqEpoch = 1_767_225_600_000_000
-	// seqStride divides seqEpoch, so that the Unix time, which restore jumps to, is a safe seq too.
+	// seqStride divides seqEpoch, so that a seq which an earlier release put at the Unix time stays there.
 	seqStride = seqEpoch / 16
 )
 

@@ -28,7 +28,7 @@ func TestNoCopyOfAnyEarlierStateJumpsToASeqThatWasUsed(t *testing.T) {
 	}
 }
 
-func TestAJumpLeavesRoomForRestoreAndSurvivesASlowClock(t *testing.T) {
+func TestAJumpStaysAtTheUnixTimeAndSurvivesASlowClock(t *testing.T) {
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	require.Equal(t, now.UnixMicro(), SafeSeq(now.UnixMicro()-5, now))
 	require.EqualValues(t, seqStride, SafeSeq(7, time.Unix(0, 0)))

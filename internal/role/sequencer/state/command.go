@@ -10,7 +10,7 @@ import (
 
 // Command is one entry of the log. Exactly one of its actions is set.
 type Command struct {
-	// At is the leader's wall clock. It dates events and notes, and ages nothing.
+	// At is the cluster's time. It dates events and notes, and ages nothing.
 	At time.Time
 
 	Batch        *model.Batch         `cbor:",omitempty"`

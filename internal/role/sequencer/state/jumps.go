@@ -25,6 +25,9 @@ func (m *Machine) jump(next model.Seq) {
 	}
 	// Two jumps in a row stay two, since nodes and consumers have seen the head between them.
 	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), jump)
+	if excess := len(t.Jumps) - model.MaxJumps; excess > 0 && m.reached(model.Version3) {
+		t.UpgradedAfter, t.Jumps = max(t.UpgradedAfter, t.Jumps[excess-1].Next-1), t.Jumps[excess:]
+	}
 	if m.upgraded() {
 		// An open session may have gone on in a part of the log that is lost.
 		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {

@@ -112,3 +112,14 @@ func TestAfterAJumpAResyncWaitsForTheStoresToConfirmParkedCommits(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyTheNewestJumpsAreListed(t *testing.T) {
+	r := newRig(t)
+	for i := range model.Seq(model.MaxJumps + 2) {
+		r.must(Command{FirstSeq: 100 * (i + 1)})
+	}
+	bounds := r.Summary().Bounds
+	require.Len(t, bounds.Jumps, model.MaxJumps)
+	require.Equal(t, bounds.Jumps[0].After, bounds.Unrecorded)
+	require.NoError(t, bounds.CheckNext(0, bounds.Head+1), "the others are no hole in the order")
+}

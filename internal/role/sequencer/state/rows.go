@@ -91,7 +91,7 @@ type totals struct {
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
 	Untimed         model.Untimed        `cbor:",omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`
-	UpgradedAfter   model.Seq            `cbor:",omitempty"` // the head at the move to version 2
+	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 }
 

@@ -1,0 +1,26 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
+	r := newRig(t, Config{})
+	truth := func() time.Time { return time.Now().AddDate(-1, 0, 0) }
+	beat := func() {
+		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
+		r.Beat(&control.Heartbeat{Node: model.Node{ID: 3, Addr: "c:1", Roles: model.Edge}, Clock: truth()})
+	}
+	for until := time.Now().Add(2 * tickInterval); time.Now().Before(until); time.Sleep(control.HeartbeatInterval) {
+		beat()
+	}
+	require.Equal(t, model.Sequenced, <-r.send())
+	records := call(r, control.ReadOrder, control.OrderRequest{}).Records
+	require.WithinDuration(t, truth(), time.UnixMicro(records[len(records)-1].Micros), time.Minute)
+}
