@@ -51,7 +51,7 @@ interop:
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
-# From the first release, which it builds from git history, to this tree.
+# From the earlier releases, which it builds from git history, to this tree.
 upgrade:
 	go test -tags upgrade -count=1 ./test/upgrade
 

@@ -21,7 +21,7 @@ func TestAccountsDeletedBeforeTheUpgradeLeaveTheirHostsCount(t *testing.T) {
 		host.Send(t, a.Post().Frame(int64(i+1)), a.Export(0))
 	}
 	host.Send(t, deleted.AccountFrame(3, false, "deleted"), nil)
-	n := w.startOld(1)[0]
+	n := w.startOld(first, 1)[0]
 	require.NoError(t, n.RequestCrawl(t.Context(), host.Name))
 	harness.Subscribe(t, n.URL, 0).AwaitStatus(t, deleted.DID, "deleted")
 	awaitCount := func(want int) {

@@ -16,43 +16,50 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
 
 const (
-	firstRelease = "33520e3"
 	// The first release seals order records once it has 32 for each second of retention.
 	oldRetention = "--retention=2m"
 	sealingAfter = 32 * 120
 )
 
-// oldProgram is the path of the first release.
-var oldProgram string
+// release is an earlier program.
+type release struct {
+	commit, program string
+	version         int
+}
+
+var first, second = &release{commit: "33520e3", version: 1}, &release{commit: "a2066bc", version: 2}
 
 func TestMain(m *testing.M) {
-	folder, err := os.MkdirTemp("", "driftwood-release-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(folder)
-	oldProgram = filepath.Join(folder, "driftwood")
-	const script = `git archive "$1" | tar -x -C "$2" && cd "$2" && go build -trimpath -o driftwood ./cmd/driftwood`
-	build := exec.Command("sh", "-c", script, "sh", firstRelease, folder)
-	build.Dir = testkit.Root()
-	if output, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("cannot build %s, which must be in the git history: %v\n%s", firstRelease, err, output))
+	for _, r := range []*release{first, second} {
+		folder, err := os.MkdirTemp("", "driftwood-release-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(folder)
+		r.program = filepath.Join(folder, "driftwood")
+		const script = `git archive "$1" | tar -x -C "$2" && cd "$2" && go build -trimpath -o driftwood ./cmd/driftwood`
+		build := exec.Command("sh", "-c", script, "sh", r.commit, folder)
+		build.Dir = testkit.Root()
+		if output, err := build.CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("cannot build %s, which must be in the git history: %v\n%s", r.commit, err, output))
+		}
 	}
 	harness.Main(m)
 }
 
-// startOld runs a lone node or a new cluster of the first release.
-func (w *world) startOld(count int) (nodes []*harness.Node) {
+// startOld runs a lone node or a new cluster of an earlier release.
+func (w *world) startOld(r *release, count int) (nodes []*harness.Node) {
 	for range count {
 		n := harness.NewNode(w.t, w.directory.URL)
 		n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=1s") // the first release ignores it
-		n.Program, nodes = oldProgram, append(nodes, n)
+		n.Program, nodes = r.program, append(nodes, n)
 	}
 	if count > 1 {
 		harness.Link(nodes...)
@@ -67,7 +74,7 @@ func (w *world) startOld(count int) (nodes []*harness.Node) {
 	return nodes
 }
 
-// stopFilled stops a voter of the first release, once its folder holds all that fill is to leave.
+// stopFilled stops a voter of an earlier release, once its folder holds all that fill is to leave.
 func (w *world) stopFilled(n *harness.Node) {
 	harness.Await(w.t, func() error {
 		n.Stop(w.t)
@@ -89,7 +96,7 @@ func (w *world) checkFilled(n *harness.Node) error {
 	accounts, err := machine.Accounts([]string{w.stuck.DID, w.banned.DID})
 	require.NoError(w.t, err)
 	if machine.Summary().SealedThrough == 0 {
-		return errors.New("no order records are sealed")
+		return errors.New("no order records are sealed or rewritten")
 	}
 	if accounts[0].Mark == 0 || accounts[0].Parked != 2 || !accounts[1].TakenDown {
 		return fmt.Errorf("a mark, parked commits or a takedown is missing: %+v", accounts)
@@ -108,17 +115,19 @@ func status(t *testing.T, n *harness.Node) (cluster wire.Cluster) {
 	return cluster
 }
 
-// requireUpgraded waits for version 2, and checks that the first release then refuses the node's folder.
+// requireUpgraded waits for the newest version, and checks that earlier releases then refuse the node's folder.
 func requireUpgraded(t *testing.T, n *harness.Node) {
 	harness.Await(t, func() error {
-		if version := status(t, n).Version; version != 2 {
+		if version := status(t, n).Version; version != int(model.NewestVersion) {
 			return fmt.Errorf("the cluster is at version %d", version)
 		}
 		return nil
 	})
 	n.Stop(t)
-	_, err := harness.RunProgram(t, oldProgram, n.Env, n.ServeArgs()...)
-	require.ErrorContains(t, err, "has format 2")
+	for _, r := range []*release{first, second} {
+		_, err := harness.RunProgram(t, r.program, n.Env, n.ServeArgs()...)
+		require.ErrorContains(t, err, fmt.Sprint("has format ", model.NewestVersion))
+	}
 	n.Start(t)
 	harness.AwaitHealth(t, n)
 }

@@ -15,29 +15,86 @@ import (
 
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	n := w.startOld(1)[0]
-	w.fill(n, sealingAfter)
-	w.stopFilled(n)
-	w.post(w.steady...)
+	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			n := w.startOld(past[0], 1)[0]
+			w.fill(n, sealingAfter)
+			w.stopFilled(n)
+			// A crash leaves entries in the log that the state lacks, and events that are in no segment.
+			n.Program = past[len(past)-1].program
+			n.Start(t, oldRetention)
+			w.moderate(n, "old")
+			w.flow(n)
+			n.Kill()
+			w.post(w.steady...)
 
-	n.Program = ""
-	n.Start(t)
-	w.flow(n)
-	requireUpgraded(t, n)
-	w.moderate(n, "upgraded")
-	w.awaitRewrite(n) // parked commits must outlast their extent's other events
-	w.requireStateLives(n)
-	w.awaitRewrite(n)
-	n.Kill()
-	n.Start(t)
-	w.flow(n)
+			n.Program = ""
+			n.Start(t)
+			w.flow(n)
+			w.requireLivesOn(n)
+		})
+	}
 }
 
-func TestClusterUnderLoad(t *testing.T) {
+// requireLivesOn checks an upgraded relay through a rewriting of all its events, and a crash.
+func (w *world) requireLivesOn(all ...*harness.Node) {
+	n := all[len(all)-1]
+	requireUpgraded(w.t, n)
+	w.moderate(n, "upgraded")
+	w.awaitRewrite(n) // parked commits must outlast their extent's other events
+	w.requireStateLives(all...)
+	w.awaitRewrite(n)
+	for _, n := range all {
+		n.Kill()
+	}
+	for _, n := range all {
+		n.Start(w.t)
+	}
+	w.flow(all...)
+}
+
+func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	all := w.startOld(4)
+	all := w.startOld(first, 4)
+	w.fill(all[0], sealingAfter)
+	voters, spare := bySeat(t, all)
+	stopLoad := w.load()
+
+	// Beside the first release this program stops, and leaves the folder fit for either.
+	w.stopFilled(voters[0])
+	voters[0].Program = ""
+	voters[0].Start(t)
+	voters[0].AwaitEnd(t)
+	require.Contains(t, voters[0].Output(), "stop every node")
+	voters[0].Program = first.program
+	voters[0].Start(t, oldRetention)
+	w.moderate(voters[1], "old")
+	w.flow(all...)
+
+	// The voters end at different entries.
+	voters[1].Kill()
+	w.flow(voters[0], voters[2], spare)
+	for _, n := range all {
+		n.Kill()
+		n.Program = ""
+	}
+	for _, n := range voters {
+		n.Start(t)
+	}
+	w.flow(voters...)
+	spare.Start(t)
+	w.flow(all...)
+	stopLoad()
+	w.requireLivesOn(append(voters, spare)...)
+}
+
+func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	all := w.startOld(second, 4)
 	w.fill(all[0], sealingAfter)
 	voters, spare := bySeat(t, all)
 	stopLoad := w.load()
@@ -50,12 +107,12 @@ func TestClusterUnderLoad(t *testing.T) {
 	makeLeader(t, voters, "")
 	w.moderate(voters[1], "newleader")
 	w.flow(all...)
-	makeLeader(t, voters, oldProgram)
+	makeLeader(t, voters, second.program)
 	w.moderate(voters[0], "oldleader")
 	w.flow(all...)
 
 	// Until the version rises, a node can go back.
-	restartAs(t, voters[0], oldProgram)
+	restartAs(t, voters[0], second.program)
 	w.flow(all...)
 
 	// A spare holds the version back, up or down.
@@ -64,13 +121,13 @@ func TestClusterUnderLoad(t *testing.T) {
 		restartAs(t, n, "")
 	}
 	w.flow(voters...)
-	require.Equal(t, 1, status(t, voters[0]).Version)
+	require.Equal(t, second.version, status(t, voters[0]).Version)
 	spare.Start(t)
 	w.flow(all...)
 	cluster := status(t, voters[0])
-	require.Equal(t, 1, cluster.Version)
+	require.Equal(t, second.version, cluster.Version)
 	for _, n := range cluster.Nodes {
-		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == 1, "%+v", n)
+		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == second.version, "%+v", n)
 	}
 
 	restartAs(t, spare, "")
@@ -84,7 +141,7 @@ func TestClusterUnderLoad(t *testing.T) {
 	}
 
 	late := harness.NewNode(t, w.directory.URL)
-	late.Program, late.Join = oldProgram, spare.Join
+	late.Program, late.Join = second.program, spare.Join
 	late.Start(t)
 	late.AwaitOutput(t, "run a newer driftwood")
 	require.Len(t, status(t, spare).Nodes, len(all))
