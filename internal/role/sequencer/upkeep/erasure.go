@@ -152,7 +152,7 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	switch {
 	case unsearched+matching > 0:
 		return fmt.Sprintf("%d segments to search, %d to write again", unsearched, matching)
-	case extents > 0 || max(summary.Bounds.Rewritten, summary.Bounds.Trimmed) < e.target.Through || slices.ContainsFunc(summary.Drafts, older):
+	case extents > 0 || max(summary.Bounds.Rewritten, summary.Bounds.Trimmed) < summary.Bounds.BeforeJumps(e.target.Through) || slices.ContainsFunc(summary.Drafts, older):
 		return fmt.Sprintf("waiting for the newest events to be rewritten, and %d extents to be released", extents)
 	}
 	return ""
