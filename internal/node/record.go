@@ -13,6 +13,9 @@ import (
 // recordView keeps in the folder what the next start must know before it hears from the cluster.
 func (n *Node) recordView(ctx context.Context) error {
 	return n.onChange(ctx, time.Second, func() error {
+		if _, led := n.control.LastReply(); !led {
+			return nil // the view may come from a voter whose disk is old
+		}
 		if err := n.saveView(n.control.View()); err != nil {
 			n.Log.Warn("cannot update the data folder's record", "problem", err)
 		}

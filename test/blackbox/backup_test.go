@@ -161,12 +161,17 @@ func TestABackupFromBeforeTheClusterGrewWaitsForTheVoters(t *testing.T) {
 	}
 	putBack()
 
-	spare.Start(t)
-	a.Start(t)
-	harness.Await(t, func() error {
-		_, err := a.Try(t, "cluster", "status")
-		return expectText(err, c.ClusterAddr, d.ClusterAddr)
-	})
+	// If the spare starts second, it hears the old view before it is asked.
+	for _, order := range [][]*harness.Node{{spare, a}, {a, spare}} {
+		a.Kill()
+		spare.Kill()
+		order[0].Start(t)
+		order[1].Start(t)
+		harness.Await(t, func() error {
+			_, err := a.Try(t, "cluster", "status")
+			return expectText(err, c.ClusterAddr, d.ClusterAddr)
+		})
+	}
 	c.Start(t)
 	d.Start(t)
 	require.Equal(t, before, w.flow(a, spare, c, d)[:len(before)])

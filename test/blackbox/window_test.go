@@ -157,12 +157,15 @@ func TestSegmentsReplayTheSameAndRedactionErases(t *testing.T) {
 func requireRedacted(t *testing.T, n *harness.Node, before harness.History, did string) harness.History {
 	t.Helper()
 	after := harness.Subscribe(t, n.URL, 0).Await(t, "the replay and the takedown", func(h harness.History) bool { return len(h) > len(before) })
+	require.NoError(t, after[len(before)-1:].Check())
 	for i, e := range after {
 		if i < len(before) && before[i].DID != did {
 			require.Equal(t, before[i].Frame, e.Frame)
 			continue
 		}
-		require.Equal(t, before[min(i, len(before)-1)].Seq+int64(max(i-len(before)+1, 0)), e.Seq)
+		if i < len(before) {
+			require.Equal(t, before[i].Seq, e.Seq)
+		}
 		require.Equal(t, harness.Content{Type: harness.Account, DID: did, Status: "takendown"}, e.Content)
 	}
 	return after
