@@ -232,6 +232,7 @@ func TestLaggingMeansMostLiveConsumers(t *testing.T) {
 	for want, consumers := range map[time.Duration][]*timing{
 		time.Millisecond: {prompt(), late(), stalled, stalled, replaying, replaying},
 		time.Second:      {prompt(), late(), late()},
+		time.Second / 8:  {prompt(), prompt(), prompt(), late(), late()},
 	} {
 		var all census
 		for _, c := range consumers {

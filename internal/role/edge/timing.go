@@ -115,10 +115,12 @@ func (c *census) count(t *timing, near bool, now time.Time) (falling bool) {
 func (c *census) mostlyLate() bool { return 2*c.late > c.live }
 
 // delay is the median live consumer's, so that a few with poor links do not speak for the edge.
+// All but the slowest tenth count too, for an eighth of theirs, so that no common form of the feed is left behind.
 func (c *census) delay() time.Duration {
 	if len(c.delays) == 0 {
 		return 0
 	}
 	slices.Sort(c.delays)
-	return c.delays[(len(c.delays)-1)/2]
+	last := len(c.delays) - 1
+	return max(c.delays[last/2], c.delays[last*9/10]/8)
 }

@@ -226,11 +226,11 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.locked(func() { c.following = model.Following{Consumers: 1000, Delay: time.Minute} })
-	c.awaitBudget(1e6)
+	c.awaitBudget(2e6)
 	behind, live := c.newPDS(), c.newPDS()
 	a, sent := behind.account("alice"), time.Now().Add(-1000*time.Hour)
 	a.Now = func() time.Time { return sent }
-	for range 8 {
+	for range 10 {
 		sent = sent.Add(time.Hour)
 		behind.postLarge(a)
 	}
@@ -242,10 +242,10 @@ func TestABacklogWaitsForConsumersAndLiveEventsDoNot(t *testing.T) {
 	live.assign()
 	live.awaitCursor(0, 200)
 	progress, _ := c.ingest.Progress(behind.id)
-	require.Less(t, progress.Read, int64(8), "the backlog stays with its host")
+	require.Less(t, progress.Read, int64(10), "the backlog stays with its host")
 
 	c.locked(func() { c.following = model.Following{Consumers: 1} })
-	requireChain(t, behind.awaitCursor(0, 8), a)
+	requireChain(t, behind.awaitCursor(0, 10), a)
 	c.await("nothing is throttled", func() bool { return c.reports[behind.id].Throttle == 0 && c.ingest.Throttle() == 0 })
 }
 

@@ -79,8 +79,12 @@ func (s *session) followPressure(ctx context.Context) error {
 		beatReply, _ := s.config.Control.LastReply()
 		view := s.config.Control.View()
 		self, _ := view.Node(s.config.Self)
+		pressure := flow.Pressure{
+			Following: beatReply.Following, Disk: beatReply.DiskShare, Retention: self.Retention,
+			Nodes: view.Taking(model.Ingest), Unstarted: beatReply.Leading && beatReply.Bounds.Head == 0,
+		}
 		q.Lock()
-		q.Hear(flow.Pressure{Following: beatReply.Following, Disk: beatReply.DiskShare, Retention: self.Retention, Nodes: view.Taking(model.Ingest)}, time.Now())
+		q.Hear(pressure, time.Now())
 		window, budget := q.Limits()
 		q.Unlock()
 		s.metrics.window.Set(float64(window))

@@ -95,6 +95,17 @@ func TestTheBacklogOfAPauseIsReadAtOnce(t *testing.T) {
 	})
 }
 
+func TestConsumersThatAreLateByThemselvesCutNoUnusedBudget(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers = 40
+		w.run(3 * time.Second)
+		w.linksBusy = w.now.Add(2 * time.Second)
+		w.run(time.Second)
+		_, budget := w.queue.Limits()
+		require.InDelta(t, restingFanOut/40, budget, 1)
+	})
+}
+
 func TestALongWayToTheReceiptIsNoQueue(t *testing.T) {
 	for _, way := range [][2]time.Duration{{400 * time.Millisecond, 0}, {20 * time.Millisecond, 700 * time.Millisecond}} {
 		seeded(t, func(w *world, _ []*host) {

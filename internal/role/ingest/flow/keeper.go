@@ -44,15 +44,18 @@ type Pressure struct {
 	model.Following
 	Disk      model.DiskShare
 	Retention time.Duration
-	Nodes     int // that read hosts
+	Nodes     int  // that read hosts
+	Unstarted bool // the feed has no event yet, so no crowd is on its way back
 }
 
 const (
 	// PressureInterval is how often a queue is to be told the pressure.
 	PressureInterval = 100 * time.Millisecond
-	// delayTarget is for the median live consumer. Its delay is projected over the time that a change takes to show.
-	delayTarget = 120 * time.Millisecond
-	reaction    = 400 * time.Millisecond
+	// delayTarget is for the typical live consumer.
+	delayTarget = 90 * time.Millisecond
+	// The budget grows by these shares in each step: carefully while it is near a rate that has lately been too much.
+	quickGain, carefulGain = 0.1, 0.03
+	cutMemory              = 3 * time.Second
 	// These are bytes a second, summed over all consumers. The budget rests at the
 	// first while it is not used, and consumers cannot cut it below the second.
 	restingFanOut, leastFanOut = 2e9, 5e8
@@ -72,10 +75,10 @@ type budget struct {
 	left  float64
 	at    time.Time
 
-	spent float64 // since the last step
-	used  float64 // a second, lately
-	delay time.Duration
-	heard time.Time
+	spent       float64       // since the last step
+	used, usual float64       // a second, over the last few steps and the last few seconds
+	delay       time.Duration // lately
+	heard, cut  time.Time
 }
 
 func (b *budget) refill(now time.Time) {
@@ -86,17 +89,26 @@ func (b *budget) spend(bytes int) { b.left, b.spent = b.left-float64(bytes), b.s
 
 func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
-	b.used += (b.spent/elapsed - b.used) / 3
-	expected := p.Delay.Seconds() + (p.Delay-b.delay).Seconds()/elapsed*reaction.Seconds()
-	b.spent, b.delay, b.heard = 0, p.Delay, now
+	b.used, b.delay = b.used+(b.spent/elapsed-b.used)/3, b.delay+(p.Delay-b.delay)/4
+	b.usual += (b.used - b.usual) / 20
+	b.spent, b.heard = 0, now
+	// A change takes half a second to show, so the delay's trend is followed that far.
+	expected := p.Delay + (p.Delay-b.delay)*2
 
 	nodes, consumers := float64(max(p.Nodes, 1)), float64(max(p.Consumers, 1))
-	if change := min(max(1+(1-expected/delayTarget.Seconds())/10, 0.7), 1.15); change < 1 {
-		b.rate = min(b.rate, 1.25*b.used) * change
-	} else {
-		b.rate = min(b.rate*change, max(3*b.used, restingFanOut/consumers/nodes, 0.98*b.rate))
+	gain := quickGain
+	if now.Sub(b.cut) < cutMemory && b.rate > 0.8*b.usual {
+		gain = carefulGain
 	}
-	floor := min(max(leastFanOut/consumers/nodes, lowestFloor), highestFloor)
+	resting, floor := restingFanOut/consumers/nodes, min(max(leastFanOut/consumers/nodes, lowestFloor), highestFloor)
+	switch slack := 1 - float64(expected)/float64(delayTarget); {
+	case p.Unstarted:
+		b.rate = resting
+	case slack < 0 && b.used > floor/2: // or the delay is not of the budget's making
+		b.rate, b.cut = min(b.rate, 1.25*b.used)*max(1+quickGain*slack, 0.7), now
+	default:
+		b.rate = min(b.rate*(1+gain*min(max(slack, 0), 1.5)), max(3*b.used, resting, 0.98*b.rate))
+	}
 	b.rate, b.bound = max(b.rate, floor), model.ThrottleConsumers
 	if room := float64(p.Disk.Free) / roomHorizon.Seconds() / nodes; room > 0 && room < b.rate {
 		b.rate, b.bound = room, model.ThrottleRoom

@@ -11,7 +11,7 @@ const (
 	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
 	ownRate = 1 << 20
 	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
-	maxSlip = 1500 * time.Millisecond
+	maxSlip = 2 * time.Second
 	// networkWeight is divided among the hosts by their accounts, on top of 1 for each.
 	networkWeight = 32
 	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.

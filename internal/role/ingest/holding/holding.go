@@ -65,9 +65,6 @@ func (h *Holder) Prove() {
 	}
 }
 
-// Proven reports whether Prove has been called since the last eviction.
-func (h *Holder) Proven() bool { return h.proven.Load() }
-
 // Add records bytes that are in memory already or, if negative, gives them back.
 func (h *Holder) Add(bytes int64) {
 	held, used := h.held.Add(bytes), h.pool.used.Add(bytes)
@@ -78,9 +75,6 @@ func (h *Holder) Add(bytes int64) {
 		wait.Signal(h.pool.short)
 	}
 }
-
-// Held is what the holder has now.
-func (h *Holder) Held() int64 { return h.held.Load() }
 
 // TryTake adds bytes if there is room. With 0 it tells whether the holder may go on.
 func (h *Holder) TryTake(bytes int64) bool {
