@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/extent/placement"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -28,6 +29,11 @@ type reader struct {
 	world *world
 	id    model.NodeID
 	run   *ingest
+
+	// The rest lasts as long as the process.
+	started     time.Duration
+	sockets     *sockets
+	woke, stall time.Duration
 }
 
 // ingest is one session: it reads hosts, stores batches, and submits each until it has a receipt.
@@ -46,6 +52,7 @@ type ingest struct {
 type batch struct {
 	model.Batch
 	commits []commit
+	items   []*triage.Item // of the crowd
 	payload []byte
 	stored  bool
 	read    time.Time
@@ -55,17 +62,31 @@ func (b *batch) at(id model.ExtentID, offset uint32) model.Location {
 	return model.Location{Extent: id, Offset: offset, Length: uint32(extent.HeaderSize + len(b.payload)), Checksum: extent.Checksum(b.payload)}
 }
 
+func (r *reader) start() {
+	*r = reader{world: r.world, id: r.id, started: r.world.now, woke: r.world.now, sockets: newSockets(r.world.clock())}
+	r.restart()
+}
+
+// restart begins a new session, which is offered the crowd's unconfirmed events again.
 func (r *reader) restart() {
 	if r.run != nil {
 		r.run.dead = true
+		for _, b := range slices.Backward(r.run.pending) {
+			r.sockets.verified = slices.Concat(b.items, r.sockets.verified)
+		}
 	}
 	in := &ingest{reader: r, writer: placement.New[*batch](extentAge), links: map[model.NodeID]*link{}}
 	in.process = &process{world: r.world, node: r.id, settle: in.stepWriter}
 	r.run = in
 	in.every(batchInterval, in.read)
 	in.every(retryInterval, in.retry)
+	measure := func(*control.Vitals) {}
+	if r.world.crowd != nil {
+		in.serveCrowd()
+		measure = in.probe()
+	}
 	if r.world.planned {
-		in.sendHeartbeats(model.Node{ID: r.id, Addr: r.id.String(), Roles: model.Ingest}, func() time.Duration { return 0 })
+		in.sendHeartbeats(model.Node{ID: r.id, Addr: r.id.String(), Roles: model.Ingest}, measure)
 	}
 }
 
@@ -114,7 +135,10 @@ func (in *ingest) read() {
 		}
 		b.Progress = append(b.Progress, model.HostProgress{Host: h.ID, Assignment: h.Assignment, Position: h.Position})
 	}
-	if len(b.commits) > 0 {
+	if in.session != 0 {
+		b.items, in.reader.sockets.verified = in.reader.sockets.verified, nil
+	}
+	if len(b.commits)+len(b.items) > 0 {
 		b.payload = codec.Marshal(b.commits)
 		in.batches, in.pending = b.Number, append(in.pending, b)
 		in.writer.Append(b, b.at(0, 0).Length)
@@ -133,7 +157,7 @@ func (in *ingest) stepWriter() {
 		in.links[node.ID] = in.dial(node)
 	}
 	for _, send := range out.Sends {
-		in.links[send.Store].append(send.Tag.at(send.Extent, send.Offset), send.Tag.payload)
+		in.links[send.Store].append(send.Tag.at(send.Extent, send.Offset), send.Tag.payload, len(send.Tag.items)*frameBytes)
 	}
 	for _, placed := range out.Confirmed {
 		b := placed.Tag
@@ -173,6 +197,8 @@ func (in *ingest) askForExtent(avoid []model.NodeID) {
 func (in *ingest) submit(b *batch) {
 	receipt := func(r state.Result) {
 		if in.accepted(r) {
+			in.reader.sockets.confirm(in.world, b.items)
+			b.items = nil
 			in.pending = slices.DeleteFunc(in.pending, func(other *batch) bool { return other == b })
 		}
 	}

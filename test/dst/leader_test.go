@@ -153,14 +153,18 @@ func (q *sequencer) admitNodes() {
 	}
 }
 
+// hosts leaves out the crowd.
 func (q *sequencer) hosts() (hosts []model.Host) {
-	q.machine.EachHost(0, func(h model.Host) bool { hosts = append(hosts, h); return true })
+	q.machine.EachHost(0, func(h model.Host) bool { hosts = append(hosts, h); return h.ID < hostCount })
 	return hosts
 }
 
 func (q *sequencer) addHosts() {
-	if len(q.hosts()) == 0 {
+	if len(q.hosts()) == 0 && (q.world.crowd == nil || q.machine.Summary().View.Taking(model.Ingest) == crowdReaders) {
 		names, identities := directory()
+		if q.world.crowd != nil {
+			names = append(names, q.world.crowd.names()...)
+		}
 		q.propose(state.Command{Identities: &state.Identities{Changes: identities}}, nil)
 		q.propose(state.Command{Crawl: &control.Crawl{Names: names, ByOperator: true}}, nil)
 	}

@@ -34,21 +34,21 @@ type planner struct {
 
 func startPlanner(q *sequencer) *planner {
 	p, s := &planner{sequencer: q, looked: q.world.clock(), heartbeats: plan.NewHeartbeats(q.world.clock())}, q.server
-	q.sendHeartbeats(model.Node{ID: s.ID, Addr: s.Addr, Roles: model.Store | model.Sequencer}, func() time.Duration {
-		if q.world.sabotage.disksSeemWell {
-			return ms
+	q.sendHeartbeats(model.Node{ID: s.ID, Addr: s.Addr, Roles: model.Store | model.Sequencer}, func(v *control.Vitals) {
+		if v.Progress.Disk = ms; !q.world.sabotage.disksSeemWell {
+			v.Progress.Disk = s.diskLatency()
 		}
-		return s.diskLatency()
 	})
 	q.every(watchInterval, p.watch)
 	return p
 }
 
-func (p *process) sendHeartbeats(self model.Node, diskWait func() time.Duration) {
+func (p *process) sendHeartbeats(self model.Node, measure func(*control.Vitals)) {
 	w, started := p.world, p.world.now
 	p.every(control.HeartbeatInterval, func() {
-		progress := control.Progress{Uptime: w.now - started, Disk: diskWait()}
+		progress := control.Progress{Uptime: w.now - started}
 		beat := &control.Heartbeat{Node: self, Clock: w.clock(), Vitals: control.Vitals{DiskFree: diskFree, Progress: progress}}
+		measure(&beat.Vitals)
 		for _, s := range w.servers {
 			// Only a voter can come to lead.
 			if slices.Contains(w.nemesis.plan.voters, s.ID) || s.up() && s.sequencer.Core.Leading() != 0 {
@@ -112,12 +112,19 @@ func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Co
 }
 
 func (p *planner) moveHosts(cluster plan.Cluster) {
-	var hosts []plan.HostLoad
-	for _, h := range p.hosts() {
-		hosts = append(hosts, plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost()})
+	w := p.world
+	hosts := func(yield func(plan.HostLoad) bool) {
+		p.machine.EachHost(0, func(h model.Host) bool { return yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: w.crowd.cost(h)}) })
 	}
-	if moves := p.mover.Next(p.world.clock(), cluster, slices.Values(hosts)); len(moves) > 0 {
-		p.commit("hosts", state.Command{Assign: moves}, func() {})
+	for id, c := range cluster.Contacts {
+		if c.Gone = w.sabotage.noBudget; c.Vitals.Throttle != 0 && w.sabotage.throttleStopsAll {
+			clear(cluster.Standings)
+		}
+		cluster.Contacts[id] = c
+	}
+	if moves := p.mover.Next(w.clock(), cluster, hosts); len(moves) > 0 {
+		w.tracef("%d moves %d hosts", p.node, len(moves))
+		p.commit("hosts", state.Command{Assign: moves}, func() { w.oracle.tally["move"] += len(moves) })
 	}
 }
 

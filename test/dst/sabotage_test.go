@@ -44,12 +44,14 @@ func TestSabotageIsCaught(t *testing.T) {
 
 // sabotage breaks the product from outside. The zero value breaks nothing.
 type sabotage struct {
-	logSkipsSync, storeSkipsSync          bool
-	skipRecovery, neverJump, sparesForget bool
-	hostsStay, nobodyIsLost               bool
-	disksSeemWell, stallsCount            bool
-	anyOrder                              *renumbering
-	fence                                 fence.Policy
+	logSkipsSync, storeSkipsSync              bool
+	skipRecovery, neverJump, sparesForget     bool
+	hostsStay, nobodyIsLost                   bool
+	disksSeemWell, stallsCount                bool
+	noBudget, unboundedWork, throttleStopsAll bool
+	later                                     *sabotage // takes over once a crowd has gathered
+	anyOrder                                  *renumbering
+	fence                                     fence.Policy
 }
 
 func (s sabotage) logDisk(fs vfs.FS) vfs.FS   { return syncless(fs, s.logSkipsSync) }

@@ -151,13 +151,15 @@ func (l *link) toWriter(run func()) {
 	})
 }
 
-func (l *link) append(at model.Location, payload []byte) {
+// append has the disk take the time for so many more bytes too.
+func (l *link) append(at model.Location, payload []byte, more int) {
 	l.toStore(func() {
 		if err := l.write(at, payload); err != nil {
 			l.fail(5 * ms)
 			return
 		}
 		file := l.file
+		l.store.server.occupyDisk(more)
 		l.store.after(l.store.server.diskLatency(), func() {
 			if file == l.file {
 				l.sync()

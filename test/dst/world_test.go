@@ -35,6 +35,7 @@ type world struct {
 	directoryDownUntil time.Duration
 	// planned has the leader's real planning decide on nodes, hosts, copies and voters.
 	planned bool
+	crowd   *crowd // nil unless the run has costs
 }
 
 // violation is the panic of a broken promise.
@@ -97,10 +98,15 @@ func (w *world) build(voters int) {
 	for i, s := range w.servers {
 		s.start(i == 0)
 	}
-	for range readerCount {
-		r := &reader{world: w, id: w.newID()}
-		w.readers = append(w.readers, r)
-		r.restart()
+	readers := readerCount
+	if w.crowd != nil {
+		readers = crowdReaders
+	}
+	for range readers {
+		w.readers = append(w.readers, &reader{world: w, id: w.newID()})
+	}
+	for _, r := range w.readers {
+		r.start()
 	}
 }
 
@@ -219,6 +225,9 @@ func (w *world) mishap() bool { return w.now < w.network.roughUntil && w.chance(
 func (w *world) latency() time.Duration {
 	if w.mishap() {
 		return w.between(0, 600*ms)
+	}
+	if w.crowd != nil {
+		return 2 * ms // a batch that overtook another would wait for a retry, as none does on a real stream
 	}
 	// Mostly in order, as on a connection.
 	return 2*ms + w.between(0, ms/20)

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
@@ -31,7 +30,7 @@ func (o *leadership) moveHosts() func() error {
 		})
 	}
 	return func() error {
-		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.standings(), Throttled: o.throttled()}
+		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.standings()}
 		cluster.Contacts, cluster.Unheard = o.contacts.All(time.Now())
 		moves := mover.Next(time.Now(), cluster, hosts)
 		if len(moves) == 0 {
@@ -40,11 +39,6 @@ func (o *leadership) moveHosts() func() error {
 		_, err := o.commit(o.ctx, &state.Command{Assign: moves})
 		return err
 	}
-}
-
-// throttled reports whether the cluster reads less than it is offered.
-func (o *leadership) throttled() bool {
-	return slices.ContainsFunc(o.state.Summary().View.Nodes, func(n model.Node) bool { return !n.Down && o.contacts.Vitals(n.ID).Throttle != 0 })
 }
 
 func (o *leadership) seatVoters() error {

@@ -36,8 +36,6 @@ type Cluster struct {
 	Contacts  map[model.NodeID]Contact
 	Unheard   time.Duration // the silence of a node with no contact
 	Standings map[model.NodeID]Standing
-	// Throttled is set while the cluster reads less than it is offered.
-	Throttled bool
 }
 
 // Mover decides, for one term, which node reads each host. A host stays with its node, even one that is down,
@@ -83,7 +81,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	}
 	p.deal(p.sort(hosts, budgets))
 	if newRound && len(p.moves) == 0 {
-		p.even(c.Throttled)
+		p.even()
 	}
 	return p.moves
 }

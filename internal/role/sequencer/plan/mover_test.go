@@ -150,16 +150,19 @@ func TestADrainAndAReturnAreSlow(t *testing.T) {
 	require.Zero(t, y.run(time.Minute))
 }
 
-func TestAThrottledClusterMovesHostsOnlyToANodeThatIsHalfIdle(t *testing.T) {
+func TestAReaderThatThrottlesIsGivenNoHosts(t *testing.T) {
 	y := newYard(3, 3000)
 	y.setDown(1, Contact{Gone: true})
 	y.run(time.Second)
-	y.setDown(1, Contact{})
-	y.Throttled = true
-	require.Less(t, y.run(20*time.Second), 30)
-	_, share := y.holds(1)
-	require.InDelta(t, 0.21, share, 0.02)
+	throttling := Contact{Vitals: control.Vitals{Throttle: model.ThrottleBusy}}
+	y.setDown(1, throttling)
+	y.Contacts[2] = throttling
 	require.Zero(t, y.run(time.Minute))
+
+	y.Contacts[1] = Contact{}
+	require.Less(t, y.run(time.Minute), 30, "only busy hosts move")
+	_, share := y.holds(1)
+	require.Greater(t, share, 0.27)
 }
 
 func TestConnectionsStayEvenBesideAHostThatFillsANode(t *testing.T) {

@@ -34,15 +34,19 @@ func (r *reader) free() int { return r.sockets - r.held }
 
 // placement is one pass of a Mover over the hosts.
 type placement struct {
-	readers []*reader
-	moves   []state.Assignment
+	readers   []*reader
+	throttled bool // some reader is
+	moves     []state.Assignment
 }
 
 func newPlacement(c Cluster) (p placement) {
 	for _, n := range c.View.Nodes {
 		if n.Takes(model.Ingest) {
-			sockets := cmp.Or(c.Contacts[n.ID].Vitals.Progress.Sockets, everything)
-			p.readers = append(p.readers, &reader{id: n.ID, weight: c.Standings[n.ID].Weight, sockets: sockets})
+			vitals, weight := c.Contacts[n.ID].Vitals, c.Standings[n.ID].Weight
+			if vitals.Throttle != 0 {
+				p.throttled, weight = true, 0
+			}
+			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	return p
@@ -106,9 +110,9 @@ func (p *placement) deal(hosts []HostLoad) {
 }
 
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
-// and then of quiet ones, since a lost node's must all be dialled. While the cluster is throttled, only a node
-// that stands half idle is given any, as the others could otherwise never be rid of the work that they took over from it.
-func (p *placement) even(throttled bool) {
+// and then of quiet ones, since a lost node's must all be dialled. A reader that throttles is given none, and stops
+// all moves of quiet hosts. Its busy ones may still go, or it could never be rid of what it took over from a node that is back.
+func (p *placement) even() {
 	busy := func(h HostLoad) int64 {
 		if h.Cost < quietCost {
 			return 0
@@ -116,9 +120,9 @@ func (p *placement) even(throttled bool) {
 		return h.Cost
 	}
 	p.level(func(r *reader) int64 { return r.cost }, busy, func(more, less float64) bool {
-		return more > 2*less || !throttled && more > 1.2*less+smallCost
+		return more > 2*less || more > 1.2*less+smallCost
 	})
-	if !throttled {
+	if !p.throttled {
 		quiet := func(h HostLoad) int64 { return 1 - min(busy(h), 1) }
 		p.level(func(r *reader) int64 { return int64(r.held) }, quiet, func(more, less float64) bool { return more > 1.2*less })
 	}
