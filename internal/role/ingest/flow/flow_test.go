@@ -79,7 +79,7 @@ func TestAHostWithMoreAccountsGetsMore(t *testing.T) {
 		pair := w.add(2, 10_000, usualSize)
 		pair[0].Configure(model.Host{Accounts: 1000})
 		w.run(5 * time.Second)
-		require.Greater(t, pair[0].bytes, 2*pair[1].bytes)
+		require.Greater(t, pair[0].bytes, 4*pair[1].bytes)
 		require.Positive(t, pair[1].bytes)
 	})
 }

@@ -9,8 +9,12 @@ import (
 const (
 	// queueTarget is the wait that a full window may add to the way from the queue to the receipt.
 	queueTarget = 80 * time.Millisecond
+	// The first items after a change meet the old queue, so they are not timed.
+	settling = 20 * time.Millisecond
 	// leastWindow has room for a few of the largest records.
 	leastWindow = 4 << 20
+	// A probe is one round trip with a window too small to make a queue.
+	probeWindow, probeInterval = leastWindow / 4, 10 * time.Second
 )
 
 // window bounds the bytes between the queue and their receipts, so that the node reads as fast as its
@@ -18,23 +22,35 @@ const (
 type window struct {
 	size, most, used int
 	// base is what a trip takes with no queue. A slow disk or a far store must not shrink the window.
-	base    time.Duration
-	resized time.Time
-	filled  bool // since then
+	base            time.Duration
+	resized, probed time.Time
+	filled          bool // since it was resized
+	probing         bool
+}
+
+func (w *window) limit() int {
+	if w.probing {
+		return min(probeWindow, w.size)
+	}
+	return w.size
 }
 
 func (w *window) confirm(trip time.Duration, began, now time.Time) {
-	if began.Before(w.resized) {
+	if began.Sub(w.resized) < settling {
 		return
 	}
-	allowed := w.base + max(queueTarget, w.base/2)
-	// If the least window is too slow, the wait is not of its making.
-	if w.base == 0 || trip < w.base || trip > allowed && w.size <= leastWindow {
+	if w.base == 0 || trip < w.base || w.probing {
 		w.base = trip
 	}
-	if w.filled {
+	allowed := w.base + max(queueTarget, w.base/2)
+	if w.filled && !w.probing {
 		change := min(max(float64(allowed)/float64(trip), 0.7), 2)
 		w.size = min(max(int(float64(w.size)*change), leastWindow), w.most)
+	}
+	// A window that stays full hides the base, which may have risen or fallen.
+	doubtful := trip > allowed && w.size <= leastWindow || w.base > queueTarget
+	if w.probing = w.filled && doubtful && now.Sub(w.probed) > probeInterval; w.probing {
+		w.probed = now
 	}
 	w.resized, w.filled = now, false
 }

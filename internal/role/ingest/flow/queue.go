@@ -80,7 +80,7 @@ func (q *Queue) Put(l *Lane, it *triage.Item) <-chan struct{} {
 func (q *Queue) share() int { return min(MaxAhead, q.ahead/max(q.lanes, 1)) }
 
 // Full reports whether the window is.
-func (q *Queue) Full() bool { return q.window.used >= q.window.size }
+func (q *Queue) Full() bool { return q.window.used >= q.window.limit() }
 
 // Empty reports that no item waits. If one does, Take must be called again within some milliseconds.
 func (q *Queue) Empty() bool { return q.lanes == 0 }
@@ -94,7 +94,7 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 	for {
 		list := &q.round
 		switch {
-		case len(q.fresh) > 0 && q.window.used < min(2*q.window.size, q.window.most):
+		case len(q.fresh) > 0 && q.window.used < min(2*q.window.limit(), q.window.most):
 			list = &q.fresh
 		case len(q.fresh)+len(q.round)+len(q.next) == 0:
 			return items

@@ -45,9 +45,9 @@ type world struct {
 }
 
 type batch struct {
-	items          []*triage.Item
-	admitted, done time.Time
-	fenced         time.Duration
+	item   *triage.Item
+	done   time.Time
+	fenced time.Duration
 }
 
 type host struct {
@@ -152,31 +152,25 @@ func (w *world) admit() {
 		before, items = len(items), w.queue.Take(items, w.now)
 	}
 	require.LessOrEqual(w.t, w.queue.window.used, memory+megabyte)
-	if len(items) == 0 {
-		return
-	}
-	w.relayBusy = later(w.relayBusy, w.now)
 	for _, it := range items {
-		w.relayBusy = w.relayBusy.Add(seconds(float64(it.Cost) / w.relay))
+		w.relayBusy = later(w.relayBusy, w.now).Add(seconds(float64(it.Cost) / w.relay))
+		done := w.relayBusy.Add(w.trip)
+		fenced := done.Truncate(cmp.Or(w.fence, 1)).Add(w.fence).Sub(done)
+		w.batches = append(w.batches, batch{it, done.Add(fenced), fenced})
 	}
-	done := w.relayBusy.Add(w.trip)
-	fenced := done.Truncate(cmp.Or(w.fence, 1)).Add(w.fence).Sub(done)
-	w.batches = append(w.batches, batch{items, w.now, done.Add(fenced), fenced})
 }
 
 func (w *world) confirm() {
 	for ; len(w.batches) > 0 && !w.batches[0].done.After(w.now); w.batches = w.batches[1:] {
-		b := w.batches[0]
-		w.queue.Confirmed(b.admitted, b.fenced, w.now)
-		for _, it := range b.items {
-			h := w.hosts[it.Source]
-			if !h.repeats {
-				w.queue.Stored(&h.Lane, it.Cost, it.Extra)
-				w.linksBusy, w.free = later(w.linksBusy, w.now).Add(seconds(float64(it.Cost)/w.links)), w.free-int64(it.Cost)
-			}
-			w.queue.Release(&h.Lane, it.Cost, it.Extra)
-			h.delays, h.bytes = append(h.delays, later(w.linksBusy, w.now).Sub(it.Event.Time.Add(-h.clock))), h.bytes+it.Cost
+		it := w.batches[0].item
+		w.queue.Confirmed(it.Admitted, w.batches[0].fenced, w.now)
+		h := w.hosts[it.Source]
+		if !h.repeats {
+			w.queue.Stored(&h.Lane, it.Cost, it.Extra)
+			w.linksBusy, w.free = later(w.linksBusy, w.now).Add(seconds(float64(it.Cost)/w.links)), w.free-int64(it.Cost)
 		}
+		w.queue.Release(&h.Lane, it.Cost, it.Extra)
+		h.delays, h.bytes = append(h.delays, later(w.linksBusy, w.now).Sub(it.Event.Time.Add(-h.clock))), h.bytes+it.Cost
 	}
 }
 
