@@ -43,7 +43,7 @@ func split(frames [][]byte) (records, proofs []byte) {
 				proofs = append(proofs, block.Whole...)
 			}
 		}
-		records = parts.AppendWithoutProof(append(records, stored[:slot]...), stored[:slot], stored[slot:])
+		records = atptest.AppendWithoutProof(append(records, stored[:slot]...), stored[:slot], stored[slot:])
 	}
 	return records, proofs
 }

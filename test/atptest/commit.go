@@ -71,7 +71,7 @@ func (a *Account) Commit(writes ...Write) *Commit {
 	}
 	root := must(a.tree.WriteDiffBlocks(context.Background(), &diff))
 
-	rev := max(a.Head.Rev+1, tid.FromTime(a.Now()))
+	rev := max(a.Head.Rev+1, RevAt(a.Now()))
 	a.CommitBlock = a.Sign(rev, must(cid.Parse(root.String())))
 	a.Head = verify.Head{Rev: rev, Commit: cid.Sum(a.CommitBlock), Root: must(cid.Parse(root.String()))}
 	diff.blocks = append(diff.blocks, a.CommitBlock)

@@ -26,13 +26,6 @@ type Archive struct {
 	lastBytes [256]bool
 }
 
-// Load replaces the contents with those of a CAR, and hashes every block.
-func (a *Archive) Load(data []byte) error {
-	loads := []Load{{Archive: a, Data: data}}
-	LoadAll(loads)
-	return loads[0].Err
-}
-
 // Load is a CAR for an archive. After an error the archive is empty.
 type Load struct {
 	Archive *Archive
@@ -40,7 +33,7 @@ type Load struct {
 	Err     error
 }
 
-// LoadAll is Archive.Load for many, faster together than apart.
+// LoadAll replaces each archive's contents with those of its CAR, and hashes every block. That is faster together than apart.
 func LoadAll(loads []Load) {
 	batch := hashes.NewBatch()
 	defer batch.Release()

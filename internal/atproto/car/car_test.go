@@ -56,7 +56,7 @@ func TestBlocksOfAnySizeAndCodec(t *testing.T) {
 	require.Equal(t, []car.Block{{Link: cid.Sum(large).Link(), Data: large}, {Link: root.Link(), Data: first}, {Link: raw, Data: blob}}, blocks)
 
 	var archive car.Archive
-	require.NoError(t, archive.Load(data))
+	require.NoError(t, atptest.Load(&archive, data))
 	got, _ := archive.Find(raw)
 	require.Equal(t, blob, got)
 	_, ok := archive.Get(new(cid.Sum(blob)))
@@ -65,7 +65,7 @@ func TestBlocksOfAnySizeAndCodec(t *testing.T) {
 
 func TestHeaderInAnyOrder(t *testing.T) {
 	var archive car.Archive
-	require.NoError(t, archive.Load(section(cbor.AppendCID([]byte("\xa2\x67version\x01\x65roots\x81"), &root))))
+	require.NoError(t, atptest.Load(&archive, section(cbor.AppendCID([]byte("\xa2\x67version\x01\x65roots\x81"), &root))))
 	require.Equal(t, root, archive.Root)
 }
 
@@ -86,7 +86,7 @@ func TestRefusals(t *testing.T) {
 		"a changed block": {slices.Concat(header, section(root.Link(), first, []byte{0})), car.ErrHash},
 		"another hash":    {slices.Concat(header, section(otherHash, first)), car.ErrHash},
 	} {
-		require.ErrorIs(t, new(car.Archive).Load(c.data), c.want, name)
+		require.ErrorIs(t, atptest.Load(new(car.Archive), c.data), c.want, name)
 		_, err := stream(bytes.NewReader(c.data))
 		require.ErrorIs(t, err, c.want, name)
 	}
@@ -110,7 +110,7 @@ func FuzzBothReadersAgree(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var archive car.Archive
 		blocks, err := stream(bytes.NewReader(data))
-		require.Equal(t, err == nil, archive.Load(data) == nil)
+		require.Equal(t, err == nil, atptest.Load(&archive, data) == nil)
 		if err != nil {
 			return
 		}

@@ -87,21 +87,3 @@ func (p *Parts) IsProof(block car.Section) bool {
 	_, kept := slices.BinarySearchFunc(p.kept, block.Link, compareLinks)
 	return !kept
 }
-
-// AppendWithoutProof appends what follows the seq in a canonical frame, less a
-// commit's proof. What stands before the seq does not change. It loads the frame into p.
-func (p *Parts) AppendWithoutProof(dst, before, after []byte) []byte {
-	if !p.Load(before, after) {
-		return append(dst, after...)
-	}
-	p.Blocks = slices.DeleteFunc(p.Blocks, p.IsProof)
-	size := len(p.CARHeader)
-	for _, block := range p.Blocks {
-		size += len(block.Whole)
-	}
-	dst = append(cbor.AppendBytesHead(append(dst, p.Head...), size), p.CARHeader...)
-	for _, block := range p.Blocks {
-		dst = append(dst, block.Whole...)
-	}
-	return append(dst, p.Tail...)
-}

@@ -16,16 +16,15 @@ import (
 func TestAFrameWithoutProofKeepsItsCommitAndRecordsAlone(t *testing.T) {
 	account := atptest.NewAccount("parts")
 	frames := append(atptest.SampleFrames(t), account.Commit(account.NewPosts(200)...).Frame(1), account.SyncFrame(2), account.IdentityFrame(3, ""))
-	var parts event.Parts
 	for _, frame := range frames {
 		whole, err := event.Parse(frame)
 		require.NoError(t, err)
 		stored, slot := whole.AppendCanonical(nil, time.Now())
-		bare, err := event.Parse(parts.AppendWithoutProof(event.AppendSeq(slices.Clone(stored[:slot]), whole.Seq), stored[:slot], stored[slot:]))
+		bare, err := event.Parse(atptest.AppendWithoutProof(event.AppendSeq(slices.Clone(stored[:slot]), whole.Seq), stored[:slot], stored[slot:]))
 		require.NoError(t, err)
 		if whole.Kind == event.Commit {
 			var archive car.Archive
-			require.NoError(t, archive.Load(bare.Blocks))
+			require.NoError(t, atptest.Load(&archive, bare.Blocks))
 			wanted := map[string]bool{string(whole.Commit.Link()): true}
 			for _, op := range whole.Ops {
 				if op.CID != nil {

@@ -21,7 +21,7 @@ func canonical(tb testing.TB, frame []byte) (whole, stripped []byte) {
 	require.NoError(tb, err)
 	stored, slot := ev.AppendCanonical(nil, time.Unix(0, 0))
 	start := event.AppendSeq(stored[:slot:slot], 7)
-	return append(start[:len(start):len(start)], stored[slot:]...), new(event.Parts).AppendWithoutProof(start, stored[:slot], stored[slot:])
+	return append(start[:len(start):len(start)], stored[slot:]...), atptest.AppendWithoutProof(start, stored[:slot], stored[slot:])
 }
 
 // messages also checks that the proof makes no difference.

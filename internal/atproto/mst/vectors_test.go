@@ -20,7 +20,7 @@ func load(t *testing.T, root cid.CID, blocks [][]byte) (*mst.Tree, error) {
 		archive car.Archive
 		tree    mst.Tree
 	)
-	require.NoError(t, archive.Load(atptest.CAR(root, blocks...)))
+	require.NoError(t, atptest.Load(&archive, atptest.CAR(root, blocks...)))
 	return &tree, tree.Load(root, &archive)
 }
 

@@ -18,9 +18,6 @@ const (
 	clockIDBits = 10
 )
 
-// FromTime returns the lowest TID of the microsecond t.
-func FromTime(t time.Time) TID { return TID(t.UnixMicro()) << clockIDBits }
-
 // Parse reads the text form.
 func Parse[S ~string | ~[]byte](s S) (TID, error) {
 	if len(s) != Size || s[0] > 'j' {

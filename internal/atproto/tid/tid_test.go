@@ -35,7 +35,7 @@ func FuzzParseAgreesWithIndigo(f *testing.F) {
 		}
 		require.Equal(t, want.Integer(), uint64(got))
 		require.Equal(t, text, string(got.Append(nil)))
-		require.Equal(t, got>>10<<10, tid.FromTime(got.Time()))
+		require.Equal(t, got>>10<<10, atptest.RevAt(got.Time()))
 		if got>>63 == 0 { // indigo ignores the top bit
 			require.Equal(t, want.Time(), got.Time())
 		}

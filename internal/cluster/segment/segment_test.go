@@ -74,10 +74,9 @@ func checkRoundTrip(t *testing.T, events []Event) *Index {
 	for _, b := range x.Blocks {
 		require.NoError(t, Decode(b.Records.In(file, 0), nil, cover, collect(&bare)))
 	}
-	var parts event.Parts
 	for _, ev := range events {
 		if cover.Has(ev.ShardKey) {
-			ev.After = parts.AppendWithoutProof([]byte{}, ev.Before, ev.After)
+			ev.After = atptest.AppendWithoutProof([]byte{}, ev.Before, ev.After)
 			wantBare = append(wantBare, ev)
 		}
 	}

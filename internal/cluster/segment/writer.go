@@ -47,9 +47,6 @@ func (w *Writer) endBlock() {
 	w.blocks, w.open = append(w.blocks, w.open), Block{}
 }
 
-// Size is about how large the segment would be now. It must stay under 4 GiB.
-func (w *Writer) Size() int { return w.size + len(w.keys) + int(w.open.FrameBytes)/2 }
-
 // Finish returns the segment, and starts the next.
 func (w *Writer) Finish() []byte {
 	if w.open.Count > 0 {

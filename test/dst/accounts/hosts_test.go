@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 const (
@@ -137,7 +138,7 @@ func (w *world) named(a *account) model.Identity { return w.namedSince(a, w.now)
 // sign makes a commit. No two have the same rev.
 func (w *world) sign(a *account, parent *commit, key sig.Key) *commit {
 	c := &commit{parent: parent, key: key, block: fmt.Sprint(a, len(w.commits))}
-	c.Head = model.Head{Rev: tid.FromTime(w.clock().Add(-a.clockBack)), Commit: cid.Sum([]byte(c.block)), Root: cid.Sum([]byte("root " + c.block))}
+	c.Head = model.Head{Rev: atptest.RevAt(w.clock().Add(-a.clockBack)), Commit: cid.Sum([]byte(c.block)), Root: cid.Sum([]byte("root " + c.block))}
 	if parent != nil && c.Rev < parent.Rev {
 		c.Rev = parent.Rev &^ 1023
 	}

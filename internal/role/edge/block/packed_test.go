@@ -26,7 +26,7 @@ func sampleBlock(t testing.TB) (whole *Block, lean [][]byte) {
 		seq := event.AppendSeq(nil, whole.Last)
 		require.NoError(t, ws.WriteFrame(&data, ws.NewBinaryFrame(bytes.Join([][]byte{stored.Before, seq, stored.After}, nil))))
 		whole.Events = append(whole.Events, Event{Seq: whole.Last, Time: time.Duration(i), End: uint32(data.Len()), ShardKey: stored.ShardKey, Micros: int64(3 * i)})
-		lean = append(lean, bytes.Join([][]byte{stored.Before, seq, new(event.Parts).AppendWithoutProof(nil, stored.Before, stored.After)}, nil))
+		lean = append(lean, bytes.Join([][]byte{stored.Before, seq, atptest.AppendWithoutProof(nil, stored.Before, stored.After)}, nil))
 	}
 	whole.Data = data.Bytes()
 	return whole, lean

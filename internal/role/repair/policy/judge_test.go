@@ -8,8 +8,8 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/sig"
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 var (
@@ -22,7 +22,7 @@ func at(seconds float64) time.Time { return epoch.Add(time.Duration(seconds * fl
 
 // head is the commit of the nth second.
 func head(n int) model.Head {
-	return model.Head{Rev: tid.FromTime(at(float64(n))), Commit: cid.Sum([]byte{byte(n)})}
+	return model.Head{Rev: atptest.RevAt(at(float64(n))), Commit: cid.Sum([]byte{byte(n)})}
 }
 
 func hostAt(n int) Answer { return Answer{Rev: head(n).Rev, Commit: head(n).Commit} }
