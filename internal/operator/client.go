@@ -47,12 +47,13 @@ type target struct {
 	URL  string `default:"http://127.0.0.1:2470" help:"The public address of any node."`
 	JSON bool   `env:"-" help:"Print JSON."`
 
-	out, progress io.Writer
+	out   io.Writer
+	meter *meter
 }
 
 // AfterApply is called by kong once the flags are read.
 func (t *target) AfterApply(app *kong.Context) error {
-	t.out, t.progress = app.Stdout, app.Stderr
+	t.out, t.meter = app.Stdout, newMeter(app.Stderr)
 	given := strings.TrimSpace(t.URL)
 	if !strings.Contains(given, "://") {
 		given = "http://" + given
@@ -62,6 +63,12 @@ func (t *target) AfterApply(app *kong.Context) error {
 		return errors.New("--url must look like http://127.0.0.1:2470 or https://relay.example.com; a password goes in DRIFTWOOD_ADMIN_PASSWORD")
 	}
 	t.URL = strings.TrimSuffix(strings.TrimRight(u.String(), "/"), "/admin") // the dashboard's address will do
+	return nil
+}
+
+// AfterRun is called by kong before it prints an error.
+func (t *target) AfterRun() error {
+	t.meter.clear()
 	return nil
 }
 

@@ -61,18 +61,15 @@ func (c *clusterInit) Run(ctx context.Context) error {
 	if err := c.post(ctx, "/admin/cluster/init", nil, new(wire.Done)); err != nil {
 		return err
 	}
-	meter := c.meter()
 	waiting, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
 	for why := c.ailment(ctx); why != ""; why = c.ailment(ctx) {
-		meter.update("waiting for the node to serve: %s", why)
+		c.meter.update("waiting for the node to serve: %s", why)
 		if !wait.Sleep(waiting, pollEvery) {
-			meter.clear()
 			c.warn("the node does not serve yet: %s", why)
 			break
 		}
 	}
-	meter.clear()
 	return c.done("created", "the cluster")
 }
 
@@ -90,10 +87,7 @@ func (c *skipRecovery) Run(ctx context.Context) error {
 	if !c.Yes {
 		return unconfirmed(skipRecoveryRisk)
 	}
-	if err := c.post(ctx, "/admin/cluster/skip-recovery", nil, new(wire.Done)); err != nil {
-		return err
-	}
-	return c.done("skipped recovery on", c.URL)
+	return c.change(ctx, "/admin/cluster/skip-recovery", nil, "skipped recovery on", c.URL)
 }
 
 type clusterStatus struct{ clusterConnection }

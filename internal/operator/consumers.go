@@ -6,14 +6,16 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"driftwood.example/driftwood/internal/api/wire"
 )
 
 type consumerCommands struct {
 	List       consumersList       `cmd:"" default:"withargs" help:"List the feed's consumers on all nodes, with their lag."`
 	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
-	Ban        consumersBan        `cmd:"" help:"Close and refuse the connections from some addresses, on every node."`
-	Unban      consumersUnban      `cmd:"" help:"Lift bans."`
+	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Close and refuse the connections from some addresses, on every node."`
+	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" help:"Lift bans."`
 	Bans       consumersBans       `cmd:"" help:"List the banned addresses."`
 }
 
@@ -34,6 +36,10 @@ type someAddresses struct {
 	Addresses []string `arg:"" name:"address" help:"An IP address, or a range such as 192.0.2.0/24."`
 }
 
+func (c *someAddresses) Run(ctx context.Context, app *kong.Context) error {
+	return c.changeEach(ctx, app, c.Addresses...)
+}
+
 type consumersDisconnect struct{ someAddresses }
 
 func (c *consumersDisconnect) Run(ctx context.Context) error {
@@ -52,22 +58,10 @@ func (c *consumersDisconnect) Run(ctx context.Context) error {
 	return nil
 }
 
-type consumersBan struct{ someAddresses }
-
-func (c *consumersBan) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Addresses, "banned", inBody("/admin/consumers/ban", "address"))
-}
-
-type consumersUnban struct{ someAddresses }
-
-func (c *consumersUnban) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Addresses, "unbanned", inBody("/admin/consumers/unban", "address"))
-}
-
 type consumersBans struct{ connection }
 
 func (c *consumersBans) Run(ctx context.Context) error {
-	var bans wire.ConsumerBans
+	var bans struct{ Addresses []string }
 	if err := c.get(ctx, "/admin/consumers/bans", nil, &bans); err != nil {
 		return err
 	}

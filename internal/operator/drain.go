@@ -31,14 +31,12 @@ func (c *nodeCommand) setDraining(ctx context.Context, undo bool) error {
 
 // awaitEmpty returns once the node holds nothing. It outlasts the election that draining the leader causes.
 func (c *nodeCommand) awaitEmpty(ctx context.Context) error {
-	meter := c.meter()
-	defer meter.clear()
 	for ok := true; ok; ok = wait.Sleep(ctx, pollEvery) {
 		cluster, err := c.status(ctx)
 		i := slices.IndexFunc(cluster.Nodes, func(n wire.Node) bool { return n.ID == c.Node })
 		switch {
 		case isNamed(err, wire.Unavailable) || ctx.Err() != nil:
-			meter.update("waiting for a leader")
+			c.meter.update("waiting for a leader")
 		case err != nil || i < 0:
 			return err
 		case !slices.Contains(cluster.Nodes[i].Conditions, wire.Draining):
@@ -46,7 +44,7 @@ func (c *nodeCommand) awaitEmpty(ctx context.Context) error {
 		case cluster.Nodes[i].Hosts+cluster.Nodes[i].Extents == 0 && !cluster.Nodes[i].Voter:
 			return nil
 		default:
-			meter.update("%s", stillToMove(cluster.Nodes[i], cluster))
+			c.meter.update("%s", stillToMove(cluster.Nodes[i], cluster))
 		}
 	}
 	return fmt.Errorf("interrupted, but the node goes on draining: to stop that, run `driftwood cluster drain --undo %s`", c.Node)

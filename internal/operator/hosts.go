@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/dustin/go-humanize"
+	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -15,18 +15,18 @@ import (
 
 type hostCommands struct {
 	List        hostsList        `cmd:"" help:"List hosts, oldest first."`
-	Add         hostsAdd         `cmd:"" help:"Read new hosts from their oldest event, or redial known ones."`
+	Add         someHosts        `cmd:"" route:"/admin/pds/requestCrawl" field:"hostname" done:"crawling" help:"Read new hosts from their oldest event, or redial known ones."`
 	Import      hostsImport      `cmd:"" help:"Add the hosts in a file, or another relay's hosts and settings."`
-	Ban         hostsBan         `cmd:"" help:"Stop reading hosts."`
-	Unban       hostsUnban       `cmd:"" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
+	Ban         someHosts        `cmd:"" route:"/admin/pds/block?host=" done:"banned" help:"Stop reading hosts."`
+	Unban       hostsUnban       `cmd:"" route:"/admin/pds/unblock?host=" done:"unbanned" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
 	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
-	Remove      hostsRemove      `cmd:"" help:"Stop reading and listing hosts, until they are added again."`
+	Remove      someHosts        `cmd:"" route:"/admin/hosts/remove?host=" done:"removed" help:"Stop reading and listing hosts, until they are added again."`
 	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`
 	Limits      hostsLimits      `cmd:"" help:"List the limits that are set."`
 	Top         hostsTop         `cmd:"" help:"Show the hosts that lead in new accounts, events and bytes."`
 	Takedown    hostsTakedown    `cmd:"" help:"Ban a host, drop its backlog, and take all its accounts down."`
 	Restore     hostsRestore     `cmd:"" help:"Restore the accounts that went down with a host, and lift its ban."`
-	DropBacklog hostsDropBacklog `cmd:"" help:"Read a host from its newest event."`
+	DropBacklog hostsDropBacklog `cmd:"" route:"/admin/hosts/drop-backlog?host=" done:"dropped the backlog of" help:"Read a host from its newest event."`
 }
 
 type hostsList struct {
@@ -53,7 +53,7 @@ func (c *hostsList) Run(ctx context.Context) error {
 	}
 	heading := row("HOST", "STATUS", "ACCOUNTS", "HELD", "TO CHECK", "STORED", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
 	return c.show(hosts, table(hosts, "no hosts", heading, func(h wire.Host) []string {
-		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Held), count(h.Marked), humanize.Bytes(uint64(h.Stored)), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
+		return row(h.Hostname, h.Status, count(h.Accounts), count(h.Held), count(h.Marked), size(h.Stored), fmt.Sprint(h.Seq), when(h.LastEvent), h.Node, h.Problem)
 	})...)
 }
 
@@ -62,28 +62,14 @@ type someHosts struct {
 	Hosts []string `arg:"" name:"host" help:"A host, such as pds.example.com."`
 }
 
-type hostsAdd struct{ someHosts }
-
-func (c *hostsAdd) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Hosts, "crawling", inBody("/admin/pds/requestCrawl", "hostname"))
-}
-
-type hostsRemove struct{ someHosts }
-
-func (c *hostsRemove) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Hosts, "removed", inQuery("/admin/hosts/remove", "host"))
-}
-
-type hostsBan struct{ someHosts }
-
-func (c *hostsBan) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Hosts, "banned", inQuery("/admin/pds/block", "host"))
+func (c *someHosts) Run(ctx context.Context, app *kong.Context) error {
+	return c.changeEach(ctx, app, c.Hosts...)
 }
 
 type hostsUnban struct{ someHosts }
 
-func (c *hostsUnban) Run(ctx context.Context) error {
-	err := c.changeEach(ctx, c.Hosts, "unbanned", inQuery("/admin/pds/unblock", "host"))
+func (c *hostsUnban) Run(ctx context.Context, app *kong.Context) error {
+	err := c.someHosts.Run(ctx, app)
 	for _, host := range c.Hosts {
 		var now wire.Host
 		if err == nil && c.get(ctx, "/xrpc/com.atproto.sync.getHostStatus", url.Values{"hostname": {host}}, &now) == nil && now.Status == string(control.HostBanned) {

@@ -119,8 +119,7 @@ func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Import
 	for chunk := range slices.Chunk(found.Hosts, wire.MaxImport) {
 		requests = append(requests, wire.Import{Hosts: chunk})
 	}
-	total, meter := wire.Imported{Invalid: []string{}}, c.meter()
-	defer meter.clear()
+	total := wire.Imported{Invalid: []string{}}
 	for i, request := range requests {
 		var part wire.Imported
 		var err error
@@ -128,14 +127,14 @@ func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Import
 			if err = c.post(ctx, "/admin/hosts/import", request, &part); !isNamed(err, wire.Unavailable) {
 				break
 			}
-			meter.update("waiting for the leader")
+			c.meter.update("waiting for the leader")
 			wait.Sleep(ctx, importPause)
 		}
 		if err != nil {
 			return total, err
 		}
 		total = wire.Imported{Added: total.Added + part.Added, Skipped: total.Skipped + part.Skipped, Invalid: append(total.Invalid, part.Invalid...)}
-		meter.update("imported %d%%", 100*(i+1)/len(requests))
+		c.meter.update("imported %d%%", 100*(i+1)/len(requests))
 	}
 	return total, nil
 }
@@ -156,8 +155,7 @@ func (c *hostsImport) read(ctx context.Context) (found wire.Import, withSettings
 }
 
 func (c *hostsImport) readRelay(ctx context.Context) (found wire.Import, withSettings bool, err error) {
-	relay := oldRelay{meter: c.meter()}
-	defer relay.meter.clear()
+	relay := oldRelay{meter: c.meter}
 	if relay.url, err = relayURL(c.Source); err != nil {
 		return found, false, err
 	}

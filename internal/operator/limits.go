@@ -21,9 +21,7 @@ func (c *hostsLimit) Run(ctx context.Context) error {
 	if c.Clear == (c.Rate != nil || c.Accounts != nil) {
 		return errors.New("give --rate, --accounts or both, or else --clear")
 	}
-	return c.changeEach(ctx, []string{c.Host}, "changed the limits of", func(host string) (string, any) {
-		return "/admin/pds/changeLimits", wire.Limits{Host: host, PerSecond: c.Rate, Accounts: c.Accounts, Clear: c.Clear}
-	})
+	return c.change(ctx, "/admin/pds/changeLimits", wire.Limits{Host: c.Host, PerSecond: c.Rate, Accounts: c.Accounts, Clear: c.Clear}, "changed the limits of", c.Host)
 }
 
 type hostsLimits struct{ connection }

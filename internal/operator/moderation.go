@@ -4,28 +4,31 @@ import (
 	"context"
 	"net/url"
 
+	"github.com/alecthomas/kong"
+
 	"driftwood.example/driftwood/internal/api/wire"
 )
 
-// route gives the path and body of the request that changes a subject.
-type route func(subject string) (path string, body any)
-
-func inBody(path, field string) route {
-	return func(subject string) (string, any) { return path, map[string]string{field: subject} }
+// change posts a body, and reports the outcome for its subject.
+func (c *connection) change(ctx context.Context, path string, body any, outcome, subject string) error {
+	if err := c.post(ctx, path, body, new(wire.Done)); err != nil {
+		return err
+	}
+	return c.done(outcome, subject)
 }
 
-func inQuery(path, field string) route {
-	return func(subject string) (string, any) { return path + "?" + url.Values{field: {subject}}.Encode(), nil }
-}
-
-// changeEach reports each change as it is made, and stops at the first that fails.
-func (c *connection) changeEach(ctx context.Context, subjects []string, outcome string, to route) error {
+// changeEach runs a command whose tags name its route, and the word for what it has done. A subject
+// goes in the body's field, or else at the end of the route. It stops at the first that fails.
+func (c *connection) changeEach(ctx context.Context, app *kong.Context, subjects ...string) error {
+	tags := app.Selected().Tag
 	for _, subject := range subjects {
-		path, body := to(subject)
-		if err := c.post(ctx, path, body, new(wire.Done)); err != nil {
-			return err
+		path, body := tags.Get("route"), map[string]string{}
+		if field := tags.Get("field"); field != "" {
+			body[field] = subject
+		} else {
+			path += url.QueryEscape(subject)
 		}
-		if err := c.done(outcome, subject); err != nil {
+		if err := c.change(ctx, path, body, tags.Get("done"), subject); err != nil {
 			return err
 		}
 	}
@@ -33,9 +36,9 @@ func (c *connection) changeEach(ctx context.Context, subjects []string, outcome 
 }
 
 type domainCommands struct {
-	List  domainsList  `cmd:"" help:"List the banned domains."`
-	Ban   domainsBan   `cmd:"" help:"Stop reading, and refuse, every host at or under a domain."`
-	Unban domainsUnban `cmd:"" help:"Lift a domain's ban. Hosts that are banned by name stay so."`
+	List  domainsList `cmd:"" help:"List the banned domains."`
+	Ban   someDomains `cmd:"" route:"/admin/subs/banDomain" field:"domain" done:"banned" help:"Stop reading, and refuse, every host at or under a domain."`
+	Unban someDomains `cmd:"" route:"/admin/subs/unbanDomain" field:"domain" done:"unbanned" help:"Lift a domain's ban. Hosts that are banned by name stay so."`
 }
 
 type domainsList struct{ connection }
@@ -53,21 +56,13 @@ type someDomains struct {
 	Domains []string `arg:"" name:"domain" help:"A domain, such as example.com."`
 }
 
-type domainsBan struct{ someDomains }
-
-func (c *domainsBan) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Domains, "banned", inBody("/admin/subs/banDomain", "domain"))
-}
-
-type domainsUnban struct{ someDomains }
-
-func (c *domainsUnban) Run(ctx context.Context) error {
-	return c.changeEach(ctx, c.Domains, "unbanned", inBody("/admin/subs/unbanDomain", "domain"))
+func (c *someDomains) Run(ctx context.Context, app *kong.Context) error {
+	return c.changeEach(ctx, app, c.Domains...)
 }
 
 type accountCommands struct {
-	Takedown   accountsTakedown   `cmd:"" help:"Announce accounts as taken down, and relay no more of their commits."`
-	Restore    accountsRestore    `cmd:"" help:"Reverse takedowns, and resync the accounts that missed commits."`
+	Takedown   someAccounts       `cmd:"" route:"/admin/repo/takeDown" field:"did" done:"took down" help:"Announce accounts as taken down, and relay no more of their commits."`
+	Restore    someAccounts       `cmd:"" route:"/admin/repo/reverseTakedown" field:"did" done:"restored" help:"Reverse takedowns, and resync the accounts that missed commits."`
 	Redact     accountsRedact     `cmd:"" help:"Take accounts down, and erase their events from the window."`
 	Takedowns  accountsTakedowns  `cmd:"" help:"List the accounts that are taken down."`
 	Redactions accountsRedactions `cmd:"" help:"List the redactions, oldest first."`
@@ -87,18 +82,9 @@ func (c *someAccounts) warnOfStrangers(ctx context.Context) {
 	}
 }
 
-type accountsTakedown struct{ someAccounts }
-
-func (c *accountsTakedown) Run(ctx context.Context) error {
+func (c *someAccounts) Run(ctx context.Context, app *kong.Context) error {
 	c.warnOfStrangers(ctx)
-	return c.changeEach(ctx, c.DIDs, "took down", inBody("/admin/repo/takeDown", "did"))
-}
-
-type accountsRestore struct{ someAccounts }
-
-func (c *accountsRestore) Run(ctx context.Context) error {
-	c.warnOfStrangers(ctx)
-	return c.changeEach(ctx, c.DIDs, "restored", inBody("/admin/repo/reverseTakedown", "did"))
+	return c.changeEach(ctx, app, c.DIDs...)
 }
 
 type accountsTakedowns struct{ connection }
@@ -123,17 +109,14 @@ type crawlCommands struct {
 
 type crawlOpen struct{ connection }
 
-func (c *crawlOpen) Run(ctx context.Context) error { return c.setCrawling(ctx, "true", "opened") }
+func (c *crawlOpen) Run(ctx context.Context) error {
+	return c.change(ctx, "/admin/subs/setEnabled?enabled=true", nil, "opened", "requestCrawl")
+}
 
 type crawlClose struct{ connection }
 
-func (c *crawlClose) Run(ctx context.Context) error { return c.setCrawling(ctx, "false", "closed") }
-
-func (c *connection) setCrawling(ctx context.Context, enabled, outcome string) error {
-	if err := c.post(ctx, "/admin/subs/setEnabled?enabled="+enabled, nil, new(wire.Done)); err != nil {
-		return err
-	}
-	return c.done(outcome, "requestCrawl")
+func (c *crawlClose) Run(ctx context.Context) error {
+	return c.change(ctx, "/admin/subs/setEnabled?enabled=false", nil, "closed", "requestCrawl")
 }
 
 type crawlStatus struct{ connection }

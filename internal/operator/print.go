@@ -40,6 +40,7 @@ func (t *target) printJSON(value any) error {
 
 // show prints a value as JSON, or else as aligned rows. An empty row is a blank line.
 func (t *target) show(value any, rows ...[]string) error {
+	t.meter.clear()
 	if t.JSON {
 		return t.printJSON(value)
 	}
@@ -90,7 +91,8 @@ func (t *target) done(outcome, subject string) error {
 
 // warn writes to standard error, which --json leaves alone.
 func (t *target) warn(format string, args ...any) {
-	fmt.Fprintln(t.progress, outbound.Printable(fmt.Sprintf(format, args...)))
+	t.meter.clear()
+	fmt.Fprintln(t.meter.out, outbound.Printable(fmt.Sprintf(format, args...)))
 }
 
 // meter shows progress: in place on a terminal, and elsewhere as at most a line a second.
@@ -101,14 +103,15 @@ type meter struct {
 	at      time.Time
 }
 
-func (t *target) meter() *meter {
-	file, isFile := t.progress.(*os.File)
-	return &meter{out: t.progress, inPlace: isFile && term.IsTerminal(int(file.Fd())), at: time.Now()}
+func newMeter(out io.Writer) *meter {
+	file, isFile := out.(*os.File)
+	return &meter{out: out, inPlace: isFile && term.IsTerminal(int(file.Fd())), at: time.Now()}
 }
 
 func (m *meter) update(format string, args ...any) {
 	text := outbound.Printable(fmt.Sprintf(format, args...))
 	if m.inPlace {
+		m.text = text
 		fmt.Fprint(m.out, "\r\x1b[K", text)
 	} else if text != m.text && time.Since(m.at) >= time.Second {
 		m.text, m.at = text, time.Now()
@@ -116,8 +119,9 @@ func (m *meter) update(format string, args ...any) {
 	}
 }
 
+// clear comes before any other output.
 func (m *meter) clear() {
-	if m.inPlace {
+	if m.inPlace && m.text != "" {
 		m.update("")
 	}
 }

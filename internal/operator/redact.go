@@ -55,17 +55,15 @@ func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.
 	}
 	var last uint64
 	for _, request := range requests {
-		subject, meter, accounts := cmp.Or(request.DID, request.Host), c.meter(), 0
+		subject, accounts := cmp.Or(request.DID, request.Host), 0
 		for more := true; more; {
 			var answer wire.Redacted
 			if err := c.post(ctx, "/admin/repo/redact", request, &answer); err != nil {
-				meter.clear()
 				return fmt.Errorf("%s is not wholly redacted, so run the command again: %w", subject, err)
 			}
 			last, accounts, request.Cursor, more = answer.Redaction, accounts+answer.Accounts, answer.Cursor, answer.Cursor != ""
-			meter.update("redacted %s accounts", count(accounts))
+			c.meter.update("redacted %s accounts", count(accounts))
 		}
-		meter.clear()
 		if err := c.done("redacted", subject); err != nil {
 			return err
 		}
@@ -77,21 +75,17 @@ func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.
 }
 
 func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
-	meter := c.meter()
 	for {
 		var cluster wire.Cluster
 		err := c.get(ctx, "/admin/cluster", nil, &cluster)
 		if cluster.Window.Erased >= redaction && err == nil {
-			meter.clear()
 			return c.done("erased", "their bytes from every store and the archive")
 		}
 		if cluster.Window.Unerasable != "" {
-			meter.clear()
 			return fmt.Errorf("the events are no longer served, but are not erased: %s. The relay keeps trying", cluster.Window.Unerasable)
 		}
-		meter.update("erasing: %s", strings.Join(append([]string{cmp.Or(cluster.Window.Erasing, "starting")}, cluster.Window.Problems...), "; "))
+		c.meter.update("erasing: %s", strings.Join(append([]string{cmp.Or(cluster.Window.Erasing, "starting")}, cluster.Window.Problems...), "; "))
 		if (err != nil && !isNamed(err, wire.Unavailable)) || !wait.Sleep(ctx, pollEvery) {
-			meter.clear()
 			return errors.Join(err, errors.New("the erasure goes on without this command, and `driftwood cluster status` shows its progress"))
 		}
 	}

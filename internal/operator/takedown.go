@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/alecthomas/kong"
+
 	"driftwood.example/driftwood/internal/api/wire"
 )
 
@@ -19,17 +21,15 @@ type oneHost struct {
 
 // changeAccounts goes through the host's accounts a page at a time.
 func (c *oneHost) changeAccounts(ctx context.Context, path, outcome string) error {
-	meter, total := c.meter(), wire.TakenDown{}
+	var total wire.TakenDown
 	for more := true; more; {
 		var page wire.TakenDown
 		if err := c.post(ctx, path, wire.HostTakedown{Host: c.Host, Cursor: total.Cursor}, &page); err != nil {
-			meter.clear()
 			return fmt.Errorf("stopped after %s accounts, and can safely be run again: %w", count(total.Accounts), err)
 		}
 		total, more = wire.TakenDown{Accounts: total.Accounts + page.Accounts, Cursor: page.Cursor}, page.Cursor != ""
-		meter.update("%s %s accounts", outcome, count(total.Accounts))
+		c.meter.update("%s %s accounts", outcome, count(total.Accounts))
 	}
-	meter.clear()
 	return c.show(total, row(fmt.Sprintf("%s %s and %s of its accounts", outcome, c.Host, count(total.Accounts))))
 }
 
@@ -60,9 +60,9 @@ type hostsDropBacklog struct {
 
 func (*hostsDropBacklog) Help() string { return backlogRisk }
 
-func (c *hostsDropBacklog) Run(ctx context.Context) error {
+func (c *hostsDropBacklog) Run(ctx context.Context, app *kong.Context) error {
 	if !c.Yes {
 		return unconfirmed(backlogRisk)
 	}
-	return c.changeEach(ctx, []string{c.Host}, "dropped the backlog of", inQuery("/admin/hosts/drop-backlog", "host"))
+	return c.changeEach(ctx, app, c.Host)
 }

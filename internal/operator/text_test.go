@@ -11,7 +11,7 @@ import (
 func TestOutsideTextCannotSteerTheTerminal(t *testing.T) {
 	const hostile = "a\x1b[2J\u009b\x7f\u202e\U000e0041\n\tb"
 	var out strings.Builder
-	printer := target{out: &out}
+	printer := target{meter: newMeter(&out), out: &out}
 	require.NoError(t, printer.show(nil, row(hostile, "next")))
 	require.Equal(t, "a [2J      b  next\n", out.String())
 

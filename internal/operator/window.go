@@ -21,10 +21,7 @@ func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
 		return unconfirmed(skipLostRisk)
 	}
-	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, new(wire.Done)); err != nil {
-		return err
-	}
-	return c.done("gave up", "the events that no store can give")
+	return c.change(ctx, "/admin/cluster/skip-lost", nil, "gave up", "the events that no store can give")
 }
 
 // windowSummary is the rows of `cluster status` that concern segments.
