@@ -59,22 +59,19 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux()}
 	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
-	crawls := crawl.New(crawl.Config{
-		Control: config.Control, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
-	})
+	backend := web.Backend{Control: config.Control, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies}
+	crawls := crawl.New(backend)
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
 	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
 	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
-	(&public.API{
-		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies,
-	}).Mount(s.mux)
+	(&public.API{Backend: backend, Crawls: crawls}).Mount(s.mux)
 	(&admin.API{
-		Control: config.Control, Crawls: crawls, Outbound: config.Outbound, Survey: s.survey, Health: config.Health,
+		Backend: backend, Crawls: crawls, Survey: s.survey, Health: config.Health,
 		LookupTXT: config.LookupTXT, Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
-		AllowPrivate: config.AllowPrivate, Password: config.AdminPassword, ClusterSecret: config.ClusterSecret, TrustedProxies: config.TrustedProxies,
+		Password: config.AdminPassword, ClusterSecret: config.ClusterSecret,
 	}).Mount(s.mux)
 	return s
 }

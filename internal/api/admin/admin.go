@@ -18,7 +18,6 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 // Operator is what only the node itself can do. An error's text says what to do next.
@@ -31,18 +30,15 @@ type Operator interface {
 
 // API holds what the admin routes need.
 type API struct {
-	Control                 *control.Client
+	web.Backend
 	Crawls                  *crawl.Desk
-	Outbound                *outbound.Client
 	LookupTXT               func(ctx context.Context, name string) ([]string, error)
 	Survey                  *survey.Survey
 	Health                  func() (warning string, err error)
 	Operator                Operator
 	Metrics                 prometheus.Gatherer
 	Log                     *slog.Logger
-	AllowPrivate            bool
 	Password, ClusterSecret string
-	TrustedProxies          []netip.Prefix
 
 	guesses *web.Buckets[netip.Prefix]
 }
@@ -64,7 +60,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/hosts":         web.Handler(a.hosts),
 		"POST /admin/hosts/import": web.Handler(a.importHosts),
 		"POST /admin/repo/redact":  web.Handler(a.redact),
-		"POST /admin/hosts/remove": a.moderate(a.readHostRemoval, false),
+		"POST /admin/hosts/remove": a.moderate(a.onHost(control.RemoveHost), false),
 		"GET /admin/explain":       web.Handler(a.explain),
 		"GET /admin/consumers":     web.Handler(a.consumers),
 		"GET /admin/repairs":       web.Handler(a.repairs),
@@ -73,27 +69,27 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/hosts/limits":          web.Handler(a.limits),
 		"POST /admin/hosts/takedown":       a.takeDownHost(false),
 		"POST /admin/hosts/restore":        a.takeDownHost(true),
-		"POST /admin/hosts/drop-backlog":   a.moderate(a.readBacklogDrop, false),
+		"POST /admin/hosts/drop-backlog":   a.moderate(a.onHost(control.DropBacklog), false),
 		"GET /admin/repo/redactions":       web.Handler(a.redactions),
 		"POST /admin/consumers/disconnect": web.Handler(a.disconnect),
 		"POST /admin/consumers/ban":        a.moderate(a.readConsumerBan, false),
 		"POST /admin/consumers/unban":      a.moderate(a.readConsumerBan, true),
-		"GET /admin/consumers/bans":        web.Handler(a.consumerBans),
+		"GET /admin/consumers/bans":        a.policy(consumerBans),
 
 		// The reference relay's routes, in its shapes.
 		"GET /admin/pds/list":              web.Handler(a.everyHost),
 		"POST /admin/pds/requestCrawl":     change(a.Crawls.FromOperator),
 		"POST /admin/pds/changeLimits":     a.moderate(a.readLimits, false),
-		"POST /admin/pds/block":            a.moderate(a.readHostBan, false),
-		"POST /admin/pds/unblock":          a.moderate(a.readHostBan, true),
 		"POST /admin/subs/killUpstream":    a.moderate(a.readKill, false),
+		"POST /admin/pds/block":            a.moderate(a.onHost(control.BanHost), false),
+		"POST /admin/pds/unblock":          a.moderate(a.onHost(control.BanHost), true),
 		"GET /admin/repo/takedowns":        web.Handler(a.takedowns),
 		"POST /admin/repo/takeDown":        a.moderate(readTakedown, false),
 		"POST /admin/repo/reverseTakedown": a.moderate(readTakedown, true),
-		"GET /admin/subs/listDomainBans":   web.Handler(a.domainBans),
+		"GET /admin/subs/listDomainBans":   a.policy(domainBans),
 		"POST /admin/subs/banDomain":       a.moderate(a.readDomainBan, false),
 		"POST /admin/subs/unbanDomain":     a.moderate(a.readDomainBan, true),
-		"GET /admin/subs/getEnabled":       web.Handler(a.crawling),
+		"GET /admin/subs/getEnabled":       a.policy(crawling),
 		"POST /admin/subs/setEnabled":      a.moderate(readCrawling, false),
 		"GET /admin/consumers/list":        web.Handler(a.everyConsumer),
 

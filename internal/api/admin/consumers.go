@@ -50,14 +50,6 @@ func (a *API) disconnect(r *http.Request) (any, error) {
 	return a.Survey.Disconnect(r.Context(), addresses, body.Node, body.ID), nil
 }
 
-func (a *API) consumerBans(r *http.Request) (any, error) {
-	policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
-	if err != nil {
-		return nil, err
-	}
-	bans := wire.ConsumerBans{Addresses: []string{}}
-	for _, ban := range policy.BannedConsumers {
-		bans.Addresses = append(bans.Addresses, ban.String())
-	}
-	return bans, nil
+func consumerBans(p *control.Policy) any {
+	return wire.ConsumerBans{Addresses: append([]netip.Prefix{}, p.BannedConsumers...)}
 }

@@ -43,11 +43,6 @@ func (a *API) hosts(r *http.Request) (any, error) {
 	return list, nil
 }
 
-func (a *API) readHostRemoval(r *http.Request) (control.Moderation, error) {
-	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-	return control.Moderation{Action: control.RemoveHost, Subject: host}, err
-}
-
 func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	reader, _ := view.Node(h.Node)
 	refusal := h.LastRefusal()

@@ -39,9 +39,12 @@ func readTakedown(r *http.Request) (control.Moderation, error) {
 	return control.Moderation{Action: control.TakeDownAccount, Subject: body.DID}, err
 }
 
-func (a *API) readHostBan(r *http.Request) (control.Moderation, error) {
-	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-	return control.Moderation{Action: control.BanHost, Subject: host}, err
+// onHost reads a decision about the host in the query.
+func (a *API) onHost(action control.Action) func(*http.Request) (control.Moderation, error) {
+	return func(r *http.Request) (control.Moderation, error) {
+		host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
+		return control.Moderation{Action: action, Subject: host}, err
+	}
 }
 
 func (a *API) readDomainBan(r *http.Request) (control.Moderation, error) {
@@ -77,11 +80,6 @@ func (a *API) takeDownHost(undo bool) web.Handler {
 	}
 }
 
-func (a *API) readBacklogDrop(r *http.Request) (control.Moderation, error) {
-	host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-	return control.Moderation{Action: control.DropBacklog, Subject: host}, err
-}
-
 func readCrawling(r *http.Request) (control.Moderation, error) {
 	enabled, err := strconv.ParseBool(r.URL.Query().Get("enabled"))
 	if err != nil {
@@ -90,20 +88,21 @@ func readCrawling(r *http.Request) (control.Moderation, error) {
 	return control.Moderation{Action: control.CloseCrawl, Undo: enabled}, err
 }
 
-func (a *API) crawling(r *http.Request) (any, error) {
-	policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
-	if err != nil {
-		return nil, err
+// policy serves a part of the operators' policy.
+func (a *API) policy(part func(*control.Policy) any) web.Handler {
+	return func(r *http.Request) (any, error) {
+		policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
+		if err != nil {
+			return nil, err
+		}
+		return part(policy), nil
 	}
-	return wire.Crawling{Enabled: !policy.CrawlClosed}, nil
 }
 
-func (a *API) domainBans(r *http.Request) (any, error) {
-	policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
-	if err != nil {
-		return nil, err
-	}
-	return wire.DomainBans{Domains: append([]string{}, policy.BannedDomains...)}, nil
+func crawling(p *control.Policy) any { return wire.Crawling{Enabled: !p.CrawlClosed} }
+
+func domainBans(p *control.Policy) any {
+	return wire.DomainBans{Domains: append([]string{}, p.BannedDomains...)}
 }
 
 func (a *API) takedowns(r *http.Request) (any, error) {

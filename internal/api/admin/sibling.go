@@ -20,7 +20,7 @@ func (a *API) readKill(r *http.Request) (control.Moderation, error) {
 	if !strings.EqualFold(r.URL.Query().Get("block"), "true") {
 		return control.Moderation{}, web.Invalid("this relay redials every host that is not banned: add block=true to ban it")
 	}
-	return a.readHostBan(r)
+	return a.onHost(control.BanHost)(r)
 }
 
 // accountLimit turns a limit of accounts as the API has it into the cluster's.

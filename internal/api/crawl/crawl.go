@@ -23,19 +23,10 @@ const (
 	describeTime = 8 * time.Second
 )
 
-// Config describes a Desk.
-type Config struct {
-	Control        *control.Client
-	Outbound       *outbound.Client
-	AllowPrivate   bool
-	TrustedProxies []netip.Prefix
-}
-
 // Desk answers both requestCrawl routes. It refuses what is over a limit at once, and queues nothing.
 type Desk struct {
-	Config
-	public, operators *coalescer
-	inFlight          *semaphore.Weighted
+	web.Backend
+	inFlight *semaphore.Weighted
 	// New hosts have a limit of their own, so that a flood of them cannot keep a known one from being redialled.
 	requests, newHosts limit
 	perHost            *web.Buckets[string]
@@ -52,15 +43,13 @@ func (l limit) allow(client netip.Addr) bool {
 }
 
 // New returns a Desk.
-func New(config Config) *Desk {
+func New(backend web.Backend) *Desk {
 	return &Desk{
-		Config:    config,
-		public:    &coalescer{control: config.Control},
-		operators: &coalescer{control: config.Control, byOperator: true},
-		inFlight:  semaphore.NewWeighted(maxInFlight),
-		requests:  limit{web.NewBuckets[netip.Prefix](2, 100), rate.NewLimiter(200, 1000)},
-		newHosts:  limit{web.NewBuckets[netip.Prefix](rate.Every(time.Minute), 20), rate.NewLimiter(control.NewHostRate, control.NewHostBurst)},
-		perHost:   web.NewBuckets[string](rate.Every(10*time.Second), 10),
+		Backend:  backend,
+		inFlight: semaphore.NewWeighted(maxInFlight),
+		requests: limit{web.NewBuckets[netip.Prefix](2, 100), rate.NewLimiter(200, 1000)},
+		newHosts: limit{web.NewBuckets[netip.Prefix](rate.Every(time.Minute), 20), rate.NewLimiter(control.NewHostRate, control.NewHostBurst)},
+		perHost:  web.NewBuckets[string](rate.Every(10*time.Second), 10),
 	}
 }
 
@@ -76,13 +65,10 @@ func (d *Desk) host(r *http.Request) (string, error) {
 // FromOperator adds any host that is not banned.
 func (d *Desk) FromOperator(r *http.Request) error {
 	host, err := d.host(r)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = web.Ask(r.Context(), d.Control, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
 	}
-	if _, err := web.Ask(r.Context(), d.Control, control.Admissible, host); err != nil && !errors.Is(err, control.ErrCrawlClosed) {
-		return err
-	}
-	return d.operators.crawl(r.Context(), host)
+	return err
 }
 
 // FromAnyone has a known host redialled, and adds a new one if it answers as a host of accounts.
@@ -109,10 +95,10 @@ func (d *Desk) FromAnyone(r *http.Request) error {
 		}
 		err = d.describe(ctx, host)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = web.Ask(ctx, d.Control, control.CrawlHosts, control.Crawl{Names: []string{host}})
 	}
-	return d.public.crawl(ctx, host)
+	return err
 }
 
 func (d *Desk) describe(ctx context.Context, host string) error {

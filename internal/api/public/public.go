@@ -3,25 +3,19 @@ package public
 
 import (
 	"net/http"
-	"net/netip"
 	"strings"
 
 	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
-	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 const prefix = "/xrpc/com.atproto.sync."
 
 // API holds what the public routes need.
 type API struct {
-	Control        *control.Client
-	Crawls         *crawl.Desk
-	Outbound       *outbound.Client
-	AllowPrivate   bool
-	TrustedProxies []netip.Prefix
+	web.Backend
+	Crawls *crawl.Desk
 }
 
 // Mount adds the routes, and the answer for every other method under /xrpc.

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
 const (
@@ -22,6 +24,14 @@ const (
 	// leaderWait outlasts an election.
 	leaderWait = 3 * time.Second
 )
+
+// Backend is what every part of the API works with.
+type Backend struct {
+	Control        *control.Client
+	Outbound       *outbound.Client
+	AllowPrivate   bool
+	TrustedProxies []netip.Prefix
+}
 
 // Handler answers with JSON. An answer of nil is an empty 200, and one that is an http.Handler writes itself.
 type Handler func(*http.Request) (any, error)

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Leaders are the hosts that sent the most in the last Seconds.
 type Leaders struct {
@@ -49,7 +52,7 @@ type Disconnected struct {
 
 // ConsumerBans lists the banned addresses and ranges.
 type ConsumerBans struct {
-	Addresses []string `json:"addresses"`
+	Addresses []netip.Prefix `json:"addresses"`
 }
 
 // Consumers is the consumers that match a search. Connected and Behind count all, whether they match or not.
