@@ -36,7 +36,7 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
-	case beatReply.Held:
+	case beatReply.Halted:
 		warning = "the feed waits for the directory, while history is served: " + beatReply.DirectoryProblem
 	case beatReply.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + beatReply.DirectoryProblem

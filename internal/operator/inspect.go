@@ -42,6 +42,8 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	headline := e.Subject + " is not coming through."
 	if e.Flowing {
 		headline = e.Subject + " is coming through."
+	} else if e.Delayed {
+		headline = e.Subject + " is delayed."
 	}
 	rows := [][]string{{headline}, nil, {"Now", e.State}, {"Next", e.Next}}
 	for _, fact := range e.Facts {

@@ -76,3 +76,16 @@ func TestDashboardKeepsTheNamesInAWarning(t *testing.T) {
 	p := openDashboard(t, harness.StartRelay(t, "http://"+directory, 1)[0])
 	p.await("#problems", "This node: the feed waits for the directory", directory)
 }
+
+func TestDashboardNamesWhatAHostWaitsFor(t *testing.T) {
+	t.Parallel()
+	directory, account := harness.NewDirectory(t), atptest.NewAccount("author")
+	r := &smallRelay{harness.StartRelay(t, directory.URL, 1, "--max-disk", "40MB")[0], directory, harness.NewHost(t)}
+	r.postLarge(t, account, 150)
+	r.Do(t, "hosts", "add", r.host.Name)
+	p := openDashboard(t, r.Node)
+	p.await("#hosts", "throttled", "room")
+	p.awaitExplanation(account.DID, "delayed", "waits for its host", "room", "--retention")
+	require.NotContains(t, p.text("#explanation"), "directory")
+	p.screenshot("account")
+}

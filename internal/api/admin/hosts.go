@@ -54,6 +54,8 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 	}
 	if h.Status == control.HostOffline {
 		host.Problem, host.NextDial = h.Report.Problem, h.Report.NextDial.UTC()
+	} else if h.Status == control.HostThrottled {
+		host.Problem = h.Report.Throttle.String()
 	}
 	return host
 }

@@ -21,7 +21,7 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 	f.add(!a.Resolved.IsZero(), "Looked up", "%s", e.when(a.Resolved))
 	f.add(a.Head.Rev != 0, "Last rev", "%s (%s)", a.Head.Rev, e.when(a.Head.Rev.Time()))
 	f.add(a.Head.Rev != 0, "Last commit", "%s", a.Head.Commit)
-	f.add(a.Parked > 0, "Held back", "%d valid commits up to rev %s, which wait for the ones before them", a.Parked, a.ParkedRev)
+	f.add(a.Parked > 0, "Parked", "%d valid commits up to rev %s, which wait for the ones before them", a.Parked, a.ParkedRev)
 	f.add(a.Trouble != "", "Last trouble", "%s (%s)", a.Trouble, e.when(a.TroubleAt))
 	if e.Host != nil {
 		refusal := e.Host.LastRefusal()
@@ -39,35 +39,39 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	host := e.judgeHost()
 	switch {
 	case a.WithHost:
-		return verdict{false, "An operator of this relay took the account down with its host.",
+		return verdict{stopped, "An operator of this relay took the account down with its host.",
 			"Its commits are dropped until you run `driftwood hosts restore " + a.Identity.Host + "`."}
 	case a.TakenDown:
-		return verdict{false, "An operator of this relay took the account down.",
+		return verdict{stopped, "An operator of this relay took the account down.",
 			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}
 	case !a.Identity.Exists():
 		return e.judgeHomeless(a)
 	case a.Held:
-		return verdict{false, "The account is held, because it turned up when " + a.Identity.Host + " had its limit of accounts.", liftLimit(a.Identity.Host)}
-	case !host.flowing:
-		return verdict{false, "The account waits for its host. " + host.state, host.next}
+		return verdict{stopped, "The account is held, because it turned up when " + a.Identity.Host + " had its limit of accounts.", liftLimit(a.Identity.Host)}
+	case host.grade == stopped:
+		return verdict{stopped, "The account waits for its host. " + host.state, host.next}
 	case a.Refused:
-		return verdict{false, "The account's last event was not relayed: " + a.Trouble + ".", e.afterRefusal(a)}
+		return verdict{stopped, "The account's last event was not relayed: " + a.Trouble + ".", e.afterRefusal(a)}
 	case e.waitsInDoubt(a):
-		return verdict{false, "The account's last commit is not relayed: " + e.Host.Report.LastDoubt.Reason + ".",
+		return verdict{stopped, "The account's last commit is not relayed: " + e.Host.Report.LastDoubt.Reason + ".",
 			"It waits for half a minute in case the directory is behind, and is then refused."}
 	case a.Mark != 0:
-		failing := e.Repair != nil && e.Repair.LastError != ""
-		return verdict{a.Parked == 0 && !a.HostStatus.Inactive && !a.Rewound && !failing, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
+		if a.Parked > 0 || a.HostStatus.Inactive || a.Rewound || e.Repair != nil && e.Repair.LastError != "" {
+			host.grade = stopped
+		}
+		return verdict{host.grade, "The account awaits a check against its host: " + a.Trouble + ".", e.nextCheck()}
 	case a.HostStatus.Inactive:
-		return verdict{false, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
+		return verdict{stopped, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
 	case a.Rewound:
-		return verdict{false, "Its host has gone back to a rev that is not above the last one relayed.", "The account is resynced at its first commit with a higher rev."}
+		return verdict{stopped, "Its host has gone back to a rev that is not above the last one relayed.", "The account is resynced at its first commit with a higher rev."}
 	case e.refusesAll():
 		return e.judgeRefusals()
+	case host.grade == delayed:
+		return verdict{delayed, "The account waits for its host. " + host.state, host.next}
 	case a.Head.Rev == 0:
-		return verdict{true, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
+		return verdict{flowing, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
 	}
-	return verdict{true, "The account is in step. " + host.state, host.next}
+	return verdict{flowing, "The account is in step. " + host.state, host.next}
 }
 
 // doubtLasts is a little longer than ingest waits for the directory to change its answer.
@@ -89,11 +93,11 @@ func (e Evidence) afterRefusal(a *model.Account) string {
 func (e Evidence) judgeHomeless(a *model.Account) verdict {
 	switch {
 	case !a.Resolved.IsZero():
-		return verdict{false, "The directory gives no usable host and signing key for this DID.", "Its events are refused until its DID document names both."}
+		return verdict{stopped, "The directory gives no usable host and signing key for this DID.", "Its events are refused until its DID document names both."}
 	case e.HeartbeatReply.DirectoryProblem != "":
-		return verdict{false, "The account is new to this relay, and the directory does not answer.", "Any events of it wait, and flow once the directory answers."}
+		return verdict{stopped, "The account is new to this relay, and the directory does not answer.", "Any events of it wait, and flow once the directory answers."}
 	}
-	return verdict{false, "This relay has accepted no event of the account.",
+	return verdict{stopped, "This relay has accepted no event of the account.",
 		"It is picked up at its next event, if its host is read and the directory at --plc-url knows it. Find the host in its DID document, and run `driftwood explain HOST`."}
 }
 

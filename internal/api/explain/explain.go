@@ -28,12 +28,20 @@ type Evidence struct {
 
 // verdict is the first thing that stands in the way, or that nothing does.
 type verdict struct {
-	flowing     bool
+	grade       grade
 	state, next string
 }
 
+type grade int
+
+const (
+	stopped grade = iota
+	delayed
+	flowing
+)
+
 func (v verdict) explain(subject string, f facts) wire.Explanation {
-	return wire.Explanation{Subject: subject, Flowing: v.flowing, State: v.state, Next: v.next, Facts: append([]wire.Fact{}, f...)}
+	return wire.Explanation{Subject: subject, Flowing: v.grade == flowing, Delayed: v.grade == delayed, State: v.state, Next: v.next, Facts: append([]wire.Fact{}, f...)}
 }
 
 type facts []wire.Fact

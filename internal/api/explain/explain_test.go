@@ -26,9 +26,9 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 	}{
 		{true, "in step", func(*world) {}},
 		{true, "first valid commit", func(w *world) { w.Head = model.Head{} }},
-		{true, "backlog", func(w *world) { w.Host.Report.Behind = true }},
+		{true, "catching up", func(w *world) { w.Host.Report.Behind = true }},
 		{true, "--accounts 0", func(w *world) { w.Host.Accounts, w.Host.Held, w.Host.Limits.Accounts = 2, 1, 1 }},
-		{true, "--rate 0", func(w *world) { w.Host.Report.Throttle, w.Host.Limits.EventsPerSecond = model.ThrottleRate, 1 }},
+		{false, "--rate 0", func(w *world) { w.Host.Report.Throttle, w.Host.Limits.EventsPerSecond = model.ThrottleRate, 1 }},
 		{true, "bad signature (now)", func(w *world) {
 			w.Host.Report.LastRefusal = model.Refusal{At: now, DID: w.DID, Reason: "bad signature"}
 		}},
@@ -38,7 +38,7 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		{false, "domains unban example.com", func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"example.com"} }},
 		{false, "hosts unban " + name, func(w *world) { w.Host.Banned, w.Policy.BannedDomains = true, []string{"ample.com"} }},
 		{false, "closed to new hosts", func(w *world) { w.Host, w.Policy.CrawlClosed = nil, true }},
-		{false, "feed is held", func(w *world) { w.HeartbeatReply.Held = true }},
+		{false, "feed is halted", func(w *world) { w.HeartbeatReply.Halted = true }},
 		{false, "offline: timed out. It is dialled again 5 minutes from now", func(w *world) {
 			w.Host.Report, w.Mark = model.HostReport{Problem: "timed out", NextDial: now.Add(5 * time.Minute)}, 1
 		}},
@@ -57,6 +57,7 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 			w.Host.Report.RefusedInARow, w.Host.Report.LastRefusal = 5, model.Refusal{DID: "did:plc:b", Reason: "too old"}
 		}},
 		{false, "hosts restore " + name, func(w *world) { w.TakenDown, w.WithHost = true, true }},
+		{false, "its share of the stores' room. Its events come late, in order. Add room", func(w *world) { w.Host.Report.Throttle = model.ThrottleQuota }},
 		{false, "higher rev", func(w *world) { w.Rewound = true }},
 	} {
 		w := world{
@@ -69,5 +70,6 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		got := Account(w.Account, w.Evidence)
 		require.Contains(t, fmt.Sprint(got), c.says)
 		require.Equal(t, c.flowing, got.Flowing, c.says)
+		require.Equal(t, w.Host != nil && w.Host.Report.Throttle != 0, got.Delayed, c.says)
 	}
 }

@@ -35,7 +35,7 @@ func Host(e Evidence) wire.Explanation {
 	}
 	f.add(e.HeartbeatReply.DirectoryProblem != "", "Directory", "%s", e.HeartbeatReply.DirectoryProblem)
 	v := e.judgeHost()
-	if v.flowing && e.refusesAll() {
+	if v.grade != stopped && e.refusesAll() {
 		v = e.judgeRefusals()
 	}
 	return v.explain(e.HostName, f)
@@ -50,7 +50,7 @@ func (e Evidence) refusesAll() bool { return e.Host.Report.RefusedInARow >= 5 }
 
 func (e Evidence) judgeRefusals() verdict {
 	report := e.Host.Report
-	return verdict{false, fmt.Sprintf("The last %s events of %s were all refused: %s.", humanize.Comma(report.RefusedInARow), e.HostName, report.LastRefusal.Reason),
+	return verdict{stopped, fmt.Sprintf("The last %s events of %s were all refused: %s.", humanize.Comma(report.RefusedInARow), e.HostName, report.LastRefusal.Reason),
 		"It is still read, and its next valid event is relayed. Its owner can see the reason in this relay's getHostStatus."}
 }
 
@@ -60,22 +60,22 @@ func (e Evidence) judgeHost() verdict {
 	switch {
 	case ban >= 0:
 		domain := e.Policy.BannedDomains[ban]
-		return verdict{false, name + " is under the banned domain " + domain + ".", "It is not read until you run `driftwood domains unban " + domain + "`."}
+		return verdict{stopped, name + " is under the banned domain " + domain + ".", "It is not read until you run `driftwood domains unban " + domain + "`."}
 	case h == nil && e.Policy.CrawlClosed:
-		return verdict{false, name + " is unknown, and requestCrawl is closed to new hosts.", "It is not read until you run `driftwood hosts add " + name + "`."}
+		return verdict{stopped, name + " is unknown, and requestCrawl is closed to new hosts.", "It is not read until you run `driftwood hosts add " + name + "`."}
 	case h == nil:
-		return verdict{false, name + " is unknown to this relay.", "It is read once it calls requestCrawl, or you run `driftwood hosts add " + name + "`."}
+		return verdict{stopped, name + " is unknown to this relay.", "It is read once it calls requestCrawl, or you run `driftwood hosts add " + name + "`."}
 	case e.downWithHost():
-		return verdict{false, name + " was taken down with its accounts.", "They stay down, even with its ban lifted, until you run `driftwood hosts restore " + name + "`."}
+		return verdict{stopped, name + " was taken down with its accounts.", "They stay down, even with its ban lifted, until you run `driftwood hosts restore " + name + "`."}
 	case h.Banned:
-		return verdict{false, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
-	case e.HeartbeatReply.Held:
-		return verdict{false, "The whole feed is held, because the directory does not answer.", "Events flow again, with none lost, once it does."}
+		return verdict{stopped, name + " is banned.", "It is not read until you run `driftwood hosts unban " + name + "`."}
+	case e.HeartbeatReply.Halted:
+		return verdict{stopped, "The whole feed is halted, because the directory does not answer.", "Events flow again, with none lost, once it does."}
 	case e.View.LacksStores():
-		return verdict{false, "The whole feed has stopped, because too few stores are up and have room on their disks.",
+		return verdict{stopped, "The whole feed has stopped, because too few stores are up and have room on their disks.",
 			"Events flow again, with none lost, once there is room: see `driftwood cluster status`."}
 	case h.Node == 0:
-		return verdict{false, "No node reads " + name + " yet.", "The leader gives it to an ingest node as soon as one can take it: see `driftwood cluster status`."}
+		return verdict{stopped, "No node reads " + name + " yet.", "The leader gives it to an ingest node as soon as one can take it: see `driftwood cluster status`."}
 	case !h.Report.Connected:
 		return e.judgeOffline()
 	}
@@ -84,7 +84,7 @@ func (e Evidence) judgeHost() verdict {
 
 func (e Evidence) judgeOffline() verdict {
 	report := e.Host.Report
-	v := verdict{false, e.HostName + " is not connected yet.", "It is being dialled."}
+	v := verdict{stopped, e.HostName + " is not connected yet.", "It is being dialled."}
 	if report.Problem != "" {
 		v.state = e.HostName + " is offline: " + report.Problem + "."
 	}
@@ -99,20 +99,28 @@ func (e Evidence) judgeConnected() verdict {
 	name, h := e.HostName, e.Host
 	switch {
 	case h.Report.Unreadable():
-		return verdict{false, name + " is connected, but its last frame could not be read: " + h.Report.LastRefusal.Reason + ".",
+		return verdict{stopped, name + " is connected, but its last frame could not be read: " + h.Report.LastRefusal.Reason + ".",
 			"Such frames are passed over. Its owner can see the reason in this relay's getHostStatus."}
-	case h.Report.Throttle == model.ThrottleRate:
-		return verdict{true, fmt.Sprintf("%s sends more than its limit of %g events a second.", name, h.Limits.EventsPerSecond),
-			"Its events come late, in order. To lift the limit, run `driftwood hosts limit " + name + " --rate 0`."}
 	case h.Report.Throttle != 0:
-		return verdict{true, name + " is throttled, because " + h.Report.Throttle.String() + ".", "Its events come late, in order."}
+		return verdict{delayed, name + " is throttled, because " + h.Report.Throttle.String() + ".", "Its events come late, in order." + relief(name, h.Report.Throttle)}
 	case h.Held > 0:
-		return verdict{true, fmt.Sprintf("%s has its limit of accounts, so %s newer ones are held.", name, humanize.Comma(h.Held)),
+		return verdict{flowing, fmt.Sprintf("%s has its limit of accounts, so %s newer ones are held.", name, humanize.Comma(h.Held)),
 			"The others' events are relayed as they arrive. " + liftLimit(name)}
 	case h.Report.Behind:
-		return verdict{true, name + " is connected, and its backlog is draining.", "Its events come late, in order, until the relay has caught up."}
+		return verdict{flowing, name + " is connected, and is catching up.", "Its events come late, in order, until the relay has caught up."}
 	}
-	return verdict{true, name + " is connected and up to date.", "Its events are relayed as they arrive."}
+	return verdict{flowing, name + " is connected and up to date.", "Its events are relayed as they arrive."}
+}
+
+// relief is what an operator can do about a throttle.
+func relief(host string, cause model.Throttle) string {
+	switch cause {
+	case model.ThrottleRate:
+		return " To lift the limit, run `driftwood hosts limit " + host + " --rate 0`."
+	case model.ThrottleQuota, model.ThrottleRoom:
+		return " Add room or stores, or lower --retention. `driftwood hosts list` shows what each host has stored."
+	}
+	return ""
 }
 
 func liftLimit(host string) string {

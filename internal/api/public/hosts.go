@@ -67,6 +67,8 @@ func (a *API) getHostStatus(r *http.Request) (any, error) {
 		answer.Problem = web.WithoutAddresses(h.Report.Problem)
 	case h.Report.Unreadable():
 		answer.Problem = "its frames cannot be read: " + refusal.Reason
+	default:
+		answer.Problem = h.Report.Throttle.String()
 	}
 	return answer, nil
 }

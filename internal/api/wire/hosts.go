@@ -19,7 +19,7 @@ type Host struct {
 
 	Behind      bool      `json:"behind,omitempty"`
 	LastEvent   time.Time `json:"lastEvent,omitzero"`
-	Problem     string    `json:"problem,omitempty"` // why it is offline
+	Problem     string    `json:"problem,omitempty"` // why it is offline or throttled
 	NextDial    time.Time `json:"nextDial,omitzero"`
 	LastRefusal Refusal   `json:"lastRefusal,omitzero"`
 }
@@ -92,8 +92,9 @@ type Crawling struct {
 // Explanation tells, in words, why an account or host is or is not coming through.
 type Explanation struct {
 	Subject string `json:"subject"`
-	// Flowing is whether a valid new event would be relayed now.
+	// Flowing is whether a valid new event would be relayed now, and Delayed whether it would be after a wait.
 	Flowing bool   `json:"flowing"`
+	Delayed bool   `json:"delayed,omitempty"`
 	State   string `json:"state"`
 	Next    string `json:"next"`
 	Facts   []Fact `json:"facts"`

@@ -82,8 +82,8 @@ type HeartbeatReply struct {
 	Archive     model.ArchiveStatus `cbor:",omitzero"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
-	// Held is set while the feed is stopped for that reason.
-	Held bool
+	// Halted is set while the feed is stopped for that reason.
+	Halted bool `cbor:"Held"`
 	// Unfollowed is set while stored identities do not keep up with the directory, as when it has no change feed.
 	Unfollowed bool
 }

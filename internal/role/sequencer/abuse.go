@@ -34,7 +34,7 @@ func (o *leadership) watchTraffic() func() error {
 		for id, count := range o.state.TakeArrivals() {
 			recent.Add(id, model.Traffic{NewAccounts: count}, +1)
 		}
-		window.Add(recent, now.Sub(last))
+		window.Add(recent, now.Sub(last), o.starved())
 		last = now
 		leaders := window.Leaders(o.state.HostName)
 		o.traffic.Store(&recentTraffic{leaders, window.LiveRate()})
@@ -47,6 +47,18 @@ func (o *leadership) watchTraffic() func() error {
 		}
 		return nil
 	}
+}
+
+// starved reports that hosts wait for the directory or for room, so that what is read says nothing of their rate.
+func (o *leadership) starved() bool {
+	_, halted := o.fence.problem()
+	waiting := halted || o.state.Summary().View.LacksStores()
+	o.state.EachHost(0, func(h model.Host) bool {
+		cause := o.reports.get(h.ID).Throttle
+		waiting = waiting || h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom)
+		return !waiting
+	})
+	return waiting
 }
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.

@@ -100,10 +100,9 @@ func (g *gate) lookedUp(did string) {
 	g.fence.LookedUp(did)
 }
 
-func (g *gate) inOutage() bool { return read(g, (*fence.Fence).InOutage) }
-func (g *gate) current() bool  { return read(g, (*fence.Fence).Current) }
+func (g *gate) current() bool { return read(g, (*fence.Fence).Current) }
 
-func (g *gate) problem() (problem string, held bool) {
+func (g *gate) problem() (problem string, halted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.fence.Problem()

@@ -37,7 +37,7 @@ func TestKnownAccountsFlowThroughAnOutageAndAreCheckedAfterIt(t *testing.T) {
 	r.directory.publish(alice, newHost)
 	require.Equal(t, model.Sequenced, <-r.send())
 	require.Contains(t, r.beatReply().DirectoryProblem, "503")
-	require.False(t, r.beatReply().Held)
+	require.False(t, r.beatReply().Halted)
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 
@@ -68,7 +68,7 @@ func TestHoldStopsTheFeedForAnOutage(t *testing.T) {
 	r.directory.do(func() { r.directory.down = true })
 	r.directory.publish(alice, newHost)
 	verdict := r.send()
-	r.eventually(func() bool { return r.beatReply().Held })
+	r.eventually(func() bool { return r.beatReply().Halted })
 	require.Empty(t, verdict)
 	r.directory.do(func() { r.directory.down = false })
 	require.Equal(t, model.WrongHost, <-verdict)

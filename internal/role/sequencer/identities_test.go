@@ -11,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -86,7 +87,7 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 	r.readFeed()
 	r.requireBobAt(newHost)
 	r.directory.do(func() { r.directory.feedDown = true })
-	r.eventually(r.leadership.Load().fence.inOutage)
+	r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable)
 	r.directory.cache(bob, newHost)

@@ -151,7 +151,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		o.pressure.tell(&beatReply)
 		beatReply.Formed = summary.Formed
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
-		beatReply.DirectoryProblem, beatReply.Held = o.fence.problem()
+		beatReply.DirectoryProblem, beatReply.Halted = o.fence.problem()
 		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()
 	}

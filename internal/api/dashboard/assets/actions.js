@@ -32,7 +32,7 @@ function parseLimit(text, name, pattern) {
 
 function changeLimits({ subject, accounts, rate }) {
   if (!accounts && !rate) throw new Error('Give a limit of accounts, of events a second, or both.');
-  return post('pds/changeLimits', { host: subject, repo_limit: parseLimit(accounts, 'accounts', /^\d+$/), per_second: parseLimit(rate, 'events', /^\d+(\.\d+)?$/) });
+  return post('pds/changeLimits', { host: subject, repo_limit: parseLimit(accounts, 'accounts', /^(\d+|-1)$/), per_second: parseLimit(rate, 'events', /^\d+(\.\d+)?$/) });
 }
 
 async function presentLimits(subject) {
@@ -68,7 +68,7 @@ export const actions = {
   unbanHost: { title: 'Unban host', subject: host, effect: 'It is read from where it stopped, unless its domain is banned. A host that was unknown before its ban is forgotten. Accounts that are taken down stay so.', run: once('Unbanned', inQuery('pds/unblock')) },
   limit: {
     title: 'Set limits', subject: 'Host, *.example.com or default', fields: { accounts: 'Accounts', rate: 'Events a second' },
-    effect: 'Accounts that turn up beyond the limit are held, and a host over its rate is read more slowly. 0 lifts a limit, and an empty field leaves it as it is.',
+    effect: 'Accounts that turn up beyond the limit are held, and a host over its rate is read more slowly. 0 lifts a limit, -1 accounts admits nobody, and an empty field leaves it as it is.',
     present: presentLimits, run: once('Changed the limits of', changeLimits),
   },
   clearLimits: { title: 'Clear limits', subject: host, effect: 'A wider rule applies, if there is one.', run: once('Cleared the limits of', ({ subject }) => post('pds/changeLimits', { host: subject, clear: true })) },

@@ -21,9 +21,9 @@ function actionsFor({ subject, facts }) {
 }
 
 function describe(explanation) {
-  const { subject, flowing, state, next, facts } = explanation;
+  const { subject, flowing, delayed, state, next, facts } = explanation;
   return [
-    el('h2', '', subject, flowing ? badge('coming through', 'good') : badge('not coming through', 'bad')),
+    el('h2', '', subject, flowing ? badge('coming through', 'good') : delayed ? badge('delayed', 'warn') : badge('not coming through', 'bad')),
     el('p', '', state),
     el('p', '', el('strong', '', 'Next: '), next),
     el('dl', '', ...facts.flatMap(({ name, value }) => [el('dt', '', name), el('dd', '', value)])),

@@ -37,8 +37,8 @@ type Window struct {
 // NewWindow returns an empty window.
 func NewWindow() *Window { return &Window{buckets: []ByHost{{}}, sum: ByHost{}} }
 
-// Add takes the traffic of the time since the last call.
-func (w *Window) Add(recent ByHost, elapsed time.Duration) {
+// Add takes the traffic of the time since the last call. It is no sign of the live rate if the relay throttled it.
+func (w *Window) Add(recent ByHost, elapsed time.Duration, throttled bool) {
 	for w.age += elapsed; w.age > control.TrafficWindow/buckets; w.age -= control.TrafficWindow / buckets {
 		w.buckets = append(w.buckets, ByHost{})
 	}
@@ -53,7 +53,9 @@ func (w *Window) Add(recent ByHost, elapsed time.Duration) {
 		w.sum.Add(id, t, +1)
 		total = total.Plus(t, +1)
 	}
-	w.live.add(total, elapsed)
+	if !throttled {
+		w.live.add(total, elapsed)
+	}
 }
 
 // LiveRate is zero until there has been some time without a backlog.

@@ -18,16 +18,16 @@ func TestTenHostsLeadUntilTheirTrafficLeavesTheWindow(t *testing.T) {
 	for id := range model.HostID(100) {
 		recent[id] = model.Traffic{Events: int64(id), Bytes: int64(100 - id)}
 	}
-	w.Add(recent, time.Second)
-	w.Add(ByHost{7: {NewAccounts: 29_000}}, time.Minute)
-	w.Add(ByHost{7: {NewAccounts: 29_000}, 8: {NewAccounts: 3}}, time.Minute)
+	w.Add(recent, time.Second, false)
+	w.Add(ByHost{7: {NewAccounts: 29_000}}, time.Minute, false)
+	w.Add(ByHost{7: {NewAccounts: 29_000}, 8: {NewAccounts: 3}}, time.Minute, false)
 	leaders := w.Leaders(name)
 	require.Equal(t, []control.Leader{{Host: "host7", Count: 58_000}, {Host: "host8", Count: 3}}, leaders.NewAccounts)
 	require.Len(t, leaders.Events, 10)
 	require.Equal(t, []string{"host99", "host90", "host0"}, []string{leaders.Events[0].Host, leaders.Events[9].Host, leaders.Bytes[0].Host})
 	require.Equal(t, []Flood{{leaders.NewAccounts[0], "new accounts"}}, Floods(leaders))
 
-	w.Add(nil, control.TrafficWindow)
+	w.Add(nil, control.TrafficWindow, false)
 	require.Zero(t, w.Leaders(name))
 	require.Empty(t, w.sum)
 }
@@ -35,15 +35,22 @@ func TestTenHostsLeadUntilTheirTrafficLeavesTheWindow(t *testing.T) {
 func TestABacklogIsNoPartOfTheLiveRate(t *testing.T) {
 	w := NewWindow()
 	for range 180 {
-		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, time.Second)
+		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, time.Second, false)
 	}
 	require.Zero(t, w.LiveRate())
 	for range 5 {
-		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, time.Second)
+		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, time.Second, false)
 	}
 	for range 30 {
-		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, time.Second)
+		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, time.Second, false)
 	}
 	require.InEpsilon(t, 1000, w.LiveRate().Events, 1e-6)
 	require.InEpsilon(t, 5e6, w.LiveRate().Bytes, 1e-6)
+}
+
+func TestTheLiveRateDoesNotSinkWhileHostsAreThrottled(t *testing.T) {
+	w := NewWindow()
+	w.Add(ByHost{1: {Events: 3600, Bytes: 18e6}}, 30*time.Second, false)
+	w.Add(ByHost{1: {Events: 60, Bytes: 3e5}}, time.Minute, true)
+	require.Equal(t, control.LiveRate{Events: 120, Bytes: 6e5}, w.LiveRate())
 }
