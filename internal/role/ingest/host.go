@@ -93,6 +93,18 @@ func (h *host) admit(ctx context.Context, it *triage.Item) error {
 	return err
 }
 
+// drop forgets the host's unfinished items. It returns what triage.Core.Drop does, unless ctx ends first.
+func (h *host) drop(ctx context.Context, source *triage.Source) (finished, read model.StreamPosition, err error) {
+	h.locked(func(*flow.Queue) { h.lane.Clear() })
+	l, answer := h.session.loop, make(chan [2]model.StreamPosition, 1)
+	wait.Send(ctx, l.actions, func(time.Time) {
+		finished, read := l.core.Drop(source)
+		answer <- [2]model.StreamPosition{finished, read}
+	})
+	positions, err := wait.Receive(ctx, answer)
+	return positions[0], positions[1], err
+}
+
 // addFlow completes the host's next report.
 func (h *host) addFlow(report model.HostReport, now time.Time) model.HostReport {
 	var cause model.Throttle

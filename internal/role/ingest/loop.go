@@ -233,14 +233,3 @@ func (l *loop) startBatches(now time.Time) time.Duration {
 	}
 	return 0
 }
-
-// drop returns what triage.Core.Drop does, unless ctx ends first.
-func (l *loop) drop(ctx context.Context, source *triage.Source) (finished, read model.StreamPosition, err error) {
-	answer := make(chan [2]model.StreamPosition, 1)
-	wait.Send(ctx, l.actions, func(time.Time) {
-		finished, read := l.core.Drop(source)
-		answer <- [2]model.StreamPosition{finished, read}
-	})
-	positions, err := wait.Receive(ctx, answer)
-	return positions[0], positions[1], err
-}

@@ -77,7 +77,7 @@ func (r *reader) run() {
 // startAgain gives back all that the host holds. After an eviction it begins at the first event that was dropped.
 func (r *reader) startAgain() bool {
 	r.releaseSlot()
-	finished, read, err := r.session.loop.drop(r.running, r.source)
+	finished, read, err := r.drop(r.running, r.source)
 	if err != nil || r.assigned.Err() != nil {
 		return false
 	}

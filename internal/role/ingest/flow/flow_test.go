@@ -194,3 +194,21 @@ func TestAHostsOwnLimitsStopOnlyIt(t *testing.T) {
 		require.Less(t, w.p99(healthy), 50*time.Millisecond)
 	})
 }
+
+func TestAClearedLaneKeepsNothingEvenWhileTheRelayStands(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		large := w.add(1, 100, megabyte)[0]
+		w.stalledUntil = w.now.Add(time.Second)
+		for range 10 {
+			w.run(100 * time.Millisecond)
+			w.read(large)
+			require.LessOrEqual(t, len(large.items), 1)
+			large.Clear()
+			large.room = nil
+		}
+		large.next = w.now.Add(time.Hour)
+		w.run(time.Second)
+		require.Zero(t, large.bytes)
+		require.True(t, w.queue.Empty())
+	})
+}

@@ -22,9 +22,10 @@ const (
 
 // Lane is one host's place in a Queue, and is guarded with it.
 type Lane struct {
-	items []*triage.Item
-	bytes int
-	room  chan struct{} // set while its reader waits
+	items  []*triage.Item
+	bytes  int
+	listed bool
+	room   chan struct{} // set while its reader waits
 	// served is its place in the queue's virtual time, in bytes for each unit of weight.
 	served int64
 
@@ -133,6 +134,9 @@ func (l *Lane) Configure(host model.Host) {
 	}
 	l.accounts = max(host.Accounts, 0)
 }
+
+// Clear drops the items that wait, once the reader has stopped and will begin again before them.
+func (l *Lane) Clear() { l.items, l.bytes, l.room, l.waiting = nil, 0, nil, time.Time{} }
 
 // Pause stops the lane, or lets it go on, for the sake of its events that wait for the directory.
 func (l *Lane) Pause(paused bool) { l.paused = paused }

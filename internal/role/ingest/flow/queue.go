@@ -34,7 +34,7 @@ type Queue struct {
 	born     time.Time
 	ahead    int // the bytes that all lanes share
 
-	// A lane that has items is in one of these lists. Fresh ones had none a moment
+	// A listed lane is in one of these lists. Fresh ones had none a moment
 	// ago and are under their share, so they go first, and may overdraw the window.
 	fresh, round, next, stopped []*Lane
 	lanes                       int
@@ -56,8 +56,8 @@ func NewQueue(memory int, now time.Time) *Queue {
 
 // Put adds a host's next item. If it returns a channel, the host must not be read until that is closed.
 func (q *Queue) Put(l *Lane, it *triage.Item) <-chan struct{} {
-	if len(l.items) == 0 {
-		q.lanes++
+	if !l.listed {
+		l.listed, q.lanes = true, q.lanes+1
 		if l.served = max(l.served, q.virtual-quantum); l.served < q.virtual {
 			q.fresh = append(q.fresh, l)
 		} else {
@@ -107,7 +107,7 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		l := (*list)[0]
 		l.served = max(l.served, q.virtual-quantum)
 		var stop model.Throttle
-		if l.served < q.virtual {
+		if l.served < q.virtual && len(l.items) > 0 {
 			if items, stop = q.serve(l, items, now); stop == 0 && len(l.items) > 0 {
 				continue
 			}
@@ -120,21 +120,20 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		case len(l.items) > 0:
 			q.next = append(q.next, l)
 		default:
-			q.lanes, l.items = q.lanes-1, nil
+			l.listed, l.items, q.lanes = false, nil, q.lanes-1
 		}
 	}
 }
 
 // serve appends a lane's first item, or returns why that must wait.
 func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.Item, model.Throttle) {
-	clock, extra := now.Sub(q.born), false
-	if !l.items[0].Source.Dropped() { // or the item is only on its way to be freed
-		if stop := l.forbidden(&q.pressure, now, clock); stop != 0 {
-			return items, stop
-		}
-		if extra = !l.atOwnPace(now, clock); extra && q.budget.left <= 0 {
-			return items, q.budget.bound
-		}
+	clock := now.Sub(q.born)
+	if stop := l.forbidden(&q.pressure, now, clock); stop != 0 {
+		return items, stop
+	}
+	extra := !l.atOwnPace(now, clock)
+	if extra && q.budget.left <= 0 {
+		return items, q.budget.bound
 	}
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost

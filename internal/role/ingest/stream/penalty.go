@@ -1,12 +1,14 @@
 package stream
 
-import "time"
+import (
+	"time"
 
-const (
-	firstPenalty   = time.Second
-	longestPenalty = 128 * time.Second
-	forgivenAfter  = 5 * time.Minute
+	"driftwood.example/driftwood/internal/system/backoff"
 )
+
+const forgivenAfter = 5 * time.Minute
+
+var penalties = backoff.Doubling{First: time.Second, Most: 128 * time.Second}
 
 // Penalty spaces the returns of a host that is disconnected for holding too much.
 // It doubles, so that such hosts thin out until those that are connected fit.
@@ -20,6 +22,6 @@ func (p *Penalty) Next(now time.Time, jitter float64) time.Duration {
 	if now.Sub(p.last) > forgivenAfter {
 		p.wait = 0
 	}
-	p.wait, p.last = min(max(2*p.wait, firstPenalty), longestPenalty), now
-	return time.Duration(float64(p.wait) * (0.5 + jitter))
+	p.wait, p.last = penalties.Next(p.wait), now
+	return backoff.Jitter(p.wait, jitter)
 }

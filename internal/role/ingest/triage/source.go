@@ -56,9 +56,6 @@ type Source struct {
 	failures         debt
 }
 
-// Dropped reports whether Drop has been called.
-func (s *Source) Dropped() bool { return s.dropped }
-
 // ledger lists a host's unfinished items in the order read. Each remembers the
 // position before it, so finished ones take no memory however long one waits.
 type ledger struct {
