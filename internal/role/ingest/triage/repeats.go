@@ -51,7 +51,7 @@ type fate uint8
 const (
 	judged  fate = iota // it may be news
 	ignored             // it would change nothing
-	marked              // it would only have its account checked
+	marked              // it would only have its account checked, or show that the chain began behind it
 )
 
 // foresee follows the sequencer's rule for a rev that is not above the head, which never goes back.
@@ -62,7 +62,7 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 		return ignored
 	case !it.repeated || relayed.Rev == 0 || ev.Rev > relayed.Rev:
 		return judged
-	case relayed.Host != it.Source.ID || relayed.Epoch != it.Position.Epoch:
+	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch:
 		return ignored
 	}
 	if slot, account := c.find(it); ev.Rev == relayed.Rev && *slot == (claimedCommit{account, c.fingerprint(it), ev.Rev}) {

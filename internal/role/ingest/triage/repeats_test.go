@@ -41,6 +41,18 @@ func TestAnOldRevInANewEventStillMarksItsAccount(t *testing.T) {
 	require.Equal(t, []string{"1", "!2", "!3"}, w.take())
 }
 
+func TestAnOldHostsCommitIsReportedThoughTheNewHostsCameFirst(t *testing.T) {
+	w, h := twoAccounts()
+	h.commitAt(alice, 20)
+	w.settle()
+	w.relayed(alice, model.Relayed{Host: h.source.ID, Seq: 1, Rev: 20})
+	w.host("old").commitAt(alice, 10)
+	w.settle()
+	require.Len(t, w.claims, 2)
+	require.Equal(t, model.ClaimRefusal, w.claims[1].Kind)
+	require.EqualValues(t, 10, w.claims[1].Head.Rev)
+}
+
 func TestRewindGivesBackEverythingAndNamesWhereToReadAgain(t *testing.T) {
 	w, h := twoAccounts()
 	w.down = true
