@@ -3,9 +3,9 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/bluesky-social/indigo/atproto/syntax"
 
@@ -56,7 +56,22 @@ func (h *history) judgeAccounts() {
 		a.cutoffs = append(a.cutoffs, cutoff)
 	}
 	h.assignDeliveries(accounts)
-	inParallel(slices.Collect(slices.Chunk(slices.Collect(maps.Values(accounts)), accountsPerTask)), func(some []*account) {
+	// What became of the other accounts shows how far behind the relay was at each cutoff.
+	var others, cut []*account
+	for _, a := range accounts {
+		if len(a.cutoffs) == 0 {
+			others = append(others, a)
+		} else {
+			cut = append(cut, a)
+		}
+	}
+	h.judgeEach(others)
+	h.progress = sync.OnceValue(func() *progress { return h.progressOf(others) })
+	h.judgeEach(cut)
+}
+
+func (h *history) judgeEach(accounts []*account) {
+	inParallel(slices.Collect(slices.Chunk(accounts, accountsPerTask)), func(some []*account) {
 		for _, a := range some {
 			h.judgeAccount(a)
 		}
@@ -184,7 +199,7 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 	})
 	named := a.find(d, func(e *record.Event) bool { return e.CID == d.CID })
 	genuine := a.head.Rev == d.Rev && a.head.CID == d.CID
-	bridge, bridges := h.bridge(a, c.rev, d.Rev)
+	bridge, bridges := h.bridge(a, c, d.Rev)
 	switch {
 	case d.Rev < c.rev || d.Rev == c.rev && d.CID != c.cid:
 		h.blame(Chain, a, "the #sync at seq %d goes back to rev %s, after %s", d.Seq, tid(d.Rev), tid(c.rev))

@@ -34,6 +34,8 @@ type history struct {
 	// lines is the records feed as its witness saw it. redactions is keyed by frame.HashDID.
 	lines      []frame.Line
 	redactions map[uint64]consumer.Span
+	// progress serves the accounts that have a cutoff.
+	progress func() *progress
 	// lost holds the commits that are owed and were not delivered.
 	lost   []*record.Event
 	lostMu sync.Mutex

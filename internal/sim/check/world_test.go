@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -27,6 +28,7 @@ type event struct {
 	rev, since, root, prevData uint64
 	active                     bool
 	ops                        []any
+	arrives                    int64 // if not 0, in place of the delay
 }
 
 // world is a correct run for tests to break: one account on one host commits once a second.
@@ -126,7 +128,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	witness.Clock = w.consumerClock
 	var now int64
 	for i, data := range w.frames() {
-		now = max(now, int64(w.feed[i].rev>>10)+w.delay(i).Microseconds())
+		now = max(now, cmp.Or(w.feed[i].arrives, int64(w.feed[i].rev>>10)+w.delay(i).Microseconds()))
 		_, err := witness.Add(data, now+w.consumerClock)
 		require.NoError(w.t, err)
 	}

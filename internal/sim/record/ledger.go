@@ -28,7 +28,7 @@ type Verdict uint8
 const (
 	// Must be delivered, once. If the account has a Fault with Resync set, a commit is also accounted for by
 	// a delivered #sync of the same or a later rev, or by coming before the first of the account's delivered commits.
-	// The other excuse is a Cutoff that came while the commit was on its way.
+	// The other excuse is a Cutoff that came before the relay could have sequenced the commit, if a #sync or the chain then accounts for it.
 	Must Verdict = iota + 1
 	// May be delivered or dropped.
 	May

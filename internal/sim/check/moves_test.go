@@ -1,0 +1,81 @@
+package check_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/record"
+)
+
+// bystander adds an account whose one commit is due at a second of the run, and arrives at another.
+func (w *world) bystander(host uint32, due, arrives float64) *record.Event {
+	number, micros := uint32(len(w.ledger.Heads)), start+int64(due*1e6)
+	e := event{kind: "#commit", did: record.PLCDID(w.scenario.Seed, number), rev: uint64(micros)<<10 + 1, since: 1024, root: 1, arrives: start + int64(arrives*1e6)}
+	w.feed = append(w.feed, e)
+	w.ledger.Heads = append(w.ledger.Heads, record.Head{Account: number, Host: host, Rev: e.rev, CID: e.rev, Active: true, Reachable: true})
+	w.ledger.Events = append(w.ledger.Events, record.Event{
+		Account: number, Host: host, Scheduled: micros, Rev: e.rev, CID: e.rev, Blocks: record.Checksum(w.blocks(e)), Kind: record.Commit, Verdict: record.Must,
+	})
+	return &w.ledger.Events[len(w.ledger.Events)-1]
+}
+
+// The account commits at second 10, and moves at second 15.5. The relay knows of no outage.
+func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
+	const missing, own, other = 10, 0, 1
+	withSync := func(w *world) { w.feed = slices.Replace(w.feed, missing, missing+2, w.sync(w.feed[missing+1])) }
+	startAfter := func(w *world) { w.feed = w.feed[missing+1:] }
+	syncAt := func(at ...int) func(*world) {
+		return func(w *world) {
+			startAfter(w)
+			for _, i := range at {
+				w.feed[i].kind = "#sync"
+			}
+		}
+	}
+	behind := func(w *world) { w.bystander(other, -0.5, 16) }
+	unexcused := []check.Rule{check.Lost, check.Resync}
+	for name, c := range map[string]struct {
+		feed, evidence func(*world)
+		want           []check.Rule
+	}{
+		"another host waited as long":    {withSync, func(w *world) { w.bystander(other, 9.9, 16) }, nil},
+		"its host's backlog was unread":  {withSync, func(w *world) { w.bystander(own, 9.9, 16).Untimed = true }, nil},
+		"the record is silent":           {withSync, func(*world) {}, unexcused},
+		"the relay caught up in time":    {withSync, func(w *world) { w.bystander(other, 9.9, 15.4) }, unexcused},
+		"the relay fell behind later":    {withSync, func(w *world) { w.bystander(other, 10.1, 16) }, unexcused},
+		"another host was at fault":      {withSync, func(w *world) { w.bystander(other, 9.9, 16).Untimed = true }, unexcused},
+		"another account was at fault":   {withSync, func(w *world) { w.ledger.Faults = []record.Fault{{Account: w.bystander(own, 9.9, 16).Account}} }, unexcused},
+		"the relay read its host on":     {withSync, func(w *world) { behind(w); w.bystander(own, 11, 11.1) }, unexcused},
+		"the host had erased it":         {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Erased = true }, unexcused},
+		"a commit of the new host":       {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Through-- }, unexcused},
+		"a break with no #sync":          {func(w *world) { w.feed = slices.Delete(w.feed, missing, missing+1) }, behind, []check.Rule{check.Chain}},
+		"the chain begins with no #sync": {startAfter, behind, []check.Rule{check.Lost}},
+		"the chain begins with a #sync":  {syncAt(0), behind, nil},
+		"that #sync comes late":          {syncAt(20), behind, nil},
+		"it comes twice":                 {syncAt(0, 20), behind, unexcused},
+		"the chain goes on without it": {func(w *world) {
+			w.feed[missing+1].since, w.feed[missing+1].prevData = w.feed[missing-1].rev, w.feed[missing-1].root
+			w.feed = slices.Delete(w.feed, missing, missing+1)
+		}, behind, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.scenario.Expect.P99, w.scenario.Expect.WorstP99 = 0, 0
+			w.ledger.Hosts = append(w.ledger.Hosts, record.Host{Index: other, Name: "localhost:2", Accounts: 1})
+			through := w.feed[missing].rev
+			w.ledger.Cutoffs = []record.Cutoff{{Through: through, At: start + 15.5e6}}
+			c.feed(w)
+			c.evidence(w)
+			slices.SortStableFunc(w.feed, func(a, b event) int {
+				return cmp.Compare(cmp.Or(a.arrives, int64(a.rev>>10)), cmp.Or(b.arrives, int64(b.rev>>10)))
+			})
+			w.announceAfter(through)
+			rules, _ := w.judge()
+			assert.ElementsMatch(t, c.want, rules)
+		})
+	}
+}
