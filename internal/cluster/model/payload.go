@@ -73,7 +73,10 @@ func (p Payload) Skip() (shardKey uint32, rest Payload, err error) {
 }
 
 // Next splits off the first event. Unless that is compressed, it is not copied.
-func (p Payload) Next() (StoredEvent, Payload, error) {
+func (p Payload) Next() (StoredEvent, Payload, error) { return p.NextIn(new([]byte)) }
+
+// NextIn is Next, but expands a compressed frame into a buffer that can be reused.
+func (p Payload) NextIn(buffer *[]byte) (StoredEvent, Payload, error) {
 	key, rest, err := p.Skip()
 	if err != nil {
 		return StoredEvent{}, nil, err
@@ -81,7 +84,8 @@ func (p Payload) Next() (StoredEvent, Payload, error) {
 	frame, slot := []byte(p[payloadHeader:len(p)-len(rest)]), binary.LittleEndian.Uint32(p[4:])
 	if slot&compressed != 0 {
 		slot &^= compressed
-		frame, err = expand(frame)
+		frame, err = expand(*buffer, frame)
+		*buffer = frame
 	}
 	if err != nil || int(slot) > len(frame) {
 		return StoredEvent{}, nil, ErrBadPayload
@@ -89,11 +93,11 @@ func (p Payload) Next() (StoredEvent, Payload, error) {
 	return StoredEvent{Before: frame[:slot], After: frame[slot:], ShardKey: key}, rest, nil
 }
 
-func expand(packed []byte) ([]byte, error) {
+func expand(buffer, packed []byte) ([]byte, error) {
 	if size, err := minlz.DecodedLen(packed); err != nil || size > maxShrink*len(packed) {
 		return nil, ErrBadPayload
 	}
-	return minlz.Decode(nil, packed)
+	return minlz.Decode(buffer, packed)
 }
 
 // Narrow returns a copy in which the events outside a cover have no frame. They

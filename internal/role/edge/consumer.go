@@ -44,7 +44,7 @@ type consumer struct {
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
 
-	// Only the consumer's own goroutine uses these, or the rounds while that sleeps.
+	// Only the consumer's own goroutine uses these, or the broadcast while that sleeps.
 	reader    *feed.Reader
 	skipping  skipping
 	skipUntil model.Seq // the end of the segments when it connected
@@ -131,7 +131,7 @@ func (c *consumer) step(ctx context.Context) error {
 	case err != nil:
 		return err
 	case !whole || more:
-	case c.sharedRounds() != nil:
+	case c.joinsBroadcast():
 		return c.rest(ctx, nil)
 	default:
 		c.timing.atHead()
@@ -142,6 +142,9 @@ func (c *consumer) step(ctx context.Context) error {
 
 // pause is the least time between writes at the head.
 func (c *consumer) pause() time.Duration {
+	if c.options.Load().DIDs() > 0 {
+		return pace.RecordsPause(pace.Pause(int(c.edge.roster.count.Load()))) // it seldom writes, but looking costs too
+	}
 	if c.form.Records {
 		return pace.RecordsPause(c.edge.pause())
 	}
@@ -165,28 +168,17 @@ func unreadable(ctx context.Context, err error) error {
 	return err
 }
 
-// sharedRounds returns the rounds that the consumer gains by joining at the head, if any.
-func (c *consumer) sharedRounds() *rounds {
-	switch {
-	case c.shard.Of > 1 || c.part > 0:
-	case c.messages.Filter.DIDs() > 0:
-		return c.edge.wakeups
-	case c.messages.Form == render.Form{} && c.socket.Direct() && c.edge.pause() > 0:
-		return c.edge.broadcast
-	}
-	return nil
+// joinsBroadcast reports whether the consumer gains by that, at the head.
+func (c *consumer) joinsBroadcast() bool {
+	return c.messages.Form == render.Form{} && c.messages.WantsAll() && c.socket.Direct() && c.edge.pause() > 0
 }
 
 // rest waits at the head. Later is closed when there is more to read; nil if that is unknown.
 func (c *consumer) rest(ctx context.Context, later <-chan struct{}) error {
 	c.timing.atHead()
-	switch shared := c.sharedRounds(); {
-	case shared == c.edge.broadcast:
-		c.socket.Widen(true)
-		defer c.socket.Widen(false)
-		return shared.lend(ctx, c)
-	case shared != nil:
-		return shared.lend(ctx, c)
+	switch {
+	case c.joinsBroadcast():
+		return c.edge.broadcast.lend(ctx, c)
 	case later != nil && c.sleep(ctx, later):
 		return c.ping()
 	}

@@ -1,9 +1,8 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
 // Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the
-// forms that consumers take, and cache holds those, in memory and in the files of kept. Each consumer's goroutine copies its messages to its socket. Consumers
-// at the head can sleep instead, while one goroutine acts for them all in rounds:
-// the broadcast writes to them, and the waker wakes those that want few accounts.
+// forms that consumers take, and cache holds those, in memory and in the files of kept. Each
+// consumer's goroutine copies its messages to its socket, or sleeps while the broadcast does.
 // The decisions are in pace, filter and tree.
 package edge
 
@@ -30,7 +29,6 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
-	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/socket"
@@ -104,9 +102,8 @@ type Edge struct {
 	feed       *feed.Feed
 	files      *kept.Files
 	cache      *cache.Cache
-	wanted     *filter.Index
-	broadcast  *rounds
-	wakeups    *rounds
+	filters    *semaphore.Weighted
+	broadcast  *broadcast
 	rejections *rejections
 	inbox      *socket.Inbox
 	roster     roster
@@ -115,7 +112,7 @@ type Edge struct {
 	pinned   *semaphore.Weighted
 	trimmed  atomic.Int64
 	children atomic.Int64
-	offHead  atomic.Int64 // consumers that are stalled or in history
+	offHead  atomic.Int64 // consumers that are stalled, in history or seldom written to
 	vitals   atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
@@ -137,9 +134,8 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	assembler := assemble.New(config.Control, stores, config.Archive)
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
-		wanted:     filter.NewIndex(cacheBytes / 3),
-		broadcast:  newRounds(),
-		wakeups:    newRounds(),
+		filters:    semaphore.NewWeighted(cacheBytes / 5),
+		broadcast:  &broadcast{joined: make(chan struct{}, 1)},
 		rejections: newRejections(),
 		inbox:      socket.NewInbox(cacheBytes / 12),
 		pinned:     semaphore.NewWeighted(cmp.Or(tuning.pinnedBytes, cacheBytes/3)),
@@ -177,8 +173,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { e.broadcast.run(ctx, (&broadcast{pause: e.pause}).round) })
-	tasks.Go(func() { e.wakeups.run(ctx, (&waker{index: e.wanted, pause: e.pause}).round) })
+	tasks.Go(func() { e.broadcast.run(ctx, e.pause) })
 	tasks.Go(func() { e.cache.Keep(ctx) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	tasks.Go(func() { w.consult(ctx) })
@@ -198,7 +193,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 // pause is the least time between writes to a consumer at the head.
 func (e *Edge) pause() time.Duration {
-	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load() - e.wakeups.seated.Load()))
+	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load()))
 }
 
 // Health returns nil if the edge can serve, and otherwise why not.

@@ -60,13 +60,12 @@ func (c *consumer) adopt(next *filter.Filter) error {
 	if next == c.messages.Filter {
 		return nil
 	}
-	if err := c.edge.wanted.Replace(c.owner(), c.messages.Filter, next); err != nil {
-		return &streamError{"TooManyDids", err.Error()}
+	if more := next.Size() - c.messages.Filter.Size(); more <= 0 {
+		c.edge.filters.Release(-more)
+	} else if !c.edge.filters.TryAcquire(more) {
+		return &streamError{"TooManyDids", "this node holds as many wanted DIDs as its memory allows; try another, or ask for fewer"}
 	}
 	c.messages.Filter = next
 	c.show()
 	return nil
 }
-
-// owner is the consumer's name in the index of wanted accounts.
-func (c *consumer) owner() uint32 { return uint32(c.id) }

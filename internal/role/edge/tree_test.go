@@ -11,7 +11,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
@@ -66,10 +65,13 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	require.Eventually(t, func() bool { return child.follows(edges[0]) }, deadline, poll)
 	child.log.add(20, 20, 1000)
 	quarter.expectAll()
+	require.Eventually(t, func() bool { return child.Newest() == child.log.head() }, deadline, poll)
 
-	received, reader := 0, child.feed.Join(t.Context(), 0, model.Selection{Cover: model.Cover{quarter.shard}}, model.Untimed{})
-	defer reader.Close()
-	reader.Scan(0, func(b *block.Block) bool { received += len(b.Events); return true })
+	received := 0
+	for after := model.Seq(0); after < child.log.head(); {
+		b := child.cache.Frames(after, model.Selection{Cover: model.Cover{quarter.shard}})
+		received, after = received+len(b.Events), b.Last
+	}
 	require.InDelta(t, 200, received, 100)
 	require.Zero(t, child.stores.reads.Load())
 
@@ -81,7 +83,7 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 			c.expectAll()
 		}
 	}
-	require.Eventually(t, func() bool { // the ring now serves them all
+	require.Eventually(t, func() bool { // the live feed now serves them all
 		reads := child.stores.reads.Load()
 		child.log.add(1, 20, 100)
 		whole.expectAll()
@@ -95,10 +97,10 @@ func TestAChildIsSentProofsOnlyWhileAReaderNeedsThem(t *testing.T) {
 	records := child.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs}, model.Untimed{})
 	defer records.Close()
 	awaitDetail := func(want model.Detail) {
-		require.Eventually(t, func() (got bool) {
+		require.Eventually(t, func() bool {
 			child.log.add(1, 5, 100)
-			records.Scan(child.feed.Check(time.Now()).Last-1, func(b *block.Block) bool { got = b.Detail == want; return false })
-			return got
+			b := child.cache.Frames(child.Newest()-1, model.Selection{Detail: model.WithoutProofs})
+			return b != nil && b.Detail == want
 		}, deadline, poll)
 	}
 	awaitDetail(model.WithoutProofs)

@@ -91,9 +91,11 @@ func (w *watcher) check(now time.Time) {
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
 	var all census
 	var behind []*consumer
+	sparse := 0
 	consumers := w.roster.streaming()
 	w.enforceBans(consumers)
 	for _, c := range consumers {
+		sparse += min(c.options.Load().DIDs(), 1)
 		at := time.Duration(c.logTime.Load())
 		if at > 0 && status.Time > 0 {
 			c.timing.lags(max(0, status.Time-at))
@@ -107,7 +109,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 		w.shed(behind, before)
 	}
 	w.balanced = now
-	w.offHead.Store(int64(all.stalled + all.laggards))
+	w.offHead.Store(int64(all.stalled + all.laggards + sparse))
 	w.vitals.Store(&control.Audience{
 		Live: all.live, Late: all.late, Delay: status.Behind + all.delay(), Lagging: status.Behind > feedLagging || all.mostlyLate(),
 	})

@@ -55,7 +55,12 @@ func byExtent(plan Plan) map[model.ExtentID][]model.Location {
 	return extents
 }
 
+var expanded = sync.Pool{New: func() any { return new([]byte) }}
+
+// eachInRecords visits events whose frames are valid only during the visit.
 func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover model.Cover, visit func(segment.Event) error) error {
+	buffer := expanded.Get().(*[]byte)
+	defer expanded.Put(buffer)
 	for _, record := range plan.Records {
 		rest := record.Inline
 		if len(rest) == 0 {
@@ -76,7 +81,7 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 				continue
 			}
 			var stored model.StoredEvent
-			stored, _, err = first.Next()
+			stored, _, err = first.NextIn(buffer)
 			if err == nil {
 				err = visit(segment.Event{Seq: seq, Time: record.Time, Wall: micros, StoredEvent: stored.WithSince(record.Since)})
 			}

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/gobwas/ws"
-
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -15,23 +13,22 @@ import (
 // Packed is a block as it travels between edges: compressed as in a segment, with its proofs apart.
 type Packed struct {
 	Head            Block  // without Data and Events
-	Count           int    // of its events
 	Records, Proofs []byte `cbor:"-"` // travel as attachments
 }
 
-var (
-	encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
-	buffers  = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-)
+var encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
 
 const seqKey = "\x63seq"
 
-// Pack compresses the block.
-func (b *Block) Pack() (Packed, error) {
+// Pack compresses the block's events that lie in a cover, which the block's own must include.
+func (b *Block) Pack(cover model.Cover) (Packed, error) {
 	encoder := encoders.Get().(*segment.Encoder)
 	defer encoders.Put(encoder)
 	field := []byte(seqKey)
 	for i, ev := range b.Events {
+		if !cover.Has(ev.ShardKey) {
+			continue
+		}
 		// Unpack writes the seq where it is cut out, so an earlier match would do no harm.
 		frame := b.Frame(i)
 		field = event.AppendSeq(field[:len(seqKey)], ev.Seq)
@@ -43,8 +40,7 @@ func (b *Block) Pack() (Packed, error) {
 		stored := model.StoredEvent{Before: frame[:at+len(seqKey)], After: frame[at+len(field):], ShardKey: ev.ShardKey}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: *b, Count: len(b.Events)}
-	p.Head.Data, p.Head.Events = nil, nil
+	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions}}
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
 }
@@ -59,21 +55,7 @@ func (p Packed) Only(detail model.Detail) Packed {
 
 // Unpack returns the block.
 func (p Packed) Unpack() (*Block, error) {
-	data := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(data)
-	data.Reset()
-	b := p.Head
-	b.Events = make([]Event, 0, p.Count)
-	var seq []byte
-	err := segment.Decode(p.Records, p.Proofs, nil, func(ev segment.Event) error {
-		seq = event.AppendSeq(seq[:0], ev.Seq)
-		err := ws.WriteHeader(data, ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(len(ev.Before) + len(seq) + len(ev.After))})
-		data.Write(ev.Before)
-		data.Write(seq)
-		data.Write(ev.After)
-		b.Events = append(b.Events, Event{Seq: ev.Seq, Time: ev.Time, End: uint32(data.Len()), ShardKey: ev.ShardKey, Micros: ev.Wall})
-		return err
-	})
-	b.Data = bytes.Clone(data.Bytes())
-	return &b, err
+	f := NewFramer()
+	err := segment.Decode(p.Records, p.Proofs, nil, f.AddFrame)
+	return f.Finish(p.Head), err
 }

@@ -34,7 +34,7 @@ func sampleBlock(t testing.TB) (whole *Block, lean [][]byte) {
 
 func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	whole, lean := sampleBlock(t)
-	packed, err := whole.Pack()
+	packed, err := whole.Pack(nil)
 	require.NoError(t, err)
 	require.Less(t, len(packed.Records)+len(packed.Proofs), len(whole.Data)*6/10)
 	again, err := packed.Unpack()
@@ -53,10 +53,10 @@ func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 
 func BenchmarkPackedBlock(b *testing.B) {
 	whole, _ := sampleBlock(b)
-	packed, err := whole.Pack()
+	packed, err := whole.Pack(nil)
 	require.NoError(b, err)
 	for name, step := range map[string]func() error{
-		"pack":           func() error { _, err := whole.Pack(); return err },
+		"pack":           func() error { _, err := whole.Pack(nil); return err },
 		"unpack":         func() error { _, err := packed.Unpack(); return err },
 		"unpack records": func() error { _, err := packed.Only(model.WithoutProofs).Unpack(); return err },
 	} {

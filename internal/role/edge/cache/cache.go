@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	keepUnused = 10 * time.Second
+	// The newest events are in the files, or easily read again, by the time that they have lain unused for keepLive.
+	keepLive, keepHistory = 4 * time.Second, 20 * time.Second
 	// pageReads at once keep a disk busy.
 	pageReads = 16
 )
@@ -102,8 +103,8 @@ func (c *Cache) Tend(now time.Time, laggards int, trimmed model.Seq) (memory, fi
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.now = now
-	for _, q := range []*queue{&c.live, &c.wanted, &c.passed} {
-		for q.Len() > 0 && now.Sub(q.oldest().used) > keepUnused {
+	for q, keep := range map[*queue]time.Duration{&c.live: keepLive, &c.wanted: keepHistory, &c.passed: keepLive} {
+		for q.Len() > 0 && now.Sub(q.oldest().used) > keep {
 			c.drop(q.oldest())
 		}
 	}

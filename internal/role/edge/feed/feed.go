@@ -166,6 +166,7 @@ func (r *Reader) Get(want render.Want) (*block.Block, error) {
 }
 
 // Later returns a channel that is closed when there may be events above after, or nil if there are some now.
+// Any goroutine may call it.
 func (r *Reader) Later(after model.Seq) <-chan struct{} {
 	r.run.mu.Lock()
 	defer r.run.mu.Unlock()
@@ -173,18 +174,4 @@ func (r *Reader) Later(after model.Seq) <-chan struct{} {
 		return nil
 	}
 	return r.run.grown
-}
-
-// Scan visits the frames in memory that continue from after, until visit returns false. It reports whether there
-// were any, or else when there may be; neither, if they must be read. Any goroutine may call it.
-func (r *Reader) Scan(after model.Seq, visit func(*block.Block) bool) (later <-chan struct{}, held bool) {
-	later = r.Later(after)
-	for more := later == nil; more; {
-		b := r.run.Cache.Frames(after, r.selection)
-		if b == nil {
-			break
-		}
-		after, held, more = b.Last, true, visit(b)
-	}
-	return later, held
 }

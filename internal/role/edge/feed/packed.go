@@ -56,9 +56,9 @@ func (c *packCache) share(b *block.Block, pack packer) packer {
 func (c *packCache) pack(update *assemble.Update, request *Request) (*PackedUpdate, error) {
 	packed := &PackedUpdate{Reached: update.Reached}
 	for _, b := range update.Blocks {
-		pack := b.Narrow(request.Cover).Pack
+		pack := func() (block.Packed, error) { return b.Pack(request.Cover) }
 		if request.Cover.Includes(b.Cover) {
-			pack = c.share(b, b.Pack)
+			pack = c.share(b, func() (block.Packed, error) { return b.Pack(b.Cover) })
 		}
 		p, err := pack()
 		if err != nil {

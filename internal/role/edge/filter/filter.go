@@ -27,6 +27,8 @@ type Filter struct {
 	// fingerprint. That takes 12 bytes, where the text would take 48.
 	keys         []uint32 // sorted
 	fingerprints []Fingerprint
+	// sieve has three bits set for each key, so that nearly every other event is passed over in one look.
+	sieve []uint64
 
 	collections map[string]bool
 	prefixes    []string // each ends with a dot
@@ -117,11 +119,20 @@ func (f *Filter) setDIDs(dids []string) error {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.fingerprint, b.fingerprint))
 	})
 	f.keys, f.fingerprints = make([]uint32, len(accounts)), make([]Fingerprint, len(accounts))
+	f.sieve = make([]uint64, len(accounts)/4+1)
 	for i, a := range accounts {
 		f.keys[i], f.fingerprints[i] = a.key, a.fingerprint
+		*f.sieveWord(a.key) |= sieveBits(a.key)
 	}
 	return nil
 }
+
+func (f *Filter) sieveWord(key uint32) *uint64 { return &f.sieve[uint64(key)*uint64(len(f.sieve))>>32] }
+
+func sieveBits(key uint32) uint64 { return 1<<(key&63) | 1<<(key>>6&63) | 1<<(key>>12&63) }
+
+// Size is about how many bytes the filter's DIDs take.
+func (f *Filter) Size() int64 { return 14 * int64(len(f.keys)) }
 
 // DIDs counts the accounts that the filter names. With none it wants all.
 func (f *Filter) DIDs() int { return len(f.keys) }
@@ -136,8 +147,11 @@ func (f *Filter) WantsAll() bool {
 
 // MayWantKey reports false if no wanted account has the shard key.
 func (f *Filter) MayWantKey(key uint32) bool {
+	if len(f.keys) == 0 || ^*f.sieveWord(key)&sieveBits(key) != 0 {
+		return len(f.keys) == 0
+	}
 	_, found := slices.BinarySearch(f.keys, key)
-	return found || len(f.keys) == 0
+	return found
 }
 
 // WantsAccount takes a DID's shard key and fingerprint.

@@ -36,29 +36,17 @@ func TestAccountsWithOneShardKeyAreToldApart(t *testing.T) {
 	require.False(t, f.WantsAccount(model.ShardKey(other), FingerprintOf([]byte(other))))
 }
 
-func TestTheIndexAgreesWithTheFilters(t *testing.T) {
-	var dids []string
-	for i := range 6 {
-		dids = append(dids, fmt.Sprintf("did:web:%d.test", i))
-	}
-	const room = 8
+func TestTheSieveKeepsEveryWantedKeyAndNoOther(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		index, filters, held := NewIndex(room*bytesPerDID), []*Filter{{}, {}, {}}, 0
-		for range 10 {
-			owner := rapid.Uint32Range(0, 2).Draw(t, "owner")
-			next, err := New(jetstream.Options{WantedDIDs: rapid.SliceOf(rapid.SampledFrom(dids)).Draw(t, "dids")})
-			require.NoError(t, err)
-			needed := held - filters[owner].DIDs() + next.DIDs()
-			if err = index.Replace(owner, filters[owner], next); err == nil {
-				filters[owner], held = next, needed
-			}
-			require.Equal(t, needed > room, err != nil)
-			for _, did := range dids {
-				owners := index.Owners(nil, model.ShardKey(did))
-				for i, f := range filters {
-					require.Equal(t, f.DIDs() > 0 && f.MayWantKey(model.ShardKey(did)), slices.Contains(owners, uint32(i)))
-				}
-			}
+		var dids []string
+		for i := range 200 {
+			dids = append(dids, fmt.Sprintf("did:web:%d.test", i))
+		}
+		wanted := rapid.SliceOfN(rapid.SampledFrom(dids), 1, 100).Draw(t, "dids")
+		f, err := New(jetstream.Options{WantedDIDs: wanted})
+		require.NoError(t, err)
+		for _, did := range dids {
+			require.Equal(t, slices.Contains(wanted, did), f.MayWantKey(model.ShardKey(did)))
 		}
 	})
 }

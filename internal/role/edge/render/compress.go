@@ -71,15 +71,16 @@ func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
 	defer deflaters.Put(d)
 	begun := false
 	for i, ev := range plain.Events {
+		w.slot = w.slot.Renew()
 		switch payload := plain.Frame(i); {
 		case len(payload) == 0:
-			w.add(ev, ws.Header{}, nil)
+			w.Add(ev, 0, false)
 		case form.Compression == Zstd:
 			w.message = zstdEncoder().EncodeAll(payload, w.message[:0])
-			w.add(ev, ws.Header{OpCode: ws.OpBinary}, w.message)
+			w.Add(ev, ws.OpBinary, false, w.message)
 		default:
 			afresh := !begun || form.Compression == DeflateEach || len(payload) > aloneAbove
-			w.add(ev, ws.Header{OpCode: form.opCode(), Rsv: ws.Rsv(true, false, false)}, d.compress(payload, afresh))
+			w.Add(ev, form.opCode(), true, d.compress(payload, afresh))
 			begun = true
 		}
 	}

@@ -3,7 +3,6 @@
 package render
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -50,7 +49,7 @@ func (f Form) Source() Form {
 // Make returns a block in a form, given the same in the form's source. It keeps no reference to that.
 func Make(source *block.Block, form Form, untimed model.Untimed) (*block.Block, error) {
 	w := workspaces.Get().(*workspace)
-	w.slot = work.Enter(source.Class())
+	w.Framer, w.slot = block.NewFramer(), work.Enter(source.Class())
 	defer w.release()
 	if form.Compression == Uncompressed {
 		return w.renderRecords(source, form, untimed)
@@ -62,9 +61,8 @@ var lastID atomic.Uint64
 
 // workspace is the memory that rendering reuses.
 type workspace struct {
-	out         bytes.Buffer
+	*block.Framer
 	message     []byte
-	events      []block.Event
 	subjects    []block.Subject
 	slot        work.Slot
 	collections map[string]uint32
@@ -73,28 +71,16 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
 
-// add leaves an empty payload without a message.
-func (w *workspace) add(ev block.Event, header ws.Header, payload []byte) {
-	if len(payload) > 0 {
-		header.Fin, header.Length = true, int64(len(payload))
-		_ = ws.WriteHeader(&w.out, header) // a buffer takes everything
-		w.out.Write(payload)
-	}
-	ev.End = uint32(w.out.Len())
-	w.events, w.slot = append(w.events, ev), w.slot.Renew()
-}
-
 // finish copies the messages out.
 func (w *workspace) finish(source *block.Block, subjects []block.Subject) *block.Block {
-	b := *source
-	b.ID, b.Data, b.Events, b.Subjects = lastID.Add(1), bytes.Clone(w.out.Bytes()), slices.Clone(w.events), slices.Clone(subjects)
-	return &b
+	b := w.Finish(*source)
+	b.ID, b.Subjects = lastID.Add(1), slices.Clone(subjects)
+	return b
 }
 
 func (w *workspace) release() {
 	w.slot.Leave()
-	w.out.Reset()
-	w.events, w.subjects = w.events[:0], w.subjects[:0]
+	w.subjects = w.subjects[:0]
 	clear(w.collections)
 	workspaces.Put(w)
 }
@@ -105,6 +91,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, untimed model.
 		write = w.event.AppendV2
 	}
 	for i, ev := range source.Events {
+		w.slot = w.slot.Renew()
 		ev.Micros = cmp.Or(ev.Micros, untimed.Micros(ev.Seq))
 		messages, err := w.event.Load(source.Frame(i), ev.Seq, ev.Micros)
 		if err != nil {
@@ -112,12 +99,12 @@ func (w *workspace) renderRecords(source *block.Block, form Form, untimed model.
 		}
 		account := filter.FingerprintOf(w.event.DID())
 		if messages == 0 { // a redaction would give it one, and must find it here
-			w.add(ev, ws.Header{}, nil)
+			w.Add(ev, 0, false)
 			w.subjects = append(w.subjects, block.Subject{})
 		}
 		for part := range messages {
 			w.message = write(w.message[:0], part)
-			w.add(ev, ws.Header{OpCode: ws.OpText}, w.message)
+			w.Add(ev, ws.OpText, false, w.message)
 			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
 			ev.Micros++
 		}

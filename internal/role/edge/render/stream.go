@@ -146,7 +146,7 @@ func (s *Stream) recordTest(r *block.Block) func(int) bool {
 	return func(i int) bool {
 		ev, about := &r.Events[i], &r.Subjects[i]
 		return s.collections[about.Collection] && s.Start.admits(ev) && s.Shard.Has(ev.ShardKey) &&
-			s.Filter.WantsSize(int(about.Size)) && s.Filter.WantsAccount(ev.ShardKey, about.Account)
+			s.Filter.WantsSize(int(about.Size)) && s.Filter.MayWantKey(ev.ShardKey) && s.Filter.WantsAccount(ev.ShardKey, about.Account)
 	}
 }
 

@@ -1,0 +1,55 @@
+package block
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/segment"
+)
+
+// Framer joins messages into a block. It works in memory that is reused, so a block costs two allocations of exactly its size.
+type Framer struct {
+	data   bytes.Buffer
+	events []Event
+}
+
+var framers = sync.Pool{New: func() any { return new(Framer) }}
+
+// NewFramer returns a framer that is valid until Finish.
+func NewFramer() *Framer { return framers.Get().(*Framer) }
+
+// Add appends a message made of parts. Without any, the event has no message.
+func (f *Framer) Add(ev Event, op ws.OpCode, deflated bool, parts ...[]byte) {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if len(parts) > 0 {
+		_ = ws.WriteHeader(&f.data, ws.Header{Fin: true, Rsv: ws.Rsv(deflated, false, false), OpCode: op, Length: int64(length)}) // a buffer takes everything
+	}
+	for _, part := range parts {
+		f.data.Write(part)
+	}
+	ev.End = uint32(f.data.Len())
+	f.events = append(f.events, ev)
+}
+
+// AddFrame appends a stored event with its seq. It is a visit, and never fails.
+func (f *Framer) AddFrame(ev segment.Event) error {
+	var seq [16]byte
+	f.Add(Event{Seq: ev.Seq, Time: ev.Time, ShardKey: ev.ShardKey, Micros: ev.Wall}, ws.OpBinary, false, ev.Before, event.AppendSeq(seq[:0], ev.Seq), ev.After)
+	return nil
+}
+
+// Finish returns a block like head that has the messages.
+func (f *Framer) Finish(head Block) *Block {
+	head.Data, head.Events = bytes.Clone(f.data.Bytes()), slices.Clone(f.events)
+	f.data.Reset()
+	f.events = f.events[:0]
+	framers.Put(f)
+	return &head
+}
