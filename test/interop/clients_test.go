@@ -27,7 +27,7 @@ const longAgo = "1000000000000000"
 // startRecordClients runs each client of the records feed, with at most one wanted collection.
 func startRecordClients(t *testing.T, relayURL string, collection ...string) map[string]*harness.Process {
 	clients := map[string]*harness.Process{"browser": startBrowser(t, url.Values{"relay": {relayURL}, "collection": collection})}
-	for _, name := range []string{"skyware", "atcute"} {
+	for _, name := range []string{"skyware", "atcute", "v2"} {
 		clients[name] = startNode(t, "records.js", append([]string{name, relayURL, longAgo}, collection...)...)
 	}
 	return clients

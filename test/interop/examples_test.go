@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -40,17 +39,13 @@ func awaitConsumers(t *testing.T, relay *harness.Node, form string) {
 	})
 }
 
-func TestTheShortExamplesResumeAfterARestart(t *testing.T) {
+func TestTheShortExampleResumesAfterARestart(t *testing.T) {
 	t.Parallel()
 	directory, host, account := harness.NewDirectory(t), harness.NewHost(t), atptest.NewAccount("writer")
 	directory.Publish(account.DID, account.Document(host.URL))
 	relay := harness.StartRelay(t, directory.URL, 1)[0]
 	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
 
-	program := filepath.Join(t.TempDir(), "consumer")
-	output, err := exec.Command("go", "build", "-o", program, example(t, "A consumer", "main.go")).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	whole := harness.StartProcess(t, "consumer", exec.Command(program, "ws://"+relay.Listen))
 	posts := startNode(t, example(t, "New posts", "posts.mjs", "127.0.0.1:2470", relay.Listen))
 	awaitConsumers(t, relay, "records")
 
@@ -67,28 +62,25 @@ func TestTheShortExamplesResumeAfterARestart(t *testing.T) {
 	posts.AwaitOutput(t, texts)
 	relay.Stop(t)
 	post(2)
-	whole.AwaitOutput(t, "connection refused")
 	relay.Start(t)
 	post(3)
 
 	posts.AwaitOutput(t, texts)
 	require.Equal(t, texts, posts.Output())
-	for _, e := range harness.Subscribe(t, relay.URL, 0).AwaitHead(t, account.DID, host.Sent().Last().Head.CID) {
-		line := fmt.Sprintln(e.Seq, e.Type, e.DID)
-		whole.AwaitOutput(t, line)
-		require.Equal(t, 1, strings.Count(whole.Output(), line))
-	}
 }
 
-func TestTheExampleKeepsATrueCopy(t *testing.T) {
+func TestTheBackfillExampleKeepsATrueCopyOfManyAccounts(t *testing.T) {
 	t.Parallel()
 	const retention = "--retention=2s"
 	port := func() string { return strings.TrimPrefix(harness.FreeAddress(t), "127.0.0.1:") }
 	directoryPort, hostPort := port(), port()
 	relay := harness.StartRelay(t, "http://localhost:"+directoryPort, 1, retention)[0]
 	startNode(t, "servers.js", t.TempDir(), relay.URL, directoryPort, hostPort).AwaitOutput(t, "servers are ready")
-	s := new(network).createAccount(t, &host{url: "http://localhost:" + hostPort}, "writer")
-	awaitRelayed := func(commit string) {
+	create := func(name string) *session {
+		return new(network).createAccount(t, &host{url: "http://localhost:" + hostPort}, name)
+	}
+	s := create("writer")
+	awaitRelayed := func(s *session, commit string) {
 		harness.Await(t, func() error {
 			var head struct{ CID string }
 			err := harness.Call(t, relay.URL, "", "com.atproto.sync.getLatestCommit?did="+s.DID, nil, &head)
@@ -106,22 +98,43 @@ func TestTheExampleKeepsATrueCopy(t *testing.T) {
 		key := fmt.Sprintf("old%03d", i)
 		keys, creates, deletes = append(keys, key), append(creates, write("create", key, 2)), append(deletes, write("delete", key, 0))
 	}
-	awaitRelayed(s.commit(creates...))
+	awaitRelayed(s, s.commit(creates...))
+	var quiet []*session
+	for i := range 12 {
+		quiet = append(quiet, create(fmt.Sprint("quiet", i)))
+		awaitRelayed(quiet[i], quiet[i].post("only"))
+	}
 	front := startBalancer(t, relay)
-	copier := startNode(t, example(t, "Keeping a copy", "copy.mjs",
-		"127.0.0.1:2470", strings.TrimPrefix(front.URL, "http://"), "app.bsky.feed.post", "test.driftwood.note"), s.DID)
-	awaitCopy := func(keys ...string) {
+	copier := startNode(t, example(t, "Backfill", "copy.mjs",
+		"127.0.0.1:2470", strings.TrimPrefix(front.URL, "http://"), "app.bsky.feed.post", "test.driftwood.note", "limit=1000", "limit=5"))
+	awaitCopyOf := func(s *session, keys ...string) {
 		t.Helper()
 		harness.Await(t, func() error {
-			if !strings.HasSuffix(copier.Output(), "posts: "+strings.Join(keys, ",")+"\n") {
-				return fmt.Errorf("the copy is not %v", keys)
+			lines := regexp.MustCompile("(?m)^"+s.DID+" (.*)\n").FindAllStringSubmatch(copier.Output(), -1)
+			if len(lines) == 0 || lines[len(lines)-1][1] != strings.Join(keys, ",") {
+				return fmt.Errorf("the copy of %s is not %v", s.name, keys)
 			}
 			return nil
 		})
 	}
+	awaitCopy := func(keys ...string) { t.Helper(); awaitCopyOf(s, keys...) }
+	// It writes while the others are being fetched.
+	var racing []string
+	for i := range 40 {
+		racing = append(racing, fmt.Sprintf("race%02d", i))
+		quiet[0].post(racing[i])
+	}
+	quiet[0].commit(write("delete", "only", 0))
+	awaitCopyOf(quiet[0], racing...)
+	for _, q := range quiet[1:] {
+		awaitCopyOf(q, "only")
+	}
 	awaitCopy(keys...)
 	s.commit(append(deletes, write("create", "kept", 2))...)
 	awaitCopy("kept")
+	late := create("late")
+	late.post("first")
+	awaitCopyOf(late, "first")
 
 	// The host goes back to an older copy, which only a #sync tells.
 	backup := s.export()
@@ -141,7 +154,8 @@ func TestTheExampleKeepsATrueCopy(t *testing.T) {
 	relay.Stop(t)
 	relay.Start(t, retention)
 	harness.AwaitHealth(t, relay)
-	awaitRelayed(s.post("missed"))
+	awaitRelayed(quiet[1], quiet[1].commit(write("delete", "only", 0)))
+	awaitRelayed(s, s.post("missed"))
 	var status wire.Cluster
 	require.NoError(t, json.Unmarshal([]byte(relay.Do(t, "cluster", "status", "--json")), &status))
 	before := fmt.Sprint(status.Head - 1)
@@ -153,4 +167,5 @@ func TestTheExampleKeepsATrueCopy(t *testing.T) {
 	})
 	front.target.Store(relay)
 	awaitCopy("kept", "later", "missed")
+	awaitCopyOf(quiet[1])
 }

@@ -67,7 +67,8 @@ func TestClientsThroughAFailover(t *testing.T) {
 				require.Equal(t, wanted, keysInOrder(t, printed(client), times), name)
 			}
 			listing := node.Do(t, "consumers")
-			require.Equal(t, len(clients), strings.Count(listing, "records+deflate"), listing)
+			require.Equal(t, len(clients)-1, strings.Count(listing, "records+deflate"), listing)
+			require.Contains(t, listing, "records-v2")
 			require.Contains(t, listing, "frames+deflate")
 		}
 
