@@ -38,3 +38,8 @@ a forged `X-Forwarded-For` was not believed, and another relay refused the addre
 - An import right after the start failed, because its 20 attempts had no pause between them.
 - The short example of the records feed stopped for good once a dial failed. Node.js 22 then reports an error and no close.
 - `tap` was expected to hide `OutdatedCursor`. It logs it, from the close frame's reason.
+
+## indigo's limit of 0
+
+indigo's 0 admits nobody, and ours lifts the limit. Changing ours would make every script that lifts a limit hold all new accounts. Mapping 0 to 1 would admit one account of each imported host.
+So there is a new value, -1, and a 0 becomes that only when it is known to be indigo's: by the `Via` header of a forwarded request, or by a field that only its listing has.

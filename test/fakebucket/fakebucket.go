@@ -56,7 +56,7 @@ func (s *Server) SetFault(fault Fault) { s.fault.Store(&fault) }
 func Refuse(status int, code string) Fault {
 	return func(w http.ResponseWriter, _ *http.Request) bool {
 		w.WriteHeader(status)
-		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+		fmt.Fprintf(w, "<Error><Code>%s</Code><Message>for arn:aws:iam::1:user/relay</Message></Error>", code)
 		return true
 	}
 }

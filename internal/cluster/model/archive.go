@@ -35,7 +35,7 @@ type ArchiveStatus struct {
 // Judge returns an error for a node that cannot read part of the window. An outage that all
 // nodes share is only a Warning: no consumer gains by moving, and the live feed goes on.
 func (s ArchiveStatus) Judge(a ArchiveAccess) error {
-	if s.InUse == 0 || a.ID == s.InUse || (a.Problem != "" && !(a.Lasting && s.Readable)) {
+	if s.InUse == 0 || a.ID == s.InUse || (a.Problem != "" && (!a.Lasting || !s.Readable)) {
 		return nil
 	}
 	return errors.New("this node cannot read the archived part of the window: " + a.Fault())

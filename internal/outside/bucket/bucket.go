@@ -119,6 +119,8 @@ func (b *Bucket) failure(action, name string, err error) error {
 	}
 	if answered(err, "NoSuchKey") {
 		err = ErrNotFound
+	} else if refusal, ok := errors.AsType[smithy.APIError](err); ok { // its text may name accounts and keys, and health is public
+		err = fmt.Errorf("the server answers %.60q", refusal.ErrorCode())
 	}
 	return fmt.Errorf("%s %s%s: %w", action, b, name, err)
 }
@@ -129,7 +131,7 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	for part := range slices.Chunk(data, hashStep) {
 		work.Do(work.Upkeep, func() { sum.Write(part) })
 	}
-	return b.put(ctx, name, data, sum.Sum(nil))
+	return b.failure("writing", name, b.put(ctx, name, data, sum.Sum(nil)))
 }
 
 // RefusesDamage writes an object with a wrong checksum, and reports whether the server refused it for that.
@@ -144,7 +146,7 @@ func (b *Bucket) put(ctx context.Context, name string, data, sum []byte) error {
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &b.name, Key: aws.String(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: aws.String(base64.StdEncoding.EncodeToString(sum)),
 	})
-	return b.failure("writing", name, err)
+	return err
 }
 
 // Get reads length bytes from an offset, or fewer where the object ends first.

@@ -172,6 +172,7 @@ func TestASlowDownIsRetriedAndARefusalIsNamed(t *testing.T) {
 	_, err = b.Get(t.Context(), "a", 0, 5)
 	assert.ErrorContains(t, err, "s3://archive/a")
 	assert.ErrorContains(t, err, "AccessDenied")
+	assert.NotContains(t, err.Error(), "arn:")
 }
 
 func TestAWrongOrCutAnswerIsAnError(t *testing.T) {
