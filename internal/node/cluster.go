@@ -214,6 +214,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}
+	beat.Vitals.Short = n.sequencerIsShort()
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
 		beat.Vitals.Throttle = n.ingest.Throttle()

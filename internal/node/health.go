@@ -32,7 +32,7 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the node is being drained")
 	case self.Failing:
 		return "", errors.New("the disk fails or hangs: repair it, or replace the node")
-	case self.Full:
+	case self.Full || n.sequencerIsShort():
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
@@ -69,6 +69,11 @@ func (n *Node) Health() (warning string, err error) {
 		err = n.edge.Health()
 	}
 	return warning, err
+}
+
+func (n *Node) sequencerIsShort() bool {
+	service := n.sequencer.Load()
+	return service != nil && service.Short()
 }
 
 func (n *Node) whyNoLeader() error {

@@ -33,6 +33,8 @@ type Vitals struct {
 	Version model.ClusterVersion
 	// MayBeOld is set until a leader has answered the node, since its folder may be an older copy.
 	MayBeOld bool
+	// Short is set by a sequencer whose disk is down to its reserve.
+	Short bool `cbor:",omitempty"`
 
 	DiskFree, DiskTotal, Stored int64
 	// Room is what the store may still write.

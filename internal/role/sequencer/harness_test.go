@@ -39,6 +39,7 @@ type rig struct {
 	directory *fakeDirectory
 	storeDisk vfs.FS
 	diskFull  atomic.Bool // the sequencer's
+	short     atomic.Bool // what its heartbeats say of that disk
 	refusals  atomic.Int64
 
 	*Service
@@ -78,7 +79,9 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 func (r *rig) start() {
 	c := r.config
 	c.Net, c.Metrics = rpc.NewLone(), prometheus.NewRegistry()
-	c.Control = control.NewClient(c.Net, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{Node: c.Self} })
+	c.Control = control.NewClient(c.Net, []string{rpc.LoneAddr}, func() control.Heartbeat {
+		return control.Heartbeat{Node: c.Self, Vitals: control.Vitals{Short: r.short.Load()}}
+	})
 	var err error
 	c.Directory, err = directory.New(directory.Config{URLs: []string{r.directory.url}, Log: quiet})
 	require.NoError(r.t, err)

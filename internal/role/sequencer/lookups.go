@@ -27,6 +27,9 @@ type lookup struct {
 }
 
 func (o *leadership) lookup(ctx context.Context, did *string) (*model.Identity, error) {
+	if err := o.awaitRoom(ctx); err != nil {
+		return nil, err
+	}
 	ids, mine := o.identities, &lookup{done: make(chan struct{})}
 	ids.mu.Lock()
 	running, shared := ids.lookups[*did], false

@@ -24,6 +24,9 @@ func (o *leadership) importDirectory() error {
 	}
 	var inFlight []proposal
 	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
+		if err := o.awaitRoom(o.ctx); err != nil {
+			return err
+		}
 		page := &state.Identities{Changes: make([]state.IdentityChange, len(update.Changes)), Import: &state.Import{Cursor: update.Cursor}}
 		for i, c := range update.Changes {
 			page.Changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: true}

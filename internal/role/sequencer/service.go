@@ -74,6 +74,7 @@ type Service struct {
 	contacts   *plan.Heartbeats
 	judge      judge
 	metrics    *metrics
+	short      atomic.Bool
 	leadership atomic.Pointer[leadership]
 }
 
@@ -105,6 +106,7 @@ func stateFolder(dir string) string { return filepath.Join(dir, "state") }
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.raft.Run(ctx) })
+	group.Go(func() error { return s.watchReserve(ctx) })
 	group.Go(func() error { return s.judgeNodes(ctx) })
 	group.Go(func() error {
 		for {

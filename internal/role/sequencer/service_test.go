@@ -140,3 +140,16 @@ func TestFullDiskPushesBackAndRecovers(t *testing.T) {
 	r.diskFull.Store(false)
 	require.Equal(t, model.Sequenced, <-verdict)
 }
+
+func TestOnAShortDiskTheStateStopsGrowingAndEventsStillExpire(t *testing.T) {
+	r := newRig(t, Config{})
+	require.Equal(t, model.Sequenced, <-r.send())
+	r.short.Store(true)
+	r.eventually(func() bool { return !r.leadership.Load().mostVotersHaveRoom() })
+	verdict := r.send()
+	r.age(2 * time.Hour)
+	r.awaitTrimmed(1)
+	require.Empty(t, verdict)
+	r.short.Store(false)
+	require.Equal(t, model.Sequenced, <-verdict)
+}

@@ -77,6 +77,9 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 }
 
 func (o *leadership) admit(ctx context.Context, next *arrival) error {
+	if err := o.awaitRoom(ctx); err != nil {
+		return err
+	}
 	if err := o.fence.pass(ctx, next.at); err != nil {
 		return err
 	}

@@ -43,6 +43,9 @@ const ifDamaged = "If the state is damaged and other sequencers are running, emp
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	paced := &pacedFS{FS: fs}
 	disk := &patientFS{FS: paced}
+	// What waits to be compacted, and what one compaction writes, must be small beside the disk.
+	_, total := diskSize(fs, fs.PathDir(dir))
+	baseLevel := min(512<<20, total/32)
 	options := &pebble.Options{
 		FS:                          disk,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -51,9 +54,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		MaxOpenFiles:                files.Shares().Database,
 		MemTableSize:                uint64(memory.Shares().Database / memtables),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       compactAt,
+		L0CompactionThreshold:       int(min(compactAt, 2+baseLevel>>25)),
 		L0StopWritesThreshold:       1000, // a stalled apply stops the whole feed
-		LBaseMaxBytes:               512 << 20,
+		LBaseMaxBytes:               baseLevel,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		Logger:                      logger{log},
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -67,7 +70,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 	// Hashes and keys do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
-	db, err := pebble.Open(dir, options)
+	var db *pebble.DB
+	err := withBallast(fs, dir, func() (err error) { db, err = pebble.Open(dir, options); return err })
 	if err != nil {
 		if !errors.As(err, new(syscall.Errno)) {
 			return nil, fmt.Errorf("%s: %w. %s", dir, err, ifDamaged)

@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -11,9 +13,44 @@ import (
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
-const roomPause = 100 * time.Millisecond
+const (
+	roomPause = 100 * time.Millisecond
+	// ballastBytes is far more than Pebble writes while it opens.
+	ballastBytes = 4 << 20
+)
 
 var errFull = fmt.Errorf("the sequencer's state waits for room: %w", syscall.ENOSPC)
+
+// diskSize is without limit for a file system that does not tell.
+func diskSize(fs vfs.FS, dir string) (free, total int64) {
+	usage, err := fs.GetDiskUsage(dir)
+	if err != nil {
+		return math.MaxInt64, math.MaxInt64
+	}
+	return int64(usage.AvailBytes), int64(usage.TotalBytes)
+}
+
+func short(fs vfs.FS, dir string) bool {
+	free, total := diskSize(fs, dir)
+	return free < volume.Reserve(total)
+}
+
+// Short reports whether the disk is down to its reserve, so that the state must not grow.
+func (d *DB) Short() bool { return short(d.files, d.dir) }
+
+// withBallast opens the store in room that was set aside at the last start, so that a full disk cannot prevent it.
+func withBallast(fs vfs.FS, dir string, open func() error) error {
+	path := fs.PathJoin(dir, "ballast")
+	_ = fs.Remove(path) // there is none at the first start
+	if err := open(); err != nil {
+		return err
+	}
+	if file, err := fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		free, _ := diskSize(fs, dir)
+		_ = errors.Join(file.Preallocate(0, min(ballastBytes, free/2)), file.Close()) // the store works without it
+	}
+	return nil
+}
 
 // patientFS waits for room where Pebble would end the process, or retry without a pause.
 type patientFS struct {
@@ -36,6 +73,13 @@ func (fs *patientFS) withRoom(operation func() error) error {
 }
 
 func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// A compaction that waited would keep the last room from the writes that free some. One that fails deletes its files.
+	if category == compactionWrites {
+		if short(fs, fs.PathDir(name)) {
+			time.Sleep(10 * roomPause)
+		}
+		return fs.FS.Create(name, category)
+	}
 	var file vfs.File
 	if err := fs.withRoom(func() (err error) { file, err = fs.FS.Create(name, category); return err }); err != nil {
 		return nil, err

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -79,5 +81,102 @@ func TestSyncThatFindsNoRoomEndsTheProcessAndLosesNothingSynced(t *testing.T) {
 	var found string
 	require.NoError(t, db.Get([]byte("synced"), func(value []byte) error { found = string(value); return nil }))
 	require.Equal(t, "value", found)
+	require.NoError(t, db.Close())
+}
+
+// smallDisk has room for so many bytes of files, counting what they have preallocated.
+type smallDisk struct {
+	vfs.FS
+	total atomic.Int64
+	mu    sync.Mutex
+	sizes map[string]int64
+}
+
+type smallFile struct {
+	vfs.File
+	disk *smallDisk
+	name string
+}
+
+func (d *smallDisk) used() (n int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, size := range d.sizes {
+		if _, err := d.Stat(name); err == nil {
+			n += size
+		}
+	}
+	return n
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: uint64(d.total.Load()), AvailBytes: uint64(max(d.total.Load()-d.used(), 0))}, nil
+}
+
+func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sizes[name] = 0
+	return smallFile{file, d, name}, err
+}
+
+func (f smallFile) Preallocate(_, n int64) error {
+	if f.disk.used()+n > f.disk.total.Load() {
+		return syscall.ENOSPC
+	}
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	f.disk.sizes[f.name] += n
+	return nil
+}
+
+func (f smallFile) Write(p []byte) (int, error) {
+	if err := f.Preallocate(0, int64(len(p))); err != nil {
+		return 0, err
+	}
+	return f.File.Write(p)
+}
+
+func openOnSmallDisk(t *testing.T) (*DB, *smallDisk) {
+	disk := &smallDisk{FS: vfs.NewMem(), sizes: map[string]int64{}}
+	disk.total.Store(64 << 20)
+	db, err := Open(disk, "state", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return db, disk
+}
+
+func TestTheStoreOpensAgainAndAgainOnAFullDisk(t *testing.T) {
+	db, disk := openOnSmallDisk(t)
+	for range 3 {
+		require.NoError(t, db.Close())
+		disk.total.Store(disk.used())
+		var err error
+		db, err = Open(disk, "state", slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+	}
+	require.NoError(t, db.Close())
+}
+
+func TestACompactionThatDoesNotFitLeavesTheRoomToFlushes(t *testing.T) {
+	t.Parallel()
+	db, disk := openOnSmallDisk(t)
+	write := func(round, size int) {
+		w := db.Begin()
+		for _, key := range []string{"a", fmt.Sprint("m", round), "z"} { // so that all tables overlap
+			w.Blind.Set([]byte(key), make([]byte, size))
+		}
+		require.NoError(t, w.Commit())
+		require.Eventually(t, func() bool { return db.Sync() == nil }, 100*roomPause, roomPause/10, "round %d", round)
+	}
+	write(0, 200<<10)
+	disk.total.Store(disk.used() + 150<<10)
+	for round := range 2 * compactAt {
+		write(round+1, 10)
+	}
+	require.Eventually(t, func() bool { return db.db.Metrics().Compact.FailedCount > 0 }, 100*roomPause, roomPause/10)
+	write(100, 10)
+	disk.total.Store(64 << 20)
+	require.Eventually(t, func() bool { return db.db.Metrics().Levels[0].Sublevels < compactAt }, 100*roomPause, roomPause/10)
 	require.NoError(t, db.Close())
 }

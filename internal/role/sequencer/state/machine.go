@@ -87,6 +87,9 @@ func (m *Machine) Close() error {
 	return errors.Join(m.flush(), m.db.Close(), m.cache.Close())
 }
 
+// Short reports whether the disk is down to its reserve.
+func (m *Machine) Short() bool { return m.db.Short() }
+
 // Applied is the index of the last entry applied.
 func (m *Machine) Applied() uint64 { return m.Summary().Applied }
 
