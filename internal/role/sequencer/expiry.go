@@ -3,8 +3,11 @@ package sequencer
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -13,6 +16,9 @@ import (
 
 // maxTick is the most by which a record's time can fall short of the truth.
 const maxTick = 2 * tickInterval
+
+// parallelUnparks lets accounts share their round trips to the directory.
+const parallelUnparks = 64
 
 // trimGrace is how long expired events stay readable for those who have begun. A
 // replay from the oldest event needs that head start while its connection gathers speed.
@@ -27,15 +33,13 @@ type logPoint struct {
 // Free gives up all that the window does not need, and needs no room on any store to do so. Call it every second.
 func (u *Upkeep) Free() error {
 	summary, stores := u.State.Summary(), u.Stores()
-	waiting, parked := u.State.Unsettled()
+	waiting, _ := u.State.Unsettled()
 	u.hurry.Store(len(stores.Excess(waiting)) > 0)
 	through, err := u.expire(summary)
 	tick := &state.Tick{Retention: u.Retention(), Trim: through.seq, TrimMicros: through.micros}
-	if view := summary.View; view.Reached(model.Version3) {
-		tick.LetGo = stores.Excess(parked)
-		tick.SealIdle = view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
-	}
-	if tick.Trim > summary.Bounds.Trimmed || len(tick.LetGo) > 0 || tick.SealIdle {
+	view := summary.View
+	tick.SealIdle = view.Reached(model.Version3) && view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
+	if tick.Trim > summary.Bounds.Trimmed || tick.SealIdle {
 		_, failed := u.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
 	}
@@ -44,6 +48,34 @@ func (u *Upkeep) Free() error {
 		err = errors.Join(err, failed)
 	}
 	return err
+}
+
+// Unpark frees the extents that parked commits have kept for too long. Each account that can be relayed
+// is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
+func (u *Upkeep) Unpark() error {
+	if !u.State.Summary().View.Reached(model.Version3) {
+		return nil
+	}
+	_, parked := u.State.Unsettled()
+	extents, revs, err := u.State.Overstayed(u.Stores().Excess(parked))
+	if err != nil || len(extents) == 0 {
+		return err
+	}
+	accounts, err := u.State.Accounts(slices.Sorted(maps.Keys(revs)))
+	if err != nil {
+		return err
+	}
+	var resyncs errgroup.Group
+	resyncs.SetLimit(parallelUnparks)
+	for _, a := range accounts {
+		a.Mark = 0 // the mark stays, since its host has not been asked
+		resyncs.Go(func() error {
+			return u.Conclude(&model.Finding{Kind: model.Resynced, Basis: a, Head: model.Head{Rev: revs[a.DID]}})
+		})
+	}
+	err = resyncs.Wait()
+	_, failed := u.Commit(&state.Command{Tick: &state.Tick{Retention: u.Retention(), LetGo: extents}})
+	return errors.Join(err, failed)
 }
 
 // expire notes which events are older than the retention, and returns those whose grace is over too.

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestExpiredEventsStayReadableForThoseWhoHaveBegun(t *testing.T) {
@@ -17,4 +20,24 @@ func TestExpiredEventsStayReadableForThoseWhoHaveBegun(t *testing.T) {
 	r.age(30 * time.Second)
 	r.awaitTrimmed(6)
 	require.Empty(t, call(r, control.ReadOrder, control.OrderRequest{}).Records)
+}
+
+func TestCommitsAfterAGapAreRelayedBeforeTheirRoomIsTaken(t *testing.T) {
+	r := newRig(t, Config{})
+	head := func(rev tid.TID) model.Head {
+		return model.Head{Rev: rev, Commit: cid.Sum([]byte{byte(rev)}), Root: cid.Sum([]byte{byte(rev)})}
+	}
+	account := func() model.Account { return call(r, control.Accounts, []string{alice.DID})[0] }
+	for _, rev := range []tid.TID{2, 4, 5} {
+		<-r.sendClaim(model.Claim{Kind: model.ClaimCommit, Key: account().Identity.Key, Since: rev - 1, PrevData: head(rev - 1).Root, Head: head(rev)})
+	}
+	require.EqualValues(t, 2, account().Parked)
+	call(r, control.BeginSession, r.Self.ID)
+
+	r.age(90 * time.Minute)
+	r.eventually(func() bool { return account().Head == head(5) })
+	require.Equal(t, []model.Seq{2, 3}, r.orderLog())
+	require.NotZero(t, account().Mark)
+	r.age(90 * time.Minute)
+	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).Extents == 0 })
 }

@@ -129,7 +129,9 @@ func call[Q, A any](r *rig, method rpc.Method[Q, A], request Q) A {
 }
 
 // send submits an #identity of alice from the old host. The verdict comes once it is committed.
-func (r *rig) send() <-chan model.Verdict {
+func (r *rig) send() <-chan model.Verdict { return r.sendClaim(model.Claim{Kind: model.ClaimIdentity}) }
+
+func (r *rig) sendClaim(c model.Claim) <-chan model.Verdict {
 	var host model.Host
 	r.eventually(func() bool { host = call(r, control.GetHost, oldHost).Host; return host.Node != 0 })
 	// A starved test can look like a dead node, which ends its session.
@@ -140,7 +142,8 @@ func (r *rig) send() <-chan model.Verdict {
 	r.hostSeq++
 	r.batch.Number++
 	r.batch.Location.Offset, r.batch.Location.Length = r.batch.Location.End(), 100
-	r.batch.Claims = []model.Claim{{Kind: model.ClaimIdentity, DID: alice.DID, Host: host.ID, Assignment: host.Assignment, HostSeq: r.hostSeq}}
+	c.DID, c.Host, c.Assignment, c.HostSeq = alice.DID, host.ID, host.Assignment, r.hostSeq
+	r.batch.Claims = []model.Claim{c}
 
 	ctx, cancel := context.WithTimeout(r.t.Context(), deadline)
 	pipe, err := control.Open(ctx, r.Control, control.Submit)

@@ -76,6 +76,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.upkeep.Free},
+		{tickInterval, o.upkeep.Unpark},
 		{tickInterval, o.upkeep.WatchErasure},
 		{tickInterval / 4, o.watchArchive},
 	} {

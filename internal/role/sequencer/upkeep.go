@@ -25,7 +25,9 @@ const defaultRewriteAfter = 30 * time.Second
 type Upkeep struct {
 	State *state.Machine
 	// Commit returns once a command is applied, or the term is over.
-	Commit    func(*state.Command) (*state.Result, error)
+	Commit func(*state.Command) (*state.Result, error)
+	// Conclude is Commit for a finding, with the checks that one needs.
+	Conclude  func(*model.Finding) error
 	Stores    func() plan.Stores
 	Readers   func() model.ArchiveStatus
 	Vitals    func(model.NodeID) control.Vitals
@@ -63,7 +65,8 @@ func newUpkeep(o *leadership) *Upkeep {
 	return &Upkeep{
 		Vitals: o.contacts.Vitals,
 		State:  o.state, Commit: func(c *state.Command) (*state.Result, error) { return o.commit(o.ctx, c) },
-		Stores: o.stores, Readers: o.archiveReaders, Retention: o.retention, Now: time.Now, ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
+		Conclude: func(f *model.Finding) error { _, err := o.conclude(o.ctx, f); return err },
+		Stores:   o.stores, Readers: o.archiveReaders, Retention: o.retention, Now: time.Now, ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
 	}
 }
 

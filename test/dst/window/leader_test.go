@@ -29,6 +29,8 @@ type leader struct {
 	world  *world
 	disk   vfs.FS
 	client *control.Client
+
+	concluding sync.Mutex
 }
 
 func newLeader(w *world) *leader {
@@ -55,6 +57,13 @@ func (l *leader) open() {
 	l.upkeep = &sequencer.Upkeep{
 		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Log: quiet,
 		Readers: func() (all model.ArchiveStatus) { return all },
+		Conclude: func(f *model.Finding) error {
+			l.concluding.Lock()
+			defer l.concluding.Unlock()
+			for l.apply(state.Command{Conclude: f}).More {
+			}
+			return nil
+		},
 		Commit: func(c *state.Command) (*state.Result, error) {
 			result := l.apply(*c)
 			if c.Erased > 0 {
@@ -156,6 +165,7 @@ func (l *leader) finish(outcome *control.Outcome) (none control.None, err error)
 func (l *leader) tick() {
 	l.apply(state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: l.world.retention}})
 	require.NoError(l.world.t, l.upkeep.Free())
+	require.NoError(l.world.t, l.upkeep.Unpark())
 	_, err := l.upkeep.PlaceCopies()
 	require.NoError(l.world.t, err)
 	require.NoError(l.world.t, l.upkeep.WatchErasure())

@@ -34,7 +34,6 @@ type writer struct {
 	machine *placement.Machine[*batch]
 	links   map[model.NodeID]*link
 	hostSeq int64
-	stuck   bool // the host's broken account has a head, from which nothing chains
 }
 
 type batch struct {
@@ -68,7 +67,7 @@ func (wr *writer) append(b *batch) { wr.machine.Append(b, b.at(placement.Placed[
 
 func (wr *writer) waiting() int { return len(wr.machine.Unconfirmed()) }
 
-// post writes a batch, unless the stores push back. Some of its events are refused, and some parked for good.
+// post writes a batch, unless the stores push back. Some of its events are refused, and those of a deactivated account are parked for good.
 func (wr *writer) post() {
 	w, b := wr.world, &batch{}
 	if wr.waiting() >= batchesInFlight {
@@ -81,6 +80,9 @@ func (wr *writer) post() {
 		if w.capacity > 0 && w.random.IntN(3) == 0 {
 			c.Kind, c.DID, c.Since = model.ClaimCommit, did(accounts+wr.index), tid.TID(2*wr.hostSeq-1)
 			c.Head = model.Head{Rev: c.Since + 1, Commit: secret, Root: secret}
+		}
+		if w.capacity > 0 && wr.hostSeq == 1 {
+			c.Kind, c.DID, c.Status = model.ClaimAccount, did(accounts+wr.index), model.Status{Inactive: true, Reason: "deactivated"}
 		}
 		block := slices.Concat([]byte("\xd8\x2a\x58\x25\x00"+cid.Prefix), secret[:], make([]byte, 200))
 		b.payload = b.payload.Append(event.NewSync(c.DID, 1, block), time.Unix(1, 0))
@@ -173,9 +175,7 @@ func (wr *writer) submit(place placement.Placed[*batch]) bool {
 	require.NoError(w.t, result.Err)
 	w.claims += len(b.claims)
 	for i, c := range b.claims {
-		parked := c.Kind == model.ClaimCommit && wr.stuck
-		wr.stuck = wr.stuck || c.Kind == model.ClaimCommit
-		if !parked && !slices.ContainsFunc(result.Receipt.Refused, func(r model.RefusedClaim) bool { return r.Index == i }) {
+		if c.Kind != model.ClaimCommit && !slices.ContainsFunc(result.Receipt.Refused, func(r model.RefusedClaim) bool { return r.Index == i }) {
 			w.dids = append(w.dids, c.DID)
 			w.secrets[model.Seq(len(w.dids))] = b.secrets[i]
 		}

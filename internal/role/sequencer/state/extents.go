@@ -13,8 +13,6 @@ import (
 const (
 	// reportTime is ample for a store to learn of a seal, and to answer.
 	reportTime = 5 * time.Second
-	// parkTime is the longest that an extent waits for its parked commits. Their accounts are then resynced instead.
-	parkTime = time.Hour
 	// idleTime is ample for a writer to submit what it has stored.
 	idleTime = 2 * time.Second
 )
@@ -137,13 +135,9 @@ func (m *Machine) tendExtents(t *Tick) {
 	for surplus := range catalog.walk(surplusList, 0, 0) {
 		m.dropSurplus(m.extents[surplus.ID])
 	}
-	patience := parkTime
-	if !m.reached(model.Version3) {
-		patience += t.Retention
-	}
 	for spent := range catalog.walk(expiryList, 0, m.spentThrough()) {
 		e := m.extents[spent.ID]
-		if e.Pins <= 0 || slices.Contains(t.LetGo, e.ID) || m.totals.Now-e.Used >= patience || m.overridesPins(e, t.Retention) {
+		if e.Pins <= 0 || slices.Contains(t.LetGo, e.ID) || m.totals.Now-e.Used >= t.Retention+parkTime || m.overridesPins(e, t.Retention) {
 			m.deleteExtent(e.ID)
 		}
 	}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -13,6 +15,10 @@ const (
 	maxParkedPerHost  = 1 << 16
 	version1MaxParked = 1024
 )
+
+// Parked commits keep an extent that the window no longer needs for parkTime. If its
+// room is wanted they keep it only for parkGrace, in which a gap may close by itself.
+const parkTime, parkGrace = time.Hour, 5 * time.Second
 
 // ReleaseStep is the most parked commits that a finding releases each time it is applied.
 // Live events would wait behind thousands, at the stores and on every consumer's link.
@@ -134,4 +140,34 @@ func (m *Machine) dropParked(a open) {
 	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
 	}
 	m.change(a).ParkedRev = 0
+}
+
+// Overstayed returns the extents that may be kept no longer for their parked
+// commits, given those whose room is wanted, and each account's highest rev in them.
+func (m *Machine) Overstayed(wanted []model.ExtentID) (extents []model.ExtentID, revs map[string]tid.TID, err error) {
+	m.mu.RLock()
+	for spent := range m.Catalog().walk(expiryList, 0, m.spentThrough()) {
+		e := m.extents[spent.ID]
+		idle := m.totals.Now - e.Used
+		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID)
+		if e.Pins > 0 && due && (!e.unconfirmed() || !m.awaitsStores()) {
+			extents = append(extents, e.ID)
+		}
+	}
+	m.mu.RUnlock()
+	if len(extents) == 0 {
+		return nil, nil, nil
+	}
+	if err := m.flush(); err != nil {
+		return nil, nil, err
+	}
+	slices.Sort(extents)
+	revs = map[string]tid.TID{}
+	err = eachRow(m.db.Reader, parkedTable.key(), nil, func(_ []byte, p *parkedCommit) bool {
+		if _, found := slices.BinarySearch(extents, p.At.Location.Extent); found {
+			revs[p.Claim.DID] = max(revs[p.Claim.DID], p.Claim.Head.Rev)
+		}
+		return true
+	})
+	return extents, revs, err
 }

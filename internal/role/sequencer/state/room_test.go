@@ -22,17 +22,21 @@ func (r *rig) parkInOwnExtent(rev tid.TID) model.ExtentID {
 	return id
 }
 
-func TestParkedCommitsKeepAnExtentForAnHourAtMost(t *testing.T) {
-	for version, kept := range map[model.ClusterVersion]bool{model.Version2: true, model.Version3: false} {
-		r := newRigAt(t, version)
-		r.submit(r.commit(alice, 0, 1))
-		id := r.parkInOwnExtent(3)
-		r.must(Command{Tick: &Tick{Elapsed: parkTime - time.Second, Retention: threeDays}})
-		require.Contains(t, r.extentIDs(), id)
-		r.must(Command{Tick: &Tick{Elapsed: time.Second, Retention: threeDays}})
-		_, live := r.Extent(id)
-		require.Equal(t, kept, live, "version %d", version)
+func TestParkedCommitsKeepAnExtentForAnHourUnlessItsRoomIsWanted(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	older, newer := r.parkInOwnExtent(3), r.parkInOwnExtent(4)
+	after := func(elapsed time.Duration, wanted ...model.ExtentID) []any {
+		r.must(Command{Tick: &Tick{Elapsed: elapsed, Retention: threeDays}})
+		extents, revs, err := r.Overstayed(wanted)
+		require.NoError(t, err)
+		return []any{extents, revs[alice]}
 	}
+	nothing := []any{[]model.ExtentID(nil), tid.TID(0)}
+	require.Equal(t, nothing, after(parkGrace-1, older))
+	require.Equal(t, []any{[]model.ExtentID{older}, tid.TID(3)}, after(1, 1, older))
+	require.Equal(t, nothing, after(parkTime-parkGrace-1))
+	require.Equal(t, []any{[]model.ExtentID{older, newer}, tid.TID(4)}, after(1))
 }
 
 func TestACommitThatIsLetGoLeavesItsAccountMarkedAndNoRow(t *testing.T) {
