@@ -174,7 +174,7 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	}
 	r.unwatch()
 	r.conn.Close()
-	r.conn = nil
+	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
 	r.session.metrics.connected.Dec()
 	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed.Cursor > r.from}, r.status.disconnect(err)
 }
