@@ -25,6 +25,7 @@ func TestLoneNode(t *testing.T) {
 			// A crash leaves entries in the log that the state lacks, and events that are in no segment.
 			n.Program = past[len(past)-1].program
 			n.Start(t, oldRetention)
+			harness.AwaitHealth(t, n)
 			w.moderate(n, "old")
 			w.flow(n)
 			n.Kill()

@@ -7,14 +7,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // echo shares its connection with the events, and so waits wherever they do.
-var echo = rpc.Method[control.None, control.None]{Name: "node.Echo", Lane: rpc.Live}
+var echo = rpc.Method[padding, padding]{Name: "node.Echo", Lane: rpc.Live}
+
+// padding is empty, but a node of Version2 sends and expects an attachment.
+type padding struct {
+	Bytes []byte `cbor:"-"`
+}
+
+// Attachments implements rpc.Attached.
+func (p *padding) Attachments() []*[]byte { return []*[]byte{&p.Bytes} }
 
 const (
 	// reach is how many neighbours a node probes on each side, so that five nodes probe every link.
@@ -93,7 +100,7 @@ func (p *Probes) roundTrip(ctx context.Context, l *peerProbe) (took time.Duratio
 	for ; ; retried = true {
 		began := time.Now()
 		call, cancel := context.WithTimeout(ctx, echoTimeout)
-		_, err := echo.Call(call, p.config.Net, l.addr, &control.None{})
+		_, err := echo.Call(call, p.config.Net, l.addr, &padding{})
 		cancel()
 		if err == nil || !wait.Sleep(ctx, linkInterval) {
 			return time.Since(began), retried

@@ -41,7 +41,7 @@ type Probes struct {
 
 // New returns probes that answer their peers', and start with Run.
 func New(config Config) *Probes {
-	echo.Handle(config.Net, func(_ context.Context, request *control.None) (*control.None, error) { return request, nil })
+	echo.Handle(config.Net, func(_ context.Context, request *padding) (*padding, error) { return request, nil })
 	return &Probes{config: config, started: time.Now(), woke: time.Now(), links: map[model.NodeID]*peerProbe{}}
 }
 

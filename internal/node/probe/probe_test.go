@@ -49,7 +49,7 @@ func TestProbesShowASlowOrBrokenLink(t *testing.T) {
 		return &control.HeartbeatReply{Leading: true, View: view}, nil
 	})
 	var slow, echoed atomic.Bool
-	echo.Handle(nets[1], func(_ context.Context, request *control.None) (*control.None, error) {
+	echo.Handle(nets[1], func(_ context.Context, request *padding) (*padding, error) {
 		if slow.Load() {
 			time.Sleep(5 * linkInterval)
 		}
