@@ -22,7 +22,7 @@ var version = "dev"
 type commandLine struct {
 	Serve serveCommand `cmd:"" help:"Run a node."`
 	operator.Commands
-	Restore restoreCommand `cmd:"" help:"Prepare a stopped node to run from a backup, or as the last voter left."`
+	Restore restoreCommand `cmd:"" help:"Prepare a stopped node to go on from a backup, or as the last voter left."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -1,52 +1,39 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"io"
+	"os"
 
-	"driftwood.example/driftwood/internal/node/datadir"
-	"driftwood.example/driftwood/internal/role/sequencer"
+	"driftwood.example/driftwood/internal/node"
 )
 
 type restoreCommand struct {
-	Data string `required:"" type:"path" placeholder:"DIR" help:"The stopped node's data folder."`
+	Data   string   `required:"" type:"path" placeholder:"DIR" help:"A stopped sequencer's data folder or, with a backup, a new one."`
+	Backup *os.File `arg:"" optional:"" help:"A file from 'driftwood backup'. Without it, the folder's own state goes on."`
 }
 
 func (restoreCommand) Help() string {
-	return `An old disk may lack events that consumers have seen, and their seqs must never
-be used again. At its next start the node becomes the only voter, and its seq
-jumps above any that it can have reached.
-
-In a cluster, use this only when most voters are lost for good:
+	return `Use this when most voters are lost for good, or to go back to a backup:
 
   1. Stop every node.
-  2. Run this on the voter that was last in touch with the lost ones.
-  3. Delete the "sequencer" folder of every other node. A lost one that turns
-     up later must not start until that is done, or it can lead a second feed.
-  4. Start the nodes, and new ones in place of the lost. The feed waits until
-     two stores are up, in a cluster that had two.`
+  2. Delete "sequencer" in each data folder, and keep "extents". Without a
+     backup, spare the voter that was last in touch with the lost ones.
+  3. Run this for one node: that voter, if there is no backup.
+  4. Start the other nodes, new ones in place of the lost, and then that one.
+
+A lost node that turns up later must not start before its step 2, or it can
+lead a second feed.`
 }
 
 func (c *restoreCommand) Run() error {
-	if !datadir.Exists(c.Data) {
-		return fmt.Errorf("%s is not a driftwood data folder", c.Data)
+	var backup io.Reader
+	if c.Backup != nil {
+		backup = c.Backup
 	}
-	dir, err := datadir.Open(c.Data)
-	if err != nil {
-		return err
+	if err := node.Restore(c.Data, backup); err != nil {
+		return fmt.Errorf("cannot restore %s: %w", c.Data, err)
 	}
-	if err := errors.Join(c.prepare(dir), dir.Close()); err != nil {
-		return err
-	}
-	_, err = fmt.Println("Restored. Start the node as usual.")
+	_, err := fmt.Println("Restored. Start the other nodes, and then this one.")
 	return err
-}
-
-func (c *restoreCommand) prepare(dir *datadir.Dir) error {
-	// An empty state knows of no extent, so the stores would delete them all.
-	if err := sequencer.Inspect(dir.Path(datadir.SequencerFolder)); err != nil {
-		return fmt.Errorf("%s cannot be restored: %w; run this on a node that was a voter", c.Data, err)
-	}
-	dir.ForceAlone = true
-	return dir.Save()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -36,8 +37,9 @@ type rig struct {
 
 type operator struct{}
 
-func (operator) InitCluster(context.Context) error { return nil }
-func (operator) SkipRecovery() error               { return errors.New("nothing to skip") }
+func (operator) InitCluster(context.Context) error       { return nil }
+func (operator) Backup(context.Context, io.Writer) error { return errors.New("no state") }
+func (operator) SkipRecovery() error                     { return errors.New("nothing to skip") }
 
 func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	network := rpc.NewLone()

@@ -128,13 +128,21 @@ func newRequest(ctx context.Context, method, address string, body any) (*http.Re
 }
 
 func (t *target) send(request *http.Request, answer any) error {
-	response, err := httpClient.Do(request)
+	client := *httpClient
+	read, long := answer.(download)
+	if long {
+		client.Timeout = 0
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return t.unreachable(request.Context(), errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		return t.refusal(response)
+	}
+	if long {
+		return read(response.Body)
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(answer); err != nil {
 		return fmt.Errorf("%s does not answer as a driftwood node does (%w): check --url", t.URL, err)

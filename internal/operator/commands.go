@@ -15,5 +15,6 @@ type Commands struct {
 	Consumers consumerCommands `cmd:"" help:"List, disconnect and ban the feed's consumers."`
 	Resyncs   resyncsCommand   `cmd:"" help:"List the accounts that are being checked or resynced."`
 	Explain   explainCommand   `cmd:"" help:"Tell why an account or host is or is not coming through."`
+	Backup    backupCommand    `cmd:"" help:"Save all that only the relay has, while it runs."`
 	Tail      tailCommand      `cmd:"" help:"Print the feed, one line an event."`
 }

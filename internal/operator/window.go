@@ -8,7 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 )
 
-const skipLostRisk = "Events that no store can give now are given up for good, even if their store comes back. Start every store that can be started first."
+const skipLostRisk = "The lost events that `cluster status` shows are given up for good, even if their files turn up later."
 
 type skipLost struct {
 	clusterConnection
@@ -19,9 +19,16 @@ func (*skipLost) Help() string { return skipLostRisk }
 
 func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
+		if cluster, err := c.status(ctx); err == nil && cluster.Window.Lost.Last > 0 {
+			c.warn("%s are lost", cluster.Window.Lost)
+		}
 		return unconfirmed(skipLostRisk)
 	}
-	return c.change(ctx, "/admin/cluster/skip-lost", nil, "gave up", "the events that no store can give")
+	var lost wire.Seqs
+	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, &lost); err != nil {
+		return err
+	}
+	return c.done("gave up", lost.String())
 }
 
 // windowSummary is the rows of `cluster status` that concern segments.
@@ -33,6 +40,9 @@ func windowSummary(w wire.Window) [][]string {
 	}
 	if w.Erased < w.Redactions {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
+	}
+	if w.Lost.Last > 0 {
+		rows = append(rows, row("Lost", fmt.Sprint(w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost`")))
 	}
 	for _, problem := range w.Problems {
 		rows = append(rows, row("Problem", problem))

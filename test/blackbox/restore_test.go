@@ -22,12 +22,7 @@ func TestRestoreRevivesTheLastVoter(t *testing.T) {
 		n.Stop(t)
 	}
 
-	for _, n := range nodes[1:] {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
-	}
-	_, err := harness.Run(t, nil, "restore", "--data", nodes[0].Data)
-	require.NoError(t, err)
-	restart(t, nodes...)
+	restoreSteps(t, nodes)
 	history := w.flow(nodes...)
 	require.Equal(t, before, history[:len(before)])
 	require.Greater(t, history[len(before)].Seq, before.Last().Seq+1)

@@ -73,6 +73,8 @@ func allArchived(c wire.Cluster) bool {
 	return allRewritten(c) && c.Window.Archived == c.Window.Segments
 }
 
+func hasLost(c wire.Cluster) bool { return c.Window.Lost.Last > 0 }
+
 func hasProblem(text string) func(wire.Cluster) bool {
 	return func(c wire.Cluster) bool { return strings.Contains(strings.Join(c.Window.Problems, "\n"), text) }
 }
@@ -215,11 +217,40 @@ func TestLostEventsStopRewritingUntilTheyAreGivenUp(t *testing.T) {
 	for _, a := range w.authors {
 		n.AwaitCursor(t, a.host.URL, a.host.Sent().Last().Seq)
 	}
-	require.Zero(t, awaitWindow(t, n, hasProblem("cannot rewrite")).Window.Segments)
+	window := awaitWindow(t, n, hasLost).Window
+	require.Zero(t, window.Segments)
+	require.Equal(t, wire.Seqs{Last: lost.Last().Seq}, window.Lost)
 
-	n.Do(t, "cluster", "skip-lost", "--yes")
+	require.Contains(t, n.Do(t, "cluster", "skip-lost", "--yes"), window.Lost.String())
 	awaitWindow(t, n, allRewritten)
 	harness.AwaitHealth(t, n)
-	harness.Subscribe(t, n.URL, 0).AwaitRefusal(t, "cannot read the log")
+	harness.Subscribe(t, n.URL, 1).AwaitRefusal(t, fmt.Sprint("go on from cursor ", lost.Last().Seq))
+	require.Regexp(t, `(?s)OutdatedCursor.*lost from every store.*commit`, n.Do(t, "tail", "--cursor", "0", "-n", "1"))
 	harness.Subscribe(t, n.URL, lost.Last().Seq).Await(t, "the later events", func(h harness.History) bool { return len(h) == len(w.authors) })
+}
+
+func TestEventsAreNotGivenUpWhileAStoreThatHasThemIsAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	head := harness.NewNode(t, w.directory.URL)
+	harness.Link(head)
+	r := &splitRelay{world: w, head: head}
+	r.startHead()
+	head.Do(t, "cluster", "init")
+	stores := r.addStores(2)
+	w.announce(head)
+	saved := w.flow(head)
+	for _, n := range append(stores, head) {
+		n.Kill()
+	}
+	head.Env = append(head.Env, quickRewrite)
+	r.startHead()
+	r.addStores(2)
+	awaitWindow(t, head, hasProblem("cannot rewrite"))
+	_, err := head.Try(t, "cluster", "skip-lost", "--yes")
+	require.ErrorContains(t, err, "no store reports")
+
+	stores[0].Start(t, storeFlags...)
+	awaitWindow(t, head, allRewritten)
+	harness.RequireReplay(t, saved, head)
 }

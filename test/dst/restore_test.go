@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -128,8 +130,15 @@ func (w *world) stopAll() {
 func (w *world) goBack() {
 	newest := new(state.Summary)
 	for _, s := range w.servers {
-		machine, err := state.Open(s.image().state, "/", w.log)
+		image := s.image()
+		machine, err := state.Open(image.state, "/", w.log)
 		must(err)
+		if s.forceAlone { // it will apply what it knows to be committed before it runs
+			_, err := consensus.OpenReplica(consensus.ReplicaConfig{
+				Config: core.Config{Self: s.Member, Log: w.log}, FS: image.log, Dir: logDir, SegmentBytes: segmentBytes, Machine: machine, ForceAlone: true,
+			})
+			must(err)
+		}
 		if summary := machine.Summary(); summary.Applied > newest.Applied {
 			newest = summary
 		}

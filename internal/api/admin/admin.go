@@ -3,6 +3,7 @@ package admin
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -26,6 +27,8 @@ type Operator interface {
 	InitCluster(context.Context) error
 	// SkipRecovery lets a restarted voter vote without hearing from a dead one.
 	SkipRecovery() error
+	// Backup writes the relay's state.
+	Backup(context.Context, io.Writer) error
 }
 
 // API holds what the admin routes need.
@@ -53,7 +56,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"GET /admin/cluster/reach":          web.Handler(a.reach),
 		"POST /admin/cluster/init":          change(a.initCluster),
 		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
-		"POST /admin/cluster/skip-lost":     change(a.skipLost),
+		"POST /admin/cluster/skip-lost":     web.Handler(a.skipLost),
 		"POST /admin/cluster/drain":         web.Handler(a.drain),
 		"POST /admin/cluster/remove":        change(a.remove),
 
@@ -61,6 +64,7 @@ func (a *API) Mount(mux *http.ServeMux) {
 		"POST /admin/hosts/import": web.Handler(a.importHosts),
 		"POST /admin/repo/redact":  web.Handler(a.redact),
 		"POST /admin/hosts/remove": a.moderate(a.onHost(control.RemoveHost), false),
+		"GET /admin/backup":        web.Handler(a.backup),
 		"GET /admin/explain":       web.Handler(a.explain),
 		"GET /admin/consumers":     web.Handler(a.consumers),
 		"GET /admin/repairs":       web.Handler(a.repairs),

@@ -50,17 +50,20 @@ func (a *API) redactions(r *http.Request) (any, error) {
 	return list, nil
 }
 
-func (a *API) skipLost(r *http.Request) error {
-	_, err := web.Ask(r.Context(), a.Control, control.SkipLost, control.None{})
+func (a *API) skipLost(r *http.Request) (any, error) {
+	lost, err := web.Ask(r.Context(), a.Control, control.GiveUp, control.None{})
 	a.record(r, "the lost events", err)
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return wire.Seqs(*lost), nil
 }
 
 func describeWindow(s *control.ClusterStatus) wire.Window {
 	w := &s.Window
 	return wire.Window{
 		Rewritten: s.Bounds.PastJumps(s.Bounds.Rewritten), Segments: w.Segments, Events: w.Events, Bytes: w.Bytes, Archived: w.Archived, ArchivedBytes: w.ArchivedBytes,
-		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems,
+		WaitingSeconds: w.Waiting.Seconds(), Problems: w.Problems, Lost: wire.Seqs(w.Lost),
 		Redactions: s.Bounds.Redactions.Made, Erased: s.Bounds.Redactions.Erased, Erasing: w.Erasing, Unerasable: w.Unerasable,
 	}
 }

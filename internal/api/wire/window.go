@@ -1,5 +1,7 @@
 package wire
 
+import "fmt"
+
 // Window describes the segments in which the retention window is kept.
 type Window struct {
 	Rewritten     int64 `json:"rewritten"` // the events up to this seq are in segments
@@ -11,6 +13,8 @@ type Window struct {
 	// WaitingSeconds is the age of the oldest event that is in no segment yet.
 	WaitingSeconds float64  `json:"waitingSeconds"`
 	Problems       []string `json:"problems,omitempty"`
+	// Lost is the events at which rewriting has stopped, because no store has them.
+	Lost Seqs `json:"lost,omitzero"`
 	// Redactions have been made, and so many of them Erased. Erasing says what the next waits for.
 	Redactions uint64 `json:"redactions"`
 	Erased     uint64 `json:"erased"`
@@ -18,6 +22,14 @@ type Window struct {
 	// Unerasable says what keeps the erasure from ending.
 	Unerasable string `json:"unerasable,omitempty"`
 }
+
+// Seqs is those above After, up to Last.
+type Seqs struct {
+	After int64 `json:"after"`
+	Last  int64 `json:"last"`
+}
+
+func (s Seqs) String() string { return fmt.Sprintf("seqs %d to %d", s.After+1, s.Last) }
 
 // Redact names an account, or a host and the Cursor of the last answer.
 type Redact struct {

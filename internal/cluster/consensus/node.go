@@ -55,6 +55,8 @@ type Config struct {
 	// ForceAlone forgets the other members, and the entries that are not known to be
 	// committed. The members can return only with empty disks.
 	ForceAlone bool
+	// Refound is an entry that the machine then applies. It enters no log.
+	Refound []byte
 
 	// FS and Retention have defaults.
 	FS        vfs.FS
@@ -95,7 +97,7 @@ func Open(config Config) (*Node, error) {
 			Retention: cmp.Or(config.Retention, core.DefaultRetention),
 		},
 		FS: cmp.Or(config.FS, vfs.Default), Dir: config.Dir, SegmentBytes: wal.DefaultSegmentBytes,
-		Machine: config.Machine, Bootstrap: config.Bootstrap, ForceAlone: config.ForceAlone,
+		Machine: config.Machine, Bootstrap: config.Bootstrap, ForceAlone: config.ForceAlone, Refound: config.Refound,
 	})
 	if err != nil {
 		return nil, err

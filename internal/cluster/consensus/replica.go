@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,7 @@ type ReplicaConfig struct {
 	SegmentBytes          int
 	Machine               Machine
 	Bootstrap, ForceAlone bool
+	Refound               []byte
 }
 
 // OpenReplica reads the log, and finishes any install that a crash cut short.
@@ -43,9 +45,7 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	}
 	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
 	if founding {
-		var change core.Change
-		change, stored = core.Found(stored, r.machine.Applied(), config.Self, config.Seed|1)
-		if err := r.Log.Write([]core.Change{change}); err != nil {
+		if stored, err = r.found(config, stored); err != nil {
 			return nil, errors.Join(err, r.Log.Close())
 		}
 	}
@@ -58,11 +58,31 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 	return r, nil
 }
 
+// found brings the machine up to date with the old log, if there is one, and only then replaces that.
+func (r *Replica) found(config ReplicaConfig, stored core.Stored) (core.Stored, error) {
+	for entries := range slices.Chunk(stored.Certain(r.machine.Applied(), config.Self), 256) {
+		if err := r.Perform(core.Task{Entries: entries, Proposals: make([]*core.Proposal, len(entries))}); err != nil {
+			return stored, err
+		}
+	}
+	if config.ForceAlone && config.Refound != nil {
+		if err := r.machine.Apply([]Entry{{Index: r.machine.Applied() + 1, Data: config.Refound}}); err != nil {
+			return stored, err
+		}
+	}
+	applied, err := r.machine.Sync()
+	if err != nil {
+		return stored, err
+	}
+	change, stored := core.Found(stored, applied, config.Self, config.Seed|1)
+	return stored, r.Log.Write([]core.Change{change})
+}
+
 func (r *Replica) load(config ReplicaConfig) (stored core.Stored, err error) {
 	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes); err != nil {
 		return stored, err
 	}
-	if applied := r.machine.Applied(); applied > stored.Last().Index {
+	if applied := r.machine.Applied(); applied > stored.Last().Index && !config.ForceAlone {
 		return stored, fmt.Errorf("%w: it ends at entry %d, but the state includes entry %d", wal.ErrDamaged, stored.Last().Index, applied)
 	} else if applied < stored.Base.Index {
 		if err := r.restore(stored.Base.Index); err != nil {

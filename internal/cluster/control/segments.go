@@ -46,8 +46,9 @@ type TaskRequest struct {
 	// Archives is set if the store was given an archive, and Archive is its id if it can be used.
 	Archives bool
 	Archive  uint64
-	// Problem is why the store's last try failed.
+	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
+	Lost    model.SeqRange `cbor:",omitzero"`
 }
 
 // Task has at most one of Write, Search, Upload and Sweep.
@@ -58,6 +59,8 @@ type Task struct {
 	Upload *model.Segment
 	Sweep  *Sweep
 	Stores map[model.ExtentID][]model.NodeID
+	// Skip is the seqs that a written segment may lack, if no store has them.
+	Skip model.SeqRange `cbor:",omitzero"`
 	// Redactions are what a search looks for.
 	Redactions model.Redactions
 }
@@ -91,8 +94,16 @@ type Outcome struct {
 	Swept      *Sweep
 }
 
-// SkipLost lets rewriting go on past events that no store can give. It gives ErrUnsafe unless rewriting is failing.
-var SkipLost = rpc.Method[None, None]{Name: "sequencer.SkipLost"}
+// SendState gives the leader's whole state, in parts, for a backup.
+var SendState = rpc.Stream[None, []byte]{Name: "sequencer.SendState", Lane: rpc.Bulk}
+
+// Calls that concern lost events.
+var (
+	// FilesKnown fails until the stores and the archive have told this leader what they hold. Before that, nothing counts as lost.
+	FilesKnown = rpc.Method[None, None]{Name: "sequencer.FilesKnown"}
+	// GiveUp lets rewriting go on past WindowStatus.Lost, and returns that. It gives ErrUnsafe if that is empty.
+	GiveUp = rpc.Method[None, model.SeqRange]{Name: "sequencer.GiveUp"}
+)
 
 // Calls that concern redaction.
 var (
@@ -124,6 +135,8 @@ type WindowStatus struct {
 	Waiting time.Duration
 	// Problems are why stores could not do their last tasks.
 	Problems []string
+	// Lost is the events at which rewriting has stopped, because no store has them.
+	Lost model.SeqRange `cbor:",omitzero"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.
 	Erasing string
 	// Unerasable says what keeps it from ending.

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,8 @@ var (
 	ErrWrongStore = rpc.NewError("another store has this address")
 	// ErrNotHeld means that a store has no sound record at the place asked for.
 	ErrNotHeld = rpc.NewError("the store does not hold the record")
+	// ErrGone means that every store that should have a record has said that it has not, or has been written off.
+	ErrGone = errors.New("it is gone")
 )
 
 // Cluster tells who the stores are. A *control.Client is one.

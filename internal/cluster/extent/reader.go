@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -135,7 +136,8 @@ type answer struct {
 func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadRequest, lane rpc.Lane, accept func(ReadReply) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	untried := r.ranking.order(r.cluster.View(), stores, time.Now())
+	view := r.cluster.View()
+	untried, mayHave := r.ranking.order(view, stores, time.Now()), slices.Clone(stores)
 	answers := make(chan answer, len(untried))
 	var failures []error
 	fail := func(last error) error {
@@ -164,11 +166,17 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 				return nil
 			}
 			failures = append(failures, fmt.Errorf("store %s: %w", a.store, a.err))
+			if n, _ := view.Node(a.store); errors.Is(a.err, ErrNotHeld) || errors.Is(a.err, ErrWrongStore) || n.Down && n.Draining {
+				mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store })
+			}
 		case <-hedge:
 			r.ranking.shun(asked.ID, time.Now())
 		case <-ctx.Done():
 			return fail(ctx.Err())
 		}
+	}
+	if len(mayHave) == 0 {
+		return fail(ErrGone)
 	}
 	return fail(nil)
 }

@@ -1,6 +1,9 @@
 package model
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Segment is the events above After, up to Last, rewritten into one immutable file.
 type Segment struct {
@@ -14,7 +17,7 @@ type Segment struct {
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
-	// SkipsLost is set in a draft that may be written without the events that no store can give.
+	// SkipsLost is unused, but the logs of Version2 hold it.
 	SkipsLost bool `cbor:",omitempty"`
 	// FileLast is set if this is only a run of a file's events, and is the last seq in the file.
 	FileLast Seq `cbor:",omitempty"`
@@ -33,6 +36,19 @@ type Contents struct {
 
 // SeqRange is the seqs above After, up to Last.
 type SeqRange struct{ After, Last Seq }
+
+// HasNext reports whether the range has the seq that follows after.
+func (r SeqRange) HasNext(after Seq) bool { return r.After <= after && after < r.Last }
+
+// LostError means that no store has the next events.
+type LostError struct {
+	SeqRange
+	GivenUp bool // by an operator, so that a segment lists them as lost
+}
+
+func (e LostError) Error() string {
+	return fmt.Sprintf("the events after seq %d, up to %d, are lost from every store", e.After, e.Last)
+}
 
 // NoteLost adds events that follow all that were added before.
 func (c *Contents) NoteLost(lost SeqRange) {

@@ -91,6 +91,8 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 		err := c.step(ctx)
 		if errors.Is(err, assemble.ErrTrimmed) {
 			err = c.overtaken(ctx)
+		} else if lost, ok := errors.AsType[model.LostError](err); ok {
+			err = c.passLost(lost)
 		}
 		if err != nil {
 			return err

@@ -143,3 +143,16 @@ func (c *consumer) overtaken(ctx context.Context) error {
 	}
 	return c.seek(ctx, *bounds)
 }
+
+// passLost takes a consumer past events that no store has, if it would also go on from an expired cursor.
+func (c *consumer) passLost(lost model.LostError) error {
+	if c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired {
+		next := lost.Last
+		if c.form.Records {
+			next++ // its seqs are inclusive
+		}
+		return &streamError{"OutdatedCursor", fmt.Sprintf("%v; go on from cursor %d", lost, next)}
+	}
+	c.position.Store(lost.Last)
+	return c.notify(event.Info, "OutdatedCursor", fmt.Sprintf("%v; going on after them", lost))
+}

@@ -43,7 +43,7 @@ type Config struct {
 
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
-	// ForceAlone makes this node the only voter.
+	// ForceAlone makes this node the only member.
 	ForceAlone bool
 	// FirstSeq is the least that the next seq may be.
 	FirstSeq model.Seq
@@ -87,7 +87,7 @@ func Open(cfg Config) (*Service, error) {
 	raft, err := consensus.Open(consensus.Config{
 		Dir: logFolder(cfg.Dir), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
 		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, LastVoters: cfg.LastVoters, FS: cfg.FS,
-		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone,
+		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: (&state.Command{Disband: true}).Encode(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())
@@ -95,6 +95,7 @@ func Open(cfg Config) (*Service, error) {
 	s := &Service{Config: cfg, state: machine, raft: raft, contacts: plan.NewHeartbeats(time.Now())}
 	s.metrics = newMetrics(s)
 	s.handleCalls()
+	control.SendState.Handle(s.Net, s.sendState)
 	cfg.Net.OnMessage(func(from string) { s.contacts.Hear(from, time.Now()) })
 	return s, nil
 }

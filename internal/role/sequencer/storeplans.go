@@ -21,6 +21,7 @@ type StorePlans struct {
 
 type sentPlan struct {
 	tag, number uint64
+	rounds      int             // the plans that the store has had in a row
 	extents     []*model.Extent // the catalog's, by id; it replaces one that changes
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
@@ -64,6 +65,16 @@ func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, unplac
 	}
 }
 
+// settled reports whether each store that serves has had a plan, reported the files that
+// are not in it, had those taken back or offered them as orphans, and reported again.
+func (s *StorePlans) settled(view *model.View) bool {
+	const rounds = 4
+	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
+		last, ok := s.last.Load(n.ID)
+		return n.Roles.Has(model.Store) && n.Serves() && (!ok || last.(*sentPlan).rounds < rounds)
+	})
+}
+
 // answered is the number of the plan with which a report was made, or 0 if that was not this leader's.
 func (s *StorePlans) answered(r *control.StoreReport) uint64 {
 	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
@@ -78,7 +89,7 @@ func (s *StorePlans) next(r *control.StoreReport, held []*model.Extent, issued m
 	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
 		plan.Partial, had = true, *last.(*sentPlan)
 	}
-	sent := &sentPlan{tag: plan.Tag, number: s.sent.Add(1), extents: held, answered: had.number, offered: map[model.ExtentID]uint64{}}
+	sent := &sentPlan{tag: plan.Tag, number: s.sent.Add(1), extents: held, rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}}
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
 	}

@@ -48,10 +48,11 @@ type Upkeep struct {
 
 	drafting sync.Mutex // held from the choice of a draft to its commit
 
-	mu        sync.Mutex
-	erasure   upkeep.Erasure
-	archiving upkeep.Archiving
-	problems  map[problemKey]string
+	mu         sync.Mutex
+	erasure    upkeep.Erasure
+	archiving  upkeep.Archiving
+	problems   map[problemKey]string
+	lost, skip model.SeqRange // as a store last found it, and as an operator gave it up
 }
 
 const rewriting, archiving = "rewrite", "archive"
@@ -89,7 +90,8 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.Garbage, current(func(o *leadership, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
 		return new(o.state.Garbage(*objects)), nil
 	}))
-	serve(s, control.SkipLost, (*leadership).skipLost)
+	serve(s, control.FilesKnown, ofUpkeep((*Upkeep).FilesKnown))
+	serve(s, control.GiveUp, ofUpkeep((*Upkeep).giveUp))
 	serve(s, control.Redact, (*leadership).redact)
 	serve(s, control.ListRedactions, func(o *leadership, _ context.Context, after *uint64) (*[]model.Redaction, error) {
 		page, err := o.state.Redactions(*after)
@@ -105,6 +107,9 @@ func (u *Upkeep) admit(r *control.TaskRequest, work string) bool {
 		u.problems = map[problemKey]string{}
 	}
 	u.problems[problemKey{r.Node, work}] = r.Problem
+	if first := u.stoppedAt(); r.Lost.Last > 0 && (first.Last == 0 || r.Lost.After <= first.After) {
+		u.lost = r.Lost
+	}
 	_, member := u.State.Summary().View.Node(r.Node)
 	return member
 }
@@ -189,7 +194,9 @@ func (u *Upkeep) begin(d state.Draft) (*control.Task, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &control.Task{Write: &result.Segment, Urgent: urgent}, nil
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return &control.Task{Write: &result.Segment, Skip: u.skip, Urgent: urgent}, nil
 }
 
 // WatchErasure records when the bytes of redacted events have left every disk.
@@ -216,20 +223,6 @@ func (u *Upkeep) unerasedEdge(redactions uint64) string {
 		}
 	}
 	return ""
-}
-
-func (o *leadership) skipLost(ctx context.Context, _ *control.None) (*control.None, error) {
-	failing := false
-	o.upkeep.mu.Lock()
-	for key, problem := range o.upkeep.problems {
-		failing = failing || (key.work == rewriting && problem != "")
-	}
-	o.upkeep.mu.Unlock()
-	if !failing {
-		return nil, fmt.Errorf("%w: no store reports that it cannot rewrite the log", control.ErrUnsafe)
-	}
-	_, err := o.commit(ctx, &state.Command{Segment: &state.SegmentChange{SkipLost: true}})
-	return &control.None{}, err
 }
 
 // NextArchiving answers control.NextArchiving.
@@ -293,6 +286,7 @@ func (o *leadership) windowStatus(summary *state.Summary) (status control.Window
 		status.Problems = []string{warning}
 	}
 	slices.Sort(status.Problems)
+	status.Lost = o.upkeep.stoppedAt()
 	status.Unerasable = o.upkeep.erasure.Obstacle(&o.upkeep.archiving)
 	status.Erasing = cmp.Or(o.upkeep.erasure.Waiting(), o.upkeep.unerasedEdge(o.upkeep.erasure.Target().Made))
 	return status

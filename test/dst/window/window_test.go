@@ -172,7 +172,7 @@ func (w *world) redact() {
 
 // replay returns the events above a seq.
 func (w *world) replay(after model.Seq) (events []segment.Event) {
-	require.NoError(w.t, w.reader.Walk(w.t.Context(), &model.Segment{After: after, Last: w.leader.Summary().Bounds.Head}, func(ev segment.Event) error {
+	require.NoError(w.t, w.reader.Walk(w.t.Context(), &model.Segment{After: after, Last: w.leader.Summary().Bounds.Head}, model.SeqRange{}, func(ev segment.Event) error {
 		ev.Before, ev.After = bytes.Clone(ev.Before), bytes.Clone(ev.After)
 		events = append(events, ev)
 		return nil

@@ -33,8 +33,7 @@ type compaction struct {
 
 func (c *Core) considerSync() {
 	k := &c.compaction
-	founding := c.history.founding()
-	due := k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks || founding != 0 && founding <= c.applied
+	due := k.unsynced >= c.Retention.SyncEvery || k.unsynced > 0 && c.now-k.began >= syncTicks
 	if due && !k.syncing {
 		*k = compaction{began: c.now, syncing: true}
 		c.out.Sync = true
@@ -46,8 +45,7 @@ func (c *Core) considerSync() {
 func (c *Core) Synced(index uint64) {
 	c.compaction.syncing = false
 	c.advance()
-	unneeded := max(c.history.founding(), min(c.log.tail(c.Retention.Always), c.neededByFollowers()))
-	index = min(index, c.applied, unneeded)
+	index = min(index, c.applied, c.log.tail(c.Retention.Always), c.neededByFollowers())
 	if c.installing || index <= c.log.baseIndex() {
 		return
 	}

@@ -276,7 +276,7 @@ func TestTheFloorOutlivesTheVoterThatSetIt(t *testing.T) {
 func TestTheEntriesOfAnEarlierGroupAreNeverSent(t *testing.T) {
 	earlier := voters(1, 2, 3)
 	earlier.Group++
-	_, stored := Found(Stored{State: State{Term: 1, Commit: 1}, Base: Base{earlier.Position, earlier}}, 1, member(1), testGroup)
+	_, stored := Found(Stored{State: State{Term: 1, Commit: 1}, Entries: []*pb.Entry{earlier.entry()}}, 1, member(1), testGroup)
 	core, err := New(Config{Self: member(1), Retention: DefaultRetention, Log: slog.New(slog.DiscardHandler)}, stored, 1)
 	require.NoError(t, err)
 	b := &bench{Core: core}
@@ -286,12 +286,11 @@ func TestTheEntriesOfAnEarlierGroupAreNeverSent(t *testing.T) {
 	require.NoError(t, err)
 	b.settle()
 
-	// Node 2 asks for all that follows the base, while the machine is still syncing.
+	// Node 2 has an empty log, and asks for all.
 	refusal := message(pb.MsgAppResp, 2, term, Position{Index: b.progress()[2].Next - 1})
-	refusal.Raft.Reject, refusal.Raft.RejectHint = new(true), new(uint64(1))
-	require.False(t, includes(b.hear(2, refusal), pb.MsgApp))
-
-	b.Synced(b.applied)
-	b.Receive(Envelope{From: member(2), Raft: message(pb.MsgHeartbeatResp, 2, term, Position{}).Raft})
-	require.Equal(t, []Member{member(2)}, b.Output().Snapshot)
+	refusal.Raft.Reject, refusal.Raft.RejectHint = new(true), new(uint64(0))
+	b.Receive(Envelope{From: member(2), Raft: refusal.Raft})
+	out := b.Output()
+	require.False(t, includes(out.Send, pb.MsgApp))
+	require.Equal(t, []Member{member(2)}, out.Snapshot)
 }

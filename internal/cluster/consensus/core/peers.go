@@ -100,8 +100,6 @@ func (c *Core) send(m *pb.Message) {
 	switch {
 	case to == c.Self.ID:
 		c.step(m)
-	case m.GetType() == pb.MsgApp && m.GetIndex() < c.history.founding():
-		// Raft tries again, and by then needs a snapshot.
 	case m.GetType() == pb.MsgSnap:
 		c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
 	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:

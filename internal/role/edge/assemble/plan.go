@@ -5,7 +5,6 @@ package assemble
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sort"
 
@@ -59,7 +58,7 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 	if s := reply.Segment; s != nil {
 		index, err := a.index(ctx, s, reply.Stores[s.ID])
 		if err != nil {
-			return nil, reply.Bounds, err
+			return nil, reply.Bounds, indexError{err, s.Last}
 		}
 		plans, err = untilLost(splitSegment(request.After, reply, index), request.After, s)
 		if err != nil {
@@ -112,13 +111,6 @@ func splitSegment(after model.Seq, reply *control.OrderReply, index *segment.Ind
 	return plans
 }
 
-// LostError means that the next events are lost for good.
-type LostError struct{ model.SeqRange }
-
-func (e LostError) Error() string {
-	return fmt.Sprintf("the events after seq %d, up to %d, were lost from every store", e.After, e.Last)
-}
-
 // untilLost ends a segment's plans where it first lacks an event above after.
 func untilLost(plans []Plan, after model.Seq, s *model.Segment) ([]Plan, error) {
 	i := slices.IndexFunc(s.Lost, func(lost model.SeqRange) bool { return lost.Last > after })
@@ -127,7 +119,7 @@ func untilLost(plans []Plan, after model.Seq, s *model.Segment) ([]Plan, error) 
 	}
 	lost := s.Lost[i]
 	if lost.After <= after {
-		return nil, LostError{model.SeqRange{After: after, Last: lost.Last}}
+		return nil, model.LostError{SeqRange: model.SeqRange{After: after, Last: lost.Last}, GivenUp: true}
 	}
 	plans = slices.DeleteFunc(plans, func(p Plan) bool { return p.After >= lost.After })
 	for i := range plans {

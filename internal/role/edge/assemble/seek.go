@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 )
@@ -34,7 +35,9 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 			low, found = reply.Segment.Last, reply.Segment.Last
 		default:
 			found, err = a.lastInSegment(ctx, reply, micros)
-			if err != nil {
+			if errors.Is(err, extent.ErrGone) {
+				return max(reply.Segment.After, bounds.Trimmed), false, nil // the reader is told of the loss
+			} else if err != nil {
 				return 0, false, err
 			}
 			low = max(low, found)

@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
 // cachedIndexes take about 4 KB each.
@@ -25,10 +27,14 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 			moved, absent := a.archive.Read(ctx, s, offset, length)
 			if absent == nil {
 				return moved, nil
+			} else if errors.Is(err, extent.ErrGone) && !errors.Is(absent, bucket.ErrNotFound) {
+				err = absent
 			}
 		}
 	case a.archive != nil:
-		data, err = a.archive.Read(ctx, s, offset, length)
+		if data, err = a.archive.Read(ctx, s, offset, length); errors.Is(err, bucket.ErrNotFound) {
+			err = fmt.Errorf("%w: %w", extent.ErrGone, err)
+		}
 	default:
 		err = errNoArchive
 	}

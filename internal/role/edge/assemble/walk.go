@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -21,65 +22,58 @@ const (
 	walkReads = 8
 )
 
-// Walk visits those events of a draft that have not expired, with at least its
-// redactions made. It notes in the draft those that an operator has given up.
-func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, visit func(segment.Event) error) error {
-	size := int64(walkBytes)
-	if draft.SkipsLost {
-		size = 1 // so that each payload fails alone
-	}
+// Walk visits those events of a draft that have not expired, with at least its redactions made.
+// It notes in the draft those that were given up, or that are lost and within skip. Any other loss is its error.
+func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error {
 	for after := draft.After; after < draft.Last; {
-		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, size)
-		lost, isLost := errors.AsType[LostError](err)
-		switch {
+		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, walkBytes)
+		if err == nil && (len(plans) == 0 || bounds.Redactions.Made < draft.Redactions) {
+			return errors.New("the leader that answered has been replaced")
+		} else if err == nil {
+			after, err = a.walkPlans(ctx, plans, draft.Last, visit)
+		}
+		if errors.Is(err, extent.ErrGone) {
+			var plan Plan
+			if plan, err = a.Probe(ctx, after); err == nil {
+				after, err = a.walkPlans(ctx, []Plan{plan}, draft.Last, visit)
+			}
+		}
+		switch lost, isLost := errors.AsType[model.LostError](err); {
 		case errors.Is(err, ErrTrimmed):
-			after = bounds.Trimmed
-		case isLost:
+			after = max(after, bounds.Trimmed)
+		case isLost && (lost.GivenUp || skip.HasNext(after)):
+			if !lost.GivenUp {
+				lost.Last = min(lost.Last, skip.Last, draft.Last)
+			}
 			draft.NoteLost(lost.SeqRange)
 			after = lost.Last
 		case err != nil:
 			return err
-		case len(plans) == 0 || bounds.Redactions.Made < draft.Redactions:
-			return errors.New("the leader that answered has been replaced")
-		}
-		plans = slices.DeleteFunc(plans, func(p Plan) bool { return p.After >= draft.Last })
-		for group := range slices.Chunk(plans, walkReads) {
-			if err := a.walkPlans(ctx, group, draft, visit); err != nil {
-				return err
-			}
-			after = group[len(group)-1].Last
 		}
 	}
 	return nil
 }
 
-func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, draft *model.Segment, visit func(segment.Event) error) error {
-	payloads, failures := make([]map[model.Location]model.Payload, len(plans)), make([]error, len(plans))
-	var reads sync.WaitGroup
-	for i := range plans {
-		plans[i] = plans[i].Until(draft.Last)
-		reads.Go(func() {
-			payloads[i], failures[i] = a.readPayloads(ctx, plans[i], nil, rpc.Bulk)
-			if failures[i] != nil && draft.SkipsLost { // one failure may be a hiccup
-				payloads[i], failures[i] = a.readPayloads(ctx, plans[i], nil, rpc.Bulk)
+// walkPlans returns how far it came.
+func (a *Assembler) walkPlans(ctx context.Context, plans []Plan, last model.Seq, visit func(segment.Event) error) (model.Seq, error) {
+	plans = slices.DeleteFunc(plans, func(p Plan) bool { return p.After >= last })
+	for group := range slices.Chunk(plans, walkReads) {
+		fetched, failures := make([]events, len(group)), make([]error, len(group))
+		var reads sync.WaitGroup
+		for i := range group {
+			group[i] = group[i].Until(last)
+			reads.Go(func() { fetched[i], failures[i] = a.fetch(ctx, group[i], model.Selection{}, rpc.Bulk) })
+		}
+		reads.Wait()
+		for i, plan := range group {
+			err := failures[i]
+			if err == nil {
+				work.Do(work.Upkeep, func() { err = fetched[i](plan.redacted.before(visit)) })
 			}
-		})
-	}
-	reads.Wait()
-	for i, plan := range plans {
-		err := failures[i]
-		switch {
-		case plan.Segment != nil:
-			err = a.eachInSegment(ctx, plan, model.Selection{}, plan.redacted.before(visit))
-		case err == nil:
-			work.Do(work.Upkeep, func() { err = eachInRecords(plan, payloads[i], nil, plan.redacted.before(visit)) })
-		case draft.SkipsLost:
-			draft.NoteLost(model.SeqRange{After: plan.After, Last: plan.Last})
-			err = ctx.Err()
-		}
-		if err != nil {
-			return err
+			if err != nil {
+				return plan.After, err
+			}
 		}
 	}
-	return nil
+	return plans[len(plans)-1].Last, nil
 }

@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
@@ -77,7 +78,7 @@ func (r *Reader) Get(want render.Want, head model.Seq) (b *block.Block, err erro
 func retry(ctx context.Context, try func() error) error {
 	for start, failures := time.Now(), 0; ; failures++ {
 		err := try()
-		if err == nil || errors.Is(err, assemble.ErrTrimmed) || errors.As(err, new(assemble.LostError)) || time.Since(start) > patience {
+		if err == nil || errors.Is(err, assemble.ErrTrimmed) || errors.As(err, new(model.LostError)) || time.Since(start) > patience {
 			return err
 		}
 		if (failures > 1 || !errors.Is(err, errAgain)) && !wait.Sleep(ctx, retryPause) {
@@ -115,6 +116,15 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 	if !want.Wait {
 		return nil, nil
 	}
+	b, err := s.build(want)
+	if !errors.Is(err, extent.ErrGone) {
+		return b, err
+	}
+	plan, err := s.config.Assembler.Probe(s.ctx, want.After)
+	if err != nil {
+		return nil, err
+	}
+	s.plan = &plan
 	return s.build(want)
 }
 

@@ -110,6 +110,9 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 	}
 	spare, turn := s.roomiest(), 0
 	for _, e := range extents {
+		if len(e.Holders()) == 0 {
+			continue // there is nothing to copy, until a store reports it as unplaced
+		}
 		// Whole copies come first, so a store that returns gets its place back.
 		var good, poor []model.NodeID
 		for _, id := range e.Holders() {

@@ -26,6 +26,7 @@ type Command struct {
 	Assign       []Assignment         `cbor:",omitempty"`
 	SetNodes     []model.Node         `cbor:",omitempty"`
 	RemoveNode   *RemoveNode          `cbor:",omitempty"`
+	Disband      bool                 `cbor:",omitempty"` // applied at a restore, and never replicated
 	Tick         *Tick                `cbor:",omitempty"`
 	SealOrder    *Chunk               `cbor:",omitempty"`
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
@@ -155,6 +156,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.setNodes(c.SetNodes)
 	case c.RemoveNode != nil:
 		m.removeNode(c.RemoveNode)
+	case c.Disband:
+		m.disband()
 	case c.Tick != nil:
 		m.tick(c.Tick)
 		m.trimJumps()

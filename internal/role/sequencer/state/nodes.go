@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -59,6 +60,15 @@ func (m *Machine) removeNode(r *RemoveNode) {
 		e.Stores, e.Whole = without(e.Stores, r.ID), without(e.Whole, r.ID)
 		m.changeExtent(e)
 	}
+}
+
+// disband forgets every member, and so all that a restored state believes of where files are. The
+// stores that return say what they have, and an extent that none has is left without a store.
+func (m *Machine) disband() {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		m.removeNode(&RemoveNode{ID: id})
+	}
+	m.totals.SyncCopies = m.possibleSyncCopies()
 }
 
 func (m *Machine) beginSession(id model.NodeID) (model.Session, error) {

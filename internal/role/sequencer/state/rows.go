@@ -87,7 +87,6 @@ type totals struct {
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`
 	RedactedAt      time.Duration        `cbor:",omitempty"`
 	TrimmedMicros   int64                `cbor:",omitempty"`
-	SkipLostThrough model.Seq            `cbor:",omitempty"` // an operator has given up the events up to here that no store has
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
 	Untimed         model.Untimed        `cbor:",omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`

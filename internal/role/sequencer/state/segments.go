@@ -32,7 +32,7 @@ type SegmentChange struct {
 	Begin   *Draft         `cbor:",omitempty"`
 	Written *model.Segment `cbor:",omitempty"`
 	Abandon model.ExtentID `cbor:",omitempty"`
-	// SkipLost lets the events so far be rewritten without those that no store can give.
+	// SkipLost does nothing, but the logs of Version2 hold it.
 	SkipLost bool `cbor:",omitempty"`
 	// Archive alone names the archive. With Uploaded, it is where that segment now is.
 	Archive  uint64         `cbor:",omitempty"`
@@ -52,7 +52,6 @@ func (m *Machine) changeSegment(c *SegmentChange) (model.Segment, error) {
 		m.abandonDraft(c.Abandon)
 		return model.Segment{}, nil
 	case c.SkipLost:
-		m.totals.SkipLostThrough = m.totals.Head
 		return model.Segment{}, nil
 	case c.Uploaded != nil:
 		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive)
@@ -63,7 +62,6 @@ func (m *Machine) changeSegment(c *SegmentChange) (model.Segment, error) {
 func (m *Machine) beginDraft(d Draft) model.Segment {
 	m.totals.LastExtent++
 	d.ID, d.Redactions, d.Begun = m.totals.LastExtent, m.totals.Redactions.Made, m.totals.Now
-	d.SkipsLost = d.Replaces == 0 && d.After < m.totals.SkipLostThrough
 	e := &extentRow{Extent: model.Extent{ID: d.ID, Stores: d.Stores}, Segment: true}
 	m.extents[e.ID] = e
 	m.changeExtent(e)

@@ -100,6 +100,9 @@ func (a *Archiving) Swept(sweep *control.Sweep) {
 	}
 }
 
+// Listed reports whether a sweep has been through the whole archive, if there is one.
+func (a *Archiving) Listed() bool { return !a.inUse || a.lastFull > 0 || a.unfinished }
+
 // Kept says why deleted segments stay in the bucket as old versions, or "".
 func (a *Archiving) Kept() string { return a.kept }
 

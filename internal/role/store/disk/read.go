@@ -40,9 +40,10 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 	records, err := d.readFile(id, offset, min(limit, extent.ReadSize), size-offset, caching)
 	if isDamage(err) {
 		d.noteDamage(e, offset+uint32(len(records)))
+		err = fmt.Errorf("%w: %w", extent.ErrNotHeld, err)
 	}
 	if len(records) == 0 {
-		return nil, fmt.Errorf("%w: %s at offset %d: %w", extent.ErrNotHeld, d.path(id), offset, err)
+		return nil, fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)
 	}
 	return records, nil
 }

@@ -33,7 +33,8 @@ var failurePauses = backoff.Doubling{First: idlePause, Most: 8 * time.Second}
 // Source reads the sequenced log as a replay does.
 type Source interface {
 	// Walk visits those events of a draft that have not expired, with at least its redactions made.
-	Walk(ctx context.Context, draft *model.Segment, visit func(segment.Event) error) error
+	// It fails with a model.LostError, unless the loss is within skip.
+	Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error
 	// ReadSegment returns a range of a segment's file.
 	ReadSegment(ctx context.Context, s *model.Segment, stores []model.NodeID, offset, length uint32) ([]byte, error)
 	// Mentions reports whether a segment may hold events that are redacted and not yet erased.
@@ -71,7 +72,8 @@ func (r *Rewriter) work(ctx context.Context, name string, next step) {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
 		busy, err := next(ctx, new(request))
-		request.Problem = ""
+		lost, _ := errors.AsType[model.LostError](err)
+		request.Problem, request.Lost = "", lost.SeqRange
 		switch {
 		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
 			request.Problem, pause = err.Error(), failurePauses.Next(pause)
@@ -96,7 +98,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case err != nil:
 		return false, err
 	case task.Write != nil:
-		outcome.Written, err = r.write(ctx, *task.Write, task.Urgent)
+		outcome.Written, err = r.write(ctx, task)
 		if err != nil { // another store gets the range while this one pauses
 			_, _ = call(ctx, r, control.FinishTask, &control.Outcome{Node: r.Self, Abandoned: task.Write.ID}) // or else the next request says so
 		}

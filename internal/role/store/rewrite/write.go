@@ -26,7 +26,8 @@ const (
 )
 
 // write makes a draft durable on this store, once its file has decoded to the very events that were read.
-func (r *Rewriter) write(ctx context.Context, draft model.Segment, urgent bool) (*model.Segment, error) {
+func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segment, error) {
+	draft := *task.Write
 	// On the heap a file would take two and a half times its size.
 	buffer, err := memory.Reserve(maxFile)
 	if err != nil {
@@ -36,7 +37,7 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment, urgent bool) 
 	writer := segment.Writer{Buffer: buffer[:0]}
 	var read, decoded digest
 	decoded.SetSeed(read.Seed())
-	err = r.Source.Walk(ctx, &draft, func(ev segment.Event) error {
+	err = r.Source.Walk(ctx, &draft, task.Skip, func(ev segment.Event) error {
 		if draft.Events == 0 {
 			draft.FirstMicros = ev.Wall
 		}
@@ -76,7 +77,7 @@ func (r *Rewriter) write(ctx context.Context, draft model.Segment, urgent bool) 
 	}
 	indexSize, _ := segment.IndexSize(file) // Walk has read it
 	draft.Size, draft.IndexSize = uint32(len(file)), uint32(indexSize)
-	return &draft, r.Keep(draft.ID, file, urgent)
+	return &draft, r.Keep(draft.ID, file, task.Urgent)
 }
 
 // digest sums all that a replay shows of a run of events.

@@ -1,0 +1,163 @@
+package blackbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func saveBackup(t *testing.T, n *harness.Node) string {
+	file := filepath.Join(t.TempDir(), "relay.backup")
+	n.Do(t, "backup", file)
+	return file
+}
+
+// restoreSteps follows "Restoring" in docs/recovery.md, with a backup or without.
+func restoreSteps(t *testing.T, nodes []*harness.Node, backup ...string) {
+	for i, n := range nodes {
+		n.Kill()
+		if i > 0 || len(backup) > 0 {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+		}
+	}
+	_, err := harness.Run(t, nil, append([]string{"restore", "--data", nodes[0].Data}, backup...)...)
+	require.NoError(t, err)
+	startAll(t, append(nodes[1:len(nodes):len(nodes)], nodes[0])...)
+}
+
+func TestABackupOfARunningClusterRestoresIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelayWith(3, quickRewrite)
+	w.flow(nodes...)
+	awaitWindow(t, nodes[0], allRewritten)
+	nodes[0].Do(t, "domains", "ban", "spam.example.com")
+	saved := w.flow(nodes...)
+	backup := saveBackup(t, nodes[1])
+	// The files that the backup names give way to others.
+	lost := w.flow(nodes...)
+	nodes[0].Do(t, "domains", "ban", "later.example.com")
+	awaitWindow(t, nodes[0], allRewritten)
+	awaitNotHeld(t, nodes, saved.Last().Frame[len(saved.Last().Frame)-100:])
+
+	destroy(t, nodes[0])
+	restoreSteps(t, nodes, backup)
+	w.requireJump(saved, lost, nodes...)
+	bans := nodes[2].Do(t, "domains", "list")
+	require.Contains(t, bans, "spam.example.com")
+	require.NotContains(t, bans, "later.example.com")
+	awaitWhole(t, nodes...)
+	awaitWindow(t, nodes[0], allRewritten)
+}
+
+func TestABackupAloneRestoresAllButTheEventsThatAreNotInTheBucket(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t)
+	n := w.startRelayWith(1, archiveEnv(server.URL)...)[0]
+	archived := w.flow(n)
+	awaitWindow(t, n, allArchived)
+	n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=10m")
+	restart(t, n)
+	saved := w.flow(n)
+	backup := saveBackup(t, n)
+
+	destroy(t, n)
+	n.Env = append(n.Env, quickRewrite)
+	restoreSteps(t, []*harness.Node{n}, backup)
+	w.post()
+	replay := n.Do(t, "tail", "--cursor", "0", "-n", fmt.Sprint(len(archived)+len(w.authors)))
+	require.Regexp(t, fmt.Sprintf(`^(.*commit.*\n){%d}.*OutdatedCursor.*\n(.*commit.*\n){%d}$`, len(archived), len(w.authors)), replay)
+	harness.Subscribe(t, n.URL, archived.Last().Seq).AwaitRefusal(t, fmt.Sprint("go on from cursor ", saved.Last().Seq))
+	harness.Subscribe(t, n.URL, saved.Last().Seq).Await(t, "the later events", func(h harness.History) bool { return len(h) == len(w.authors) })
+
+	awaitWindow(t, n, hasLost)
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	awaitWindow(t, n, allArchived)
+	harness.AwaitHealth(t, n)
+}
+
+func TestFoldersThatWereCopiedInTurnRestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3)
+	var saved harness.History
+	var putBacks []func()
+	for i, n := range nodes {
+		saved = w.flow(nodes...)
+		putBacks = append(putBacks, backUp(t, n))
+		w.flow(nodes[(i+1)%3], nodes[(i+2)%3])
+		startAll(t, n)
+	}
+	for _, putBack := range putBacks {
+		putBack()
+	}
+	restoreSteps(t, []*harness.Node{nodes[2], nodes[0], nodes[1]})
+	w.post()
+	feed := harness.Subscribe(t, nodes[0].URL, 0)
+	for _, a := range w.authors {
+		feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+	}
+	require.Equal(t, saved[:len(w.authors)], feed.History()[:len(w.authors)])
+	harness.AwaitHealth(t, nodes...)
+}
+
+func TestRestoreRefusesWhatItCannotUseAndHarmsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, other := w.startRelay(1)[0], newWorld(t).startRelay(1)[0]
+	before := w.flow(n)
+	whole, foreign := saveBackup(t, n), saveBackup(t, other)
+	content, err := os.ReadFile(whole)
+	require.NoError(t, err)
+	write := func(content []byte) string {
+		file := filepath.Join(t.TempDir(), "bad")
+		require.NoError(t, os.WriteFile(file, content, 0o600))
+		return file
+	}
+	refuses := func(data, file, reason string) {
+		_, err := harness.Run(t, nil, "restore", "--data", data, file)
+		require.ErrorContains(t, err, reason)
+	}
+	refuses(n.Data, whole, "another driftwood is using")
+	n.Stop(t)
+	refuses(n.Data, whole, "may be newer than the backup")
+	refuses(n.Data, foreign, "another cluster")
+	fresh := filepath.Join(t.TempDir(), "data")
+	refuses(fresh, write([]byte("hosts")), "not written by driftwood backup")
+	refuses(fresh, write(bytes.Replace(content, []byte(fmt.Sprint("format ", model.NewestVersion)), []byte("format 99"), 1)), "run a newer driftwood")
+	refuses(fresh, write(content[:len(content)-1]), "unexpected EOF")
+	require.NoDirExists(t, filepath.Join(fresh, "sequencer"))
+	n.Start(t)
+	require.Equal(t, before, w.flow(n)[:len(before)])
+}
+
+// This follows "After a total outage" in docs/recovery.md.
+func TestAfterATotalOutageWithOneDiskEmptied(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.startRelay(3)
+	awaitWhole(t, nodes...)
+	before := w.flow(nodes...)
+	for _, n := range nodes {
+		n.Kill()
+	}
+	destroy(t, nodes[2])
+	for _, n := range nodes {
+		n.Start(t)
+	}
+	for _, survivor := range nodes[:2] {
+		harness.Await(t, func() error { return expectText(survivor.Health(t.Context()), "waits for") })
+		survivor.Do(t, "cluster", "skip-recovery", "--yes")
+	}
+	require.Equal(t, before, w.flow(nodes...)[:len(before)])
+	awaitWhole(t, nodes...)
+}
