@@ -152,6 +152,23 @@ func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
 	})
 }
 
+func TestAScarceBudgetIsSharedAndAHostThatWasOnceBehindNeedsNone(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.links = 1000, 1000
+		late := behind(time.Hour, w.add(100, 0.2, usualSize))
+		w.run(5 * time.Second)
+		small := w.add(10, 1, usualSize)
+		for _, h := range small {
+			h.lag = time.Minute
+		}
+		w.run(10 * time.Second)
+		for _, h := range late {
+			require.InEpsilon(t, sent(late)/100, h.bytes, 0.5)
+		}
+		require.Empty(t, throttles(small))
+	})
+}
+
 func TestABacklogSlowsBeforeTheStoresFill(t *testing.T) {
 	seeded(t, func(w *world, healthy []*host) {
 		w.free, w.freeing = 2000*megabyte, 40*megabyte

@@ -86,7 +86,9 @@ func (l *Lane) age(now time.Time) time.Duration {
 // So no consumer can make a host fall behind, and one whose clock is wrong is never starved.
 func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	age := l.age(now)
-	l.lag = max(l.lag, age-maxSlip)
+	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
+		l.lag = min(l.lag, age) // it has caught up
+	}
 	return age >= l.lag && l.ownFull-clock < maxSlip
 }
 

@@ -9,6 +9,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -106,16 +107,19 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		}
 		l := (*list)[0]
 		l.served = max(l.served, q.virtual-quantum)
-		var stop model.Throttle
+		stop := false
 		if l.served < q.virtual && len(l.items) > 0 {
-			if items, stop = q.serve(l, items, now); stop == 0 && len(l.items) > 0 {
+			// The lane that empties the budget ends its turn, or it would be first for all that comes.
+			had := q.budget.left > 0
+			if items, stop = q.serve(l, items, now); !stop && len(l.items) > 0 && had == (q.budget.left > 0) {
 				continue
 			}
 		}
 		(*list)[0], *list = nil, (*list)[1:]
 		switch {
-		case stop != 0:
-			l.stop(stop, now)
+		case stop && list == &q.fresh:
+			q.stopped = slices.Insert(q.stopped, 0, l)
+		case stop:
 			q.stopped = append(q.stopped, l)
 		case len(l.items) > 0:
 			q.next = append(q.next, l)
@@ -125,15 +129,17 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 	}
 }
 
-// serve appends a lane's first item, or returns why that must wait.
-func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.Item, model.Throttle) {
+// serve appends a lane's first item, or reports that it must wait.
+func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.Item, bool) {
 	clock := now.Sub(q.born)
 	if stop := l.forbidden(&q.pressure, now, clock); stop != 0 {
-		return items, stop
+		l.stop(stop, now)
+		return items, true
 	}
 	extra := !l.atOwnPace(now, clock)
 	if extra && q.budget.left <= 0 {
-		return items, q.budget.bound
+		l.stop(q.budget.bound, now)
+		return items, true
 	}
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost
@@ -147,7 +153,7 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	if l.room == nil {
 		l.waited, l.waiting = l.wait(now), time.Time{}
 	}
-	return append(items, it), 0
+	return append(items, it), false
 }
 
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
