@@ -71,7 +71,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: A node lags behind its peers, who do its work. driftwood cluster status names it and the cause.
+          summary: A node's links or disk are slow, so others do its work. driftwood cluster status names it and the cause.
 
       - alert: DriftwoodDiskFailing
         expr: max by (job) (driftwood_cluster_nodes_failing) > 0

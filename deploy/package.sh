@@ -2,6 +2,7 @@
 # Builds static programs for Linux.
 #   package.sh release   this machine's architecture, with libsecp256k1, into bin/
 #   package.sh dist      an archive for each architecture, and their checksums, into dist/
+#   package.sh manual DIR   all of an archive but its programs, into DIR
 # VERSION overrides the version that git gives.
 set -euo pipefail
 shopt -s nullglob
@@ -45,13 +46,18 @@ release() {
 	build "$host_arch" bin "$cc"
 }
 
+# The manual links to the journal.
+manual() {
+	cp -R LICENSE ./*.md docs journal scenarios deploy "$1"
+	rm "$1/deploy/package.sh"
+}
+
 dist() {
 	rm -rf dist
 	for arch in amd64 arm64; do
 		local name=driftwood-$version-linux-$arch
 		build "$arch" "dist/$name/bin" "$(compiler_for "$arch" || true)"
-		cp -R LICENSE ./*.md docs scenarios deploy "dist/$name"
-		rm "dist/$name/deploy/package.sh"
+		manual "dist/$name"
 		tar -C dist --owner=0 --group=0 --sort=name -czf "dist/$name.tar.gz" "$name"
 		rm -r "dist/$name"
 	done
@@ -60,5 +66,6 @@ dist() {
 
 case ${1:-} in
 release | dist) "$1" ;;
-*) echo "usage: $0 release|dist" >&2 && exit 2 ;;
+manual) manual "${2:?give a folder}" ;;
+*) echo "usage: $0 release|dist|manual DIR" >&2 && exit 2 ;;
 esac

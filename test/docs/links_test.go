@@ -4,6 +4,7 @@ package docs
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"strings"
@@ -22,7 +23,7 @@ var (
 )
 
 // prose returns a page without its blocks of code.
-func prose(t *testing.T, page string) string {
+func prose(t *testing.T, root fs.FS, page string) string {
 	text, err := fs.ReadFile(root, page)
 	require.NoError(t, err)
 	return fenced.ReplaceAllString(string(text), "")
@@ -36,7 +37,7 @@ func captures(pattern *regexp.Regexp, text string) (found []string) {
 	return found
 }
 
-func glob(t *testing.T, patterns ...string) (files []string) {
+func glob(t *testing.T, root fs.FS, patterns ...string) (files []string) {
 	for _, pattern := range patterns {
 		matches, err := fs.Glob(root, pattern)
 		require.NoError(t, err)
@@ -47,16 +48,27 @@ func glob(t *testing.T, patterns ...string) (files []string) {
 }
 
 // anchors names a page's headings as GitHub does.
-func anchors(t *testing.T, page string) (names []string) {
-	for _, title := range captures(heading, prose(t, page)) {
+func anchors(t *testing.T, root fs.FS, page string) (names []string) {
+	for _, title := range captures(heading, prose(t, root, page)) {
 		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(title), ""), " ", "-"))
 	}
 	return names
 }
 
 func TestLinksAndAnchorsResolve(t *testing.T) {
-	for _, page := range glob(t, "*.md", "*/*.md", "experiments/*/*.md") {
-		for _, target := range captures(link, prose(t, page)) {
+	checkLinks(t, root, "*.md", "*/*.md", "experiments/*/*.md")
+}
+
+func TestLinksResolveInAReleaseArchive(t *testing.T) {
+	folder := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "../../deploy/package.sh", "manual", folder).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	checkLinks(t, os.DirFS(folder), "*.md", "*/*.md")
+}
+
+func checkLinks(t *testing.T, root fs.FS, patterns ...string) {
+	for _, page := range glob(t, root, patterns...) {
+		for _, target := range captures(link, prose(t, root, page)) {
 			name, anchor, _ := strings.Cut(target, "#")
 			file := page
 			if name != "" {
@@ -64,12 +76,12 @@ func TestLinksAndAnchorsResolve(t *testing.T) {
 			}
 			_, err := fs.Stat(root, file)
 			if assert.NoError(t, err, "%s links to %s", page, target) && anchor != "" {
-				assert.Contains(t, anchors(t, file), anchor, "%s links to %s", page, target)
+				assert.Contains(t, anchors(t, root, file), anchor, "%s links to %s", page, target)
 			}
 		}
 	}
 }
 
 func TestTheReadmeListsEveryPage(t *testing.T) {
-	assert.Subset(t, captures(link, prose(t, "README.md")), glob(t, "docs/*.md"))
+	assert.Subset(t, captures(link, prose(t, root, "README.md")), glob(t, root, "docs/*.md"))
 }

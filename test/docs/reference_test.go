@@ -22,10 +22,12 @@ func TestEveryFlagOfServeIsDocumented(t *testing.T) {
 	help, err := harness.Run(t, nil, "serve", "--help")
 	require.NoError(t, err)
 	flags := captures(regexp.MustCompile(`(?m)^ {2,6}(--[a-z-]+)`), help)
-	documented := captures(regexp.MustCompile("`(--[a-z-]+)`"), prose(t, "docs/configuration.md"))
+	documented := captures(regexp.MustCompile("`(--[a-z-]+)`"), prose(t, root, "docs/configuration.md"))
 	assert.Subset(t, documented, flags, "docs/configuration.md lacks a flag")
 	assert.Subset(t, flags, documented, "docs/configuration.md has a flag that serve lacks")
 }
+
+var metricName = regexp.MustCompile("`(driftwood_\\w*[a-z])[`{]")
 
 func scrape(t *testing.T, node *harness.Node) []string {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/admin/metrics", nil)
@@ -43,7 +45,7 @@ func scrape(t *testing.T, node *harness.Node) []string {
 // A scrape would miss those with labels, which appear only once they have counted something.
 func declaredCounters(t *testing.T) (names []string) {
 	counter := regexp.MustCompile(`"(\w+_total)"`)
-	for _, file := range glob(t, "internal/role/*/*.go") {
+	for _, file := range glob(t, root, "internal/role/*/*.go") {
 		source, err := fs.ReadFile(root, file)
 		require.NoError(t, err)
 		if !strings.HasSuffix(file, "_test.go") {
@@ -54,7 +56,7 @@ func declaredCounters(t *testing.T) (names []string) {
 }
 
 func TestEveryMetricIsDocumented(t *testing.T) {
-	documented := captures(regexp.MustCompile("`(driftwood_\\w*[a-z])[`{]"), prose(t, "docs/metrics.md"))
+	documented := captures(metricName, prose(t, root, "docs/metrics.md"))
 	counters := declaredCounters(t)
 	for _, end := range counters {
 		assert.True(t, slices.ContainsFunc(documented, func(name string) bool { return strings.HasSuffix(name, end) }), "docs/metrics.md lacks %s", end)
@@ -78,4 +80,12 @@ func lacking(served, documented, counters []string) error {
 		}
 	}
 	return nil
+}
+
+func TestAlertsUseOnlyDocumentedMetrics(t *testing.T) {
+	rules, err := fs.ReadFile(root, "deploy/alerts.yml")
+	require.NoError(t, err)
+	used := captures(regexp.MustCompile(`(driftwood_\w+?)(_bucket)?\b`), string(rules))
+	require.NotEmpty(t, used)
+	assert.Subset(t, captures(metricName, prose(t, root, "docs/metrics.md")), used)
 }

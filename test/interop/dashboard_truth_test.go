@@ -63,7 +63,7 @@ func TestDashboardExplainsAHostWhoseEveryEventIsRefused(t *testing.T) {
 	r.Do(t, "accounts", "takedown", culprit.DID)
 	r.postLarge(t, culprit, 6)
 	p := openDashboard(t, r.Node)
-	p.awaitExplanation(r.host.Name, "not coming through", "were all refused", "taken_down")
+	p.awaitExplanation(r.host.Name, "not coming through", "were all refused", "taken down")
 	p.screenshot("host")
 	p.awaitExplanation(did, "not coming through", "were all refused")
 	r.signUp(t, "newcomer")
