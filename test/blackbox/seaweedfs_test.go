@@ -34,7 +34,7 @@ func TestArchiveInSeaweedFS(t *testing.T) {
 		n.Env = append(n.Env, "DRIFTWOOD_RETENTION=1s")
 	}
 	restart(t, nodes...)
-	awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return c.Trimmed == c.Head })
+	awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return allRewritten(c) && c.Window.Segments == 0 }) // the head may lie beyond a jump
 	fakebucket.Setenv(t, endpoint)
 	archive, err := bucket.Open(t.Context(), "s3://"+fakebucket.Name+"/relay")
 	require.NoError(t, err)
