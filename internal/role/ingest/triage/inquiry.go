@@ -320,9 +320,6 @@ func (c *Core) unanswered(l *line, now time.Time) {
 	if l.stall.unanswered.IsZero() {
 		l.stall.unanswered = now
 	}
-	if l.unchecked > 0 {
-		c.query(l) // the sequencer may let the stored identity serve meanwhile
-	}
 	if !strings.HasPrefix(l.did, "did:web:") {
 		return
 	}

@@ -106,3 +106,21 @@ func TestWhileTheFeedIsDownNoStoredIdentityRefusesOrIsCached(t *testing.T) {
 	w.pass(patience + 3*longestRetry)
 	require.Equal(t, "[1 !2]", fmt.Sprint(w.take()))
 }
+
+func TestEventsThatAwaitLookupsFlowSoonAfterTheSequencerGivesUpOnTheDirectory(t *testing.T) {
+	const accounts = 3000
+	w := newWorld()
+	h := w.host("a")
+	h.cost, w.down, w.roundTrip = 1000, true, 10*time.Second
+	w.core.SetFollowed(false)
+	for i := range accounts {
+		h.commit(fmt.Sprint("did:plc:", i), key1)
+	}
+	w.pass(time.Second)
+	require.Empty(t, w.take())
+	for i := range accounts {
+		w.know(fmt.Sprint("did:plc:", i), h, key1)
+	}
+	w.pass(2 * time.Second)
+	require.Len(t, w.take(), accounts)
+}

@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -140,7 +141,8 @@ func (c *Core) visit(l *line, now time.Time) {
 		c.resume(l)
 		return
 	}
-	if st := l.stall; l.doubted > 0 && retryDue(st.lastDoubt, st.queried, now) {
+	// The sequencer may have heard better, or may now let a stored identity serve without the directory.
+	if st := l.stall; l.unsure() > 0 && retryDue(cmp.Or(st.lastDoubt, st.since), st.queried, now) {
 		c.query(l)
 	}
 	l.endOldDoubts(now)
