@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -14,11 +15,13 @@ import (
 
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
 	pageSize     = 1000
 	maxPageBytes = 16 << 20
+	linesPerTurn = 50 // take about a millisecond to parse
 	// leastPageLimit is the fewest entries at which any directory ends a page.
 	leastPageLimit = 10
 
@@ -70,7 +73,7 @@ func (x *exporter) probe(ctx context.Context) error {
 	if err := x.awaitTurn(ctx); err != nil {
 		return err
 	}
-	_, err := x.page(ctx, position{}, 1)
+	_, err := x.page(ctx, work.Live, position{}, 1)
 	return err
 }
 
@@ -84,7 +87,7 @@ func isAbsent(err error) bool {
 }
 
 // page reads up to count entries, though older directories ignore the count. Await a turn first.
-func (x *exporter) page(ctx context.Context, after position, count int) ([]entry, error) {
+func (x *exporter) page(ctx context.Context, class work.Class, after position, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
 	body, err := x.client.trusted.Get(ctx, x.url+"/export?"+query.Encode(), maxPageBytes)
 	x.pause.extend(outbound.RetryAfter(err))
@@ -95,10 +98,20 @@ func (x *exporter) page(ctx context.Context, after position, count int) ([]entry
 		return nil, fmt.Errorf("read /export: %w", err)
 	}
 	var entries []entry
-	for line := range bytes.Lines(bytes.TrimSpace(body)) {
-		e, err := x.client.readEntry(line)
+	for lines := range slices.Chunk(slices.Collect(bytes.Lines(bytes.TrimSpace(body))), linesPerTurn) {
+		work.Do(class, func() { entries, err = x.readEntries(entries, lines) })
 		if err != nil {
 			return nil, fmt.Errorf("read /export after %s: %w", after, err)
+		}
+	}
+	return entries, nil
+}
+
+func (x *exporter) readEntries(entries []entry, lines [][]byte) ([]entry, error) {
+	for _, line := range lines {
+		e, err := x.client.readEntry(line)
+		if err != nil {
+			return nil, err
 		}
 		if e.seq == 0 {
 			x.lacksStream.Store(true)

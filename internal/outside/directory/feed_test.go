@@ -154,7 +154,7 @@ func TestStalledStreamIsFoundOutAndTrustedNoMore(t *testing.T) {
 			r.requireOps(t, 1, n)
 		}
 		feed.change(func() { feed.stalled = false })
-		r.keepWanting(2 * mostRedialGap)
+		r.keepWanting(2 * redialGap.Most)
 		feed.change(func() { feed.ops++ })
 		r.keepWanting(time.Second)
 		require.Less(t, r.keepWanting(10*time.Second), 50*time.Millisecond, "pings serve again")
@@ -236,7 +236,7 @@ func TestStreamIsRedialledWhileExportRefuses(t *testing.T) {
 		feed.change(func() { feed.status = http.StatusTooManyRequests })
 		time.Sleep(time.Minute)
 		feed.change(func() { feed.status, feed.exportStatus = 0, http.StatusTooManyRequests })
-		time.Sleep(2 * mostRedialGap)
+		time.Sleep(2 * redialGap.Most)
 		require.False(t, r.passes(time.Second), "nothing shows that the stream is current")
 		feed.change(func() { feed.ops, feed.madeAt = 2, time.Now() })
 		r.requireOps(t, 1, 2)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 // parallelPages are fetched and parsed at once from a server that sets no limit.
@@ -61,7 +63,7 @@ func (x *exporter) pages(ctx context.Context, after position, n int) ([][]entry,
 		requests.Go(func() {
 			errs[i] = x.awaitSpareTurn(ctx)
 			if errs[i] == nil {
-				pages[i], errs[i] = x.page(ctx, after.plus(int64(i*pageSize)), pageSize)
+				pages[i], errs[i] = x.page(ctx, work.Upkeep, after.plus(int64(i*pageSize)), pageSize)
 			}
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -15,14 +17,17 @@ const (
 	fastPollGap = 20 * time.Millisecond
 	// checkGap is the time between the polls that check a stream.
 	checkGap = 2 * time.Second
-	// pollTimeout doubles with each failure, so that a slow page gets through. A server with no stand-in gets the most at once.
-	pollTimeout     = 2 * time.Second
-	mostPollTimeout = 16 * time.Second
 	// preferGap is how often the first server is tried while another is in use.
 	preferGap = time.Minute
 )
 
-var errTrailing = errors.New("its feed is behind what another directory has shown")
+var (
+	// pollTimeout grows with each failure, so that a slow page gets through. A server with no stand-in gets the most at once.
+	pollTimeout = backoff.Doubling{First: 2 * time.Second, Most: 16 * time.Second}
+	pollRetry   = backoff.Doubling{First: 2 * fastPollGap, Most: pollGap}
+
+	errTrailing = errors.New("its feed is behind what another directory has shown")
+)
 
 // poll is the state of the requests for /export, of which one runs at a time.
 type poll struct {
@@ -93,9 +98,9 @@ func (f *follower) gap(now time.Time) time.Duration {
 
 // reader returns a function that reads a page in its turn, from any goroutine.
 func (f *follower) reader(ctx context.Context) func(position, int) ([]entry, error) {
-	x, timeout := f.source.exporter, mostPollTimeout
+	x, timeout := f.source.exporter, pollTimeout.Most
 	if len(f.sources) > 1 {
-		timeout = min(timeout, pollTimeout<<min(f.source.failures, 8))
+		timeout = pollTimeout.After(f.source.failures + 1)
 	}
 	return func(after position, count int) ([]entry, error) {
 		if err := x.awaitTurn(ctx); err != nil {
@@ -108,7 +113,7 @@ func (f *follower) reader(ctx context.Context) func(position, int) ([]entry, err
 		})
 		request, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		page, err := x.page(request, after, count)
+		page, err := x.page(request, work.Live, after, count)
 		if err == nil {
 			f.send(ctx, func(now time.Time) {
 				f.poll.took = now.Sub(began)
@@ -172,7 +177,7 @@ func (f *follower) failed(err error, now time.Time) {
 	s := f.source
 	s.failures++
 	s.absent = isAbsent(err) && s.at == position{}
-	s.retryAt = now.Add(max(outbound.RetryAfter(err), min(fastPollGap<<min(s.failures, 8), pollGap)))
+	s.retryAt = now.Add(max(outbound.RetryAfter(err), pollRetry.After(s.failures)))
 	f.poll.more = false
 	if !slices.ContainsFunc(f.sources, func(s *source) bool { return !s.absent }) && !f.status.Proven {
 		if !f.status.Absent {

@@ -9,6 +9,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -21,13 +22,14 @@ const (
 	// trustFor is how long a stream serves as the fence after it was last seen to be current.
 	trustFor = 3 * checkGap
 
-	leastRedialGap = 50 * time.Millisecond
-	mostRedialGap  = 5 * time.Second
 	// noStreamGap is the time between dials of a server that has no stream.
 	noStreamGap = time.Minute
 )
 
-var errStalled = errors.New("the stream lacks an operation that /export has")
+var (
+	redialGap  = backoff.Doubling{First: 50 * time.Millisecond, Most: 5 * time.Second}
+	errStalled = errors.New("the stream lacks an operation that /export has")
+)
 
 // feedStream is one connection to /export/stream.
 //
@@ -207,10 +209,10 @@ func (f *follower) dropLink(cause error, now time.Time) {
 	if len(l.pings) > 0 {
 		f.owe(l.unanswered())
 	}
-	if l.socket != nil && now.Sub(l.opened) > mostRedialGap {
+	if l.socket != nil && now.Sub(l.opened) > redialGap.Most {
 		f.redials, f.poll.began = 0, time.Time{} // those who wait for its pongs get a poll at once
 	}
-	gap := min(leastRedialGap<<min(f.redials, 20), mostRedialGap)
+	gap := redialGap.After(f.redials + 1)
 	if isAbsent(cause) && !s.hadStream.Load() {
 		s.lacksStream.Store(true)
 		gap = noStreamGap

@@ -12,7 +12,9 @@ import (
 const (
 	importInterval = 100 * time.Millisecond
 	// importRetry is the pause after an import has failed.
-	importRetry   = 2 * time.Second
+	importRetry = 2 * time.Second
+	// Once the feed has had no event for stillAfter, the import runs at full speed, with pagesInFlight.
+	stillAfter    = 5 * time.Second
 	pagesInFlight = 4
 )
 
@@ -23,6 +25,8 @@ func (o *leadership) importDirectory() error {
 		return nil
 	}
 	var inFlight []proposal
+	var flowed time.Time // when the head was last seen to move
+	sparing, head := wait.NewSparing(), summary.Bounds.Head
 	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
 		if err := o.awaitRoom(o.ctx); err != nil {
 			return err
@@ -30,6 +34,16 @@ func (o *leadership) importDirectory() error {
 		page := &state.Identities{Changes: make([]state.IdentityChange, len(update.Changes)), Import: &state.Import{Cursor: update.Cursor}}
 		for i, c := range update.Changes {
 			page.Changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: true}
+		}
+		if now := o.state.Summary().Bounds.Head; now != head {
+			head, flowed = now, time.Now()
+		}
+		// Live batches share the log, and wait while a page is applied.
+		if time.Since(flowed) < stillAfter {
+			return sparing.Do(o.ctx, func() error {
+				_, err := o.commit(o.ctx, &state.Command{Identities: page})
+				return err
+			})
 		}
 		inFlight = append(inFlight, o.propose(&state.Command{Identities: page}))
 		if len(inFlight) < pagesInFlight {
