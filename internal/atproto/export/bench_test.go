@@ -130,7 +130,7 @@ func BenchmarkExport(b *testing.B) {
 	for b.Loop() {
 		repo, err := Create(b.TempDir())
 		require.NoError(b, err)
-		require.NoError(b, repo.Add(b.Context(), open()))
+		require.NoError(b, repo.Add(open()))
 		start := time.Now()
 		require.NoError(b, check(repo, account))
 		verifying += time.Since(start)

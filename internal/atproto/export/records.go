@@ -1,7 +1,6 @@
 package export
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
@@ -96,14 +95,14 @@ func (w *wantList) add(record cid.Link, node int) error {
 }
 
 // findMissing reports the node of each wanted record that has not arrived.
-func (w *wantList) findMissing(ctx context.Context, report func(node int)) error {
+func (w *wantList) findMissing(yield func() error, report func(node int)) error {
 	arrived := map[uint64]struct{}{}
 	for partition := range partitions {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
 		if w.isEmpty(partition) {
 			continue
+		}
+		if err := yield(); err != nil {
+			return err
 		}
 		clear(arrived)
 		err := w.present.scan(partition, fingerprintSize, func(entry []byte) {

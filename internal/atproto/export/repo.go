@@ -11,7 +11,6 @@ package export
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -41,11 +40,11 @@ type limits struct {
 // defaultLimits fit a repository of about 25 million records.
 var defaultLimits = limits{blocks: 100_000_000, nodes: 7_000_000, nodeBytes: 4 << 30}
 
-// cancelInterval is how many blocks are handled between looks at the context.
-const cancelInterval = 256
-
 // Repo collects the blocks of one repository. It is not safe for concurrent use.
 type Repo struct {
+	// Yield is called about once in each millisecond of Verify. Its error ends that.
+	Yield func() error
+
 	dir    string
 	limits limits
 
@@ -71,27 +70,23 @@ func Create(dir string) (*Repo, error) {
 	if err != nil {
 		return nil, errors.Join(err, nodeFile.close())
 	}
-	return &Repo{dir: dir, limits: defaultLimits, nodes: newNodeStore(nodeFile), present: newFingerprints(presentFile)}, nil
+	return &Repo{Yield: func() error { return nil }, dir: dir, limits: defaultLimits, nodes: newNodeStore(nodeFile), present: newFingerprints(presentFile)}, nil
 }
 
 // Close frees the Repo's disk space.
 func (r *Repo) Close() error { return errors.Join(r.nodes.file.close(), r.present.file.close()) }
 
 // Add reads one CAR to its end. After an error, the blocks before it are kept.
-// Cancelling ctx does not interrupt a blocked read.
-func (r *Repo) Add(ctx context.Context, in io.Reader) error {
+func (r *Repo) Add(in io.Reader) error {
 	reader, err := car.NewReader(in)
 	if err != nil {
 		return fmt.Errorf("reading the export's header: %w", err)
 	}
-	return errors.Join(r.addBlocks(ctx, reader), r.adopt(reader.Root))
+	return errors.Join(r.addBlocks(reader), r.adopt(reader.Root))
 }
 
-func (r *Repo) addBlocks(ctx context.Context, reader *car.Reader) error {
+func (r *Repo) addBlocks(reader *car.Reader) error {
 	for count := 0; ; count++ {
-		if count%cancelInterval == 0 && ctx.Err() != nil {
-			return ctx.Err()
-		}
 		block, err := reader.Next()
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF is a broken connection
 			return nil
@@ -152,14 +147,14 @@ func (r *Repo) Head() (verify.Head, bool) { return r.commit.Head, r.commitBlock 
 //
 // The error is ErrIncomplete if blocks are missing and nothing else is wrong, and
 // verify.ErrSignature if a fresh key may help.
-func (r *Repo) Verify(ctx context.Context, did string, key sig.Key, verifier *verify.Verifier, now time.Time) (verify.Head, []byte, error) {
+func (r *Repo) Verify(did string, key sig.Key, verifier *verify.Verifier, now time.Time) (verify.Head, []byte, error) {
 	if r.commitBlock == nil {
 		return verify.Head{}, nil, fmt.Errorf("%w: it has no commit", ErrIncomplete)
 	}
 	if err := verifier.Commit(&r.commit, did, key, now); err != nil {
 		return verify.Head{}, nil, err
 	}
-	if err := r.prove(ctx, r.commit.Head.Root); err != nil {
+	if err := r.prove(r.commit.Head.Root); err != nil {
 		return verify.Head{}, nil, err
 	}
 	return r.commit.Head, r.commitBlock, nil

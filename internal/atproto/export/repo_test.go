@@ -33,10 +33,10 @@ func newRepo(tb testing.TB, cars ...[]byte) *Repo {
 	return repo
 }
 
-func add(repo *Repo, data []byte) error { return repo.Add(context.Background(), bytes.NewReader(data)) }
+func add(repo *Repo, data []byte) error { return repo.Add(bytes.NewReader(data)) }
 
 func check(repo *Repo, account *atptest.Account) error {
-	_, _, err := repo.Verify(context.Background(), account.DID, account.Key, verifier, time.Now())
+	_, _, err := repo.Verify(account.DID, account.Key, verifier, time.Now())
 	return err
 }
 
@@ -61,7 +61,7 @@ func TestRecordedExports(t *testing.T) {
 		require.True(t, ok)
 		require.Equal(t, []string{line.Rev, line.Commit, line.Data}, []string{claimed.Rev.String(), claimed.Commit.String(), claimed.Root.String()})
 
-		head, block, err := repo.Verify(t.Context(), line.DID, keys[line.DID], verifier, claimed.Rev.Time())
+		head, block, err := repo.Verify(line.DID, keys[line.DID], verifier, claimed.Rev.Time())
 		if !line.SigValid {
 			require.ErrorIs(t, err, verify.ErrSignature, line.File)
 			continue
@@ -134,7 +134,7 @@ func TestTopUpWalksOnlyWhatChanged(t *testing.T) {
 	require.NoError(t, err)
 	defer file.close()
 	w := repo.newWalk(file)
-	require.NoError(t, w.run(t.Context(), account.Head.Root))
+	require.NoError(t, w.run(account.Head.Root))
 	require.Zero(t, w.missingNodes+w.missingRecords)
 	require.Less(t, w.visited, repo.nodes.count/4)
 
@@ -159,7 +159,7 @@ func TestListsThatSpillToDisk(t *testing.T) {
 		}
 	}
 	var missing []int
-	require.NoError(t, wanted.findMissing(t.Context(), func(node int) { missing = append(missing, node) }))
+	require.NoError(t, wanted.findMissing(func() error { return nil }, func(node int) { missing = append(missing, node) }))
 	require.ElementsMatch(t, []int{7, 200_007, 400_007}, missing)
 }
 
@@ -175,7 +175,7 @@ func TestBrokenStreamKeepsWhatArrived(t *testing.T) {
 	require.False(t, ok)
 	require.ErrorIs(t, check(repo, account), ErrIncomplete)
 	require.ErrorIs(t, add(repo, whole[:half+20]), io.ErrUnexpectedEOF)
-	require.ErrorIs(t, repo.Add(t.Context(), io.MultiReader(bytes.NewReader(whole[:half]), iotest.ErrReader(os.ErrDeadlineExceeded))), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, repo.Add(io.MultiReader(bytes.NewReader(whole[:half]), iotest.ErrReader(os.ErrDeadlineExceeded))), os.ErrDeadlineExceeded)
 	require.ErrorIs(t, check(repo, account), ErrIncomplete)
 
 	require.NoError(t, add(repo, atptest.CAR(account.Head.Commit, blocks[50:]...)))
@@ -222,12 +222,12 @@ func TestRefusals(t *testing.T) {
 func TestCancelledVerifyProvesNothing(t *testing.T) {
 	account := accountWith(50)
 	repo := newRepo(t, atptest.CAR(account.Head.Commit, account.Blocks(0)[1:]...))
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, _, err := repo.Verify(ctx, account.DID, account.Key, verifier, time.Now())
+	goOn := repo.Yield
+	repo.Yield = func() error { return context.Canceled }
+	_, _, err := repo.Verify(account.DID, account.Key, verifier, time.Now())
 	require.ErrorIs(t, err, context.Canceled)
+	repo.Yield = goOn
 	require.ErrorIs(t, check(repo, account), ErrIncomplete)
-	require.ErrorIs(t, repo.Add(ctx, bytes.NewReader(account.Export(0))), context.Canceled)
 }
 
 func TestLeavesNoFiles(t *testing.T) {

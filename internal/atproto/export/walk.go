@@ -1,7 +1,6 @@
 package export
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -9,8 +8,10 @@ import (
 	"driftwood.example/driftwood/internal/atproto/mst"
 )
 
+const nodesPerYield = 256
+
 // prove checks the tree under root and that its records have arrived.
-func (r *Repo) prove(ctx context.Context, root cid.CID) error {
+func (r *Repo) prove(root cid.CID) error {
 	if root == mst.EmptyRoot {
 		return nil
 	}
@@ -19,7 +20,7 @@ func (r *Repo) prove(ctx context.Context, root cid.CID) error {
 		return err
 	}
 	w := r.newWalk(file)
-	if err := errors.Join(w.run(ctx, root), file.close()); err != nil {
+	if err := errors.Join(w.run(root), file.close()); err != nil {
 		// The walk marks nodes before their records are looked for.
 		for i := range r.nodes.slots {
 			r.nodes.clearProved(i)
@@ -36,6 +37,7 @@ func (r *Repo) prove(ctx context.Context, root cid.CID) error {
 // node that it meets as proved, and takes the mark back from a node and its
 // ancestors when something below them is missing.
 type walk struct {
+	yield   func() error
 	nodes   *nodeStore
 	wanted  wantList
 	parents []int32 // by slot
@@ -47,6 +49,7 @@ type walk struct {
 
 func (r *Repo) newWalk(file *scratch) *walk {
 	return &walk{
+		yield:   r.Yield,
 		nodes:   r.nodes,
 		wanted:  wantList{spill: spill{file: file}, present: r.present},
 		parents: make([]int32, len(r.nodes.slots)),
@@ -67,20 +70,22 @@ type edges struct{ left, right bool }
 
 var bothEdges = edges{left: true, right: true}
 
-func (w *walk) run(ctx context.Context, root cid.CID) error {
-	if err := w.visit(ctx, root, mst.RootPosition, 0, noParent, bothEdges); err != nil {
+func (w *walk) run(root cid.CID) error {
+	if err := w.visit(root, mst.RootPosition, 0, noParent, bothEdges); err != nil {
 		return err
 	}
-	return w.wanted.findMissing(ctx, func(node int) {
+	return w.wanted.findMissing(w.yield, func(node int) {
 		w.missingRecords++
 		w.retract(node)
 	})
 }
 
-func (w *walk) visit(ctx context.Context, c cid.CID, at mst.Position, depth, parent int, check edges) error {
+func (w *walk) visit(c cid.CID, at mst.Position, depth, parent int, check edges) error {
 	w.visited++
-	if w.visited%cancelInterval == 0 && ctx.Err() != nil {
-		return ctx.Err()
+	if w.visited%nodesPerYield == 0 {
+		if err := w.yield(); err != nil {
+			return err
+		}
 	}
 	self, node, err := w.load(c, at, depth)
 	if errors.Is(err, mst.ErrMissingNode) {
@@ -102,7 +107,7 @@ func (w *walk) visit(ctx context.Context, c cid.CID, at mst.Position, depth, par
 			below = edges{left: check.left && i == 0, right: check.right && i == len(node.Entries)}
 		}
 		if child := node.Child(i).CID; child != nil && below != (edges{}) {
-			if err := w.visit(ctx, *child, at.Below(&node, i), depth+1, self, below); err != nil {
+			if err := w.visit(*child, at.Below(&node, i), depth+1, self, below); err != nil {
 				return err
 			}
 		}

@@ -1,15 +1,29 @@
 package control
 
 import (
+	"time"
+
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
 // Calls that repair accounts.
 var (
+	// Fetching reports a fetch of an export, before it begins and in every FetchingInterval, and returns whether it is wanted.
+	Fetching = rpc.Method[Fetch, bool]{Name: "sequencer.Fetching"}
 	// NoteListed stores what a host lists for those of the accounts that are on it, and have no head.
 	NoteListed = rpc.Method[Listing, None]{Name: "sequencer.NoteListed", Lane: rpc.Bulk}
 )
+
+// FetchingInterval is the time between a fetch's reports.
+const FetchingInterval = time.Second
+
+// Fetch is one download of an account's export.
+type Fetch struct {
+	DID, Host string
+	Reader    uint64 // which of the host's readers began it
+	Bytes     int64
+}
 
 // Listing is part of a host's list of repositories.
 type Listing struct {

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"errors"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -150,12 +149,12 @@ func (c *comparison) markUnlisted() error {
 	if len(c.ours) > 0 {
 		c.believed()
 	}
-	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); expected; wait.Sleep(c.ctx, control.MaxPage*listedPause) {
-		hosted, err := control.Call(c.ctx, c.config.Control, control.Hosted, &request)
+	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); expected; {
+		hosted, err := callSparingly(c.host, control.Hosted, &request)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(c.compareRate.WaitN(c.ctx, len(*hosted)), c.markAbsent(*hosted)); err != nil || len(*hosted) < request.Limit {
+		if err := c.markAbsent(*hosted); err != nil || len(*hosted) < request.Limit {
 			return err
 		}
 		request.After = (*hosted)[len(*hosted)-1].DID
@@ -222,14 +221,11 @@ func didsOf(repos []outbound.Repo) []string {
 // accountsOf reads a page at a time, however long the host has made its own.
 func (h *host) accountsOf(repos []outbound.Repo) (all []model.Account, err error) {
 	for some := range slices.Chunk(repos, control.MaxPage) {
-		if err := h.compareRate.WaitN(h.ctx, len(some)); err != nil {
-			return nil, err
-		}
-		accounts, err := h.accounts(h.ctx, didsOf(some)...)
+		accounts, err := callSparingly(h, control.Accounts, new(didsOf(some)))
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, accounts...)
+		all = append(all, *accounts...)
 	}
 	return all, nil
 }

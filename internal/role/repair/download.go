@@ -12,14 +12,16 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
 	// smallExport is the most that a fetch reads without one of the few large
 	// slots. That bounds the disk and memory in use.
-	smallExport  = 32 << 20
-	maxExport    = 32 << 30
-	exportBurst  = 256 << 10
+	smallExport = 32 << 20
+	maxExport   = 32 << 30
+	// exportStep is about as much as is hashed in a millisecond.
+	exportStep   = 256 << 10
 	exportHeader = 100
 	// startLimit is how long a host may take to begin. Some build the whole export first.
 	startLimit = 5 * time.Minute
@@ -59,7 +61,9 @@ func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, 
 	}
 	defer body.Close()
 	credit := max(stallLimit, startLimit-time.Since(began))
-	if err := repo.Add(ctx, &meter{ctx: ctx, job: j, lane: lane, body: body, watchdog: watchdog, credit: credit}); err != nil {
+	m := &meter{job: j, lane: lane, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
+	defer func() { m.turn.Leave() }()
+	if err := repo.Add(m); err != nil {
 		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
@@ -68,18 +72,20 @@ func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, 
 // meter keeps a download within its limits of size and speed. Only time spent
 // waiting for the host counts against it.
 type meter struct {
-	ctx      context.Context
 	job      *job
 	lane     *fetchSlot
 	body     io.Reader
 	watchdog *time.Timer
 	credit   time.Duration
+	turn     work.Slot // held between reads, while the blocks are hashed
 }
 
 func (m *meter) Read(p []byte) (int, error) {
+	m.turn.Leave()
+	defer func() { m.turn = work.Enter(work.Upkeep) }()
 	began := time.Now()
 	m.watchdog.Reset(m.credit)
-	n, err := m.body.Read(p[:min(len(p), exportBurst)])
+	n, err := m.body.Read(p[:min(len(p), exportStep)])
 	m.watchdog.Stop()
 	leastRate := time.Duration(leastSmallRate)
 	if m.lane.large {
@@ -108,5 +114,5 @@ func (m *meter) admit(n int) error {
 		m.lane.leave()
 		*m.lane = fetchSlot{slots: j.largeSlots, large: true}
 	}
-	return j.exportRate.WaitN(m.ctx, n)
+	return nil
 }

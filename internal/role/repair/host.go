@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type host struct {
 	*Repairer
 	id             model.HostID
 	name           string
+	serial         uint64 // tells its fetches from those that earlier readers began
 	added          time.Time
 	ctx            context.Context
 	end            context.CancelFunc
@@ -47,7 +49,7 @@ type host struct {
 
 func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
-		Repairer: r, id: state.ID, name: state.Name, added: state.Added,
+		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches),
 		jobEnded: make(chan struct{}, 1), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
@@ -162,7 +164,7 @@ func (h *host) tryStart(did string) bool {
 	h.jobs[did] = j
 	h.metrics.jobs.Inc()
 	h.tasks.Go(func() {
-		j.run(h.ctx)
+		j.run()
 		h.finish(did)
 	})
 	return true

@@ -28,10 +28,12 @@ var outcomes = map[model.FindingKind]string{
 // job is one attempt to bring an account in step. Other goroutines may read its atomic fields.
 type job struct {
 	*host
-	did      string
-	past     history
-	facts    policy.Case
-	fetching time.Duration
+	did string
+	// outliveHost keeps the job going if its host moves to another node.
+	outliveHost func() bool
+	past        history
+	facts       policy.Case
+	fetching    time.Duration
 
 	stage   atomic.Value
 	fetched atomic.Int64
@@ -43,7 +45,11 @@ func newJob(h *host, did string) *job {
 	return j
 }
 
-func (j *job) run(ctx context.Context) {
+func (j *job) run() {
+	ctx, cancel := context.WithCancel(j.life)
+	defer cancel()
+	j.outliveHost = context.AfterFunc(j.ctx, cancel)
+	defer j.outliveHost()
 	j.past.Begin(time.Now())
 	var problem string
 	switch err := j.check(ctx); {

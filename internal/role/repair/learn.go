@@ -129,14 +129,11 @@ func (h *host) awaitDirectory() bool {
 
 func (h *host) noteListed(repos []outbound.Repo) error {
 	for some := range slices.Chunk(repos, learnedTogether) {
-		if err := h.noteRate.WaitN(h.ctx, len(some)); err != nil {
-			return err
-		}
 		listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(some))}
 		for i, repo := range some {
 			listing.Accounts[i] = control.ListedAccount{DID: repo.DID, Listed: answerOf(repo).Listed()}
 		}
-		if _, err := control.Call(h.ctx, h.config.Control, control.NoteListed, &listing); err != nil {
+		if _, err := callSparingly(h, control.NoteListed, &listing); err != nil {
 			return err
 		}
 	}

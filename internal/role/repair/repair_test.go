@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -219,7 +220,9 @@ func TestDownloadLimits(t *testing.T) {
 			require.NoError(t, err)
 			watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
 			defer watchdog.Stop()
-			_, err = io.CopyN(io.Discard, &meter{ctx, newJob(h, ""), lane, drip{ctx, rate}, watchdog, stallLimit}, size)
+			m := &meter{newJob(h, ""), lane, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
+			_, err = io.CopyN(io.Discard, m, size)
+			m.turn.Leave()
 			return lane, err
 		}
 		for _, rate := range []int{0, 100, leastSmallRate / 2} {
@@ -268,4 +271,30 @@ func TestFailingDownloadsGiveWayToTheSignedHead(t *testing.T) {
 	require.False(t, j.givesUpOnExport(downloadError{&outbound.StatusError{Status: 400, Name: "RepoTakendown"}}, longAgo))
 	require.True(t, j.givesUpOnExport(broken, time.Now()))
 	require.True(t, j.givesUpOnExport(errCrowded, time.Now()))
+}
+
+func TestADownloadOutlivesItsHostsMove(t *testing.T) {
+	w := newWorld(t)
+	repo, _ := w.add("large", 1)
+	moved := make(chan struct{})
+	w.methods["getRepo"] = func(out http.ResponseWriter, _ *http.Request) {
+		export := repo.Export(0)
+		w.mu.Unlock()
+		defer w.mu.Lock()
+		_, _ = out.Write(export[:200])
+		_ = http.NewResponseController(out).Flush()
+		_, _ = wait.Receive(t.Context(), moved)
+		_, _ = out.Write(export[200:])
+	}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return w.fetch.Bytes > 0 })
+	w.repairer.Forget(w.host.ID)
+	w.repairer.Watch(w.host)
+	require.Eventually(t, func() bool {
+		job, _ := w.repairer.Job(w.host.ID, repo.DID)
+		return job.LastError == errUnwanted.Error()
+	}, time.Minute, time.Millisecond)
+	close(moved)
+	w.requireEnd(repo, model.Resynced)
+	w.do(func() { require.Equal(t, 1, w.calls["getRepo"]) })
 }

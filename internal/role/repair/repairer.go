@@ -20,9 +20,9 @@ import (
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
-	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -34,18 +34,12 @@ const (
 	nodeProbes       = 512
 	nodeFetches      = 64
 	nodeLargeFetches = 2
-	// exportRatePerCore, in bytes a second, leaves most of each core to live events.
-	exportRatePerCore = 32 << 20
-	histories         = 1 << 16
+	nodeLearners     = 1024
+	histories        = 1 << 16
 
-	// Sweeps give way to live events. Most lists have two pages.
-	pagesPerSecond  = 50
-	sweepsPerSecond = pagesPerSecond / 2
-	// Of the listed accounts, so many are compared, stored and looked up.
-	comparedPerSecond = 10_000
-	notedPerSecond    = 2000
-	lookupsPerSecond  = 200
-	nodeLearners      = 1024
+	// These spare other people's servers: each sweep dials a host, and each lookup asks the directory.
+	sweepsPerSecond  = 25
+	lookupsPerSecond = 200
 )
 
 const (
@@ -79,8 +73,10 @@ type Repairer struct {
 
 	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
 
-	exportRate, sweepStarts, pageRate, compareRate, noteRate, lookupRate *rate.Limiter
-	histories                                                            *lru.Cache[string, history]
+	sweepStarts, lookupRate *rate.Limiter
+	// leader takes the sweeps' calls, which read or write a page of accounts each.
+	leader    *wait.Sparing
+	histories *lru.Cache[string, history]
 
 	mu    sync.Mutex // taken before a host's
 	hosts map[model.HostID]*host
@@ -99,11 +95,9 @@ func New(config Config) *Repairer {
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
-		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), pageRate: rate.NewLimiter(pagesPerSecond, pagesPerSecond/10),
-		compareRate: rate.NewLimiter(comparedPerSecond, control.MaxPage), noteRate: rate.NewLimiter(notedPerSecond, learnedTogether),
-		lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
-		exportRate: rate.NewLimiter(rate.Limit(exportRatePerCore*machine.Cores()), exportBurst),
-		hosts:      map[model.HostID]*host{},
+		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
+		leader: wait.NewSparing(),
+		hosts:  map[model.HostID]*host{},
 	}
 	r.histories, _ = lru.New[string, history](histories) // fails only for a size below 1
 	r.life, r.end = context.WithCancel(context.Background())
@@ -141,7 +135,7 @@ func (r *Repairer) Watch(state model.Host) {
 	h.update(state)
 }
 
-// Forget stops all work for a host. It does not block.
+// Forget stops all work for a host, but for downloads that are under way. It does not block.
 func (r *Repairer) Forget(id model.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -163,20 +157,21 @@ func (r *Repairer) watched() []*host {
 	return slices.Collect(maps.Values(r.hosts))
 }
 
-func (r *Repairer) accounts(ctx context.Context, dids ...string) ([]model.Account, error) {
-	accounts, err := control.Call(ctx, r.config.Control, control.Accounts, &dids)
-	if err != nil {
-		return nil, err
-	}
-	return *accounts, nil
+// callSparingly makes a sweep's call to the leader.
+func callSparingly[Q, A any](h *host, method rpc.Method[Q, A], request *Q) (reply *A, err error) {
+	err = h.leader.Do(h.ctx, func() (err error) {
+		reply, err = control.Call(h.ctx, h.config.Control, method, request)
+		return err
+	})
+	return reply, err
 }
 
 func (r *Repairer) account(ctx context.Context, did string) (model.Account, error) {
-	accounts, err := r.accounts(ctx, did)
+	accounts, err := control.Call(ctx, r.config.Control, control.Accounts, &[]string{did})
 	if err != nil {
 		return model.Account{}, err
 	}
-	return accounts[0], nil
+	return (*accounts)[0], nil
 }
 
 // lookUp has the sequencer resolve a DID again.

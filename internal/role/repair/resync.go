@@ -10,10 +10,12 @@ import (
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -24,7 +26,10 @@ const (
 	crowded = model.MaxParked / 2
 )
 
-var errCrowded = errors.New("the account's parked commits cannot wait for the export")
+var (
+	errCrowded  = errors.New("the account's parked commits cannot wait for the export")
+	errUnwanted = errors.New("another node is further on with the export, or it is no longer needed")
+)
 
 // downloadError is a failure to get an export, as against one that does not verify.
 type downloadError struct{ error }
@@ -63,7 +68,7 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	j.stage.Store(Queued)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	j.tasks.Go(func() { j.watchParked(ctx, cancel) })
+	j.tasks.Go(func() { j.watchFetch(ctx, cancel) })
 	err = j.fetches.pass(ctx, func() error {
 		lane, err := j.enterLane(ctx, j.past.Large)
 		if err != nil {
@@ -80,13 +85,22 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	return finding, err
 }
 
-// watchParked ends a fetch for which too many commits wait.
-func (j *job) watchParked(ctx context.Context, cancel context.CancelCauseFunc) {
-	for wait.Sleep(ctx, time.Second) {
+// watchFetch ends a fetch for which too many commits wait, or that is no longer wanted.
+func (j *job) watchFetch(ctx context.Context, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, control.FetchingInterval) {
 		if account, err := j.account(ctx, j.did); err == nil && account.Parked >= crowded {
 			cancel(errCrowded)
 		}
+		if j.stage.Load() == Fetching && !j.fetchWanted(ctx) {
+			cancel(errUnwanted)
+		}
 	}
+}
+
+// fetchWanted goes on with a fetch if the leader does not answer.
+func (j *job) fetchWanted(ctx context.Context) bool {
+	wanted, err := control.Call(ctx, j.config.Control, control.Fetching, &control.Fetch{DID: j.did, Host: j.name, Reader: j.serial, Bytes: j.fetched.Load()})
+	return err != nil || *wanted
 }
 
 func (j *job) fetch(ctx context.Context, lane *fetchSlot) (model.Finding, error) {
@@ -98,6 +112,10 @@ func (j *job) fetch(ctx context.Context, lane *fetchSlot) (model.Finding, error)
 	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errors.New("the account changed while it waited to be fetched")
 	}
+	if !j.fetchWanted(ctx) {
+		return model.Finding{}, errUnwanted
+	}
+	j.outliveHost()
 	j.stage.Store(Fetching)
 	defer func(began time.Time) { j.fetching = time.Since(began) }(time.Now())
 	repo, err := export.Create(j.config.Dir)
@@ -142,11 +160,11 @@ func (j *job) imported(head verify.Head) model.Finding {
 
 func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, error) {
 	basis := &j.facts.Current
-	head, block, err := repo.Verify(ctx, j.did, basis.Identity.Key, j.config.Verifier, time.Now())
+	head, block, err := j.verify(ctx, repo)
 	if errors.Is(err, verify.ErrSignature) {
 		if fresh, failed := j.lookUp(ctx, j.did); failed == nil && fresh.Host == j.name {
 			basis.Identity = *fresh
-			head, block, err = repo.Verify(ctx, j.did, fresh.Key, j.config.Verifier, time.Now())
+			head, block, err = j.verify(ctx, repo)
 		}
 	}
 	if errors.Is(err, verify.ErrSignature) {
@@ -156,4 +174,15 @@ func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, erro
 		return model.Finding{}, fmt.Errorf("the host's export does not verify: %w", err)
 	}
 	return j.resynced(modelHead(head), block), nil
+}
+
+func (j *job) verify(ctx context.Context, repo *export.Repo) (verify.Head, []byte, error) {
+	turn := work.Enter(work.Upkeep)
+	defer func() { turn.Leave() }()
+	repo.Yield = func() error {
+		turn.Leave()
+		turn = work.Enter(work.Upkeep)
+		return ctx.Err()
+	}
+	return repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, time.Now())
 }

@@ -118,9 +118,6 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 
 // readPage returns nil if the host gives no list.
 func (h *host) readPage(cursor string) (p *page, err error) {
-	if err := h.pageRate.Wait(h.ctx); err != nil {
-		return nil, err
-	}
 	p = new(page)
 	err = h.call(h.ctx, func(ctx context.Context) (err error) {
 		p.repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)

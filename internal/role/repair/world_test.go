@@ -44,7 +44,8 @@ type world struct {
 	calls              map[string]int
 	findings           []model.Finding
 	compared           uint32
-	looks, markedPages int // how often it has asked for the stream's progress, and for marked accounts
+	fetch              control.Fetch // the one that is furthest on
+	looks, markedPages int           // how often it has asked for the stream's progress, and for marked accounts
 }
 
 func newWorld(t *testing.T) *world {
@@ -159,6 +160,13 @@ func (w *world) serveControl(network *rpc.Network) {
 			w.accounts[did].Mark++
 		}
 		return none
+	})
+	handle(w, network, control.Fetching, func(f control.Fetch) bool {
+		wanted := f.Reader == w.fetch.Reader || f.Bytes >= w.fetch.Bytes
+		if wanted {
+			w.fetch = f
+		}
+		return wanted
 	})
 	handle(w, network, control.Compared, func(c control.Comparison) (none control.None) { w.compared = c.Epoch; return none })
 	handle(w, network, control.Conclude, func(f model.Finding) model.Account {

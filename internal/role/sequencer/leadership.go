@@ -28,6 +28,7 @@ type leadership struct {
 	// membership orders the changes that rewrite a node's whole entry.
 	membership   sync.Mutex
 	reports      hostReports
+	fetches      fetches
 	noHosts      atomic.Bool
 	offlineHosts atomic.Bool
 	recentStatus recentStatus

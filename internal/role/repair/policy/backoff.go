@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -26,7 +27,7 @@ func (s *Spell) Again(now time.Time, most time.Duration) time.Duration {
 	if s.Repeats == 1 {
 		s.began = now
 	}
-	return min(max(leastPause, now.Sub(s.began)/4), leastPause<<min(s.Repeats-1, 20), most)
+	return min(max(leastPause, now.Sub(s.began)/4), backoff.Doubling{First: leastPause, Most: most}.After(s.Repeats))
 }
 
 // History paces the checks of one account. Checks that succeed count too, since
