@@ -30,6 +30,7 @@ type crowd struct {
 	rate     float64 // events a second
 
 	dials int
+	terms int // how many may have been led
 	// These are the waits, from a host's sending to the receipt, of all events and of those of hosts with a few accounts.
 	waits, smallWaits []time.Duration
 }

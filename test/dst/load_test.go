@@ -27,13 +27,15 @@ func TestLoad(t *testing.T) {
 		sabotage sabotage
 		symptom  string
 	}{
-		{"a pause", func(w *world) model.NodeID {
-			r := pick(w, w.readers)
-			r.run.pausedUntil = w.now + time.Second
+		{"a pause of a reader that leads", func(w *world) model.NodeID {
+			r, leader := pick(w, w.readers), w.leader()
+			r.run.pausedUntil, leader.process.pausedUntil = w.now+time.Second, w.now+time.Second
 			w.runUntil(w.now + 12*time.Second)
 			w.limit("dials", w.crowd.dials, 499)
-			w.limit("verdicts", w.oracle.tally["verdict"], 1)
+			w.limit("verdicts", w.oracle.tally["verdict"], 2) // one on each of its two halves
 			w.limitWaits(1200*ms, 1500*ms)
+			delete(w.oracle.blamed, leader.ID)
+			w.crowd.terms++
 			return r.id
 		}, sabotage{noBudget: true}, "dials"},
 		{"a loss and a return", func(w *world) model.NodeID {
@@ -73,12 +75,11 @@ func TestLoad(t *testing.T) {
 			t.Parallel()
 			script := func(w *world) {
 				w.gatherCrowd()
-				term := w.oracle.term
 				delete(w.oracle.blamed, c.story(w))
 				if len(w.oracle.blamed) > 0 {
 					failf("wrong verdict: on %d", slices.Sorted(maps.Keys(w.oracle.blamed)))
 				}
-				w.limit("elections", int(w.oracle.term-term), 0)
+				w.limit("elections", len(w.oracle.leaders)-w.crowd.terms, 0)
 			}
 			for seed := *first; seed < *first+max(*seeds/12, 1); seed++ {
 				_, err := play(seed, sabotage{}, output(t), script)
@@ -98,7 +99,7 @@ func (w *world) gatherCrowd() {
 	w.crowd.rate = peakRate
 	w.runUntil(w.now + w.between(time.Second, 2*time.Second))
 	w.limitWaits(250*ms, 250*ms)
-	w.crowd.dials, w.oracle.tally["move"] = 0, 0
+	w.crowd.dials, w.crowd.terms, w.oracle.tally["move"] = 0, len(w.oracle.leaders), 0
 	if w.sabotage.later != nil {
 		w.sabotage = *w.sabotage.later
 	}

@@ -67,7 +67,7 @@ func (r *record) charge(elapsed time.Duration, late lateness) {
 	if r.cause = late.cause; r.cause == "" {
 		r.Debt = max(0, r.Debt-elapsed/payBack)
 	} else {
-		r.Debt = min(lostAfter, r.Debt+elapsed*min(late.wait, severe)/severe)
+		r.Debt = min(lostAfter, r.Debt+time.Duration(float64(elapsed)*min(1, late.wait.Seconds()/severe.Seconds())))
 	}
 }
 
@@ -96,15 +96,15 @@ func (j *Judge) Standings() map[model.NodeID]Standing {
 // lag there are no peers to lag behind. So a node that only rests makes way for one that is late.
 func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 	nodes = slices.Clone(nodes)
-	guilty := func(n model.Node) bool {
+	overdue := func(n model.Node) bool {
 		r := j.records[n.ID]
 		return r != nil && n.Degraded == "" && r.cause != "" && r.Debt >= DownAfter
 	}
 	room := len(nodes)/2 - count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" })
-	crowded := room < count(nodes, guilty)
+	crowded := room < count(nodes, overdue)
 	for i, n := range nodes {
 		switch r := j.records[n.ID]; {
-		case guilty(n) && room > 0:
+		case overdue(n) && room > 0:
 			nodes[i].Degraded, room = r.cause, room-1
 		case r != nil && r.demoted && r.Debt == 0 && (crowded || !j.at.Before(r.rested)):
 			nodes[i].Degraded = ""

@@ -1,5 +1,5 @@
 // Package plan holds the leader's decisions as pure functions: who is up, who
-// lags, who votes, who reads each host, where copies belong, and how fast backlog may drain.
+// lags, who votes, who reads each host, and where copies belong.
 package plan
 
 import (

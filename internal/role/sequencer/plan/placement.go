@@ -23,14 +23,14 @@ type reader struct {
 	sockets int
 	hosts   []HostLoad // those that it had at first
 	cost    int64
-	held    int // hosts in all
-	given   int // those that it has yet to dial
+	count   int // of its hosts, after the moves so far
+	given   int // of those, the ones that it has yet to dial
 }
 
 // weighed is what an amount comes to on this reader. With no weight, even nothing is too much.
 func (r *reader) weighed(amount int64) float64 { return float64(amount+1) / r.weight }
 
-func (r *reader) free() int { return r.sockets - r.held }
+func (r *reader) free() int { return r.sockets - r.count }
 
 // placement is one pass of a Mover over the hosts.
 type placement struct {
@@ -65,32 +65,32 @@ func (p *placement) sort(hosts iter.Seq[HostLoad], budgets map[model.NodeID]int)
 	}
 	spare := 0
 	for _, r := range p.readers {
-		r.hosts, r.held = byNode[r.id], len(byNode[r.id])
+		r.hosts, r.count = byNode[r.id], len(byNode[r.id])
 		delete(byNode, r.id)
 		for _, h := range r.hosts {
 			r.cost += h.Cost
 		}
 		spare += max(r.free(), 0)
 	}
-	for id, held := range byNode {
-		if budget, limited := budgets[id]; limited && budget < len(held) {
-			slices.SortFunc(held, costliestFirst)
-			held = held[:budget]
+	for id, theirs := range byNode {
+		if budget, limited := budgets[id]; limited && budget < len(theirs) {
+			slices.SortFunc(theirs, costliestFirst)
+			theirs = theirs[:budget]
 		}
-		leaving = append(leaving, held...)
+		leaving = append(leaving, theirs...)
 	}
 	for _, r := range p.readers {
 		if surplus := min(-r.free(), spare-len(leaving)); surplus > 0 {
 			slices.SortFunc(r.hosts, costliestFirst)
-			r.held -= surplus
-			leaving = append(leaving, r.hosts[r.held:]...)
+			r.count -= surplus
+			leaving = append(leaving, r.hosts[r.count:]...)
 		}
 	}
 	return leaving
 }
 
 func (p *placement) give(h HostLoad, to *reader) {
-	to.cost, to.held, to.given = to.cost+h.Cost, to.held+1, to.given+1
+	to.cost, to.count, to.given = to.cost+h.Cost, to.count+1, to.given+1
 	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})
 }
 
@@ -103,7 +103,7 @@ func (p *placement) deal(hosts []HostLoad) {
 			return cmp.Or(
 				cmp.Compare(min(b.free(), 1), min(a.free(), 1)),
 				cmp.Compare(a.given, b.given),
-				cmp.Compare(a.cost+int64(a.held), b.cost+int64(b.held)),
+				cmp.Compare(a.cost+int64(a.count), b.cost+int64(b.count)),
 			)
 		}))
 	}
@@ -124,7 +124,7 @@ func (p *placement) even() {
 	})
 	if !p.throttled {
 		quiet := func(h HostLoad) int64 { return 1 - min(busy(h), 1) }
-		p.level(func(r *reader) int64 { return int64(r.held) }, quiet, func(more, less float64) bool { return more > 1.2*less })
+		p.level(func(r *reader) int64 { return int64(r.count) }, quiet, func(more, less float64) bool { return more > 1.2*less })
 	}
 }
 
@@ -154,7 +154,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		for _, h := range from.hosts {
 			// A move that swapped the two readers' ranks could be undone by the next.
 			if to != nil && size(h) > 0 && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {
-				from.cost, from.held, budget = from.cost-h.Cost, from.held-1, budget-h.Cost
+				from.cost, from.count, budget = from.cost-h.Cost, from.count-1, budget-h.Cost
 				p.give(h, to)
 				to = taker()
 			}
