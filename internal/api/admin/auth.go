@@ -10,7 +10,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 // An address gets this many wrong passwords, and then one for each guessEvery.
@@ -29,18 +29,18 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		user, password, _ := r.BasicAuth()
 		bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		client := edge.ClientAddress(r, a.TrustedProxies)
+		client := admit.ClientAddress(r, a.TrustedProxies)
 		switch {
 		case crossSite.Check(r) != nil:
 			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
-		case a.guesses.Spent(edge.AddressGroup(client)): // even if it is right, or the answer would tell
+		case a.guesses.Spent(admit.AddressGroup(client)): // even if it is right, or the answer would tell
 			refuse(w, r, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
 		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
 			next.ServeHTTP(w, r)
 		default:
 			// Loopback is spared, so that no stranger can lock the operator out.
 			if r.Header.Get("Authorization") != "" && !client.IsLoopback() {
-				a.guesses.Allow(edge.AddressGroup(client))
+				a.guesses.Allow(admit.AddressGroup(client))
 			}
 			refuse(w, r, a.turnAway(w, hasBearer && token != nil))
 		}

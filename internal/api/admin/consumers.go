@@ -8,7 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 func (a *API) consumers(r *http.Request) (any, error) {
@@ -26,7 +26,7 @@ func (a *API) readConsumers(r *http.Request) (body wire.ConsumerChange, addresse
 	}
 	text := strings.TrimSpace(body.Address)
 	if address, err := netip.ParseAddr(strings.Trim(text, "[]")); err == nil {
-		addresses = edge.AddressGroup(address.Unmap().WithZone(""))
+		addresses = admit.AddressGroup(address.Unmap().WithZone(""))
 	} else if addresses, err = netip.ParsePrefix(text); err != nil {
 		return body, addresses, web.Invalid("%.80q is not an IP address, or a range such as 192.0.2.0/24", text)
 	}

@@ -14,7 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 const (
@@ -39,7 +39,7 @@ type limit struct {
 }
 
 func (l limit) allow(client netip.Addr) bool {
-	return l.perAddress.Allow(edge.AddressGroup(client)) && l.overall.Allow()
+	return l.perAddress.Allow(admit.AddressGroup(client)) && l.overall.Allow()
 }
 
 // New returns a Desk.
@@ -73,7 +73,7 @@ func (d *Desk) FromOperator(r *http.Request) error {
 
 // FromAnyone has a known host redialled, and adds a new one if it answers as a host of accounts.
 func (d *Desk) FromAnyone(r *http.Request) error {
-	ctx, client := r.Context(), edge.ClientAddress(r, d.TrustedProxies)
+	ctx, client := r.Context(), admit.ClientAddress(r, d.TrustedProxies)
 	limited := !d.AllowPrivate || !web.IsLocal(client)
 	if limited && !d.requests.allow(client) {
 		return web.TooMany("requests to crawl")

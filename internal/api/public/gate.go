@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/role/edge"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 const (
@@ -49,7 +49,7 @@ func (g *gate) guard(trustedProxies []netip.Prefix, read web.Handler) http.Handl
 		return read(r)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		client := edge.ClientAddress(r, trustedProxies)
+		client := admit.ClientAddress(r, trustedProxies)
 		if !g.enter(client) {
 			web.Fail(w, web.TooMany("requests at once"))
 			return
@@ -62,7 +62,7 @@ func (g *gate) guard(trustedProxies []netip.Prefix, read web.Handler) http.Handl
 func (g *gate) enter(client netip.Addr) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	group := edge.AddressGroup(client)
+	group := admit.AddressGroup(client)
 	if g.inside >= g.room || (!web.IsLocal(client) && g.byAddress[group] >= g.room/addressShare) {
 		return false
 	}
@@ -74,7 +74,7 @@ func (g *gate) enter(client netip.Addr) bool {
 func (g *gate) leave(client netip.Addr) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	group := edge.AddressGroup(client)
+	group := admit.AddressGroup(client)
 	g.inside--
 	g.byAddress[group]--
 	if g.byAddress[group] == 0 {

@@ -22,11 +22,11 @@ func (e *testEdge) crowd(t *testing.T) []*client {
 // awaitSeats keeps events coming, since a consumer that waits by itself looks for a seat only after one.
 func (e *testEdge) awaitSeats(t *testing.T, n int) {
 	require.Eventually(t, func() bool {
-		seats, _ := e.broadcast.present()
-		if len(seats) != n {
+		seats := e.streams.Broadcasting()
+		if seats != n {
 			e.log.add(1, 1, 100)
 		}
-		return len(seats) == n
+		return seats == n
 	}, deadline, 4*poll)
 }
 

@@ -1,9 +1,8 @@
 // Package edge serves the feed to consumers. It keeps nothing that must last.
 //
-// Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the
-// forms that consumers take, and cache holds those, in memory and in the files of kept. Each
-// consumer's goroutine copies its messages to its socket, or sleeps while the broadcast does.
-// The decisions are in pace, filter and tree.
+// Events flow one way: assemble builds blocks, feed brings the newest, render puts them in the forms
+// that consumers take, cache holds those, in memory and in the files of kept, and stream sends them.
+// Consumers come in through admit. This package joins the parts, and judges the edge's health and load.
 package edge
 
 import (
@@ -18,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -26,12 +24,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/kept"
 	"driftwood.example/driftwood/internal/role/edge/pace"
-	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/role/edge/stream"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
@@ -70,50 +69,36 @@ type Config struct {
 
 // tuning holds the values that tests cannot wait for or fill.
 type tuning struct {
-	fs             vfs.FS
-	patience       pace.Patience
+	fs vfs.FS
+	stream.Tuning
 	linger         time.Duration
 	sourcePatience time.Duration
 	// maxStuck is how long the feed may not move towards the head. It outlasts an
 	// election, or a change of parent.
-	maxStuck    time.Duration
-	pinnedBytes int64 // of blocks kept by consumers that wait within a large message; 0 for a share of the cache
-	// quiet is how long a filtered consumer gets nothing before it is told how far it has come.
-	quiet time.Duration
-	// repeatDelay is how much longer each repeat of a refused cursor waits for its error.
-	repeatDelay time.Duration
+	maxStuck time.Duration
 }
 
 var defaultTuning = tuning{
 	fs:             vfs.Default,
-	patience:       pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute},
+	Tuning:         stream.Tuning{Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, RepeatDelay: time.Second},
 	sourcePatience: tree.Patience,
 	linger:         5 * time.Second,
 	maxStuck:       1200 * time.Millisecond,
-	quiet:          10 * time.Second,
-	repeatDelay:    time.Second,
 }
 
 // Edge is safe for concurrent use.
 type Edge struct {
-	config     Config
-	tuning     tuning
-	metrics    *metrics
-	feed       *feed.Feed
-	files      *kept.Files
-	cache      *cache.Cache
-	filters    *semaphore.Weighted
-	broadcast  *broadcast
-	rejections *rejections
-	inbox      *socket.Inbox
-	roster     roster
-	confirmer  confirmer
-
-	pinned   *semaphore.Weighted
-	trimmed  atomic.Int64
-	children atomic.Int64
-	offHead  atomic.Int64 // consumers that are stalled, in history or seldom written to
-	vitals   atomic.Pointer[control.Audience]
+	config    Config
+	tuning    tuning
+	metrics   *metrics
+	feed      *feed.Feed
+	files     *kept.Files
+	cache     *cache.Cache
+	streams   *stream.Hub
+	roster    *admit.Roster
+	confirmer admit.Confirmer
+	children  atomic.Int64
+	vitals    atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
 	problem error
@@ -134,15 +119,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	assembler := assemble.New(config.Control, stores, config.Archive)
 	e := &Edge{
 		config: config, tuning: tuning, metrics: newMetrics(config.Metrics), problem: errStarting,
-		filters:    semaphore.NewWeighted(cacheBytes / 5),
-		broadcast:  &broadcast{joined: make(chan struct{}, 1)},
-		rejections: newRejections(),
-		inbox:      socket.NewInbox(cacheBytes / 12),
-		pinned:     semaphore.NewWeighted(cmp.Or(tuning.pinnedBytes, cacheBytes/3)),
-		roster: roster{
-			maxConsumers: cmp.Or(config.MaxConsumers, defaultMaxConsumers), maxPerAddress: config.MaxPerAddress,
-			consumers: map[uint64]*consumer{}, byAddress: map[netip.Prefix]int{},
-		},
+		roster: admit.NewRoster(config.MaxConsumers, config.MaxPerAddress), confirmer: admit.Confirmer{Control: config.Control},
 	}
 	limit := rate.Limit(diskRate)
 	if config.SharesDisk {
@@ -152,11 +129,14 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	e.cache = cache.New(cache.Config{
 		Assembler: assembler, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered,
 	})
-	e.confirmer = confirmer{control: config.Control, cache: e.cache}
 	e.vitals.Store(new(control.Audience))
 	e.feed = feed.New(feed.Config{
 		Self: config.Self, Net: config.Net, Assembler: assembler, Cache: e.cache, Log: config.Log,
 		Races: e.metrics.races, Patience: tuning.sourcePatience, Linger: tuning.linger,
+	})
+	e.streams = stream.NewHub(stream.Config{
+		Control: config.Control, Feed: e.feed, Cache: e.cache, Log: config.Log, Metrics: e.metrics.Metrics,
+		Bytes: cacheBytes, ContinueExpired: config.ContinueExpired, AlwaysDeflate: config.AlwaysDeflate, Tuning: tuning.Tuning,
 	})
 	e.shift, e.endShift = context.WithCancelCause(context.Background())
 	feed.PackedRelay.Handle(config.Net, func(ctx context.Context, child *rpc.Pipe[feed.PackedUpdate, feed.Request]) error {
@@ -173,7 +153,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { e.broadcast.run(ctx, e.pause) })
+	tasks.Go(func() { e.streams.Run(ctx) })
 	tasks.Go(func() { e.cache.Keep(ctx) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	tasks.Go(func() { w.consult(ctx) })
@@ -191,11 +171,6 @@ func (e *Edge) Run(ctx context.Context) error {
 	}
 }
 
-// pause is the least time between writes to a consumer at the head.
-func (e *Edge) pause() time.Duration {
-	return pace.Pause(int(e.roster.count.Load() - e.offHead.Load()))
-}
-
 // Health returns nil if the edge can serve, and otherwise why not.
 func (e *Edge) Health() error {
 	e.mu.Lock()
@@ -209,7 +184,7 @@ func (e *Edge) setHealth(problem error, evict bool) {
 	e.problem = problem
 	switch open := e.shift.Err() == nil; {
 	case open && evict:
-		if n := e.roster.count.Load(); n > 0 && !errors.Is(problem, errStopping) {
+		if n := e.streams.Count(); n > 0 && !errors.Is(problem, errStopping) {
 			e.config.Log.Warn("closing all consumers, so that they move", "consumers", n, "cause", problem)
 		}
 		e.endShift(problem)

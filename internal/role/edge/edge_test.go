@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/role/edge/stream"
 )
 
 // refused asks for a stream that must be refused, and returns the status and message.
@@ -69,7 +71,7 @@ func TestDefaultLimitsSparePrivateAddresses(t *testing.T) {
 	t.Parallel()
 	for address, want := range map[string]int{"127.0.0.1": 2000, "10.1.2.3": 2000, "fd00::1": 2000, "203.0.113.9": 64, "2001:db8::1": 64} {
 		e, admitted := startLone(t), 0
-		for addr := netip.MustParseAddr(address); admitted < 2000 && e.roster.admit(&consumer{address: addr}) == nil; admitted++ {
+		for addr := netip.MustParseAddr(address); admitted < 2000 && e.roster.Enter(addr) == nil; admitted++ {
 			if addr.Is6() {
 				addr = addr.Next() // one subscriber has the whole /64
 			}
@@ -93,7 +95,7 @@ func TestClientAddress(t *testing.T) {
 		{"10.0.0.1:1", "10.0.0.1", []string{"192.0.2.1, unknown"}},
 	} {
 		request := &http.Request{RemoteAddr: c.peer, Header: http.Header{"X-Forwarded-For": c.forwarded}}
-		require.Equal(t, c.want, ClientAddress(request, trusted).String(), "%+v", c)
+		require.Equal(t, c.want, admit.ClientAddress(request, trusted).String(), "%+v", c)
 	}
 }
 
@@ -197,9 +199,9 @@ func TestConsumersAreDescribed(t *testing.T) {
 	c := e.connect(t, "cursor=0&shard=0/1", 0)
 	e.awaitStall(t, 1, 300*time.Millisecond)
 	got := e.Consumers()[0]
-	require.Equal(t, Consumer{
+	require.Equal(t, stream.Description{
 		ID: 1, Address: netip.MustParseAddr("127.0.0.1"), UserAgent: "checker/1", Since: got.Since, Shard: "0/1",
-		Cursor: got.Events, LagEvents: 4000 - got.Events, Events: got.Events, Bytes: got.Bytes, Form: "frames",
+		Cursor: got.Events, LagEvents: 4000 - got.Events, Events: got.Events, Bytes: got.Bytes, Form: "frames", Blocked: got.Blocked, Problem: got.Problem,
 		LagTime: time.Duration(40-(got.Events+99)/100) * time.Millisecond,
 	}, got)
 
@@ -212,33 +214,4 @@ func TestConsumersAreDescribed(t *testing.T) {
 		values[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
 	}
 	require.InDelta(t, 4000*5100, values["driftwood_edge_sent_bytes_total"], 1e6)
-}
-
-func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	var all census
-	require.False(t, all.count(&timing{inHistory: true, owedSince: now.Add(-time.Second)}, true, now))
-	require.True(t, all.mostlyLate())
-}
-
-func TestLaggingMeansMostLiveConsumers(t *testing.T) {
-	t.Parallel()
-	now := time.Now()
-	prompt := func() *timing { return &timing{wasLive: true, delay: time.Millisecond} }
-	late := func() *timing { return &timing{wasLive: true, owedSince: now.Add(-time.Second)} }
-	stalled := &timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
-	replaying := &timing{inHistory: true, owedSince: now.Add(-time.Second)}
-	for want, consumers := range map[time.Duration][]*timing{
-		time.Millisecond: {prompt(), late(), stalled, stalled, replaying, replaying},
-		time.Second:      {prompt(), late(), late()},
-		time.Second / 8:  {prompt(), prompt(), prompt(), late(), late()},
-	} {
-		var all census
-		for _, c := range consumers {
-			all.count(c, false, now)
-		}
-		require.Equal(t, want, all.delay())
-		require.Equal(t, want == time.Second, all.mostlyLate())
-	}
 }

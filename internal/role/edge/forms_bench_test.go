@@ -91,6 +91,6 @@ func BenchmarkWantedDIDs(b *testing.B) {
 		w.log.sequence(payloads[i%len(payloads)], 0, 30)
 	}
 	b.ReportMetric((cpuTime(b)-before).Seconds()/b.Elapsed().Seconds(), "cores")
-	b.ReportMetric(testutil.ToFloat64(w.metrics.events)/b.Elapsed().Seconds(), "matches/s")
+	b.ReportMetric(testutil.ToFloat64(w.metrics.Events)/b.Elapsed().Seconds(), "matches/s")
 	b.ReportMetric(float64(heap>>20), "MiB")
 }

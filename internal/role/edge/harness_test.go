@@ -193,12 +193,10 @@ func (c *client) expectClose(frame ws.Frame, want ws.StatusCode) {
 func (e *testEdge) awaitStall(tb testing.TB, n int, length time.Duration) {
 	require.Eventually(tb, func() bool {
 		stalled := 0
-		for _, c := range e.roster.streaming() {
-			c.timing.mu.Lock()
-			if since := c.timing.busySince; !since.IsZero() && time.Since(since) > length {
+		for _, c := range e.Consumers() {
+			if c.Blocked > length {
 				stalled++
 			}
-			c.timing.mu.Unlock()
 		}
 		return stalled == n
 	}, deadline, poll)

@@ -29,8 +29,8 @@ func BenchmarkReplayFromFiles(b *testing.B) {
 				defer l.conn.Close()
 				go discard(l.conn.(*tls.Conn).NetConn())
 				require.Eventually(b, func() bool {
-					listed := w.roster.streaming()
-					return len(listed) == 1 && listed[0].position.Load() == w.log.head()
+					listed := w.Consumers()
+					return len(listed) == 1 && listed[0].Cursor == w.log.head()
 				}, deadline, poll)
 				return w.stores.reads.Load() > reads
 			}

@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 
 func TestEveryFormAndFilterLiveAndInReplay(t *testing.T) {
 	eachTransport(t, func(t *testing.T, transport func(*setup)) {
-		w := startWorld(t, transport, smallCache, func(s *setup) { s.pinnedBytes = 1 })
+		w := startWorld(t, transport, smallCache, func(s *setup) { s.PinnedBytes = 1 })
 		did := w.accounts[0].DID
 		filters := map[string]func(record) bool{
 			"":                               nil,
@@ -110,7 +111,7 @@ func TestRecordCursorsOutsideTheLog(t *testing.T) {
 func TestARepeatedRefusalIsSlowedAndListed(t *testing.T) {
 	t.Parallel()
 	const delay = 100 * time.Millisecond
-	e := startLone(t, func(s *setup) { s.repeatDelay = delay })
+	e := startLone(t, func(s *setup) { s.RepeatDelay = delay })
 	e.log.add(2, 10, 100)
 	e.log.trim(10)
 	e.connect(t, "cursor=3", 20).expectError("OutdatedCursor")
@@ -148,7 +149,7 @@ func TestEachFormIsRenderedOnceAndOnlyIfWanted(t *testing.T) {
 
 func TestDeflatedFramesAndWantedDIDs(t *testing.T) {
 	eachTransport(t, func(t *testing.T, transport func(*setup)) {
-		w := startWorld(t, transport, smallCache, func(s *setup) { s.pinnedBytes = 1 })
+		w := startWorld(t, transport, smallCache, func(s *setup) { s.PinnedBytes = 1 })
 		w.bustle(t, 5)
 		some := url.Values{"wantedDids": manyDIDs(10_000, w.accounts[0].DID, w.accounts[1].DID)}.Encode()
 		all, each, few := w.listen(t, "/?compress=deflate&cursor=2", offerDeflate), w.listen(t, "/?compress=deflate&cursor=2", offerNoContext), w.listen(t, "/?cursor=2&"+some, offerDeflate)
@@ -186,7 +187,7 @@ func TestOffersOfDeflate(t *testing.T) {
 		"permessage-deflate; server_max_window_bits=10, permessage-deflate; server_max_window_bits=15": plain + "; server_max_window_bits=15",
 	} {
 		answer := http.Header{}
-		negotiateDeflate(http.Header{"Sec-Websocket-Extensions": {offer}}, answer)
+		admit.NegotiateDeflate(http.Header{"Sec-Websocket-Extensions": {offer}}, answer)
 		require.Equal(t, want, answer.Get("Sec-WebSocket-Extensions"), offer)
 	}
 }
@@ -261,7 +262,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 
 func TestAQuietFilterKeepsItsCursorAndCostsNoRendering(t *testing.T) {
 	t.Parallel()
-	w := startWorld(t, func(s *setup) { s.quiet = 30 * time.Millisecond })
+	w := startWorld(t, func(s *setup) { s.Quiet = 30 * time.Millisecond })
 	const query = "?wantedDids=did:web:quiet.test"
 	records, frames := w.listen(t, "/subscribe"+query, ""), w.listen(t, "/"+query, "")
 	for range 4 {
@@ -288,7 +289,7 @@ func TestAQuietFilterKeepsItsCursorAndCostsNoRendering(t *testing.T) {
 
 func TestASlowConsumerOfRecordsIsToldSo(t *testing.T) {
 	t.Parallel()
-	w := startWorld(t, func(s *setup) { s.patience.Stall = 300 * time.Millisecond })
+	w := startWorld(t, func(s *setup) { s.Patience.Stall = 300 * time.Millisecond })
 	l := w.listen(t, "/subscribe", "")
 	payload := payloadOf(t, w.commit(w.accounts[0], 20, 5000))
 	for range 700 {

@@ -72,7 +72,7 @@ func TestTheSecondVersionLiveAndInReplay(t *testing.T) {
 
 func TestTheSecondVersionRefusesBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
-	w := startWorld(t, func(s *setup) { s.quiet = 30 * time.Millisecond })
+	w := startWorld(t, func(s *setup) { s.Quiet = 30 * time.Millisecond })
 	for range 4 {
 		w.emit(t, w.commit(w.accounts[0], 2, 100))
 	}

@@ -140,7 +140,7 @@ func TestTrimmingUnderAReaderNeverSkips(t *testing.T) {
 		c := e.connect(t, "cursor=0", 0)
 		e.awaitStall(t, 1, 200*time.Millisecond)
 		e.log.trim(56)
-		require.Eventually(t, func() bool { return e.trimmed.Load() == 56 }, deadline, poll)
+		require.Eventually(t, func() bool { return e.streams.Trimmed.Load() == 56 }, deadline, poll)
 		c.expectError("ConsumerTooSlow")
 		require.Positive(t, c.cursor)
 		require.Less(t, c.cursor, int64(56))
@@ -149,7 +149,7 @@ func TestTrimmingUnderAReaderNeverSkips(t *testing.T) {
 
 func TestAStalledReaderFindsWholeFramesAndThenTheError(t *testing.T) {
 	eachTransport(t, func(t *testing.T, transport func(*setup)) {
-		e := startLone(t, transport, func(s *setup) { s.patience.Stall = 300 * time.Millisecond })
+		e := startLone(t, transport, func(s *setup) { s.Patience.Stall = 300 * time.Millisecond })
 		c := e.connect(t, "", 0)
 		e.log.add(40, 100, 5000)
 		e.awaitStall(t, 1, 400*time.Millisecond)
@@ -161,7 +161,7 @@ func TestAStalledReaderFindsWholeFramesAndThenTheError(t *testing.T) {
 
 func TestAReaderThatSlipsIsClosed(t *testing.T) {
 	t.Parallel()
-	e := startLone(t, func(s *setup) { s.patience.Slip = 200 * time.Millisecond })
+	e := startLone(t, func(s *setup) { s.Patience.Slip = 200 * time.Millisecond })
 	e.log.add(40, 100, 5000)
 	c := e.connect(t, "cursor=0", 0)
 	e.awaitStall(t, 1, 400*time.Millisecond)
@@ -170,7 +170,7 @@ func TestAReaderThatSlipsIsClosed(t *testing.T) {
 
 func TestLargeMessagesArriveWholeWhenNoBlockMayBePinned(t *testing.T) {
 	eachTransport(t, func(t *testing.T, transport func(*setup)) {
-		e := startLone(t, transport, func(s *setup) { s.pinnedBytes = 1 })
+		e := startLone(t, transport, func(s *setup) { s.PinnedBytes = 1 })
 		e.log.add(3, 2, 1_000_000)
 		c := e.connect(t, "cursor=0", 0)
 		e.log.add(3, 2, 1_000_000)

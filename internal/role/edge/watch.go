@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/stream"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -36,8 +35,6 @@ var (
 	errStopping = errors.New("the node is stopping")
 	errNoLeader = errors.New("the node is cut off from the cluster's leader")
 	errCutOff   = errors.New("the node cannot keep up with the head of the feed")
-	errDemoted  = errors.New("the node lags behind its peers; other nodes serve the feed")
-	errCrowded  = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
 )
 
 // watcher is the state of Run's goroutine.
@@ -65,12 +62,12 @@ func (w *watcher) check(now time.Time) {
 	status := w.feed.Check(now)
 	beatReply, recent := w.config.Control.LastReply()
 	w.cache.NoteRedactions(beatReply.Bounds.Redactions)
-	w.trimmed.Store(max(w.trimmed.Load(), beatReply.Bounds.Trimmed))
+	w.streams.Trimmed.Store(max(w.streams.Trimmed.Load(), beatReply.Bounds.Trimmed))
 	self, _ := w.config.Control.View().Node(w.config.Self)
 	var problem error
 	switch {
 	case self.Relieved.Has(model.Edge):
-		problem = errDemoted
+		problem = stream.ErrDemoted
 	case !recent:
 		problem = errNoLeader
 	case status.Stuck > w.tuning.maxStuck || status.Behind > maxBehind:
@@ -81,7 +78,7 @@ func (w *watcher) check(now time.Time) {
 		failures = w.failures.Load() + 1
 	}
 	w.failures.Store(failures)
-	w.setHealth(problem, failures >= hopelessChecks || failures >= failedChecks && (w.outrun.Load() || errors.Is(problem, errDemoted)))
+	w.setHealth(problem, failures >= hopelessChecks || failures >= failedChecks && (w.outrun.Load() || errors.Is(problem, stream.ErrDemoted)))
 	if now.Sub(w.balanced) >= balanceInterval {
 		w.balance(now, status, beatReply)
 	}
@@ -89,39 +86,15 @@ func (w *watcher) check(now time.Time) {
 
 // balance takes the census of the consumers, and acts on it.
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
-	var all census
-	var behind []*consumer
-	sparse := 0
-	consumers := w.roster.streaming()
-	w.enforceBans(consumers)
-	for _, c := range consumers {
-		sparse += min(c.options.Load().DIDs(), 1)
-		at := time.Duration(c.logTime.Load())
-		if at > 0 && status.Time > 0 {
-			c.timing.lags(max(0, status.Time-at))
-		}
-		if all.count(&c.timing, at > 0 && (status.Time-at).Abs() < notLiveAfter, now) {
-			behind = append(behind, c)
-		}
-	}
-	reading := len(consumers) - all.stalled
+	all, behind := w.streams.Census(now, status.Time)
+	reading := w.streams.Count() - all.Stalled
 	if shed, before := w.shedder.Observe(now, 2*len(behind) > reading, reading, beatReply.EdgeShare); shed {
-		w.shed(behind, before)
+		w.streams.Shed(behind, before)
 	}
 	w.balanced = now
-	w.offHead.Store(int64(all.stalled + all.laggards + sparse))
 	w.vitals.Store(&control.Audience{
-		Live: all.live, Late: all.late, Delay: status.Behind + all.delay(), Lagging: status.Behind > feedLagging || all.mostlyLate(),
+		Live: all.Live, Late: all.Late, Delay: status.Behind + all.Delay(), Lagging: status.Behind > feedLagging || all.MostlyLate(),
 	})
-	memory, files := w.cache.Tend(now, all.laggards, w.trimmed.Load())
-	w.metrics.observe(all, int(w.children.Load()), status, memory, files)
-}
-
-// shed closes the oldest of the consumers that are falling behind, if it connected before a time.
-func (w *watcher) shed(behind []*consumer, before time.Time) {
-	if c := slices.MinFunc(behind, func(a, b *consumer) int { return cmp.Compare(a.id, b.id) }); c.since.Before(before) {
-		w.config.Log.Info("closing a consumer, so that it moves", "address", c.address, "cause", errCrowded)
-		c.started.Store(false) // it counts no more, though its last write may take a while
-		c.end(errCrowded)
-	}
+	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
+	w.metrics.observe(all, w.streams.Broadcasting(), int(w.children.Load()), status, memory, files)
 }

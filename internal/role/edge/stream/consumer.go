@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/feed"
@@ -25,20 +26,20 @@ import (
 // pingInterval keeps proxies from closing a quiet stream.
 const pingInterval = 25 * time.Second
 
-// consumer is a connection and a position. It holds blocks only while it offers
+// Consumer is a connection and a position. It holds blocks only while it offers
 // them to the kernel, and never while it waits.
-type consumer struct {
-	edge *Edge
-	subscription
+type Consumer struct {
+	hub *Hub
+	admit.Subscription
 	id        uint64
 	address   netip.Addr
 	userAgent string
 	since     time.Time
 	socket    *socket.Socket
-	// end stops the stream. It is set before started.
+	// end stops the stream. It is set before the hub lists the consumer.
 	end context.CancelCauseFunc
 
-	checkedView uint64 // for bans; only the watcher uses it
+	checkedView uint64 // for bans; only the census uses it
 
 	// options is the newest filter, and updated signals a new one.
 	options atomic.Pointer[filter.Filter]
@@ -58,17 +59,16 @@ type consumer struct {
 	toldAt    time.Time
 	informed  bool // that its start is not the log's first event
 
-	started       atomic.Bool
 	shown         atomic.Pointer[shown]
 	position      atomic.Int64 // the last seq sent or passed over
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
-	timing        timing
+	timing        pace.Timing
 }
 
 // stream sends events until it has a reason to stop.
-func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
-	c.messages = render.Stream{Form: c.form, Shard: c.shard, Filter: new(filter.Filter)}
+func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
+	c.messages = render.Stream{Form: c.Form, Shard: c.Shard, Filter: new(filter.Filter)}
 	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
 	c.chooseCompression(false)
 	c.show()
@@ -83,10 +83,10 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 		return err
 	}
 	c.skipUntil = bounds.Rewritten
-	c.reader = c.edge.feed.Join(ctx, bounds.Head, c.selection(), bounds.Untimed)
+	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection(), bounds.Untimed)
 	defer c.reader.Close()
-	c.started.Store(true)
-	defer c.started.Store(false)
+	c.hub.add(c)
+	defer c.hub.remove(c)
 	for ctx.Err() == nil {
 		err := c.step(ctx)
 		if errors.Is(err, assemble.ErrTrimmed) {
@@ -102,20 +102,20 @@ func (c *consumer) stream(ctx context.Context, bounds control.Bounds) error {
 }
 
 // pingInterval also sets how often a sleeping consumer wakes to report its progress.
-func (c *consumer) pingInterval() time.Duration {
+func (c *Consumer) pingInterval() time.Duration {
 	if c.reportsProgress() {
-		return c.edge.tuning.quiet
+		return c.hub.Quiet
 	}
 	return pingInterval
 }
 
 // step makes one write, or waits for something to write.
-func (c *consumer) step(ctx context.Context) error {
+func (c *Consumer) step(ctx context.Context) error {
 	if err := errors.Join(c.adopt(c.options.Load()), c.reportProgress()); err != nil {
 		return err
 	}
 	after := c.position.Load()
-	if after < c.edge.trimmed.Load() {
+	if after < c.hub.Trimmed.Load() {
 		return assemble.ErrTrimmed
 	}
 	at, head := block.Position{Through: after, Part: c.part}, c.reader.Head()
@@ -136,25 +136,25 @@ func (c *consumer) step(ctx context.Context) error {
 	case c.joinsBroadcast():
 		return c.rest(ctx, nil)
 	default:
-		c.timing.atHead()
+		c.timing.AtHead()
 		time.Sleep(c.pause() - time.Since(start))
 	}
 	return nil
 }
 
 // pause is the least time between writes at the head.
-func (c *consumer) pause() time.Duration {
+func (c *Consumer) pause() time.Duration {
 	if c.options.Load().DIDs() > 0 {
-		return pace.RecordsPause(pace.Pause(int(c.edge.roster.count.Load()))) // it seldom writes, but looking costs too
+		return pace.RecordsPause(pace.Pause(int(c.hub.count.Load()))) // it seldom writes, but looking costs too
 	}
-	if c.form.Records {
-		return pace.RecordsPause(c.edge.pause())
+	if c.Form.Records {
+		return pace.RecordsPause(c.hub.pause())
 	}
-	return c.edge.pause()
+	return c.hub.pause()
 }
 
 // fill makes the next batch.
-func (c *consumer) fill(ctx context.Context, at block.Position) error {
+func (c *Consumer) fill(ctx context.Context, at block.Position) error {
 	c.batch.Reset(at)
 	if passed := c.skip(ctx, at); passed != nil {
 		c.batch.Pass(passed)
@@ -171,16 +171,16 @@ func unreadable(ctx context.Context, err error) error {
 }
 
 // joinsBroadcast reports whether the consumer gains by that, at the head.
-func (c *consumer) joinsBroadcast() bool {
-	return c.messages.Form == render.Form{} && c.messages.WantsAll() && c.socket.Direct() && c.edge.pause() > 0
+func (c *Consumer) joinsBroadcast() bool {
+	return c.messages.Form == render.Form{} && c.messages.WantsAll() && c.socket.Direct() && c.hub.pause() > 0
 }
 
 // rest waits at the head. Later is closed when there is more to read; nil if that is unknown.
-func (c *consumer) rest(ctx context.Context, later <-chan struct{}) error {
-	c.timing.atHead()
+func (c *Consumer) rest(ctx context.Context, later <-chan struct{}) error {
+	c.timing.AtHead()
 	switch {
 	case c.joinsBroadcast():
-		return c.edge.broadcast.lend(ctx, c)
+		return c.hub.broadcast.lend(ctx, c)
 	case later != nil && c.sleep(ctx, later):
 		return c.ping()
 	}
@@ -188,7 +188,7 @@ func (c *consumer) rest(ctx context.Context, later <-chan struct{}) error {
 }
 
 // sleep waits for a channel, or anything else that needs the consumer. It reports whether a ping is due.
-func (c *consumer) sleep(ctx context.Context, until <-chan struct{}) (ping bool) {
+func (c *Consumer) sleep(ctx context.Context, until <-chan struct{}) (ping bool) {
 	select {
 	case <-until:
 	case <-ctx.Done():
@@ -199,4 +199,4 @@ func (c *consumer) sleep(ctx context.Context, until <-chan struct{}) (ping bool)
 	return false
 }
 
-func (c *consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }
+func (c *Consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }

@@ -1,4 +1,4 @@
-package edge
+package admit
 
 import (
 	"net/http"

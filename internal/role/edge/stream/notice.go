@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"time"
@@ -8,47 +8,47 @@ import (
 )
 
 // notify sends an event.Info or an event.Error, as the consumer's feed writes them.
-func (c *consumer) notify(kind event.Kind, name, message string) error {
+func (c *Consumer) notify(kind event.Kind, name, message string) error {
 	var payload []byte
 	switch {
 	case c.socket == nil: // only its cursor is being tried
 		return nil
-	case c.form.V2:
+	case c.Form.V2:
 		payload = jetstream.NoticeV2(kind, name, message)
-	case c.form.Records:
+	case c.Form.Records:
 		payload = jetstream.Notice(kind, name, message, c.micros)
 	case kind == event.Info:
 		payload = event.InfoFrame(name, message)
 	default:
 		payload = event.ErrorFrame(name, message)
 	}
-	return c.socket.Send(c.form.Frame(payload))
+	return c.socket.Send(c.Form.Frame(payload))
 }
 
-func (c *consumer) reportsProgress() bool {
+func (c *Consumer) reportsProgress() bool {
 	wanted := c.options.Load()
-	return (c.form.Records || wanted.DIDs() > 0) && !wanted.NamesKinds()
+	return (c.Form.Records || wanted.DIDs() > 0) && !wanted.NamesKinds()
 }
 
 // mark is what the consumer resumes by.
-func (c *consumer) mark() int64 {
-	if c.form.Records {
+func (c *Consumer) mark() int64 {
+	if c.Form.Records {
 		return c.micros
 	}
 	return c.position.Load()
 }
 
 // reportProgress gives a consumer whose filter is quiet a newer cursor, so that its own does not expire.
-func (c *consumer) reportProgress() error {
-	if !c.reportsProgress() || c.mark() <= c.told || time.Since(c.toldAt) < c.edge.tuning.quiet {
+func (c *Consumer) reportProgress() error {
+	if !c.reportsProgress() || c.mark() <= c.told || time.Since(c.toldAt) < c.hub.Quiet {
 		return nil
 	}
 	c.told, c.toldAt = c.mark(), time.Now()
-	if c.form.V2 {
-		return c.socket.Send(c.form.Frame(jetstream.ProgressV2(c.micros)))
+	if c.Form.V2 {
+		return c.socket.Send(c.Form.Frame(jetstream.ProgressV2(c.micros)))
 	}
-	if c.form.Records {
-		return c.socket.Send(c.form.Frame(jetstream.Progress(c.position.Load(), c.micros)))
+	if c.Form.Records {
+		return c.socket.Send(c.Form.Frame(jetstream.Progress(c.position.Load(), c.micros)))
 	}
-	return c.socket.Send(c.form.Frame(event.ProgressFrame(c.position.Load())))
+	return c.socket.Send(c.Form.Frame(event.ProgressFrame(c.position.Load())))
 }

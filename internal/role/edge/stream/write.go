@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 )
 
 // write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all.
-func (c *consumer) write(ctx context.Context) (whole bool, err error) {
-	c.timing.writing(time.Now(), c.batch.Seen)
+func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
+	c.timing.Writing(time.Now(), c.batch.Seen)
 	c.socket.Lock()
 	offer := c.socket.Offer
 	if c.batch.Seen.IsZero() {
@@ -24,7 +24,7 @@ func (c *consumer) write(ctx context.Context) (whole bool, err error) {
 
 // complete takes the outcome of an offer, ends the message in which it stopped,
 // and unlocks the socket. It waits only if some of the batch was left.
-func (c *consumer) complete(ctx context.Context, n int, failure error) (whole bool, err error) {
+func (c *Consumer) complete(ctx context.Context, n int, failure error) (whole bool, err error) {
 	if failure != nil {
 		c.socket.Unlock()
 		return false, failure
@@ -41,28 +41,28 @@ func (c *consumer) complete(ctx context.Context, n int, failure error) (whole bo
 	if err != nil {
 		return false, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
 	}
-	c.timing.wrote(time.Now(), seen, c.pause())
+	c.timing.Wrote(time.Now(), seen, c.pause())
 	if seen.IsZero() {
-		c.edge.metrics.historyBytes.Add(float64(progress.Bytes))
+		c.hub.Metrics.HistoryBytes.Add(float64(progress.Bytes))
 	}
 	return whole, c.advance(progress, waits)
 }
 
 // advance records a write, and judges the consumer's speed.
-func (c *consumer) advance(progress block.Progress, waits socket.Waits) error {
+func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	passed := c.moveTo(progress)
 	if progress.Events > 0 {
 		c.told, c.toldAt = c.mark(), time.Now()
 		c.events.Add(int64(progress.Events))
 		c.bytes.Add(int64(progress.Bytes))
-		c.edge.metrics.events.Add(float64(progress.Events))
-		c.edge.metrics.bytes.Add(float64(progress.Bytes))
+		c.hub.Metrics.Events.Add(float64(progress.Events))
+		c.hub.Metrics.Bytes.Add(float64(progress.Bytes))
 	}
 	var slip time.Duration
 	if progress.Time > 0 {
-		slip = c.timing.slipped(waits.Total, passed)
+		slip = c.timing.Slipped(waits.Total, passed)
 	}
-	switch patience := c.edge.tuning.patience; {
+	switch patience := c.hub.Patience; {
 	case waits.Longest > patience.Stall:
 		return tooSlow("nothing was read for %s", waits.Longest.Round(time.Second))
 	case slip > patience.Slip:
@@ -72,7 +72,7 @@ func (c *consumer) advance(progress block.Progress, waits socket.Waits) error {
 }
 
 // moveTo returns how much log time the consumer has passed.
-func (c *consumer) moveTo(progress block.Progress) time.Duration {
+func (c *Consumer) moveTo(progress block.Progress) time.Duration {
 	c.position.Store(progress.Through)
 	c.part, c.micros = progress.Part, max(c.micros, progress.Micros)
 	if progress.Time == 0 {
@@ -84,12 +84,12 @@ func (c *consumer) moveTo(progress block.Progress) time.Duration {
 // finish waits for the socket to take the rest of a message. A small tail is
 // copied. A large one keeps its block while few do; otherwise it is read again,
 // a part at a time.
-func (c *consumer) finish(ctx context.Context, tail block.Tail) error {
+func (c *Consumer) finish(ctx context.Context, tail block.Tail) error {
 	for {
 		rest := tail.Data[c.socket.Stage(tail.Data):]
 		left, pins := len(rest), tail.Pins
-		if left > 0 && c.edge.pinned.TryAcquire(pins) {
-			defer c.edge.pinned.Release(pins)
+		if left > 0 && c.hub.pinned.TryAcquire(pins) {
+			defer c.hub.pinned.Release(pins)
 			return errors.Join(c.socket.Flush(), c.socket.Write(rest))
 		}
 		tail.Data = nil

@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
 const (
@@ -29,11 +31,11 @@ type rejections struct {
 // rejected has the cursor, so that consumers behind one address do not wait for each other's mistakes.
 type rejected struct {
 	from   netip.Prefix
-	cursor cursor
+	cursor admit.Cursor
 }
 
 type rejection struct {
-	consumer Consumer // at its first attempt
+	consumer Description // at its first attempt
 	name     string
 	repeats  int
 	last     time.Time
@@ -45,14 +47,14 @@ func newRejections() *rejections {
 }
 
 // record returns how often the same request was refused before.
-func (r *rejections) record(consumer Consumer, asked cursor, name string, now time.Time) int {
+func (r *rejections) record(consumer Description, asked admit.Cursor, name string, now time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	key := rejected{AddressGroup(consumer.Address), asked}
+	key := rejected{admit.AddressGroup(consumer.Address), asked}
 	entry, _ := r.recent.Get(key)
 	entry.repeats++
 	if now.Sub(entry.last) > rejectionMemory {
-		consumer.Cursor = asked.value
+		consumer.Cursor = asked.Value
 		entry = rejection{consumer: consumer}
 	}
 	entry.name, entry.last = name, now
@@ -61,7 +63,7 @@ func (r *rejections) record(consumer Consumer, asked cursor, name string, now ti
 }
 
 // list describes the clients that have come back with the same cursor.
-func (r *rejections) list(now time.Time) (consumers []Consumer) {
+func (r *rejections) list(now time.Time) (consumers []Description) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, entry := range r.recent.Values() {

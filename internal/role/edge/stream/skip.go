@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"context"
@@ -15,14 +15,14 @@ type skipping struct {
 }
 
 // skip returns a block of history in which the consumer wants nothing, if that is known without reading it.
-func (c *consumer) skip(ctx context.Context, at block.Position) *block.Block {
+func (c *Consumer) skip(ctx context.Context, at block.Position) *block.Block {
 	wanted := c.messages.Filter
 	if wanted.DIDs() == 0 || at.Part > 0 || at.Through >= c.skipUntil {
 		c.skipping = skipping{}
 		return nil
 	}
 	if c.skipping.filter != wanted {
-		c.skipping = skipping{c.edge.cache.Skipper(wanted.MayWantKey), wanted}
+		c.skipping = skipping{c.hub.Cache.Skipper(wanted.MayWantKey), wanted}
 	}
 	return c.skipping.Skip(ctx, at.Through)
 }

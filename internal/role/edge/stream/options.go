@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"context"
@@ -12,18 +12,18 @@ import (
 )
 
 // input says how the consumer's own messages are read.
-func (c *consumer) input() socket.Input {
-	input := socket.Input{Deflate: c.form.Compression == render.Deflate || c.form.Compression == render.DeflateEach, Inbox: c.edge.inbox}
-	if c.form.Records {
+func (c *Consumer) input() socket.Input {
+	input := socket.Input{Deflate: c.Form.Compression == render.Deflate || c.Form.Compression == render.DeflateEach, Inbox: c.hub.inbox}
+	if c.Form.Records {
 		input.Text = c.receive
 	}
 	return input
 }
 
 // receive takes a message from a consumer of records. It runs beside the stream.
-func (c *consumer) receive(message []byte, failure error) {
+func (c *Consumer) receive(message []byte, failure error) {
 	var options *jetstream.Options
-	if c.form.V2 {
+	if c.Form.V2 {
 		failure = errors.New("this stream takes no messages: reconnect with other parameters")
 	}
 	if failure == nil {
@@ -46,8 +46,8 @@ func (c *consumer) receive(message []byte, failure error) {
 	}
 }
 
-func (c *consumer) awaitHello(ctx context.Context) error {
-	for c.requireHello && c.sleep(ctx, nil) {
+func (c *Consumer) awaitHello(ctx context.Context) error {
+	for c.RequireHello && c.sleep(ctx, nil) {
 		if err := c.ping(); err != nil {
 			return err
 		}
@@ -56,13 +56,13 @@ func (c *consumer) awaitHello(ctx context.Context) error {
 }
 
 // adopt makes a filter the stream's.
-func (c *consumer) adopt(next *filter.Filter) error {
+func (c *Consumer) adopt(next *filter.Filter) error {
 	if next == c.messages.Filter {
 		return nil
 	}
 	if more := next.Size() - c.messages.Filter.Size(); more <= 0 {
-		c.edge.filters.Release(-more)
-	} else if !c.edge.filters.TryAcquire(more) {
+		c.hub.filters.Release(-more)
+	} else if !c.hub.filters.TryAcquire(more) {
 		return &streamError{"TooManyDids", "this node holds as many wanted DIDs as its memory allows; try another, or ask for fewer"}
 	}
 	c.messages.Filter = next

@@ -1,11 +1,10 @@
-package edge
+package pace
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
-
-	"driftwood.example/driftwood/internal/role/edge/pace"
 )
 
 const (
@@ -14,31 +13,32 @@ const (
 	stalledAfter = 2 * time.Second
 	// A live consumer is late once it has been owed an event for lateAfter, and
 	// is no longer live after notLiveAfter.
-	lateAfter    = 500 * time.Millisecond
+	LateAfter    = 500 * time.Millisecond
 	notLiveAfter = 30 * time.Second
 )
 
-// timing is how promptly a consumer is being served. It is safe for concurrent use.
-type timing struct {
+// Timing is how promptly a consumer is being served. It is safe for concurrent use.
+type Timing struct {
 	mu        sync.Mutex
 	wasLive   bool
 	inHistory bool
 	owedSince time.Time     // zero at the head
 	busySince time.Time     // zero between writes
 	delay     time.Duration // the worst of this period, beyond the pause between writes
-	slip      pace.Slip
+	slip      Slip
 	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
 	lag, bestLag time.Duration
 }
 
-func (t *timing) atHead() {
+// AtHead notes that the consumer is owed nothing.
+func (t *Timing) AtHead() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.wasLive, t.inHistory, t.owedSince, t.slip = true, false, time.Time{}, 0
 }
 
-// writing takes when the edge learnt of the first event, or zero for history.
-func (t *timing) writing(now, seen time.Time) {
+// Writing takes when the edge learnt of the first event, or zero for history.
+func (t *Timing) Writing(now, seen time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.busySince, t.inHistory = now, seen.IsZero()
@@ -49,7 +49,8 @@ func (t *timing) writing(now, seen time.Time) {
 	}
 }
 
-func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
+// Wrote ends what Writing began.
+func (t *Timing) Wrote(now, seen time.Time, pause time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.busySince = time.Time{}
@@ -58,50 +59,53 @@ func (t *timing) wrote(now, seen time.Time, pause time.Duration) {
 	}
 }
 
-func (t *timing) lags(by time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.lag == 0 {
-		t.bestLag = by
-	}
-	t.lag, t.bestLag = max(by, time.Nanosecond), min(t.bestLag, by)
-}
-
-// slipped takes the arguments of Slip.After, and returns the slip so far.
-func (t *timing) slipped(waited, passed time.Duration) time.Duration {
+// Slipped takes the arguments of Slip.After, and returns the slip so far.
+func (t *Timing) Slipped(waited, passed time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.slip = t.slip.After(waited, passed)
 	return time.Duration(t.slip)
 }
 
-// census sums up the consumers over one period.
-type census struct {
-	live, late, laggards, stalled int
+// Blocked is how long the present write has waited, or 0.
+func (t *Timing) Blocked(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return now.Sub(cmp.Or(t.busySince, now))
+}
+
+// Census sums up the consumers over one period.
+type Census struct {
+	Live, Late, Laggards, Stalled int
 	delays                        []time.Duration // of the live ones
 }
 
-// count adds a consumer, starts its next period, and reports whether it is falling behind. One that is near
-// the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
-func (c *census) count(t *timing, near bool, now time.Time) (falling bool) {
+// Count adds a consumer, given its log time and the head's, starts its next period, and reports whether it is falling behind.
+// One that is near the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
+func (c *Census) Count(t *Timing, at, head time.Duration, now time.Time) (falling bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	near := at > 0 && (head-at).Abs() < notLiveAfter
+	if at > 0 && head > 0 {
+		lag := max(head-at, time.Nanosecond)
+		t.lag, t.bestLag = lag, min(cmp.Or(t.bestLag, lag), lag)
+	}
 	delay := t.delay
 	t.delay = 0
 	older := func(since time.Time, age time.Duration) bool { return !since.IsZero() && now.Sub(since) > age }
 	if older(t.busySince, stalledAfter) {
-		c.stalled++
+		c.Stalled++
 		return false
 	}
 	if t.inHistory {
-		c.laggards++
+		c.Laggards++
 	}
-	late := older(t.owedSince, lateAfter)
+	late := older(t.owedSince, LateAfter)
 	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
 	if near || recent {
-		c.live++
+		c.Live++
 		if late {
-			c.late++
+			c.Late++
 			delay = max(delay, now.Sub(t.owedSince))
 		}
 		if t.inHistory { // the edge does not know when these events were new
@@ -109,14 +113,15 @@ func (c *census) count(t *timing, near bool, now time.Time) (falling bool) {
 		}
 		c.delays = append(c.delays, delay)
 	}
-	return (recent || t.lag > t.bestLag+lateAfter) && late || time.Duration(t.slip) > lateAfter
+	return (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter
 }
 
-func (c *census) mostlyLate() bool { return 2*c.late > c.live }
+// MostlyLate speaks of the live consumers.
+func (c *Census) MostlyLate() bool { return 2*c.Late > c.Live }
 
-// delay is the median live consumer's, so that a few with poor links do not speak for the edge.
+// Delay is the median live consumer's, so that a few with poor links do not speak for the edge.
 // All but the slowest tenth count too, for an eighth of theirs, so that no common form of the feed is left behind.
-func (c *census) delay() time.Duration {
+func (c *Census) Delay() time.Duration {
 	if len(c.delays) == 0 {
 		return 0
 	}

@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"context"
@@ -10,41 +10,26 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
 // clockError is how far ahead of ours a consumer's clock may be.
 const clockError = time.Hour
 
-// cursor is where a consumer asked to start.
-type cursor struct {
-	kind  cursorKind
-	value int64 // as the consumer gave it
-}
-
-type cursorKind uint8
-
-const (
-	fromHead cursorKind = iota
-	fromOldest
-	afterSeq // as subscribeRepos means a seq
-	fromSeq  // as the records feed means one
-	fromTime
-)
-
 // start finds the consumer's position. A client that keeps coming back with a
 // cursor that is refused is made to wait, since stock clients retry at once.
-func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
+func (c *Consumer) start(ctx context.Context, bounds control.Bounds) error {
 	err := c.seek(ctx, bounds)
 	if refused, ok := errors.AsType[*streamError](err); ok {
-		repeats := c.edge.rejections.record(c.describe(), c.cursor, refused.name, time.Now())
+		repeats := c.hub.rejections.record(c.describe(), c.Cursor, refused.name, time.Now())
 		if repeats == 1 {
-			c.edge.rejections.warnings.Do(func() {
-				c.edge.config.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.address, "client", c.userAgent, "error", err)
+			c.hub.rejections.warnings.Do(func() {
+				c.hub.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.address, "client", c.userAgent, "error", err)
 			})
 		}
 		select {
-		case <-time.After(time.Duration(min(repeats, maxRepeatDelays)) * c.edge.tuning.repeatDelay):
+		case <-time.After(time.Duration(min(repeats, maxRepeatDelays)) * c.hub.RepeatDelay):
 		case <-ctx.Done():
 		}
 	}
@@ -52,27 +37,27 @@ func (c *consumer) start(ctx context.Context, bounds control.Bounds) error {
 }
 
 // seek moves the consumer to the position that its cursor names.
-func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
+func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	after, expired, err := c.locate(ctx, bounds)
-	jump, stranded := bounds.Stranding(c.cursor.value)
+	jump, stranded := bounds.Stranding(c.Cursor.Value)
 	// An inclusive cursor just past the last event before a jump may only ask for the next.
-	stranded = stranded && (c.cursor.kind == afterSeq || c.cursor.kind == fromSeq && (after > jump.After || after == 0))
+	stranded = stranded && (c.Cursor.Kind == admit.AfterSeq || c.Cursor.Kind == admit.FromSeq && (after > jump.After || after == 0))
 	// A seq below the first that this relay ever gave is a predecessor's, and no event of its own was undone.
-	if stranded && jump.After == 0 && c.edge.config.ContinueExpired {
+	if stranded && jump.After == 0 && c.hub.ContinueExpired {
 		stranded, expired = false, true
 	}
 	switch {
 	case err != nil:
 		return err
 	case stranded:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.cursor.value, jump.After, jump.Next, jump.Next-1)}
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, jump.Next-1)}
 	case after > bounds.Head:
-		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.cursor.value, bounds.Head)}
+		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.Cursor.Value, bounds.Head)}
 	case !expired:
 		c.position.Store(after)
 		return c.noteDoubt(bounds)
-	case c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.cursor.value, bounds.Trimmed)}
+	case c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired:
+		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.Cursor.Value, bounds.Trimmed)}
 	}
 	c.position.Store(bounds.Trimmed)
 	if c.informed {
@@ -83,12 +68,13 @@ func (c *consumer) seek(ctx context.Context, bounds control.Bounds) error {
 }
 
 // noteDoubt tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.
-func (c *consumer) noteDoubt(bounds control.Bounds) error {
-	at, doubtful := c.cursor.value, false
-	switch c.cursor.kind {
-	case fromTime:
+func (c *Consumer) noteDoubt(bounds control.Bounds) error {
+	var doubtful bool
+	at := c.Cursor.Value
+	switch c.Cursor.Kind {
+	case admit.FromTime:
 		doubtful = slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return j.StrandsTime(at) })
-	case afterSeq, fromSeq:
+	case admit.AfterSeq, admit.FromSeq:
 		_, doubtful = bounds.Stranding(at)
 	default:
 		return nil
@@ -100,25 +86,25 @@ func (c *consumer) noteDoubt(bounds control.Bounds) error {
 }
 
 // locate returns the seq after which the cursor starts, and whether any event since has expired.
-func (c *consumer) locate(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
-	switch c.cursor.kind {
-	case fromHead:
+func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
+	switch c.Cursor.Kind {
+	case admit.FromHead:
 		after = bounds.Head
-	case fromOldest:
-	case afterSeq:
-		after = c.cursor.value
-	case fromSeq:
-		after = c.cursor.value - 1
-	case fromTime:
-		after, expired, err = c.edge.cache.Seek(ctx, bounds, c.cursor.value)
+	case admit.FromOldest:
+	case admit.AfterSeq:
+		after = c.Cursor.Value
+	case admit.FromSeq:
+		after = c.Cursor.Value - 1
+	case admit.FromTime:
+		after, expired, err = c.hub.Cache.Seek(ctx, bounds, c.Cursor.Value)
 		if err != nil {
 			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
 		}
-		if !c.form.V2 && namesSeq(c.cursor.value, after, bounds, time.Now()) {
-			c.cursor.kind = fromSeq
+		if !c.Form.V2 && namesSeq(c.Cursor.Value, after, bounds, time.Now()) {
+			c.Cursor.Kind = admit.FromSeq
 			return c.locate(ctx, bounds)
 		}
-		c.messages.Start, c.told = render.Start{Micros: c.cursor.value, Head: bounds.Head}, c.cursor.value
+		c.messages.Start, c.told = render.Start{Micros: c.Cursor.Value, Head: bounds.Head}, c.Cursor.Value
 	}
 	return after, expired || after < bounds.Trimmed, nil
 }
@@ -133,11 +119,11 @@ func namesSeq(value int64, afterTime model.Seq, bounds control.Bounds, now time.
 
 // overtaken deals with trimming that has reached the consumer. If it has not
 // moved yet, it is treated as if it had connected a moment later.
-func (c *consumer) overtaken(ctx context.Context) error {
-	if c.logTime.Load() > 0 || c.events.Load() > 0 || c.cursor.kind == fromHead {
+func (c *Consumer) overtaken(ctx context.Context) error {
+	if c.logTime.Load() > 0 || c.events.Load() > 0 || c.Cursor.Kind == admit.FromHead {
 		return tooSlow("the events after seq %d expired before they were read", c.position.Load())
 	}
-	bounds, err := control.Call(ctx, c.edge.config.Control, control.ConfirmBounds, &control.None{})
+	bounds, err := control.Call(ctx, c.hub.Control, control.ConfirmBounds, &control.None{})
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
@@ -145,10 +131,10 @@ func (c *consumer) overtaken(ctx context.Context) error {
 }
 
 // passLost takes a consumer past events that no store has, if it would also go on from an expired cursor.
-func (c *consumer) passLost(lost model.LostError) error {
-	if c.cursor.kind != fromOldest && !c.edge.config.ContinueExpired {
+func (c *Consumer) passLost(lost model.LostError) error {
+	if c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired {
 		next := lost.Last
-		if c.form.Records {
+		if c.Form.Records {
 			next++ // its seqs are inclusive
 		}
 		return &streamError{"OutdatedCursor", fmt.Sprintf("%v; go on from cursor %d", lost, next)}

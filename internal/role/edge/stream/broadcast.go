@@ -1,4 +1,4 @@
-package edge
+package stream
 
 import (
 	"context"
@@ -29,7 +29,7 @@ type broadcast struct {
 
 // seat lends a consumer to the broadcast, which uses it only under mu, until it has left.
 type seat struct {
-	consumer *consumer
+	consumer *Consumer
 	left     chan struct{}
 
 	mu sync.Mutex
@@ -38,7 +38,7 @@ type seat struct {
 }
 
 // lend returns once the consumer has to act by itself again.
-func (b *broadcast) lend(ctx context.Context, c *consumer) error {
+func (b *broadcast) lend(ctx context.Context, c *Consumer) error {
 	c.socket.Widen(true)
 	defer c.socket.Widen(false)
 	s := &seat{consumer: c, left: make(chan struct{})}
@@ -94,7 +94,7 @@ func (b *broadcast) round(seats []*seat, after model.Seq) (more bool) {
 	round.Reset(block.Position{Through: after})
 	defer round.Reset(block.Position{})
 	for room := true; room; {
-		next := seats[0].consumer.edge.cache.Frames(round.Position().Through, model.Selection{})
+		next := seats[0].consumer.hub.Cache.Frames(round.Position().Through, model.Selection{})
 		room = next != nil && round.Add(next, nil)
 	}
 	if round.Position().Through == after { // they must be read, which each does for itself
@@ -131,7 +131,7 @@ func (s *seat) offer(round *block.Batch, pages *socket.Shared) {
 		return
 	}
 	c.batch.TakeRest(round, c.position.Load())
-	c.timing.writing(time.Now(), c.batch.Seen)
+	c.timing.Writing(time.Now(), c.batch.Seen)
 	n, err := c.socket.OfferShared(pages, c.batch.Buffers())
 	if err != nil || n < c.batch.Len() {
 		s.leave(func(ctx context.Context) error {
@@ -143,7 +143,7 @@ func (s *seat) offer(round *block.Batch, pages *socket.Shared) {
 	if _, err := c.complete(context.Background(), n, nil); err != nil {
 		s.leave(func(context.Context) error { return err })
 	} else if !round.Full {
-		c.timing.atHead()
+		c.timing.AtHead()
 	}
 }
 

@@ -1,0 +1,181 @@
+// Package admit decides who may have a stream, and reads what they ask for.
+package admit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
+)
+
+// leastTimeCursor divides the records feed's cursors into seqs and times.
+const leastTimeCursor = 1e15
+
+// Cursor is where a consumer asked to start.
+type Cursor struct {
+	Kind  CursorKind
+	Value int64 // as the consumer gave it
+}
+
+// CursorKind says what a cursor's value means.
+type CursorKind uint8
+
+// The kinds of cursor.
+const (
+	FromHead CursorKind = iota
+	FromOldest
+	AfterSeq // as subscribeRepos means a seq
+	FromSeq  // as the records feed means one
+	FromTime
+)
+
+// Subscription is what a consumer asked for, but for its filter, which can change.
+type Subscription struct {
+	Cursor       Cursor
+	Shard        model.Shard
+	Form         render.Form
+	Deflate      DeflateWish
+	RequireHello bool
+}
+
+// Selection is the part of the log that the consumer needs.
+func (s *Subscription) Selection() model.Selection {
+	selection := model.Selection{Cover: model.CoverOf(s.Shard)}
+	if s.Form.Records {
+		selection.Detail = model.WithoutProofs
+	}
+	return selection
+}
+
+// Request is a parsed HTTP request.
+type Request struct {
+	Subscription
+	Filter *filter.Filter
+}
+
+// Parse reads a request for a feed.
+func Parse(r *http.Request, form render.Form) (Request, *Refusal) {
+	if r.Method != http.MethodGet {
+		return Request{}, &Refusal{http.StatusMethodNotAllowed, "InvalidRequest", "the feed takes only GET"}
+	}
+	parsed := Request{Subscription: Subscription{Form: form}}
+	query, err := parseQuery(r.URL.RawQuery)
+	if err == nil {
+		err = cmp.Or(parsed.readCursor(query), parsed.readShard(query), parsed.readFilter(query), parsed.readCompression(query, r.Header))
+	}
+	switch {
+	case err != nil:
+		return parsed, Invalid("%v", err)
+	case form.V2 && query.Has("zstdDictionary"):
+		return parsed, &Refusal{http.StatusBadRequest, "UnknownZstdDictionary", "this relay has no dictionary: use permessage-deflate"}
+	case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		return parsed, &Refusal{http.StatusUpgradeRequired, "InvalidRequest", "the feed is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
+	}
+	return parsed, nil
+}
+
+// parseQuery goes a parameter at a time, since url.ParseQuery takes fewer than a full filter has.
+func parseQuery(raw string) (url.Values, error) {
+	query := url.Values{}
+	for parameter := range strings.SplitSeq(raw, "&") {
+		one, err := url.ParseQuery(parameter)
+		if err != nil {
+			return nil, fmt.Errorf("the query is malformed: %w", err)
+		}
+		for name, values := range one {
+			query[name] = append(query[name], values...)
+		}
+	}
+	for _, name := range []string{"cursor", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
+		if len(slices.Compact(query[name])) > 1 {
+			return nil, fmt.Errorf("%s may be given once", name)
+		}
+	}
+	return query, nil
+}
+
+func (r *Request) readCursor(query url.Values) error {
+	text := query.Get("cursor")
+	if !query.Has("cursor") || (r.Form.Records && text == "") {
+		return nil
+	}
+	value, err := strconv.ParseUint(text, 10, 63)
+	r.Cursor.Value = int64(value)
+	switch {
+	case err != nil && r.Form.Records:
+		return fmt.Errorf("cursor must be a time in microseconds, a seq, or 0 for the oldest event, but is %.40q", text)
+	case err != nil:
+		return fmt.Errorf("cursor must be a seq, or 0 for the oldest event, but is %.40q", text)
+	case value == 0:
+		r.Cursor.Kind = FromOldest
+	case !r.Form.Records:
+		r.Cursor.Kind = AfterSeq
+	case value < leastTimeCursor:
+		r.Cursor.Kind = FromSeq
+	default:
+		r.Cursor.Kind = FromTime
+	}
+	return nil
+}
+
+func (r *Request) readShard(query url.Values) (err error) {
+	if query.Has("shard") {
+		r.Shard, err = model.ParseShard(query.Get("shard"))
+	}
+	return err
+}
+
+func (r *Request) readFilter(query url.Values) (err error) {
+	if r.Form.V2 {
+		return r.readFilterV2(query)
+	}
+	options := jetstream.Options{WantedDIDs: query["wantedDids"]}
+	if r.Form.Records {
+		options.WantedCollections = query["wantedCollections"]
+		options.MaxMessageSizeBytes, _ = strconv.Atoi(query.Get("maxMessageSizeBytes")) // as in Jetstream, a bad value means no limit
+		r.RequireHello = query.Get("requireHello") == "true"
+	} else if query.Has("wantedCollections") {
+		return errors.New("wantedCollections would break the chains of subscribeRepos: use /subscribe")
+	}
+	r.Filter, err = filter.New(options)
+	return err
+}
+
+func (r *Request) readFilterV2(query url.Values) (err error) {
+	for _, name := range []string{"wantedDids", "wantedCollections", "requireHello"} {
+		if query.Has(name) {
+			return fmt.Errorf("%s is a parameter of /subscribe: this stream takes dids, collections and kinds", name)
+		}
+	}
+	size, err := strconv.ParseUint(query.Get("maxMessageSizeBytes"), 10, 32)
+	if err != nil && query.Has("maxMessageSizeBytes") {
+		return errors.New("maxMessageSizeBytes must be a whole number below 2^32")
+	}
+	r.Filter, err = filter.New(jetstream.Options{
+		WantedDIDs: query["dids"], WantedCollections: query["collections"], Kinds: query["kinds"], MaxMessageSizeBytes: int(size),
+	})
+	return err
+}
+
+func (r *Request) readCompression(query url.Values, header http.Header) error {
+	switch asked := query.Get("compress"); {
+	case r.Form.Records && !r.Form.V2 && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
+		r.Form.Compression, r.Deflate = render.Zstd, DeclineDeflate
+	case asked == "deflate":
+		r.Deflate = AlwaysDeflate
+	case asked == "false":
+		r.Deflate = DeclineDeflate
+	case asked != "" && (!r.Form.Records || r.Form.V2): // Jetstream reads any other value as none
+		return fmt.Errorf("compress must be deflate, false or, on /subscribe, true for zstd, but is %.40q", asked)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/role/edge/socket"
+)
+
+const (
+	maxUserAgent   = 200
+	upgradeTimeout = 10 * time.Second
+	// farewell is how long a consumer has to read its error and close.
+	farewell = time.Minute
+	// evictionGrace is how long it has once the edge stops serving.
+	evictionGrace = 500 * time.Millisecond
+	// demotionGrace is shorter, since on a bad link the close frame waits behind all that is unsent.
+	demotionGrace = 150 * time.Millisecond
+)
+
+// streamError is an error that the protocol tells the consumer by name.
+type streamError struct{ name, message string }
+
+func (e *streamError) Error() string { return e.name + ": " + e.message }
+
+// These errors have close codes of their own.
+const invalidMessage, messageTooLarge = "InvalidMessage", "MessageTooLarge"
+
+func (e *streamError) closeCode() ws.StatusCode {
+	switch e.name {
+	case invalidMessage:
+		return ws.StatusInvalidFramePayloadData
+	case messageTooLarge:
+		return ws.StatusMessageTooBig
+	}
+	return ws.StatusPolicyViolation
+}
+
+func tooSlow(format string, args ...any) error {
+	return &streamError{"ConsumerTooSlow", fmt.Sprintf(format, args...)}
+}
+
+// errUnreadable wraps a failure to read the log, which another node may not have.
+var errUnreadable = errors.New("this node cannot read the log")
+
+// Open upgrades a request. It returns no consumer if that is refused, or has been answered already.
+func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, address netip.Addr, bounds control.Bounds) (*Consumer, *admit.Refusal) {
+	agent := r.UserAgent()
+	c := &Consumer{
+		hub: h, Subscription: asked.Subscription, id: h.lastID.Add(1), since: time.Now(), address: address,
+		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
+	}
+	c.options.Store(asked.Filter)
+	if refused := c.tryCursor(r.Context(), bounds); refused != nil || !c.upgrade(w, r) {
+		return nil, refused
+	}
+	return c, nil
+}
+
+// tryCursor refuses a cursor of the second version before the upgrade. Only then do its clients give up.
+func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds) *admit.Refusal {
+	if !c.Form.V2 {
+		return nil
+	}
+	trial := Consumer{hub: c.hub, Subscription: c.Subscription}
+	err := trial.seek(ctx, bounds)
+	named, refused := errors.AsType[*streamError](err)
+	switch {
+	case err == nil:
+		return nil
+	case !refused:
+		return admit.Unavailable(errUnreadable)
+	case named.name == "OutdatedCursor":
+		return &admit.Refusal{Status: http.StatusBadRequest, Name: "CursorTooOld", Message: named.message}
+	}
+	return admit.Invalid("%s", named.message)
+}
+
+// upgrade reports whether the consumer has a socket. If not, the request has been answered.
+func (c *Consumer) upgrade(w http.ResponseWriter, r *http.Request) bool {
+	if c.Deflate != admit.DeclineDeflate {
+		c.Form.Compression = admit.NegotiateDeflate(r.Header, w.Header())
+	}
+	speaks := func(protocol string) bool { return c.Form.V2 && protocol == jetstream.Subprotocol }
+	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: upgradeTimeout, Header: w.Header(), Protocol: speaks}.Upgrade(r, w)
+	if err == nil {
+		c.socket = socket.New(conn, buffered.Reader)
+	} else if conn != nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+// Attend runs the connection from the upgrade to its end.
+func (c *Consumer) Attend(shift context.Context, bounds control.Bounds) {
+	ctx, end := context.WithCancelCause(shift)
+	defer end(nil)
+	c.end = end
+	defer context.AfterFunc(shift, func() {
+		if errors.Is(context.Cause(shift), ErrDemoted) {
+			time.AfterFunc(demotionGrace, c.socket.Reset)
+		} else {
+			time.AfterFunc(evictionGrace, c.socket.Abort)
+		}
+	})()
+	listening, stopListening := context.WithCancel(context.Background())
+	peerGone := make(chan struct{})
+	go func() {
+		defer close(peerGone)
+		_ = c.socket.Listen(listening, c.input()) // whatever the cause, the peer has gone
+		end(nil)
+		c.socket.Abort()
+	}()
+
+	err := c.stream(ctx, bounds)
+	reason := c.dismiss(ctx, shift, err)
+	c.hub.Metrics.Disconnects.WithLabelValues(reason).Inc()
+	c.hub.Log.Debug("a consumer left", "address", c.address, "cursor", c.position.Load(), "reason", reason, "error", err)
+	select {
+	case <-peerGone:
+	case <-time.After(farewell):
+	}
+	stopListening()
+	c.socket.Abort()
+	<-peerGone
+}
+
+// dismiss tells the consumer why its stream ended, if it can still be told, and
+// returns the reason. The code is never 1000, which stops common clients for good.
+func (c *Consumer) dismiss(stream, shift context.Context, cause error) (reason string) {
+	var named *streamError
+	switch {
+	case errors.As(cause, &named) || errors.As(context.Cause(stream), &named):
+		_ = c.notify(event.Error, named.name, named.message)
+		_ = c.socket.SendClose(named.closeCode(), named.name)
+		return named.name
+	case shift.Err() != nil:
+		_ = c.socket.SendClose(ws.StatusGoingAway, context.Cause(shift).Error())
+		return "GoingAway"
+	case errors.Is(context.Cause(stream), errCrowded):
+		_ = c.socket.SendClose(ws.StatusGoingAway, errCrowded.Error())
+		return "Crowded"
+	case errors.Is(cause, errUnreadable):
+		c.hub.Log.Warn("a consumer was closed", "cursor", c.position.Load(), "error", cause)
+		_ = c.socket.SendClose(ws.StatusInternalServerError, errUnreadable.Error())
+		return "Unreadable"
+	}
+	c.socket.Abort()
+	return "Left"
+}

@@ -1,0 +1,143 @@
+// Package stream runs each consumer's connection: it finds where to start, and copies messages from the cache to the socket.
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/role/edge/cache"
+	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/socket"
+)
+
+// These texts are sent in close frames, which hold 123 bytes.
+var (
+	// ErrDemoted, as the cause of a shift's end, has its consumers cut off sooner.
+	ErrDemoted = errors.New("the node lags behind its peers; other nodes serve the feed")
+	errCrowded = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
+)
+
+// Config is what all streams share.
+type Config struct {
+	Control *control.Client
+	Feed    *feed.Feed
+	Cache   *cache.Cache
+	Log     *slog.Logger
+	Metrics Metrics
+	// Bytes is the size of the cache. Filters and consumers' own messages may take parts of as much again.
+	Bytes                          int64
+	ContinueExpired, AlwaysDeflate bool
+	Tuning
+}
+
+// Metrics counts what streams do.
+type Metrics struct {
+	Events, Bytes, HistoryBytes prometheus.Counter
+	Disconnects                 *prometheus.CounterVec
+}
+
+// Tuning holds the values that tests cannot wait for or fill.
+type Tuning struct {
+	Patience    pace.Patience
+	PinnedBytes int64 // of blocks kept by consumers that wait within a large message; 0 for a share of the cache
+	// Quiet is how long a filtered consumer gets nothing before it is told how far it has come.
+	Quiet time.Duration
+	// RepeatDelay is how much longer each repeat of a refused cursor waits for its error.
+	RepeatDelay time.Duration
+}
+
+// Hub knows the consumers whose start is known. It is safe for concurrent use.
+type Hub struct {
+	Config
+	Trimmed atomic.Int64 // the last seq that is known to have expired
+
+	filters, pinned *semaphore.Weighted
+	inbox           *socket.Inbox
+	broadcast       broadcast
+	rejections      *rejections
+	lastID          atomic.Uint64
+	count           atomic.Int64
+	offHead         atomic.Int64 // consumers that are stalled, in history or seldom written to
+
+	mu        sync.Mutex
+	consumers map[*Consumer]bool
+}
+
+// NewHub returns a hub, which needs Run.
+func NewHub(config Config) *Hub {
+	return &Hub{
+		Config: config, filters: semaphore.NewWeighted(config.Bytes / 5), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
+		inbox: socket.NewInbox(config.Bytes / 12), broadcast: broadcast{joined: make(chan struct{}, 1)},
+		rejections: newRejections(), consumers: map[*Consumer]bool{},
+	}
+}
+
+// Run makes the broadcast until ctx ends.
+func (h *Hub) Run(ctx context.Context) { h.broadcast.run(ctx, h.pause) }
+
+// pause is the least time between writes to a consumer at the head.
+func (h *Hub) pause() time.Duration { return pace.Pause(int(h.count.Load() - h.offHead.Load())) }
+
+// Count is the number of consumers.
+func (h *Hub) Count() int { return int(h.count.Load()) }
+
+// Broadcasting is the number of those that the broadcast writes to.
+func (h *Hub) Broadcasting() int {
+	seats, _ := h.broadcast.present()
+	return len(seats)
+}
+
+func (h *Hub) add(c *Consumer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.consumers[c] = true
+	h.count.Store(int64(len(h.consumers)))
+}
+
+func (h *Hub) remove(c *Consumer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.consumers, c)
+	h.count.Store(int64(len(h.consumers)))
+}
+
+func (h *Hub) streaming() []*Consumer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.consumers))
+}
+
+// Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are falling behind.
+func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, behind []*Consumer) {
+	consumers, sparse := h.streaming(), 0
+	h.enforceBans(consumers)
+	for _, c := range consumers {
+		sparse += min(c.options.Load().DIDs(), 1)
+		if all.Count(&c.timing, time.Duration(c.logTime.Load()), head, now) {
+			behind = append(behind, c)
+		}
+	}
+	h.offHead.Store(int64(all.Stalled + all.Laggards + sparse))
+	return all, behind
+}
+
+// Shed closes the oldest of some consumers, if it connected before a time.
+func (h *Hub) Shed(among []*Consumer, before time.Time) {
+	if c := slices.MinFunc(among, func(a, b *Consumer) int { return cmp.Compare(a.id, b.id) }); c.since.Before(before) {
+		h.Log.Info("closing a consumer, so that it moves", "address", c.address, "cause", errCrowded)
+		h.remove(c) // it counts no more, though its last write may take a while
+		c.end(errCrowded)
+	}
+}
