@@ -174,3 +174,16 @@ func isNamed(err error, name string) bool {
 	refusal, ok := errors.AsType[*wire.Error](err)
 	return ok && refusal.Name == name
 }
+
+// confirmation is part of a command that needs --yes, and whose help says why.
+type confirmation struct {
+	Yes bool `env:"-" help:"Confirm it."`
+}
+
+// Validate is called by kong before the command runs.
+func (c *confirmation) Validate(app *kong.Context) error {
+	if !c.Yes {
+		return unconfirmed(app.Selected().Detail)
+	}
+	return nil
+}

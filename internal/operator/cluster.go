@@ -75,18 +75,15 @@ func (c *clusterInit) Run(ctx context.Context) error {
 
 type skipRecovery struct {
 	clusterConnection
-	Yes bool `env:"-" help:"Confirm that the node's disk is current."`
+	confirmation
 }
 
-const skipRecoveryRisk = "This is safe only if the node at --url still has the disk that it stopped with. " +
-	"On a disk from a backup or a snapshot, events that consumers have seen can be lost."
-
-func (*skipRecovery) Help() string { return skipRecoveryRisk }
+func (*skipRecovery) Help() string {
+	return "This is safe only if the node at --url still has the disk that it stopped with. " +
+		"On a disk from a backup or a snapshot, events that consumers have seen can be lost."
+}
 
 func (c *skipRecovery) Run(ctx context.Context) error {
-	if !c.Yes {
-		return unconfirmed(skipRecoveryRisk)
-	}
 	return c.change(ctx, "/admin/cluster/skip-recovery", nil, "skipped recovery on", c.URL)
 }
 

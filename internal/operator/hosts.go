@@ -24,8 +24,8 @@ type hostCommands struct {
 	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`
 	Limits      hostsLimits      `cmd:"" help:"List the limits that are set."`
 	Top         hostsTop         `cmd:"" help:"Show the hosts that lead in new accounts, events and bytes."`
-	Takedown    hostsTakedown    `cmd:"" help:"Ban a host, drop its backlog, and take all its accounts down."`
-	Restore     hostsRestore     `cmd:"" help:"Restore the accounts that went down with a host, and lift its ban."`
+	Takedown    hostsTakedown    `cmd:"" route:"/admin/hosts/takedown" done:"took down" help:"Ban a host, drop its backlog, and take all its accounts down."`
+	Restore     hostAndAccounts  `cmd:"" route:"/admin/hosts/restore" done:"restored" help:"Restore the accounts that went down with a host, and lift its ban."`
 	DropBacklog hostsDropBacklog `cmd:"" route:"/admin/hosts/drop-backlog?host=" done:"dropped the backlog of" help:"Read a host from its newest event."`
 }
 

@@ -15,7 +15,7 @@ import (
 const redactionRisk = "Every event of the account that is still kept will replay as a notice of its takedown, and its bytes are erased. This cannot be undone."
 
 type redactFlags struct {
-	Yes    bool `env:"-" help:"Confirm that the events are to be erased for good."`
+	confirmation
 	NoWait bool `env:"-" help:"Return once no replay shows the events, while their bytes are still being erased."`
 }
 
@@ -27,9 +27,9 @@ type accountsRedact struct {
 func (*accountsRedact) Help() string { return redactionRisk }
 
 func (c *accountsRedact) Run(ctx context.Context) error {
-	var requests []wire.Redact
+	var requests []wire.AccountsChange
 	for _, did := range c.DIDs {
-		requests = append(requests, wire.Redact{DID: did})
+		requests = append(requests, wire.AccountsChange{DID: did})
 	}
 	c.warnOfStrangers(ctx)
 	return c.redact(ctx, &c.connection, requests)
@@ -46,27 +46,21 @@ func (*hostsRedact) Help() string {
 }
 
 func (c *hostsRedact) Run(ctx context.Context) error {
-	return c.redact(ctx, &c.connection, []wire.Redact{{Host: c.Host}})
+	return c.redact(ctx, &c.connection, []wire.AccountsChange{{Host: c.Host}})
 }
 
-func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.Redact) error {
-	if !f.Yes {
-		return unconfirmed(redactionRisk)
-	}
+func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.AccountsChange) error {
 	var last uint64
 	for _, request := range requests {
-		subject, accounts := cmp.Or(request.DID, request.Host), 0
-		for more := true; more; {
-			var answer wire.Redacted
-			if err := c.post(ctx, "/admin/repo/redact", request, &answer); err != nil {
-				return fmt.Errorf("%s is not wholly redacted, so run the command again: %w", subject, err)
-			}
-			last, accounts, request.Cursor, more = answer.Redaction, accounts+answer.Accounts, answer.Cursor, answer.Cursor != ""
-			c.meter.update("redacted %s accounts", count(accounts))
+		subject := cmp.Or(request.DID, request.Host)
+		total, err := c.changeAccounts(ctx, "/admin/repo/redact", "redacted", request)
+		if err != nil {
+			return fmt.Errorf("%s is not wholly redacted: %w", subject, err)
 		}
 		if err := c.done("redacted", subject); err != nil {
 			return err
 		}
+		last = total.Redaction
 	}
 	if f.NoWait {
 		return nil

@@ -62,7 +62,7 @@ func (a *API) domain(text string) (string, error) {
 
 func (a *API) takeDownHost(undo bool) web.Handler {
 	return func(r *http.Request) (any, error) {
-		body, err := web.Body[wire.HostTakedown](r)
+		body, err := web.Body[wire.AccountsChange](r)
 		if err == nil {
 			body.Host, err = web.Host(body.Host, a.AllowPrivate)
 		}
@@ -76,7 +76,7 @@ func (a *API) takeDownHost(undo bool) web.Handler {
 		if body.Cursor == "" {
 			a.record(r, body.Host, nil)
 		}
-		return wire.TakenDown{Accounts: done.Accounts, Cursor: done.Next}, nil
+		return wire.AccountsChanged{Accounts: done.Accounts, Cursor: done.Next}, nil
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func (a *API) redact(r *http.Request) (any, error) {
-	body, err := web.Body[wire.Redact](r)
+	body, err := web.Body[wire.AccountsChange](r)
 	switch {
 	case err != nil:
 	case (body.DID == "") == (body.Host == ""):
@@ -30,7 +30,7 @@ func (a *API) redact(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wire.Redacted{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
+	return wire.AccountsChanged{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
 }
 
 func (a *API) redactions(r *http.Request) (any, error) {

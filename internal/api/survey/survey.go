@@ -128,7 +128,11 @@ func (s *Survey) Leaderless() time.Duration {
 // Repairs lists up to limit repairs, those under way first.
 func (s *Survey) Repairs(ctx context.Context, limit int) wire.Gathered[wire.Repair] {
 	parts, silent := askAll(ctx, s, working(model.Ingest), askRepairs, limit)
-	return join(parts, silent, limit, soonestDue)
+	items, total := []wire.Repair{}, 0
+	for _, part := range parts {
+		items, total = append(items, part.Items...), total+part.Total
+	}
+	return wire.Gathered[wire.Repair]{Items: first(items, limit, soonestDue).Items, Total: total, Silent: silent}
 }
 
 // Repair describes an account's repair, or is nil if its host's reader reports none.
@@ -188,16 +192,6 @@ func askAll[Q, A any](ctx context.Context, s *Survey, choose choice, method rpc.
 		}
 	}
 	return answers, silent
-}
-
-func join[T any](parts []wire.Gathered[T], silent []string, limit int, order func(a, b T) int) wire.Gathered[T] {
-	items, total := []T{}, 0
-	for _, part := range parts {
-		items, total = append(items, part.Items...), total+part.Total
-	}
-	all := first(items, limit, order)
-	all.Total, all.Silent = total, silent
-	return *all
 }
 
 func first[T any](items []T, limit int, order func(a, b T) int) *wire.Gathered[T] {

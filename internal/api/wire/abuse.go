@@ -25,16 +25,18 @@ type Leader struct {
 	Count int64  `json:"count"`
 }
 
-// HostTakedown names a host, and the Cursor of the last answer.
-type HostTakedown struct {
-	Host   string `json:"host"`
+// AccountsChange names a host and the Cursor of the last answer or, for a redaction, one account.
+type AccountsChange struct {
+	DID    string `json:"did,omitempty"`
+	Host   string `json:"host,omitempty"`
 	Cursor string `json:"cursor,omitempty"`
 }
 
-// TakenDown counts the accounts that changed. It has a Cursor if the host has more.
-type TakenDown struct {
-	Accounts int    `json:"accounts"`
-	Cursor   string `json:"cursor,omitempty"`
+// AccountsChanged has a Cursor if the host has more. Redacted bytes are gone once Window.Erased reaches Redaction.
+type AccountsChanged struct {
+	Redaction uint64 `json:"redaction"`
+	Accounts  int    `json:"accounts"`
+	Cursor    string `json:"cursor,omitempty"`
 }
 
 // ConsumerChange names consumers by an address or a range. Node and ID narrow a disconnection to one.

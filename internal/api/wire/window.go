@@ -30,17 +30,3 @@ type Seqs struct {
 }
 
 func (s Seqs) String() string { return fmt.Sprintf("seqs %d to %d", s.After+1, s.Last) }
-
-// Redact names an account, or a host and the Cursor of the last answer.
-type Redact struct {
-	DID    string `json:"did,omitempty"`
-	Host   string `json:"host,omitempty"`
-	Cursor string `json:"cursor,omitempty"`
-}
-
-// Redacted has a Cursor if the host has more accounts. Their bytes are gone once Window.Erased reaches Redaction.
-type Redacted struct {
-	Redaction uint64 `json:"redaction"`
-	Accounts  int    `json:"accounts"`
-	Cursor    string `json:"cursor,omitempty"`
-}
