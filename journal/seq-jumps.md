@@ -1,5 +1,7 @@
 # Seqs after a disk goes back
 
+The stamp and the scale of `restore` have since been [replaced](backups-and-losses.md).
+
 ## The problem
 
 Two reports showed seqs used twice under default settings. A lone node that was started on an older copy of its folder used five seqs again.

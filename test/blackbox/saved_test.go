@@ -20,7 +20,7 @@ func saveBackup(t *testing.T, n *harness.Node) string {
 	return file
 }
 
-// restoreSteps follows "Restoring" in docs/recovery.md, with a backup or without.
+// restoreSteps follows "Restoring a cluster" in docs/recovery.md, with a backup or without.
 func restoreSteps(t *testing.T, nodes []*harness.Node, backup ...string) {
 	for i, n := range nodes {
 		n.Kill()
@@ -140,7 +140,7 @@ func TestRestoreRefusesWhatItCannotUseAndHarmsNothing(t *testing.T) {
 	require.Equal(t, before, w.flow(n)[:len(before)])
 }
 
-// This follows "After a total outage" in docs/recovery.md.
+// This follows "When voters wait for a lost one" in docs/recovery.md.
 func TestAfterATotalOutageWithOneDiskEmptied(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -41,7 +41,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 		Bounds: o.upkeep.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
-	if summary.Bounds.Head > summary.Bounds.Trimmed {
+	if summary.Bounds.BeforeJumps(summary.Bounds.Head) > summary.Bounds.Trimmed {
 		status.Kept = summary.Now - time.Duration(o.upkeep.oldest.Load())
 	}
 	status.Window = o.windowStatus(summary)

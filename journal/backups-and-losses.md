@@ -1,0 +1,54 @@
+# Backups, jumps and lost events
+
+## The problem
+
+Five faults were reproduced in the second release. A lone node on a snapshot under 10 s old used seqs again. Folders that were copied in turn gave a cluster of 503s.
+`skip-lost` took two read errors for a loss, and destroyed 11 events that had three copies. One event from a fast clock left `time_us` a year ahead. And a time cursor inside a clean stop was refused.
+Each came from trusting a guess: a file's age, a state's list of files, an error's meaning, one clock.
+
+## When to jump
+
+[The stamp](seq-jumps.md) told a folder from its copy, but not from its snapshot. Nothing on a disk can, so a voter now vouches for its disk only once a leader has answered it. A lone node jumps at every start.
+
+That made rare things common, and three had to follow:
+
+- The list of jumps rides in every heartbeat's reply, so it keeps the newest 256.
+- A cursor that is a time in a jump, or the last seq plus one, is now ordinary. It gets a notice. Only a seq inside a jump proves a loss.
+- An erasure waited for the log to be rewritten up to a head that no event had.
+
+`restore` used the Unix time and other jumps the time since 2026, so the seq could fall. The Unix time would have lowered nothing, but above 10^15 both records feeds read a cursor as a time. The lower scale stays.
+
+## What a restore believes
+
+| Option | Against |
+|---|---|
+| Keep the state's list of stores, and have the operator remove the lost ones | A removal waits for copies that will never come, and stores are unhealthy for files that expired since the backup |
+| Advance log time by the backup's age, so that those files expire | One wrong clock empties the window |
+| Trim the window up to the last loss | The last minute before a backup is the likeliest to be lost, and would take the bucket's three days with it |
+| Forget every member, and let the stores say what they have (chosen) | Events have one copy until a second store joins |
+
+Stores already reported files that were not placed on them, and had them taken back if they were scarce. So the choice needed one command, and one rule: an extent that no store has is placed on none.
+The command is applied before the new group's log begins, and that log starts at the state's index. A backup, which has no log, then needs no path of its own, and the rule against sending an earlier group's entries went.
+
+## What is lost
+
+A read gives "gone" only if every holder says that it lacks the record, or has been replaced or written off by the operator. It then looks again with a fresh plan, a payload at a time,
+and only once every store and the bucket have told this leader what they hold. Consumers and rewriting share that one test.
+The leave to skip is the leader's memory of the seqs that the status showed. A replicated field would have needed a new command, and outlived its reason.
+
+## Clocks
+
+| Option for a leap against monotonic time | Against |
+|---|---|
+| Never believe it | A suspended machine stays behind until it restarts |
+| Believe it after ten minutes | A year's error that lasts eleven is there for good |
+| Slew towards it | Every fault leaves an error |
+| Ask the directory's `Date` header | It would cover a lone node that starts fast, but a mirror's slow clock would date every event |
+| Believe it once it has lasted as long as it is large (chosen) | A lone node that starts fast is still believed |
+
+Among nodes the median counts, and of two the earlier.
+
+## What was wrong at first
+
+- The state machine's rules for the first release were to go with the code that let it be a member. But a stopped node's log has entries that its state lacks, and they must give the seqs that were served. They stay.
+- A test of a backup from before a cluster grew failed once. A spare had heard the old voter's view a moment before it was asked, and had overwritten the voters that it remembered. It now records only what a leader says.
