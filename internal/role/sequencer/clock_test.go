@@ -17,7 +17,7 @@ func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
 		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
 		r.Beat(&control.Heartbeat{Node: model.Node{ID: 3, Addr: "c:1", Roles: model.Edge}, Clock: truth()})
 	}
-	for until := time.Now().Add(2 * tickInterval); time.Now().Before(until); time.Sleep(control.HeartbeatInterval) {
+	for until := time.Now().Add(tickInterval); time.Now().Before(until); time.Sleep(control.HeartbeatInterval) {
 		beat()
 	}
 	require.Equal(t, model.Sequenced, <-r.send())

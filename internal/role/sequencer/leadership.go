@@ -64,7 +64,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
-		{tickInterval, o.setClock},
+		{voterInterval, o.setClock},
 		{repairInterval, o.placeCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
@@ -92,7 +92,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 
 // prepare records what must precede the first batch.
 func (o *leadership) prepare() error {
-	current := o.disksAreCurrent()
+	current := o.rollCall()
 	if err := errors.Join(o.setClock(), o.upgrade()); err != nil {
 		return err
 	}

@@ -34,29 +34,26 @@ func (o *leadership) resumeSeq(current bool) error {
 	return nil
 }
 
-// disksAreCurrent reports whether most voters have followed a leader since they started. One of them was
-// then in every quorum. A voter that has just started cannot tell its disk from an older copy, however it looks.
-func (o *leadership) disksAreCurrent() bool {
+// rollCall waits to hear the clocks of most members, and reports whether most voters have followed a leader since they started.
+// One of those was then in every quorum. A voter that has just started cannot tell its disk from an older copy, however it looks.
+func (o *leadership) rollCall() (disksAreCurrent bool) {
 	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
 	defer cancel()
-	voters := o.raft.Status().Voters
+	voters, members := o.raft.Status().Voters, max(len(o.state.Summary().View.Nodes), len(o.Founders))
 	for {
 		heard, sure := 0, 0
 		contacts, _ := o.contacts.All(time.Now())
 		for _, voter := range voters {
-			if _, ok := contacts[voter.ID]; !ok {
-				continue
-			}
-			heard++
-			if !o.contacts.Vitals(voter.ID).MayBeOld {
-				sure++
+			if c, ok := contacts[voter.ID]; ok {
+				heard++
+				if !c.Vitals.MayBeOld {
+					sure++
+				}
 			}
 		}
-		if sure > len(voters)/2 {
-			return true
-		}
-		if heard == len(voters) || !wait.Sleep(ctx, rollCallPoll) {
-			return false
+		disksAreCurrent = sure > len(voters)/2
+		if (disksAreCurrent || heard == len(voters)) && len(contacts) > members/2 || !wait.Sleep(ctx, rollCallPoll) {
+			return disksAreCurrent
 		}
 	}
 }

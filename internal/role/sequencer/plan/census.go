@@ -38,7 +38,7 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 		if now < e.ReportsDue {
 			copies = holders
 		}
-		if e.Sealed && count(copies, isUp) < min(stores, model.Copies) {
+		if e.Sealed && len(holders) > 0 && count(copies, isUp) < min(stores, model.Copies) {
 			census.UnderReplicated++
 		}
 		if e.Length > 0 && count(holders, isUp) == 0 {
