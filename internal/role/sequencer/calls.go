@@ -29,6 +29,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Hosted, (*leadership).hosted)
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
+	serve(s, firstParked, (*leadership).firstParked)
 	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
