@@ -32,6 +32,7 @@ It has few hosts by then, and the other two stores sync first. In `degraded.yaml
 
 - **A pause ended as a demotion**, once settling no longer hid it: the peers' probes waited, and its own batches were a second old. A silent node is now left to the one verdict.
 - **A lost node's hosts were dealt by weight**, so nearly all went to one survivor if the other had lately been away. Dialling is the cost of a loss, and is now shared evenly.
+- **The echo lost its padding with the test load**, which changed its framing. In a rolling upgrade the two programs then could not probe each other, and the new one was demoted.
 - **Slow moves stopped while any node throttled.** In the simulation, two survivors that could not carry 75% of three nodes' capacity then throttled for good, beside an idle node that was back.
   Moving only to a node with under half of another's cost left the split at 20, 40 and 40%, and they still throttled after 30 s. Now a node that throttles is given nothing, and may still give busy hosts. They recover in 20 to 23 s.
 
@@ -45,7 +46,7 @@ The deterministic simulation has the real consensus, state, judge, mover and que
 | A reader is lost | Its hosts are all assigned at 1.3 s. p99 over 8 s of 594 ms, and 4.9 s for small hosts, which wait for the dials. 66 ms through its return |
 | 1.5 times what the cores can carry | No move, verdict or election, and 99% of capacity |
 
-Real processes on a busy machine, one run each, by the worst 10 s: `degraded` 1,011 ms, `partial-partition` 784 ms, `rolling-restart` 50 ms.
+Real processes on a busy machine, one run each, by the worst 10 s: `degraded` 1,011 ms, `partial-partition` 784 ms, `rolling-restart` 50 ms, `drain` 283 ms, `stalled` 54 ms.
 
 ## What it costs
 
@@ -58,3 +59,6 @@ Real processes on a busy machine, one run each, by the worst 10 s: `degraded` 1,
 `degraded-machines.md` left 13 of 23 runs untraced. All 23 were made before the simulator's recording consumer reserved its memory (7271931). It grew one slice of 88-byte records,
 and read nothing while that was copied. On two busy cores such a copy took 113 ms at 490,000 events, 339 ms at 1.2 million and 767 ms at 2.9 million.
 That fits the misses that came at the same counts of events and showed in one consumer only. The runs were not repeated on separate machines.
+
+The other suspect was that two stores hide none of each other's stalls. One run had three nodes of 3 cores on one busy machine, TLS, and a leader with a narrow link for 100 s.
+Its worst 10 s had 1,370 ms. From the third second of the fault, the worst single seconds had 183 ms, at a relapse, and 221 ms, when the link was mended. So that did not show here, on a fast disk.
