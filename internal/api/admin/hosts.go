@@ -52,10 +52,11 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 		Behind: h.Report.Behind, LastEvent: h.Report.LastEvent.UTC(),
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}
+	if h.Status == control.HostThrottled {
+		host.Problem = h.Report.Throttle.String()
+	}
 	if h.Status == control.HostOffline {
 		host.Problem, host.NextDial = h.Report.Problem, h.Report.NextDial.UTC()
-	} else if h.Status == control.HostThrottled {
-		host.Problem = h.Report.Throttle.String()
 	}
 	return host
 }

@@ -11,9 +11,9 @@ import (
 func TestPausesDoubleUpToTheMost(t *testing.T) {
 	d := Doubling{First: time.Second, Most: 5 * time.Second}
 	var pause time.Duration
-	for i, seconds := range []time.Duration{1, 2, 4, 5, 5} {
+	for i, seconds := range []int{1, 2, 4, 5, 5} {
 		pause = d.Next(pause)
-		assert.Equal(t, seconds*time.Second, pause)
+		assert.Equal(t, time.Duration(seconds)*time.Second, pause)
 		assert.Equal(t, pause, d.After(i+1))
 	}
 	assert.Equal(t, d.First, d.After(0))
