@@ -77,8 +77,9 @@ func (u *Upkeep) PlanStore(_ context.Context, r *control.StoreReport) (*control.
 	}
 	u.noteDropped(r)
 	next, takenBack := u.plans.Answer(u.State, r)
+	workspace := u.Stores().Workspace
 	for _, d := range summary.Drafts {
-		if upkeep.Urgent(summary, &d) {
+		if upkeep.Urgent(summary, &d, workspace) {
 			next.Urgent = append(next.Urgent, d.ID)
 		}
 	}

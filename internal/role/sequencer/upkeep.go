@@ -186,8 +186,9 @@ func (u *Upkeep) abandon(drafts ...model.ExtentID) error {
 }
 
 func (u *Upkeep) begin(d state.Draft) (*control.Task, error) {
-	urgent := upkeep.Urgent(u.State.Summary(), &d)
-	if d.Stores = u.Stores().NewSegment(d.Writer, urgent); !slices.Contains(d.Stores, d.Writer) {
+	stores := u.Stores()
+	urgent := upkeep.Urgent(u.State.Summary(), &d, stores.Workspace)
+	if d.Stores = stores.NewSegment(d.Writer, urgent); !slices.Contains(d.Stores, d.Writer) {
 		return &control.Task{}, nil
 	}
 	result, err := u.Commit(&state.Command{Segment: &state.SegmentChange{Begin: &d}})

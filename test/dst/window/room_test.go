@@ -26,8 +26,9 @@ func TestRoomAlwaysComesBack(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, shape.stores, smallDisk)
 			w.stores[0].flaw = shape.flaw
-			w.load = 0.4
 			w.burst()
+			w.await(w.unrewritten)
+			w.load = 0.4
 			w.suffer()
 			w.burst()
 
@@ -47,12 +48,9 @@ func TestRoomAlwaysComesBack(t *testing.T) {
 
 // burst gives the stores no time for upkeep, until they refuse.
 func (w *world) burst() {
-	for round := 0; round < 200; round++ {
+	for range 150 {
 		for _, wr := range w.writers {
 			wr.post()
-		}
-		if round%4 == 0 {
-			w.tick()
 		}
 	}
 	require.True(w.t, slices.ContainsFunc(w.writers, func(wr *writer) bool { return wr.waiting() > 0 }), "the stores are not full")
@@ -69,8 +67,11 @@ func (w *world) claimed(more int) func() string {
 	}
 }
 
+func hasEvents(e *model.Extent) bool { return e.Length > 0 }
+
 func (w *world) unrewritten() string {
-	if bounds := w.leader.Summary().Bounds; bounds.Rewritten < bounds.Head {
+	waiting, _ := w.leader.Unsettled()
+	if bounds := w.leader.Summary().Bounds; bounds.Rewritten < bounds.Head || slices.ContainsFunc(waiting, hasEvents) {
 		return fmt.Sprintf("rewritten up to %d of %d: %s", bounds.Rewritten, bounds.Head, w.describe())
 	}
 	return ""
@@ -91,7 +92,7 @@ func (w *world) wasted() string {
 			return w.describe()
 		}
 	}
-	if bounds.Trimmed < bounds.Head || slices.ContainsFunc(waiting, func(e *model.Extent) bool { return e.Length > 0 }) {
+	if bounds.Trimmed < bounds.Head || slices.ContainsFunc(waiting, hasEvents) {
 		return w.describe()
 	}
 	return ""

@@ -34,6 +34,7 @@ type writer struct {
 	machine *placement.Machine[*batch]
 	links   map[model.NodeID]*link
 	hostSeq int64
+	posts   time.Duration // the time that they have taken, beside the leader's ticks
 }
 
 type batch struct {
@@ -50,7 +51,7 @@ type link struct {
 // begin starts a session, in which the host sends again what was not claimed.
 func (wr *writer) begin(again []*batch) {
 	wr.session, wr.number = wr.world.leader.apply(state.Command{BeginSession: new(ingestNode(wr.index))}).Session, 0
-	wr.machine, wr.links = placement.New[*batch](span), map[model.NodeID]*link{}
+	wr.machine, wr.links = placement.New[*batch](5*span), map[model.NodeID]*link{}
 	for _, b := range again {
 		wr.append(b)
 	}
@@ -65,12 +66,16 @@ func (b *batch) at(place placement.Placed[*batch]) model.Location {
 
 func (wr *writer) append(b *batch) { wr.machine.Append(b, b.at(placement.Placed[*batch]{}).Length) }
 
+func (wr *writer) now() time.Time { return wr.world.leader.now().Add(wr.posts) }
+
 func (wr *writer) waiting() int { return len(wr.machine.Unconfirmed()) }
 
 // post writes a batch, unless the stores push back. Some of its events are refused, and those of a deactivated account are parked for good.
 func (wr *writer) post() {
 	w, b := wr.world, &batch{}
+	wr.posts += 60 * time.Millisecond
 	if wr.waiting() >= batchesInFlight {
+		wr.run()
 		return
 	}
 	for range 1 + w.random.IntN(3) {
@@ -104,7 +109,7 @@ func (wr *writer) idle() {
 func (wr *writer) run() {
 	l := wr.world.leader
 	for more := true; more; {
-		now := l.now()
+		now := wr.now()
 		wr.machine.SetView(l.Summary().View)
 		out := wr.machine.Step(now)
 		more = out.Issue || len(out.Dials)+len(out.Sends) > 0
@@ -146,9 +151,9 @@ func (wr *writer) run() {
 func (wr *writer) issue(avoid []model.NodeID) {
 	l := wr.world.leader
 	if issued, err := l.upkeep.OpenExtent(wr.world.t.Context(), &control.ExtentRequest{Node: ingestNode(wr.index), Session: wr.session, Avoid: avoid}); err == nil {
-		wr.machine.Issued(*issued, l.now())
+		wr.machine.Issued(*issued, wr.now())
 	} else {
-		wr.machine.IssueFailed(l.now())
+		wr.machine.IssueFailed(wr.now())
 	}
 }
 

@@ -149,7 +149,7 @@ func (m *Machine) Overstayed(wanted []model.ExtentID) (extents []model.ExtentID,
 	for spent := range m.Catalog().walk(expiryList, 0, m.spentThrough()) {
 		e := m.extents[spent.ID]
 		idle := m.totals.Now - e.Used
-		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID)
+		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID) || m.overridesPins(e, pinGrace/2)
 		if e.Pins > 0 && due && (!e.unconfirmed() || !m.awaitsStores()) {
 			extents = append(extents, e.ID)
 		}

@@ -31,10 +31,16 @@ func Unwritten(drafts []state.Draft, writer model.NodeID, replacing bool) (ids [
 	return ids
 }
 
-// Urgent reports whether a draft frees room as soon as it is copied. Only those may take
-// a store's workspace, or later ones would leave none for the draft that they wait for.
-func Urgent(s *state.Summary, d *state.Draft) bool {
-	return d.Replaces != 0 || d.After <= max(s.Bounds.Rewritten, s.Bounds.Trimmed)
+// Urgent reports whether a draft frees room as soon as it and a few small ones are copied. Only those
+// may take a store's workspace, or later ones would leave none for the draft that they wait for.
+func Urgent(s *state.Summary, d *state.Draft, workspace int64) bool {
+	written, slack := max(s.Bounds.Rewritten, s.Bounds.Trimmed), workspace/16
+	for _, ahead := range s.Drafts {
+		if ahead.Replaces == 0 && ahead.Size > 0 && ahead.After <= written && ahead.After < d.After {
+			written, slack = ahead.Last, slack-int64(ahead.Size)
+		}
+	}
+	return d.Replaces != 0 || d.After <= written && slack >= 0
 }
 
 // Replacement is the draft that writes a segment again.

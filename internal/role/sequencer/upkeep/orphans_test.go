@@ -36,6 +36,7 @@ func TestOrphansServeOnlyTheStatesOwnSeqsAndAreKeptUntilThoseAreRewritten(t *tes
 		{ID: 4, After: 10, Last: 20},  // replaced before the state was saved
 		{ID: 20, After: 20, Last: 30}, // written again for a redaction
 		{ID: 10, After: 30, Last: 40},
+		{ID: 1003, After: 30, Last: 40}, // a draft that this state gave up
 		{ID: 21, After: 30, Last: 35},
 		{ID: 11, After: 40, Last: 50},   // runs on into the lost events
 		{ID: 12, After: 50, Last: 60},   // lost
