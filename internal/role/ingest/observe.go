@@ -12,13 +12,13 @@ import (
 
 // metrics take no label from a host, so their number is fixed.
 type metrics struct {
-	events                [event.Error + 1]prometheus.Counter
-	refusals, lookups     *prometheus.CounterVec
-	bytes, dials, batches prometheus.Counter
-	evictions             prometheus.Counter
-	connected, waiting    prometheus.Gauge
-	window, budget        prometheus.Gauge
-	latency               prometheus.Histogram
+	events                       [event.Error + 1]prometheus.Counter
+	refusals, lookups            *prometheus.CounterVec
+	bytes, dials, batches        prometheus.Counter
+	evictions                    prometheus.Counter
+	connected, waiting, buffered prometheus.Gauge
+	window, budget               prometheus.Gauge
+	latency                      prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -40,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		connected: gauge("hosts_connected", "Hosts with an open stream."),
 		window:    gauge("window_bytes", "Bytes of events that may be on their way to a receipt at once."),
 		budget:    gauge("budget_bytes_per_second", "What hosts may send beyond their own pace. It follows the consumers and the stores' room."),
+		buffered:  gauge("buffered_bytes", "Bytes of frames that are still arriving, and of events that wait for the directory."),
 		waiting:   gauge("waiting_bytes", "Bytes of events that wait for the directory."),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "latency_seconds", Help: "Time from reading an event to the sequencer's receipt.",

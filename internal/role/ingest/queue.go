@@ -89,6 +89,7 @@ func (s *session) followPressure(ctx context.Context) error {
 		q.Unlock()
 		s.metrics.window.Set(float64(window))
 		s.metrics.budget.Set(budget)
+		s.metrics.buffered.Set(float64(s.held.Used()))
 		if !wait.Sleep(ctx, flow.PressureInterval) {
 			return ctx.Err()
 		}

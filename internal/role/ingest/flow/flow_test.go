@@ -133,6 +133,18 @@ func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
 	}
 }
 
+func TestTheBudgetComesBackQuicklyBesideMuchLiveTraffic(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.links = 1000, 25*megabyte
+		late := behind(time.Hour, w.add(30, 100, usualSize))
+		w.run(5 * time.Second)
+		w.links, w.linksBusy = 200*megabyte, w.now
+		w.run(2 * time.Second)
+		w.run(time.Second)
+		require.Greater(t, sent(late), 2.0*30*100*usualSize)
+	})
+}
+
 func TestSlowConsumersMakeNoHostFallBehind(t *testing.T) {
 	seeded(t, func(w *world, healthy []*host) {
 		w.consumers, w.links = 1000, 1000

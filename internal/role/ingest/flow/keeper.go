@@ -91,39 +91,47 @@ type budget struct {
 	left  float64
 	at    time.Time
 
-	spent       float64       // since the last step
-	used, usual float64       // a second, over the last few steps and the last few seconds
-	delay       time.Duration // lately
-	heard, cut  time.Time
+	// Bytes since the last step and a second lately: out of the budget, and at hosts' own pace.
+	spent, used, passed, own float64
+	usual                    float64       // both together, over a few seconds
+	delay                    time.Duration // lately
+	heard, cut               time.Time
 }
 
 func (b *budget) refill(now time.Time) {
 	b.left, b.at = min(b.left+b.rate*now.Sub(b.at).Seconds(), b.rate*budgetBurst.Seconds()), now
 }
 
-func (b *budget) spend(bytes int) { b.left, b.spent = b.left-float64(bytes), b.spent+float64(bytes) }
+func (b *budget) count(bytes int, extra bool) {
+	if extra {
+		b.left, b.spent = b.left-float64(bytes), b.spent+float64(bytes)
+	} else {
+		b.passed += float64(bytes)
+	}
+}
 
 func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
-	b.used, b.delay = b.used+(b.spent/elapsed-b.used)/3, b.delay+(p.Delay-b.delay)/4
-	b.usual += (b.used - b.usual) / 20
-	b.spent, b.heard = 0, now
+	b.used, b.own = b.used+(b.spent/elapsed-b.used)/3, b.own+(b.passed/elapsed-b.own)/3
+	b.usual, b.delay = b.usual+(b.used+b.own-b.usual)/20, b.delay+(p.Delay-b.delay)/4
+	b.spent, b.passed, b.heard = 0, 0, now
 	// A change takes half a second to show, so the delay's trend is followed that far.
 	expected := p.Delay + (p.Delay-b.delay)*2
 
 	nodes, consumers := float64(max(p.Nodes, 1)), float64(max(p.Consumers, 1))
 	gain := quickGain
-	if now.Sub(b.cut) < cutMemory && b.rate > 0.8*b.usual {
+	if now.Sub(b.cut) < cutMemory && b.rate+b.own > 0.8*b.usual {
 		gain = carefulGain
 	}
 	resting, floor := restingFanOut/consumers/nodes, min(max(leastFanOut/consumers/nodes, lowestFloor), highestFloor)
+	// Consumers feel the whole flow, so a change is a share of that.
 	switch slack := 1 - float64(expected)/float64(delayTarget); {
 	case p.Unstarted:
 		b.rate = resting
 	case slack < 0 && b.used > floor/2: // or the delay is not of the budget's making
-		b.rate, b.cut = min(b.rate, 1.25*b.used)*max(1+quickGain*slack, 0.7), now
+		b.rate, b.cut = (min(b.rate, 1.25*b.used)+b.own)*max(1+quickGain*slack, 0.7)-b.own, now
 	default:
-		b.rate = min(b.rate*(1+gain*min(max(slack, 0), 1.5)), max(3*b.used, resting, 0.98*b.rate))
+		b.rate = min(b.rate+(b.rate+b.own)*gain*min(max(slack, 0), 1.5), max(3*b.used, resting, 0.98*b.rate))
 	}
 	b.rate, b.bound = max(b.rate, floor), model.ThrottleConsumers
 	if room := float64(p.Disk.Free) / roomHorizon.Seconds() / nodes; room > 0 && room < b.rate {

@@ -143,9 +143,7 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	}
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost
-	if extra {
-		q.budget.spend(it.Cost)
-	}
+	q.budget.count(it.Cost, extra)
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
 		l.room = nil
