@@ -30,7 +30,7 @@ func (m *Machine) payIdentity(a open) {
 	}
 }
 
-// noteUnheard takes a commit that was refused. If the account's chain begins behind it, there is no break to
+// noteUnheard takes a commit that was refused or parked. If the account's chain begins behind it, there is no break to
 // show that. The refusal and the first commit can come in either order, since they may be from two hosts.
 // Any host can send such a commit, so it only counts where the first commit's own since bears it out.
 func (m *Machine) noteUnheard(a open, c *model.Claim) {

@@ -97,6 +97,18 @@ func TestAChainThatBeginsBehindARefusedCommitGetsASync(t *testing.T) {
 	}
 }
 
+func TestAFirstCommitThatIsParkedAndThenOvertakenByAMoveIsToldOf(t *testing.T) {
+	r := newRig(t)
+	rev := tid.TID(start.UnixMicro()) << 10
+	disputed := r.batch(r.commit(alice, 1, rev))
+	disputed.Disputed = []int{0}
+	r.must(Command{Batch: disputed})
+	r.resolve(alice, hostB, key1)
+	next := from(hostB, r.commit(alice, rev, rev+1))
+	r.submit(next)
+	r.expect(label(next) + " as sync")
+}
+
 func TestAChangeOfIdentityIsAnnouncedOnce(t *testing.T) {
 	r := newRig(t)
 	next := func(host model.HostID, since tid.TID) model.Claim {

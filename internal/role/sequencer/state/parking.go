@@ -43,6 +43,7 @@ type parkedCommit struct {
 // park keeps a commit until the head that releases it. A #sync cannot wait
 // that way: the mark brings one from the host if it is needed.
 func (m *Machine) park(a open, c *model.Claim, at spot) {
+	m.noteUnheard(a, c) // it may never be released
 	m.change(a).ParkedRev = max(a.ParkedRev, c.Head.Rev)
 	if c.Kind != model.ClaimCommit {
 		return
