@@ -276,3 +276,13 @@ func TestHostsAccountsFollowMoves(t *testing.T) {
 		require.Equal(t, []model.Account{r.get(did)}, accounts)
 	}
 }
+
+func TestAHostThatAnAccountMovedToDuringItsBanIsCrawledAfterwards(t *testing.T) {
+	const name = "new.example.com"
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.moderate(control.BanHost, name, false)
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: model.Identity{Host: name, Key: key1}}}}})
+	r.moderate(control.BanHost, name, true)
+	require.Len(t, r.Candidates(), 1)
+}

@@ -55,6 +55,9 @@ func (m *Machine) moderateHost(mod *control.Moderation) error {
 	if h.AddedByBan && !h.Banned {
 		h.AddedByBan = false
 		m.removeHost(h)
+		if h.Accounts > 0 { // they moved to it during the ban
+			m.discoverHost(h.Name)
+		}
 	}
 	return nil
 }
