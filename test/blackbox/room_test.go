@@ -1,0 +1,56 @@
+package blackbox
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// streamOnly returns the address of a host that streams, and answers 500 about its accounts.
+func streamOnly(t *testing.T, host *harness.Host) string {
+	target, err := url.Parse(host.URL)
+	require.NoError(t, err)
+	proxy, mux := httputil.NewSingleHostReverseProxy(target), http.NewServeMux()
+	mux.Handle("/xrpc/com.atproto.sync.subscribeRepos", proxy)
+	mux.Handle("/xrpc/com.atproto.server.describeServer", proxy)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return strings.Replace(server.URL, "http://127.0.0.1", "localhost", 1)
+}
+
+func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.startRelayWith(1, append(archiveEnv(fakebucket.Start(t).URL), "DRIFTWOOD_MAX_DISK=4MB")...)[0]
+	w.flow(n)
+	broken := &author{atptest.NewAccount("broken"), harness.NewHost(t)}
+	name := streamOnly(t, broken.host)
+	w.directory.Publish(broken.DID, broken.Document("http://"+name))
+	require.NoError(t, n.RequestCrawl(t.Context(), name))
+	post := func() string {
+		broken.host.Send(t, broken.Post().Frame(broken.host.Sent().Last().Seq+1), nil)
+		return broken.Head.Commit.String()
+	}
+	feed := harness.Subscribe(t, n.URL, 0)
+	feed.AwaitHead(t, broken.DID, post())
+	broken.Post()
+
+	for round := range 24 { // 4.8 MB
+		post()
+		a := w.authors[round%len(w.authors)]
+		a.flood(t, 1)
+		feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+	}
+	history := feed.AwaitHead(t, broken.DID, post())
+	require.Len(t, history.Of(broken.DID), 26, "only the commit that its host left out is missing")
+}
