@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -90,7 +91,7 @@ func (p *peer) fail(now time.Time) {
 		if now.Sub(p.lastStrike) > forgiveAfter {
 			p.penalty = 0
 		}
-		p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
+		p.penalty = backoff.Doubling{First: minPenalty, Most: maxPenalty}.Next(p.penalty)
 		p.wait, p.lastStrike = p.penalty, now
 	}
 	for _, c := range p.copies {
