@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
@@ -132,7 +133,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 	}{
 		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
 		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"},
-		{n.Degraded != "", "degraded: " + n.Degraded}, {n.Vitals.Lagging, "lagging"},
+		{n.Degraded != "", "degraded: " + n.Degraded}, {n.Vitals.Delay > time.Second/2, "lagging"},
 	} {
 		if condition.holds {
 			node.Conditions = append(node.Conditions, condition.name)

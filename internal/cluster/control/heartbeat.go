@@ -51,13 +51,10 @@ type Vitals struct {
 // Audience is an edge's consumers.
 type Audience struct {
 	Consumers int
-	// Live ones have lately been at the head, and the Late ones among them are not now.
-	Live, Late int
+	// Live ones have lately been at the head.
+	Live int
 	// Delay is how far the median live one is behind.
 	Delay time.Duration
-	// Lagging is set by an edge that is falling behind the head, or most of whose
-	// live consumers are.
-	Lagging bool
 }
 
 // HeartbeatReply is a sequencer's answer to a heartbeat.

@@ -94,7 +94,7 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 func TestAChildIsSentProofsOnlyWhileAReaderNeedsThem(t *testing.T) {
 	t.Parallel()
 	child := startTree(t, 13, deadline)[12]
-	records := child.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs}, model.Untimed{})
+	records := child.feed.Join(t.Context(), 0, model.Selection{Detail: model.WithoutProofs})
 	defer records.Close()
 	awaitDetail := func(want model.Detail) {
 		require.Eventually(t, func() bool {

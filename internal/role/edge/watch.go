@@ -25,8 +25,7 @@ const (
 	// While no peer is ahead they have nowhere better to go, and are left alone for up to so many.
 	hopelessChecks = 400
 	// A peer must stay ahead this long, since edges find a new leader at different moments.
-	leadLasts   = 200 * time.Millisecond
-	feedLagging = 250 * time.Millisecond
+	leadLasts = 200 * time.Millisecond
 )
 
 // These texts are sent in close frames, which hold 123 bytes.
@@ -92,9 +91,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 		w.streams.Shed(behind, before)
 	}
 	w.balanced = now
-	w.vitals.Store(&control.Audience{
-		Live: all.Live, Late: all.Late, Delay: status.Behind + all.Delay(), Lagging: status.Behind > feedLagging || all.MostlyLate(),
-	})
+	w.vitals.Store(&control.Audience{Live: all.Live, Delay: status.Behind + all.Delay()})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, w.streams.Broadcasting(), int(w.children.Load()), status, memory, files)
 }

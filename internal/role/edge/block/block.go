@@ -40,7 +40,7 @@ type Event struct {
 	End      uint32        // the offset just past the message
 	ShardKey uint32
 	// Micros is the event's time in Unix microseconds, and its op i has Micros+i, which
-	// is below the next event's. In a block from before the upgrade it is 0: see model.Untimed.
+	// is below the next event's.
 	Micros int64
 }
 

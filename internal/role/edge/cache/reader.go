@@ -20,7 +20,8 @@ import (
 const (
 	retryPause = 50 * time.Millisecond
 	// patience is how long a read is retried before its reader is told to go elsewhere.
-	patience = 15 * time.Second
+	patience     = 15 * time.Second
+	diskPatience = time.Second
 )
 
 // errAgain means that what was found is gone or void, and the next try may do better at once.
@@ -30,8 +31,7 @@ var errAgain = errors.New("the block was lost each time that it was made")
 type Needs struct {
 	Selection model.Selection
 	// Cover is what to read from the stores. It includes the selection's, and may include others', so that they share.
-	Cover   func() model.Cover
-	Untimed model.Untimed
+	Cover func() model.Cover
 }
 
 // Reader is one consumer's way to the cache. It is not safe for concurrent use.
@@ -187,17 +187,25 @@ func (s *search) load(p *kept.Page, want render.Want) (*block.Block, error) {
 			buffer = new(kept.Buffer)
 			s.buffers[want.Form] = weak.Make(buffer)
 		}
-		if err := s.disk.Acquire(s.ctx, 1); err != nil {
-			return nil, err
-		}
-		s.warn(s.config.Files.Read(p, buffer))
-		s.disk.Release(1)
+		s.read(p, buffer)
 		if !buffer.Holds(p) {
 			return nil, errAgain
 		}
 	}
 	i := sort.Search(len(buffer.Blocks), func(i int) bool { return buffer.Blocks[i].Last > want.After })
 	return s.checked(buffer.Blocks[i], want.Wait, func() { s.config.Files.Forget(p) })
+}
+
+// read gives the page up if the disk is so slow that making it again is quicker.
+func (s *search) read(p *kept.Page, into *kept.Buffer) {
+	ctx, cancel := context.WithTimeout(s.ctx, diskPatience)
+	defer cancel()
+	if s.disk.Acquire(ctx, 1) == nil {
+		defer s.disk.Release(1)
+		s.warn(s.config.Files.Read(p, into))
+	} else if s.ctx.Err() == nil {
+		s.config.Files.Forget(p)
+	}
 }
 
 func (s *search) derive(want render.Want) (*block.Block, error) {
@@ -215,7 +223,7 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 	e := s.claim(mine, want.After)
 	if e == mine {
 		s.config.Rendered(want.Form, len(source.Events))
-		b, err := render.Make(source, want.Form, s.Untimed)
+		b, err := render.Make(source, want.Form)
 		s.finish(e, b, err, true)
 		s.pass(from.Form, source.Last)
 	}

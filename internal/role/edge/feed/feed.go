@@ -64,7 +64,7 @@ func New(config Config) *Feed {
 }
 
 // Join returns a reader of a selection, which must be closed, and whose ctx must end. An idle feed starts above head.
-func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selection, untimed model.Untimed) *Reader {
+func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selection) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
@@ -79,7 +79,7 @@ func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selecti
 		demand, _ := f.demand()
 		return demand.Cover
 	}
-	return &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover, Untimed: untimed})}
+	return &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover})}
 }
 
 func (f *Feed) leave(selection model.Selection) {

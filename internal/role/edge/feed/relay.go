@@ -35,7 +35,7 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 	after := request.After
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	reader := f.Join(ctx, after, model.Selection{Cover: request.Cover, Detail: request.Detail}, model.Untimed{})
+	reader := f.Join(ctx, after, model.Selection{Cover: request.Cover, Detail: request.Detail})
 	defer reader.Close()
 	quiet := time.NewTimer(signOfLife)
 	defer quiet.Stop()

@@ -116,9 +116,6 @@ func (c *Census) Count(t *Timing, at, head time.Duration, now time.Time) (fallin
 	return (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter
 }
 
-// MostlyLate speaks of the live consumers.
-func (c *Census) MostlyLate() bool { return 2*c.Late > c.Live }
-
 // Delay is the median live consumer's, so that a few with poor links do not speak for the edge.
 // All but the slowest tenth count too, for an eighth of theirs, so that no common form of the feed is left behind.
 func (c *Census) Delay() time.Duration {

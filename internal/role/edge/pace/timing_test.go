@@ -25,10 +25,10 @@ func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
 	now := time.Now()
 	var all Census
 	require.False(t, all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, time.Hour, time.Hour, now))
-	require.True(t, all.MostlyLate())
+	require.Equal(t, []int{1, 1}, []int{all.Live, all.Late})
 }
 
-func TestLaggingMeansMostLiveConsumers(t *testing.T) {
+func TestTheDelayIsTheMedianLiveConsumers(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	prompt := func() *Timing { return &Timing{wasLive: true, delay: time.Millisecond} }
@@ -45,6 +45,5 @@ func TestLaggingMeansMostLiveConsumers(t *testing.T) {
 			all.Count(c, 0, 0, now)
 		}
 		require.Equal(t, want, all.Delay())
-		require.Equal(t, want == time.Second, all.MostlyLate())
 	}
 }

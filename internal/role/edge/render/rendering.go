@@ -3,7 +3,6 @@
 package render
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -47,12 +46,12 @@ func (f Form) Source() Form {
 }
 
 // Make returns a block in a form, given the same in the form's source. It keeps no reference to that.
-func Make(source *block.Block, form Form, untimed model.Untimed) (*block.Block, error) {
+func Make(source *block.Block, form Form) (*block.Block, error) {
 	w := workspaces.Get().(*workspace)
 	w.Framer, w.slot = block.NewFramer(), work.Enter(source.Class())
 	defer w.release()
 	if form.Compression == Uncompressed {
-		return w.renderRecords(source, form, untimed)
+		return w.renderRecords(source, form)
 	}
 	return w.compress(source, form), nil
 }
@@ -85,14 +84,13 @@ func (w *workspace) release() {
 	workspaces.Put(w)
 }
 
-func (w *workspace) renderRecords(source *block.Block, form Form, untimed model.Untimed) (*block.Block, error) {
+func (w *workspace) renderRecords(source *block.Block, form Form) (*block.Block, error) {
 	write := w.event.Append
 	if form.V2 {
 		write = w.event.AppendV2
 	}
 	for i, ev := range source.Events {
 		w.slot = w.slot.Renew()
-		ev.Micros = cmp.Or(ev.Micros, untimed.Micros(ev.Seq))
 		messages, err := w.event.Load(source.Frame(i), ev.Seq, ev.Micros)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)

@@ -83,7 +83,7 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 		return err
 	}
 	c.skipUntil = bounds.Rewritten
-	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection(), bounds.Untimed)
+	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection())
 	defer c.reader.Close()
 	c.hub.add(c)
 	defer c.hub.remove(c)
