@@ -42,7 +42,7 @@ type serveCommand struct {
 	TrustedProxies    []prefix `group:"Public port" placeholder:"CIDR" help:"Proxies whose X-Forwarded-For is believed."`
 	MaxConsumers      int      `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
 	MaxPerAddress     int      `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
-	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: an eighth of --memory, up to 1GiB."`
+	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: an eighth of --memory, up to 384MiB."`
 	ExpiredCursor     string   `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
 	Deflate           string   `group:"Public port" enum:"auto,always" default:"auto" help:"For clients that offer permessage-deflate: auto compresses where the link is the limit or the URL asks, always compresses for all."`
 	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`

@@ -225,7 +225,7 @@ func TestHelloAndUpdates(t *testing.T) {
 
 func TestBadOptionsAreRefused(t *testing.T) {
 	t.Parallel()
-	w := startWorld(t, func(s *setup) { s.CacheBytes = 600 << 10 })
+	w := startWorld(t, func(s *setup) { s.CacheBytes = 250 << 10 })
 	for cause, c := range map[string]struct {
 		frame ws.Frame
 		name  string

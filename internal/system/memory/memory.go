@@ -49,7 +49,7 @@ func Divide(total int64) Budget {
 		Identities: min(total/32, 64*MiB),
 		Sockets:    total / 4,
 		Store:      min(total/32, 256*MiB),
-		Edge:       min(total/8, GiB),
+		Edge:       min(total/8, 384*MiB),
 	}
 	// The collector's limit is a soft one, which a burst overshoots.
 	b.Heap = (total - b.Accounts - b.Database - program) / 10 * 9

@@ -22,6 +22,8 @@ import (
 const (
 	// The newest events are in the files, or easily read again, by the time that they have lain unused for keepLive.
 	keepLive, keepHistory = 4 * time.Second, 20 * time.Second
+	// maxPassed bytes serve a replay that follows close behind another.
+	maxPassed = 64 << 20
 	// pageReads at once keep a disk busy.
 	pageReads = 16
 )
@@ -185,6 +187,9 @@ func (c *Cache) finish(e *entry, b *block.Block, err error, file bool) {
 		c.enqueue(e, &c.wanted)
 	default:
 		c.enqueue(e, &c.live)
+	}
+	for c.passed.size > maxPassed {
+		c.drop(c.passed.oldest())
 	}
 	for c.size() > c.config.Bytes {
 		largest := &c.passed

@@ -78,7 +78,7 @@ type Hub struct {
 // NewHub returns a hub, which needs Run.
 func NewHub(config Config) *Hub {
 	return &Hub{
-		Config: config, filters: semaphore.NewWeighted(config.Bytes / 5), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
+		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
 		inbox: socket.NewInbox(config.Bytes / 12), broadcast: broadcast{joined: make(chan struct{}, 1)},
 		rejections: newRejections(), consumers: map[*Consumer]bool{},
 	}
