@@ -57,6 +57,7 @@ func BenchmarkReplayOfEachForm(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "events/s")
+			b.ReportMetric(testutil.ToFloat64(w.metrics.renders.WithLabelValues(form.name))/float64(b.N), "renderings/event")
 			b.ReportMetric(float64(bytes)/float64(b.N), "B/event")
 			b.ReportMetric(float64((cpuTime(b)-before).Nanoseconds())/float64(b.N), "CPU-ns/event")
 		})

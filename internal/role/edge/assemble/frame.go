@@ -10,18 +10,19 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// Build reads a plan's events and frames those selected.
+// Read fetches a plan's events, and returns the work of framing those selected, which needs no more I/O.
 // Only a segment has its proofs apart, so the block of any other plan keeps them.
-func (a *Assembler) Build(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (*block.Block, error) {
+func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (frame func() (*block.Block, error), err error) {
 	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
 	defer cancel()
 	if plan.Segment == nil {
 		selection.Detail = model.WithProofs
 	}
 	each, err := a.fetch(ctx, plan, selection, lane)
-	if err != nil {
-		return nil, err
-	}
+	return func() (*block.Block, error) { return each.frame(plan, selection, lane) }, err
+}
+
+func (each events) frame(plan Plan, selection model.Selection, lane rpc.Lane) (*block.Block, error) {
 	class := work.Replay
 	if lane == rpc.Live {
 		class = work.Live
@@ -29,7 +30,7 @@ func (a *Assembler) Build(ctx context.Context, plan Plan, selection model.Select
 	slot := work.Enter(class)
 	defer func() { slot.Leave() }()
 	f := block.NewFramer()
-	err = each(plan.redacted.before(func(ev segment.Event) error {
+	err := each(plan.redacted.before(func(ev segment.Event) error {
 		slot = slot.Renew()
 		return f.AddFrame(ev)
 	}))

@@ -83,7 +83,11 @@ func (p *pipeline) start(ctx context.Context, plan Plan, seen time.Time) error {
 		return err
 	}
 	p.tasks.Go(func() error {
-		b, err := p.Build(ctx, plan, model.Selection{Cover: p.cover}, rpc.Live)
+		frame, err := p.Read(ctx, plan, model.Selection{Cover: p.cover}, rpc.Live)
+		if err != nil {
+			return err
+		}
+		b, err := frame()
 		if err == nil {
 			b.Seen = seen
 			s.update <- &Update{Blocks: []*block.Block{b}}

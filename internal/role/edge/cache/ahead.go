@@ -61,7 +61,7 @@ func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 		return
 	}
 	a.walking = true
-	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, sent: want.Form}
+	walker := search{Cache: r.Cache, Needs: r.Needs, ctx: r.ctx, sent: want.Form, early: true}
 	r.jobs.Go(func() {
 		pieces := walker.walk(want, head, room)
 		a.mu.Lock()
@@ -93,6 +93,18 @@ func (s search) walk(want render.Want, head model.Seq, room int64) (pieces []pie
 		pieces, want.After, room = append(pieces, next), next.last, room-next.weight
 	}
 	return pieces
+}
+
+// inTurn runs early jobs a few at a time. Otherwise one deep window would fill
+// the gate's queue, and every other replay would wait behind it for each write.
+func (s *search) inTurn(job func() (*block.Block, error)) (*block.Block, error) {
+	if s.early {
+		if err := s.turns.Acquire(s.ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.turns.Release(1)
+	}
+	return job()
 }
 
 // atHand returns the piece that needs neither the stores nor the archive, if any, and whether to render it now.

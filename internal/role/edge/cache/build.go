@@ -33,13 +33,17 @@ func newSource(assembler *assemble.Assembler, cacheBytes int64) source {
 	return source{assembler, semaphore.NewWeighted(size), size}
 }
 
-func (s source) build(ctx context.Context, plan assemble.Plan, selection model.Selection) (*block.Block, error) {
-	weight := min(weightOf(plan, selection), s.size)
-	if err := s.room.Acquire(ctx, weight); err != nil {
+func (s *search) buildFrom(from source, plan assemble.Plan, selection model.Selection) (*block.Block, error) {
+	weight := min(weightOf(plan, selection), from.size)
+	if err := from.room.Acquire(s.ctx, weight); err != nil {
 		return nil, err
 	}
-	defer s.room.Release(weight)
-	return s.assembler.Build(ctx, plan, selection, rpc.Bulk)
+	defer from.room.Release(weight)
+	frame, err := from.assembler.Read(s.ctx, plan, selection, rpc.Bulk)
+	if err != nil {
+		return nil, err
+	}
+	return s.inTurn(frame)
 }
 
 // weightOf is what a piece counts for. Even a tiny one costs requests.
@@ -87,13 +91,13 @@ func (s *search) build(want render.Want) (*block.Block, error) {
 func (s *search) fetch(plan assemble.Plan, selection model.Selection) (*block.Block, error) {
 	var failure error
 	if plan.Segment == nil || !plan.Segment.Archived {
-		b, err := s.stores.build(s.ctx, plan, selection)
+		b, err := s.buildFrom(s.stores, plan, selection)
 		if err == nil || plan.Segment == nil { // a segment may have moved since
 			return b, err
 		}
 		failure = err
 	}
-	b, err := s.archive.build(s.ctx, plan, selection)
+	b, err := s.buildFrom(s.archive, plan, selection)
 	if err != nil {
 		return nil, errors.Join(failure, err)
 	}

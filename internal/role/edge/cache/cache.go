@@ -5,6 +5,7 @@ package cache
 import (
 	"container/list"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ type Cache struct {
 	config Config
 	// Each has room of its own for the blocks that are being read, so one that hangs holds up only its own readers.
 	stores, archive source
-	disk            *semaphore.Weighted
+	disk, turns     *semaphore.Weighted
 	redactions      redactions
 	jobs            sync.WaitGroup
 	warnings        rate.Sometimes
@@ -89,6 +90,7 @@ func New(config Config) *Cache {
 		config: config, shelves: map[render.Form]*block.Shelf[*entry]{}, disk: semaphore.NewWeighted(pageReads),
 		stores: newSource(config.Assembler.WithoutArchive(), config.Bytes), archive: newSource(config.Assembler, config.Bytes),
 		redactions: redactions{leader: config.Assembler.Control, loading: semaphore.NewWeighted(1)},
+		turns:      semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		warnings:   rate.Sometimes{Interval: time.Minute},
 	}
 	c.Tend(time.Now(), 0, 0)

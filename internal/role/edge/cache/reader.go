@@ -49,6 +49,7 @@ type search struct {
 	buffers map[render.Form]weak.Pointer[kept.Buffer]
 	sent    render.Form    // the form that the reader sends
 	plan    *assemble.Plan // if that is known already
+	early   bool           // nobody waits for the block yet
 	waited  bool           // for work that is worth starting early
 }
 
@@ -215,6 +216,11 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 	if source == nil || want.Unwanted(source) {
 		return source, err
 	}
+	s.waited = s.waited || len(source.Data) >= worthwhile
+	return s.inTurn(func() (*block.Block, error) { return s.take(s.render(source, want), want.Wait) })
+}
+
+func (s *search) render(source *block.Block, want render.Want) *entry {
 	selection := source.Selection()
 	if want.Form.Records {
 		selection.Detail = model.WithoutProofs
@@ -225,8 +231,7 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 		s.config.Rendered(want.Form, len(source.Events))
 		b, err := render.Make(source, want.Form)
 		s.finish(e, b, err, true)
-		s.pass(from.Form, source.Last)
+		s.pass(want.Form.Source(), source.Last)
 	}
-	s.waited = s.waited || len(source.Data) >= worthwhile
-	return s.take(e, want.Wait)
+	return e
 }
