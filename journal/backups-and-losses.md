@@ -51,4 +51,6 @@ Among nodes the median counts, and of two the earlier.
 ## What was wrong at first
 
 - The state machine's rules for the first release were to go with the code that let it be a member. But a stopped node's log has entries that its state lacks, and they must give the seqs that were served. They stay.
+- The status first showed one run of lost seqs, and leave for the next replaced it. Folders that were copied under load had two runs in one segment, which was then never written. It now shows a span over all of a segment's losses.
+- The node that created a cluster dated its first second by its own fast clock, before it had heard another. A leader now waits up to a second for most members.
 - A test of a backup from before a cluster grew failed once. A spare had heard the old voter's view a moment before it was asked, and had overwritten the voters that it remembered. It now records only what a leader says.

@@ -20,7 +20,7 @@ func (*skipLost) Help() string { return skipLostRisk }
 func (c *skipLost) Run(ctx context.Context) error {
 	if !c.Yes {
 		if cluster, err := c.status(ctx); err == nil && cluster.Window.Lost.Last > 0 {
-			c.warn("%s are lost", cluster.Window.Lost)
+			c.warn("events among %s are lost", cluster.Window.Lost)
 		}
 		return unconfirmed(skipLostRisk)
 	}
@@ -28,7 +28,7 @@ func (c *skipLost) Run(ctx context.Context) error {
 	if err := c.post(ctx, "/admin/cluster/skip-lost", nil, &lost); err != nil {
 		return err
 	}
-	return c.done("gave up", lost.String())
+	return c.done("gave up", "the lost events among "+lost.String())
 }
 
 // windowSummary is the rows of `cluster status` that concern segments.
@@ -42,7 +42,7 @@ func windowSummary(w wire.Window) [][]string {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
 	}
 	if w.Lost.Last > 0 {
-		rows = append(rows, row("Lost", fmt.Sprint(w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost`")))
+		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost`")))
 	}
 	for _, problem := range w.Problems {
 		rows = append(rows, row("Problem", problem))

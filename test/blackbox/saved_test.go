@@ -2,14 +2,19 @@ package blackbox
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -85,29 +90,46 @@ func TestABackupAloneRestoresAllButTheEventsThatAreNotInTheBucket(t *testing.T) 
 	harness.AwaitHealth(t, n)
 }
 
-func TestFoldersThatWereCopiedInTurnRestore(t *testing.T) {
+func TestFoldersThatWereCopiedInTurnUnderLoadRestore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	nodes := w.startRelay(3)
-	var saved harness.History
+	nodes := w.startRelayWith(3, quickRewrite)
+	saved := w.flow(nodes...)
+	loading, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() {
+		for wait.Sleep(loading, 20*time.Millisecond) {
+			w.post()
+		}
+	})
 	var putBacks []func()
-	for i, n := range nodes {
-		saved = w.flow(nodes...)
+	for _, n := range nodes {
+		n.Stop(t)
 		putBacks = append(putBacks, backUp(t, n))
-		w.flow(nodes[(i+1)%3], nodes[(i+2)%3])
 		startAll(t, n)
 	}
+	stopLoad()
+	load.Wait()
 	for _, putBack := range putBacks {
 		putBack()
 	}
+
 	restoreSteps(t, []*harness.Node{nodes[2], nodes[0], nodes[1]})
 	w.post()
-	feed := harness.Subscribe(t, nodes[0].URL, 0)
+	awaitWindow(t, nodes[0], func(c wire.Cluster) bool {
+		if hasLost(c) {
+			nodes[0].Do(t, "cluster", "skip-lost", "--yes")
+		}
+		return allRewritten(c)
+	})
+	awaitWhole(t, nodes...)
+	harness.AwaitHealth(t, nodes...)
+	require.Contains(t, nodes[1].Do(t, "tail", "--cursor", "0", "-n", "1"), saved[0].DID)
+	feed := harness.Subscribe(t, nodes[1].URL, awaitWindow(t, nodes[0], allRewritten).Head)
+	w.post()
 	for _, a := range w.authors {
 		feed.AwaitHead(t, a.DID, a.Head.Commit.String())
 	}
-	require.Equal(t, saved[:len(w.authors)], feed.History()[:len(w.authors)])
-	harness.AwaitHealth(t, nodes...)
 }
 
 func TestRestoreRefusesWhatItCannotUseAndHarmsNothing(t *testing.T) {

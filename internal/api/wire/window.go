@@ -13,7 +13,7 @@ type Window struct {
 	// WaitingSeconds is the age of the oldest event that is in no segment yet.
 	WaitingSeconds float64  `json:"waitingSeconds"`
 	Problems       []string `json:"problems,omitempty"`
-	// Lost is the events at which rewriting has stopped, because no store has them.
+	// Lost spans the events at which rewriting has stopped, because no store has them.
 	Lost Seqs `json:"lost,omitzero"`
 	// Redactions have been made, and so many of them Erased. Erasing says what the next waits for.
 	Redactions uint64 `json:"redactions"`

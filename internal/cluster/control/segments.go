@@ -135,7 +135,7 @@ type WindowStatus struct {
 	Waiting time.Duration
 	// Problems are why stores could not do their last tasks.
 	Problems []string
-	// Lost is the events at which rewriting has stopped, because no store has them.
+	// Lost spans the events at which rewriting has stopped, because no store has them.
 	Lost model.SeqRange `cbor:",omitzero"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.
 	Erasing string

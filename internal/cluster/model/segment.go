@@ -37,8 +37,10 @@ type Contents struct {
 // SeqRange is the seqs above After, up to Last.
 type SeqRange struct{ After, Last Seq }
 
-// HasNext reports whether the range has the seq that follows after.
-func (r SeqRange) HasNext(after Seq) bool { return r.After <= after && after < r.Last }
+// Includes reports whether the range has every seq of another.
+func (r SeqRange) Includes(other SeqRange) bool {
+	return r.After <= other.After && other.Last <= r.Last
+}
 
 // LostError means that no store has the next events.
 type LostError struct {
@@ -47,7 +49,7 @@ type LostError struct {
 }
 
 func (e LostError) Error() string {
-	return fmt.Sprintf("the events after seq %d, up to %d, are lost from every store", e.After, e.Last)
+	return fmt.Sprintf("events after seq %d, up to %d, are lost from every store", e.After, e.Last)
 }
 
 // NoteLost adds events that follow all that were added before.

@@ -22,7 +22,7 @@ func (u *Upkeep) FilesKnown(context.Context, *control.None) (*control.None, erro
 // stoppedAt is the loss that keeps the log from being rewritten, if one does. The caller holds mu.
 func (u *Upkeep) stoppedAt() model.SeqRange {
 	bounds := u.State.Summary().Bounds
-	if u.lost.After < max(bounds.Rewritten, bounds.Trimmed) || u.skip.HasNext(u.lost.After) {
+	if u.lost.After < max(bounds.Rewritten, bounds.Trimmed) || u.skip.Includes(u.lost) {
 		return model.SeqRange{}
 	}
 	return u.lost

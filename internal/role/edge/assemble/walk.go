@@ -23,8 +23,9 @@ const (
 )
 
 // Walk visits those events of a draft that have not expired, with at least its redactions made.
-// It notes in the draft those that were given up, or that are lost and within skip. Any other loss is its error.
+// It notes the lost ones in the draft. Unless they were given up or lie within skip, it then fails with a range that spans them.
 func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error {
+	var span model.SeqRange
 	for after := draft.After; after < draft.Last; {
 		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, walkBytes)
 		if err == nil && (len(plans) == 0 || bounds.Redactions.Made < draft.Redactions) {
@@ -41,15 +42,22 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.S
 		switch lost, isLost := errors.AsType[model.LostError](err); {
 		case errors.Is(err, ErrTrimmed):
 			after = max(after, bounds.Trimmed)
-		case isLost && (lost.GivenUp || skip.HasNext(after)):
+		case isLost:
+			lost.Last = min(lost.Last, draft.Last)
+			if span.Last == 0 {
+				span.After = lost.After
+			}
 			if !lost.GivenUp {
-				lost.Last = min(lost.Last, skip.Last, draft.Last)
+				span.Last = lost.Last
 			}
 			draft.NoteLost(lost.SeqRange)
 			after = lost.Last
 		case err != nil:
 			return err
 		}
+	}
+	if span.Last > 0 && !skip.Includes(span) {
+		return model.LostError{SeqRange: span}
 	}
 	return nil
 }
