@@ -155,7 +155,7 @@ func (q *sequencer) admitNodes() {
 
 // hosts leaves out the crowd.
 func (q *sequencer) hosts() (hosts []model.Host) {
-	q.machine.EachHost(0, func(h model.Host) bool { hosts = append(hosts, h); return h.ID < hostCount })
+	q.machine.Hosts(0)(func(h model.Host) bool { hosts = append(hosts, h); return h.ID < hostCount })
 	return hosts
 }
 

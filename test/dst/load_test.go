@@ -109,8 +109,12 @@ func (w *world) throttled() bool {
 	return slices.ContainsFunc(w.readers, func(r *reader) bool { return r.sockets.queue.Throttle(w.clock()) != 0 })
 }
 
-func (w *world) assigned(r *reader) int {
-	_, hosts := w.leader().sequencer.machine.Holdings(r.id)
+func (w *world) assigned(r *reader) (hosts int) {
+	for h := range w.leader().sequencer.machine.Hosts(0) {
+		if h.Node == r.id {
+			hosts++
+		}
+	}
 	return hosts
 }
 

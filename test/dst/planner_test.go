@@ -114,7 +114,7 @@ func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Co
 func (p *planner) moveHosts(cluster plan.Cluster) {
 	w := p.world
 	hosts := func(yield func(plan.HostLoad) bool) {
-		p.machine.EachHost(0, func(h model.Host) bool { return yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: w.crowd.cost(h)}) })
+		p.machine.Hosts(0)(func(h model.Host) bool { return yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: w.crowd.cost(h)}) })
 	}
 	for id, c := range cluster.Contacts {
 		if c.Gone = w.sabotage.noBudget; c.Vitals.Throttle != 0 && w.sabotage.throttleStopsAll {

@@ -20,8 +20,16 @@ var (
 // Hosts that no operator asked for are added at NewHostRate a second, after a burst.
 const NewHostRate, NewHostBurst = 1, 200
 
-// MaxPage is the most items in a page. A Limit outside 1 to MaxPage means MaxPage.
+// MaxPage is the most items in a page.
 const MaxPage = 1000
+
+// PageLimit is what a request's Limit means.
+func PageLimit(limit int) int {
+	if limit < 1 || limit > MaxPage {
+		return MaxPage
+	}
+	return limit
+}
 
 // Calls behind the public and admin APIs. Host names in them are normalised.
 var (

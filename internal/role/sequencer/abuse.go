@@ -51,14 +51,13 @@ func (o *leadership) watchTraffic() func() error {
 
 // starved reports that hosts wait for the directory or for room, so that what is read says nothing of their rate.
 func (o *leadership) starved() bool {
+	for h := range o.state.Hosts(0) {
+		if cause := o.reports.get(h.ID).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
+			return true
+		}
+	}
 	_, halted := o.fence.problem()
-	waiting := halted || o.state.Summary().View.LacksStores()
-	o.state.EachHost(0, func(h model.Host) bool {
-		cause := o.reports.get(h.ID).Throttle
-		waiting = waiting || h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom)
-		return !waiting
-	})
-	return waiting
+	return halted || o.state.Summary().View.LacksStores()
 }
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.
@@ -70,7 +69,7 @@ func (o *leadership) reviewHosts() func() error {
 		var full []model.Host
 		room, now, wasHolding := int64(control.MaxPage), time.Now(), holding
 		holding = map[model.HostID]bool{}
-		o.state.EachHost(0, func(h model.Host) bool {
+		for h := range o.state.Hosts(0) {
 			if h.Held > 0 {
 				holding[h.ID] = true
 				if !wasHolding[h.ID] && h.Releasable() == 0 {
@@ -85,8 +84,7 @@ func (o *leadership) reviewHosts() func() error {
 				refusal.At = refusal.At.UTC().Round(0)
 				changes.Refused = append(changes.Refused, state.HostRefused{Host: h.ID, Refusal: refusal})
 			}
-			return true
-		})
+		}
 		for _, h := range full[:min(len(full), namedHosts)] {
 			o.Log.Warn("a host is over its limit of accounts, so its new ones are held", "host", h.Name, "limit", h.Limits.Accounts)
 		}

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/files"
 )
 
@@ -18,15 +19,14 @@ const (
 	admitInterval  = 200 * time.Millisecond
 	expireInterval = time.Minute
 	describeTime   = 8 * time.Second
-	firstRetry     = time.Second
-	longestRetry   = time.Hour
-
 	// keptCandidates is how many wait for another try, and candidateLife for how long.
 	keptCandidates = state.MaxCandidates / 10
 	candidateLife  = 7 * 24 * time.Hour
 	// deadHostLife is how long a host with no account and no event may go without a connection.
 	deadHostLife = 24 * time.Hour
 )
+
+var admitRetry = backoff.Doubling{First: time.Second, Most: time.Hour}
 
 // admitter puts the hosts that accounts have moved to through the checks of a request to crawl.
 type admitter struct {
@@ -35,7 +35,7 @@ type admitter struct {
 	running  chan struct{}
 
 	mu    sync.Mutex
-	tries map[string]*attempt
+	tries map[string]attempt
 }
 
 type attempt struct {
@@ -65,13 +65,9 @@ func (o *leadership) admitHosts(calls *sync.WaitGroup) func() error {
 func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, expired []model.Host) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	tries := make(map[string]*attempt, len(candidates))
+	tries := make(map[string]attempt, len(candidates))
 	for i, h := range candidates {
 		try := a.tries[h.Name]
-		if try == nil {
-			try = new(attempt)
-		}
-		tries[h.Name] = try
 		switch {
 		case h.Accounts == 0, now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= state.MaxCandidates/2:
 			expired = append(expired, h)
@@ -79,6 +75,7 @@ func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, e
 			a.running <- struct{}{}
 			try.running, due = true, append(due, h.Name)
 		}
+		tries[h.Name] = try
 	}
 	a.tries = tries
 	return due, expired
@@ -93,21 +90,20 @@ func (a *admitter) check(name string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	<-a.running
-	if a.tries[name] != nil {
-		wait := min(max(3*a.tries[name].wait, firstRetry), longestRetry)
-		*a.tries[name] = attempt{wait: wait, next: time.Now().Add(wait)}
+	if try, ok := a.tries[name]; ok {
+		wait := admitRetry.Next(try.wait)
+		a.tries[name] = attempt{wait: wait, next: time.Now().Add(wait)}
 	}
 }
 
 // expireDeadHosts forgets those that have no account, and have never answered.
 func (o *leadership) expireDeadHosts() error {
 	var dead []model.Host
-	o.state.EachHost(0, func(h model.Host) bool {
+	for h := range o.state.Hosts(0) {
 		if isDead(h, o.reports.get(h.ID), time.Now()) {
 			dead = append(dead, h)
 		}
-		return true
-	})
+	}
 	return o.expire(dead)
 }
 

@@ -25,8 +25,8 @@ func (s *Service) handleCalls() {
 	serve(s, control.Dispute, (*leadership).dispute)
 
 	serve(s, control.Accounts, current((*leadership).accounts))
-	serve(s, control.Marked, (*leadership).marked)
-	serve(s, control.Hosted, (*leadership).hosted)
+	serve(s, control.Marked, query(s.state.Marked))
+	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
 	serve(s, firstParked, (*leadership).firstParked)
@@ -44,8 +44,8 @@ func (s *Service) handleCalls() {
 	serve(s, control.TakeDownHost, (*leadership).takeDownHost)
 	serve(s, control.GetHost, current((*leadership).getHost))
 	serve(s, control.ListHosts, current((*leadership).listHosts))
-	serve(s, control.ListAccounts, current((*leadership).listAccounts))
-	serve(s, control.ListTakedowns, current((*leadership).listTakedowns))
+	serve(s, control.ListAccounts, current(query(s.state.ListAccounts)))
+	serve(s, control.ListTakedowns, current(query(s.state.Takedowns)))
 	serve(s, control.GetPolicy, current((*leadership).policy))
 	serve(s, control.GetStatus, (*leadership).status)
 	serve(s, control.Drain, (*leadership).drain)
@@ -88,16 +88,6 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 
 func (o *leadership) accounts(_ context.Context, dids *[]string) (*[]model.Account, error) {
 	accounts, err := o.state.Accounts(*dids)
-	return &accounts, err
-}
-
-func (o *leadership) marked(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
-	accounts, err := o.state.Marked(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
-	return &accounts, err
-}
-
-func (o *leadership) hosted(_ context.Context, r *control.AccountsOfHost) (*[]model.Account, error) {
-	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: r.Host, After: r.After, Limit: pageLimit(r.Limit)})
 	return &accounts, err
 }
 

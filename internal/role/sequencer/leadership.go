@@ -12,6 +12,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/traffic"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // leadership is this node's time as leader. All that it holds is lost with the term.
@@ -42,7 +44,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
-	o := &leadership{Service: s, ctx: ctx, term: term}
+	o := &leadership{Service: s, ctx: ctx, term: term, reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[hostRefusal]time.Time{}}}
 	if o.prepare() != nil {
 		return
 	}
@@ -113,10 +115,7 @@ func (o *leadership) every(interval time.Duration, task func() error) {
 		if err := task(); err != nil && o.ctx.Err() == nil && !errors.Is(err, control.ErrNotLeader) {
 			o.Log.Warn("a task of the leader failed", "problem", err)
 		}
-		select {
-		case <-o.ctx.Done():
-		case <-ticker.C:
-		}
+		_, _ = wait.Receive(o.ctx, ticker.C)
 	}
 }
 
@@ -146,10 +145,8 @@ func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Resul
 // await returns once the state satisfies a condition, or with ctx's error.
 func (o *leadership) await(ctx context.Context, ready func(*state.Summary) bool) error {
 	for summary := o.state.Summary(); !ready(summary); summary = o.state.Summary() {
-		select {
-		case <-summary.Outdated:
-		case <-ctx.Done():
-			return ctx.Err()
+		if _, err := wait.Receive(ctx, summary.Outdated); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -184,6 +181,14 @@ func serve[Q, A any](s *Service, method rpc.Method[Q, A], answer func(*leadershi
 		})
 		return reply, err
 	})
+}
+
+// query answers a method from the state alone.
+func query[Q, A any](read func(*Q) (A, error)) func(*leadership, context.Context, *Q) (*A, error) {
+	return func(_ *leadership, _ context.Context, request *Q) (*A, error) {
+		reply, err := read(request)
+		return &reply, err
+	}
 }
 
 // current makes a query reflect all that was committed before it. A leader that

@@ -11,13 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-func pageLimit(limit int) int {
-	if limit < 1 || limit > control.MaxPage {
-		return control.MaxPage
-	}
-	return limit
-}
-
 func (o *leadership) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
 	o.reports.put(*reports)
 	return &control.None{}, nil
@@ -38,42 +31,33 @@ func (o *leadership) getHost(_ context.Context, name *string) (*control.HostInfo
 }
 
 func (o *leadership) listHosts(_ context.Context, q *control.HostQuery) (*control.HostPage, error) {
-	page, limit := new(control.HostPage), pageLimit(q.Limit)
+	page, limit := new(control.HostPage), control.PageLimit(q.Limit)
 	var least *model.Host // a page of hosts at least as busy is in hand
 	keepBusiest := func() {
 		slices.SortStableFunc(page.Hosts, func(a, b control.HostInfo) int { return model.BusiestFirst(a.Host, b.Host) })
 		page.Hosts = page.Hosts[:min(len(page.Hosts), limit)]
 	}
-	o.state.EachHost(q.After, func(h model.Host) bool {
+	for h := range o.state.Hosts(q.After) {
 		switch {
 		case !strings.Contains(h.Name, q.Search), q.Status != "" && o.reports.status(&h) != q.Status:
-			return true
+			continue
 		case q.Limited && h.OwnLimits == model.Limits{}, q.RefusedFor != "" && !o.reports.latelyRefused(h.ID, q.RefusedFor):
-			return true
+			continue
 		case least != nil && model.BusiestFirst(h, *least) >= 0:
-			return true
+			continue
 		case !q.Busiest && len(page.Hosts) == limit:
 			page.Next = page.Hosts[limit-1].ID
-			return false
+			return page, nil
 		case len(page.Hosts) == 2*limit:
 			keepBusiest()
 			least = new(page.Hosts[limit-1].Host)
 		}
 		page.Hosts = append(page.Hosts, o.describe(h))
-		return true
-	})
+	}
 	if q.Busiest {
 		keepBusiest()
 	}
 	return page, nil
-}
-
-func (o *leadership) listAccounts(_ context.Context, p *control.Page) (*control.AccountPage, error) {
-	return o.state.ListAccounts(&control.Page{After: p.After, Limit: pageLimit(p.Limit)})
-}
-
-func (o *leadership) listTakedowns(_ context.Context, p *control.Page) (*control.AccountPage, error) {
-	return o.state.Takedowns(&control.Page{After: p.After, Limit: pageLimit(p.Limit)})
 }
 
 func (o *leadership) policy(context.Context, *control.None) (*control.Policy, error) {
@@ -87,6 +71,14 @@ func (o *leadership) admissible(_ context.Context, name *string) (*control.None,
 func (o *leadership) crawl(ctx context.Context, c *control.Crawl) (*control.Crawled, error) {
 	result, err := o.commit(ctx, &state.Command{Crawl: c})
 	if result == nil || (err != nil && len(c.Names) == 1) {
+		return nil, err
+	}
+	return &control.Crawled{Added: result.Added}, nil
+}
+
+func (o *leadership) importSettings(ctx context.Context, settings *control.Import) (*control.Crawled, error) {
+	result, err := o.commit(ctx, &state.Command{Import: settings})
+	if err != nil {
 		return nil, err
 	}
 	return &control.Crawled{Added: result.Added}, nil

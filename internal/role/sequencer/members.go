@@ -49,12 +49,11 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}
 	hosts := map[model.NodeID]int{}
-	o.state.EachHost(0, func(h model.Host) bool {
+	for h := range o.state.Hosts(0) {
 		hosts[h.Node]++
 		status.Hosts[o.reports.status(&h)]++
 		status.Accounts, status.Marked, status.Held = status.Accounts+h.Accounts, status.Marked+h.Marked, status.Held+h.Held
-		return true
-	})
+	}
 	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
@@ -95,8 +94,10 @@ func (o *leadership) remove(ctx context.Context, id *model.NodeID) (*control.Non
 	case !n.Draining:
 		return nil, fmt.Errorf("%w: drain %s first", control.ErrUnsafe, n.Addr)
 	}
-	if extents, hosts := o.state.Holdings(*id); n.Voter || extents > 0 || hosts > 0 {
-		return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, extents, hosts, n.Voter)
+	for _, n := range o.countStatus().Nodes {
+		if n.ID == *id && (n.Voter || n.Extents > 0 || n.Hosts > 0) {
+			return nil, fmt.Errorf("%w: %s is still draining (extents %d, hosts %d, voter %t)", control.ErrUnsafe, n.Addr, n.Extents, n.Hosts, n.Voter)
+		}
 	}
 	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
 	o.contacts.Forget(*id)

@@ -13,6 +13,12 @@ type metrics struct {
 func newMetrics(s *Service) *metrics {
 	s.Metrics.MustRegister(collector{s})
 	factory := promauto.With(s.Metrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftwood_sequencer_leading", Help: "1 while this node leads."}, func() float64 {
+		if s.leadership.Load() == nil {
+			return 0
+		}
+		return 1
+	})
 	return &metrics{
 		fenceWait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "driftwood_fence_wait_seconds", Help: "How long batches waited for a round trip to the directory.",
@@ -22,25 +28,14 @@ func newMetrics(s *Service) *metrics {
 	}
 }
 
-var (
-	claimsDesc  = prometheus.NewDesc("driftwood_sequencer_claims_total", "Claims applied by this replica, by verdict.", []string{"verdict"}, nil)
-	leadingDesc = prometheus.NewDesc("driftwood_sequencer_leading", "1 while this node leads.", nil, nil)
-)
+var claimsDesc = prometheus.NewDesc("driftwood_sequencer_claims_total", "Claims applied by this replica, by verdict.", []string{"verdict"}, nil)
 
 type collector struct{ *Service }
 
-func (collector) Describe(out chan<- *prometheus.Desc) {
-	out <- claimsDesc
-	out <- leadingDesc
-}
+func (collector) Describe(out chan<- *prometheus.Desc) { out <- claimsDesc }
 
 func (s collector) Collect(out chan<- prometheus.Metric) {
 	for verdict, n := range s.state.Verdicts() {
 		out <- prometheus.MustNewConstMetric(claimsDesc, prometheus.CounterValue, float64(n), string(verdict))
 	}
-	leading := 0.0
-	if s.leadership.Load() != nil {
-		leading = 1
-	}
-	out <- prometheus.MustNewConstMetric(leadingDesc, prometheus.GaugeValue, leading)
 }

@@ -104,9 +104,9 @@ func (o *leadership) recordDiskUse() error {
 	grew := func(recorded, reported int64) bool {
 		return reported > recorded && model.DiffersMuch(recorded, reported)
 	}
-	o.state.EachHost(0, func(h model.Host) bool {
+	for h := range o.state.Hosts(0) {
 		if h.Banned {
-			return true
+			continue
 		}
 		accounts += h.Accounts
 		h.DiskUse = h.DiskUse.Later(now, lifetimes)
@@ -118,8 +118,7 @@ func (o *leadership) recordDiskUse() error {
 			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})
 			slices.SortStableFunc(largest, func(a, b chargedHost) int { return cmp.Compare(b.charge, a.charge) })
 		}
-		return true
-	})
+	}
 	warning := diskWarning(room, share, largest)
 	p.mu.Lock()
 	p.warning, p.accounts = warning, accounts

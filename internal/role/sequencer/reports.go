@@ -30,10 +30,7 @@ func (r *hostReports) takeTraffic() traffic.ByHost {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sent := r.sent
-	r.sent = nil
-	if sent == nil {
-		return traffic.ByHost{}
-	}
+	r.sent = traffic.ByHost{}
 	return sent
 }
 
@@ -47,12 +44,6 @@ func (r *hostReports) latelyRefused(id model.HostID, label string) bool {
 func (r *hostReports) put(reports []model.HostReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.sent == nil {
-		r.sent = traffic.ByHost{}
-	}
-	if r.refusedAt == nil {
-		r.refusedAt = map[hostRefusal]time.Time{}
-	}
 	for _, report := range reports {
 		r.sent.Add(report.Host, report.Sent, +1)
 		for label := range strings.FieldsSeq(report.RefusedFor) {
@@ -93,4 +84,26 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 		return control.HostIdle
 	}
 	return control.HostActive
+}
+
+// reportsWithin is how long a new leader waits for the readers' reports.
+const reportsWithin = 2 * time.Second
+
+// watchConnected notes whether the relay reads no host at all.
+func (o *leadership) watchConnected() func() error {
+	began := time.Now()
+	return func() error {
+		none, offline := time.Since(began) > reportsWithin, false
+		for h := range o.state.Hosts(0) {
+			if status := o.reports.status(&h); status == control.HostOffline {
+				offline = true
+			} else if status != control.HostBanned {
+				none = false
+				break
+			}
+		}
+		o.offlineHosts.Store(none && offline)
+		o.noHosts.Store(none)
+		return nil
+	}
 }

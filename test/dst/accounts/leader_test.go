@@ -112,7 +112,7 @@ func (l *leader) read(did string) model.Account {
 }
 
 func (l *leader) hosts() (hosts []model.Host) {
-	l.EachHost(0, func(h model.Host) bool { hosts = append(hosts, h); return true })
+	l.Hosts(0)(func(h model.Host) bool { hosts = append(hosts, h); return true })
 	return hosts
 }
 

@@ -74,7 +74,7 @@ func (m *Machine) mark(a open, trouble string) {
 		a.Missed = true
 		return
 	case a.Mark == 0:
-		m.write.Blind.Set(markKey(a.Home, a.did), nil)
+		m.write.Blind.Set(markTable.byHost(a.Home, a.did), nil)
 		m.countMarked(m.host(a.Home), +1)
 	}
 	m.totals.LastMark++
@@ -83,7 +83,7 @@ func (m *Machine) mark(a open, trouble string) {
 
 func (m *Machine) unmark(a open) {
 	if a.Mark != 0 {
-		m.write.Blind.Delete(markKey(a.Home, a.did))
+		m.write.Blind.Delete(markTable.byHost(a.Home, a.did))
 		m.countMarked(m.host(a.Home), -1)
 		m.change(a).Mark = 0
 	}
@@ -104,14 +104,14 @@ func (m *Machine) moveHome(a open, h *hostRow) {
 		if !a.Uncounted {
 			m.countAccounts(old, -1)
 		}
-		m.write.Blind.Delete(homeKey(old.ID, a.did))
+		m.write.Blind.Delete(homeTable.byHost(old.ID, a.did))
 	}
 	m.change(a).Home, a.Uncounted = 0, false
 	if h != nil {
 		a.Home = h.ID
 		m.setHeld(a, h.full() && !a.relayed() && m.upgraded())
 		m.countAccounts(h, +1)
-		m.write.Blind.Set(homeKey(h.ID, a.did), nil)
+		m.write.Blind.Set(homeTable.byHost(h.ID, a.did), nil)
 	}
 }
 

@@ -166,16 +166,12 @@ func (m *Machine) removeForOperator(name string) error {
 }
 
 // Candidates returns the hosts that await admission.
-func (m *Machine) Candidates() (hosts []model.Host) {
+func (m *Machine) Candidates() []model.Host {
 	m.mu.RLock()
 	none := m.census.count[candidate] == 0
 	m.mu.RUnlock()
 	if none {
 		return nil
 	}
-	m.eachHost(candidate, 0, func(h model.Host) bool {
-		hosts = append(hosts, h)
-		return true
-	})
-	return hosts
+	return slices.Collect(m.hostsOf(candidate, 0))
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -82,9 +83,7 @@ func (m *Machine) admissible(name string, byOperator bool) error {
 func (m *Machine) crawl(c *control.Crawl) (added int, refusal error) {
 	for _, name := range c.Names {
 		if err := m.admissible(name, c.ByOperator); err != nil {
-			if refusal == nil {
-				refusal = err
-			}
+			refusal = cmp.Or(refusal, err)
 		} else if h := m.admittedHost(name); h == nil {
 			m.enrol(name, c.Cursor, admitted)
 			added++

@@ -88,15 +88,11 @@ func (m *Machine) setHeld(a open, held bool) {
 	m.change(a).Held, m.dirty.settings[h] = held, true
 	if held {
 		h.Held++
-		m.write.Blind.Set(heldKey(h.ID, a.did), nil)
+		m.write.Blind.Set(heldTable.byHost(h.ID, a.did), nil)
 	} else {
 		h.Held--
-		m.write.Blind.Delete(heldKey(h.ID, a.did))
+		m.write.Blind.Delete(heldTable.byHost(h.ID, a.did))
 	}
-}
-
-func heldKey(host model.HostID, did string) []byte {
-	return append(heldTable.byNumber(uint64(host)), did...)
 }
 
 // judgeHeld drops an event, and notes that the account must be checked once it is released.
@@ -126,7 +122,7 @@ func (m *Machine) release(dids []string) {
 
 // Held pages through a host's held accounts.
 func (m *Machine) Held(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(heldKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	page, err := m.indexed(heldTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
 }
 

@@ -31,7 +31,7 @@ func TestTheNarrowestLimitHolds(t *testing.T) {
 		t.Helper()
 		for range 2 {
 			var got []int64
-			r.EachHost(0, func(h model.Host) bool { got = append(got, h.Limits.Accounts); return true })
+			r.Hosts(0)(func(h model.Host) bool { got = append(got, h.Limits.Accounts); return true })
 			require.Equal(t, want, got)
 			require.NoError(t, r.flush())
 			require.NoError(t, r.load())

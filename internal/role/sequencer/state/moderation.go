@@ -84,3 +84,30 @@ func (m *Machine) enforceBan(h *hostRow) {
 	}
 	m.changeHost(h)
 }
+
+// importSettings returns how many new hosts will be read.
+func (m *Machine) importSettings(c *control.Import) (added int) {
+	for _, domain := range c.BannedDomains {
+		m.banDomain(domain, true)
+	}
+	for _, did := range c.Takedowns {
+		m.takeDown(did, true)
+	}
+	for _, imported := range c.Hosts {
+		h := m.admittedHost(imported.Name)
+		isNew := h == nil
+		if isNew {
+			h = m.enrol(imported.Name, imported.Cursor, admitted)
+		}
+		before := h.hostSettings
+		h.Banned = h.Banned || imported.Banned
+		h.Limits = h.Limits.Or(imported.Limits)
+		if h.Banned != before.Banned || h.Limits != before.Limits {
+			m.enforceBan(h)
+		}
+		if isNew && !h.banned() {
+			added++
+		}
+	}
+	return added
+}

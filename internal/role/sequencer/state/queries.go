@@ -1,6 +1,8 @@
 package state
 
 import (
+	"iter"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -24,12 +26,12 @@ func (m *Machine) Accounts(dids []string) ([]model.Account, error) {
 const maxSkipped = 20_000
 
 // ListAccounts pages through the accounts that have a head, of their own or as their host lists it, by DID.
-func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error) {
+func (m *Machine) ListAccounts(page *control.Page) (reply control.AccountPage, err error) {
 	if err := m.flush(); err != nil {
-		return nil, err
+		return reply, err
 	}
-	reply, skipped := new(control.AccountPage), 0
-	return reply, m.db.Scan(accountTable.key(), justAfter(page.After), func(did, value []byte) (bool, error) {
+	skipped := 0
+	err = m.db.Scan(accountTable.key(), justAfter(page.After), func(did, value []byte) (bool, error) {
 		var a account
 		if err := a.decode(value); err != nil {
 			return false, err
@@ -39,40 +41,40 @@ func (m *Machine) ListAccounts(page *control.Page) (*control.AccountPage, error)
 		} else {
 			skipped++
 		}
-		if len(reply.Accounts) >= page.Limit || skipped >= maxSkipped {
+		if len(reply.Accounts) >= control.PageLimit(page.Limit) || skipped >= maxSkipped {
 			reply.Next = string(did)
 		}
 		return reply.Next == "", nil
 	})
+	return reply, err
 }
 
 // Marked pages through a host's marked accounts.
 func (m *Machine) Marked(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(markKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	page, err := m.indexed(markTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
 }
 
 // Hosted pages through all the accounts that a host has spoken for.
 func (m *Machine) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(homeKey(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	page, err := m.indexed(homeTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
 }
 
 // Takedowns pages through the accounts that are taken down.
-func (m *Machine) Takedowns(page *control.Page) (*control.AccountPage, error) {
+func (m *Machine) Takedowns(page *control.Page) (control.AccountPage, error) {
 	return m.indexed(takedownTable.key(), page)
 }
 
 // indexed reads a page of the accounts whose DIDs follow prefix in an index.
-func (m *Machine) indexed(prefix []byte, page *control.Page) (*control.AccountPage, error) {
-	reply := new(control.AccountPage)
+func (m *Machine) indexed(prefix []byte, page *control.Page) (reply control.AccountPage, err error) {
 	if err := m.flush(); err != nil {
 		return reply, err
 	}
 	var dids []string
-	err := m.db.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
+	err = m.db.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
 		dids = append(dids, string(did))
-		if len(dids) >= page.Limit {
+		if len(dids) >= control.PageLimit(page.Limit) {
 			reply.Next = string(did)
 		}
 		return reply.Next == "", nil
@@ -108,38 +110,19 @@ func (m *Machine) HostName(id model.HostID) string {
 // hostsPerLock keeps a walk over all hosts from holding up Apply.
 const hostsPerLock = 2048
 
-// EachHost visits the hosts with ids above after, until visit returns false.
-// Visit must be quick, and must not call the machine.
-func (m *Machine) EachHost(after model.HostID, visit func(model.Host) bool) {
-	m.eachHost(admitted, after, visit)
-}
+// Hosts yields the hosts with ids above after. The loop's body must be quick, and must not call the machine.
+func (m *Machine) Hosts(after model.HostID) iter.Seq[model.Host] { return m.hostsOf(admitted, after) }
 
-func (m *Machine) eachHost(kind admission, after model.HostID, visit func(model.Host) bool) {
-	for next, more := int(after), true; more; {
-		m.mu.RLock()
-		for range hostsPerLock {
-			more = next < len(m.hosts) && (m.hosts[next].Admission != kind || visit(m.hosts[next].export(m.totals.Now)))
-			if !more {
-				break
+func (m *Machine) hostsOf(kind admission, after model.HostID) iter.Seq[model.Host] {
+	return func(yield func(model.Host) bool) {
+		for next, more := int(after), true; more; {
+			m.mu.RLock()
+			for end := next + hostsPerLock; more && next < end; next++ {
+				more = next < len(m.hosts) && (m.hosts[next].Admission != kind || yield(m.hosts[next].export(m.totals.Now)))
 			}
-			next++
+			m.mu.RUnlock()
 		}
-		m.mu.RUnlock()
 	}
-}
-
-// Holdings counts the extents that a node holds, and the hosts that it reads.
-func (m *Machine) Holdings(id model.NodeID) (extents, hosts int) {
-	for range m.Catalog().HeldBy(id) {
-		extents++
-	}
-	m.EachHost(0, func(h model.Host) bool {
-		if h.Node == id {
-			hosts++
-		}
-		return true
-	})
-	return extents, hosts
 }
 
 // Admissible tells why anyone's request to crawl a host would be refused.

@@ -43,15 +43,11 @@ func (t table) appendName(dst []byte, name string) []byte {
 	return append(append(dst, byte(t)), name...)
 }
 
+func (t table) byHost(host model.HostID, did string) []byte {
+	return append(t.byNumber(uint64(host)), did...)
+}
+
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
-
-func markKey(host model.HostID, did string) []byte {
-	return append(markTable.byNumber(uint64(host)), did...)
-}
-
-func homeKey(host model.HostID, did string) []byte {
-	return append(homeTable.byNumber(uint64(host)), did...)
-}
 
 func parkedPrefix(did string) []byte { return append(parkedTable.byName(did), 0) }
 

@@ -114,7 +114,7 @@ func (r *rig) tasks() []task {
 		{"file-at-start", func() { r.fileAll() }},
 		{"order-to-seal", func() { _, _, _, _ = r.Order(0, 32768) }},
 		{"order-page", func() { _, _, _, _ = r.Order(0, 4096) }},
-		{"each-host", func() { r.EachHost(0, func(model.Host) bool { return true }) }},
+		{"each-host", func() { r.Hosts(0)(func(model.Host) bool { return true }) }},
 		{"assignments", func() { _, _ = r.Assignments(&control.AssignmentsRequest{Node: node, Session: r.session}) }},
 		{"snapshot", func() {
 			snapshot, err := r.Snapshot()
