@@ -9,24 +9,20 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
-	"driftwood.example/driftwood/internal/role/ingest/stream"
-	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// host is what a reader shares with the rest of the session. It is a triage.Reader.
+// host is what a reader shares with the rest of the pipeline. It is a triage.Reader.
 type host struct {
-	session    *session
+	pipeline   *pipeline
 	id         model.HostID
 	assignment uint32
 	name       string
 	added      time.Time
 	stop       context.CancelFunc
 	status     status
-	traffic    traffic
 
-	lane   flow.Lane
-	listen time.Time // since when the reader could have read a frame
+	lane flow.Lane
 
 	holder *holding.Holder
 	// evict ends the present reading, which gives back all that the host holds.
@@ -38,11 +34,10 @@ type host struct {
 	reported model.HostReport // owned by reportHosts
 }
 
-func newHost(s *session, assigned model.Host, stop context.CancelFunc) *host {
+func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
 	h := &host{
-		session: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
-		listen: time.Now(),
-		lane:   flow.NewLane(assigned.DiskUse), crawled: make(chan struct{}, 1),
+		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
+		lane: flow.NewLane(assigned.DiskUse), crawled: make(chan struct{}, 1),
 	}
 	h.holder = s.held.NewHolder(func() { (*h.evict.Load())() })
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
@@ -62,51 +57,15 @@ func (h *host) update(assigned model.Host) {
 
 // locked guards the host's lane.
 func (h *host) locked(use func(*flow.Queue)) {
-	q := h.session.loop.queue
+	q := h.pipeline.loop.queue
 	q.Lock()
 	defer q.Unlock()
 	use(q.Queue)
 }
 
-// awaitRoom returns when there is memory for another frame.
-// A reader calls it before each message, then count, and then admit if the loop must hear of it.
-func (h *host) awaitRoom(ctx context.Context) error {
-	if h.holder.TryTake(0) {
-		return nil
-	}
-	h.status.holdBack()
-	return h.holder.Take(ctx, 0)
-}
-
-// count notes a message that has been read, of so many bytes.
-func (h *host) count(it *triage.Item, size int) {
-	late := it.Event != nil && stream.Late(it.Event.Time, it.Read, it.Read.Sub(h.listen))
-	h.traffic.read(size, late)
-	h.session.gauges.hear(h.name, size)
-	h.status.frame(it.Position, it.Event != nil, late, it.Read)
-}
-
-// admit queues an item for the loop, and returns once the host may be read again.
-func (h *host) admit(ctx context.Context, it *triage.Item) error {
-	err := h.session.loop.queue.put(ctx, &h.lane, it)
-	h.listen = time.Now()
-	return err
-}
-
-// drop forgets the host's unfinished items. It returns what triage.Core.Drop does, unless ctx ends first.
-func (h *host) drop(ctx context.Context, source *triage.Source) (finished, read model.StreamPosition, err error) {
-	h.locked(func(*flow.Queue) { h.lane.Clear() })
-	l, answer := h.session.loop, make(chan [2]model.StreamPosition, 1)
-	wait.Send(ctx, l.actions, func(time.Time) {
-		finished, read := l.core.Drop(source)
-		answer <- [2]model.StreamPosition{finished, read}
-	})
-	positions, err := wait.Receive(ctx, answer)
-	return positions[0], positions[1], err
-}
-
-// addFlow completes the host's next report.
-func (h *host) addFlow(report model.HostReport, now time.Time) model.HostReport {
+// nextReport covers the time since the last one.
+func (h *host) nextReport(now time.Time) model.HostReport {
+	report := h.status.nextReport(now)
 	var cause model.Throttle
 	var use model.DiskUse
 	h.locked(func(q *flow.Queue) { cause, use = q.Report(&h.lane, now) })
@@ -137,13 +96,14 @@ func (h *host) Pause(paused bool) { h.locked(func(*flow.Queue) { h.lane.Pause(pa
 
 func (h *host) Settled(position model.StreamPosition) { h.status.settle(position) }
 
-func (h *host) Doubted(doubt model.Refusal) { h.status.doubt(doubt) }
+func (h *host) Doubted(doubt model.Refusal) {
+	h.status.change(func(r *model.HostReport) { r.LastDoubt = doubt })
+}
 
-func (h *host) Accepted() { h.traffic.inARow.Store(0) }
+func (h *host) Accepted() { h.status.change(func(r *model.HostReport) { r.RefusedInARow = 0 }) }
 
 func (h *host) Refused(did, label, reason string) {
-	h.session.metrics.refusals.WithLabelValues(label).Inc()
-	h.traffic.refuse(label)
-	h.status.refuse(model.Refusal{At: time.Now(), DID: did, Reason: reason})
-	h.session.hostLog.refusal(h.name, did, reason)
+	h.pipeline.metrics.refusals.WithLabelValues(label).Inc()
+	h.status.refuse(label, model.Refusal{At: time.Now(), DID: did, Reason: reason})
+	h.pipeline.hostLog.refusal(h.name, did, reason)
 }

@@ -38,7 +38,7 @@ import (
 // retryPause follows a failed call to the sequencer.
 const retryPause = 25 * time.Millisecond
 
-// Config is what the role needs. Watcher and Metrics may be nil.
+// Config is what the role needs. Metrics may be nil.
 type Config struct {
 	Self     model.NodeID
 	Net      *rpc.Network
@@ -65,21 +65,12 @@ type Watcher interface {
 	CompleteBlocks(context.Context, model.HostID, *event.Event) []byte
 }
 
-type nobody struct{}
-
-func (nobody) Watch(model.Host)    {}
-func (nobody) Forget(model.HostID) {}
-
-func (nobody) CompleteBlocks(_ context.Context, _ model.HostID, ev *event.Event) []byte {
-	return ev.Blocks
-}
-
 // Ingest is the role. It is safe for concurrent use.
 type Ingest struct {
 	config  Config
 	metrics *metrics
 	hostLog *hostLog
-	current atomic.Pointer[session]
+	current atomic.Pointer[pipeline]
 	gauges  gauges
 
 	newcomers newcomers
@@ -87,9 +78,6 @@ type Ingest struct {
 
 // New returns the role, not yet running.
 func New(config Config) *Ingest {
-	if config.Watcher == nil {
-		config.Watcher = nobody{}
-	}
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
 	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log), newcomers: newcomers{first: semaphore.NewWeighted(1)}}
@@ -101,7 +89,7 @@ func (in *Ingest) Run(ctx context.Context) error {
 	defer watching.Wait()
 	watching.Go(func() { in.watchOutside(ctx) })
 	for {
-		s := newSession(in)
+		s := newPipeline(in)
 		in.current.Store(s)
 		err := s.run(ctx)
 		in.current.Store(nil)
@@ -115,7 +103,7 @@ func (in *Ingest) Run(ctx context.Context) error {
 // Progress tells how far a host's stream has come, if this node reads it.
 func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
 	if s := in.current.Load(); s != nil {
-		if h := s.hosts.get(id); h != nil {
+		if h := s.host(id); h != nil {
 			return h.status.progress(), true
 		}
 	}

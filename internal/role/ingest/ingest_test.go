@@ -258,7 +258,7 @@ func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {
 		progress, _ := c.ingest.Progress(p.id)
 		return !progress.IdleSince.IsZero()
 	})
-	status, now := &c.ingest.current.Load().hosts.get(p.id).status, time.Now()
+	status, now := &c.ingest.current.Load().host(p.id).status, time.Now()
 	p.write(ws.CompiledPong) // its last
 	c.await("the pong is read", func() bool {
 		status.mu.Lock()

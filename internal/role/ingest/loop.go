@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,29 +30,26 @@ const (
 // it was busy is dealt with in one turn, so its cost per event falls with load.
 type loop struct {
 	*Ingest
-	core      *triage.Core
-	verifiers int
+	core *triage.Core
 
 	queue            *queue
 	checks, verified chan []*triage.Item
 	actions          chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
-	idleLookers      chan *triage.Lookup
 
 	groups, queries, lookups int // in flight
 	helpers                  sync.WaitGroup
 }
 
-func newLoop(in *Ingest, verifiers int, moving, buffered int64) *loop {
+func newLoop(in *Ingest, moving, buffered int64) *loop {
+	groups := groupsPerVerifier * runtime.GOMAXPROCS(0)
 	return &loop{
-		Ingest: in, core: triage.NewCore(time.Now(), int(buffered)), verifiers: verifiers,
+		Ingest: in, core: triage.NewCore(time.Now(), int(buffered)),
 		queue:    newQueue(moving),
-		checks:   make(chan []*triage.Item, groupsPerVerifier*verifiers),
-		verified: make(chan []*triage.Item, groupsPerVerifier*verifiers),
+		checks:   make(chan []*triage.Item, groups),
+		verified: make(chan []*triage.Item, groups),
 		actions:  make(chan func(time.Time), maxLookups),
 		batches:  make(chan *triage.Batch, batchesBuffer),
-
-		idleLookers: make(chan *triage.Lookup),
 	}
 }
 
@@ -59,7 +57,7 @@ func (l *loop) run(ctx context.Context) error {
 	l.core.LimitCache(memory.Shares().Identities)
 	defer l.helpers.Wait()
 	defer close(l.checks)
-	for range l.verifiers {
+	for range runtime.GOMAXPROCS(0) {
 		l.helpers.Go(l.verify)
 	}
 	ticker := time.NewTicker(triage.TickInterval)
@@ -167,25 +165,7 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 		if lookup == nil {
 			break
 		}
-		select {
-		case l.idleLookers <- lookup:
-		default:
-			l.helpers.Go(func() { l.keepLookingUp(ctx, lookup) })
-		}
-	}
-}
-
-// keepLookingUp stays for further lookups, which then need not grow a new stack.
-func (l *loop) keepLookingUp(ctx context.Context, lookup *triage.Lookup) {
-	for {
-		l.lookUp(ctx, lookup)
-		select {
-		case lookup = <-l.idleLookers:
-		case <-time.After(time.Second):
-			return
-		case <-ctx.Done():
-			return
-		}
+		l.helpers.Go(func() { l.lookUp(ctx, lookup) })
 	}
 }
 

@@ -74,7 +74,7 @@ func (q *queue) confirmed(batch *triage.Batch, fenced time.Duration, now time.Ti
 }
 
 // followPressure tells the queue what the leader says of the consumers and the stores.
-func (s *session) followPressure(ctx context.Context) error {
+func (s *pipeline) followPressure(ctx context.Context) error {
 	for q := s.loop.queue; ; {
 		beatReply, _ := s.config.Control.LastReply()
 		view := s.config.Control.View()

@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/ingest/flow"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -20,7 +21,6 @@ type reader struct {
 	*host
 	source  *triage.Source
 	tracker *stream.Tracker
-	penalty stream.Penalty
 	hasSlot bool // for a socket
 	backoff stream.Backoff
 	passed  model.StreamPosition // the last position that the loop was told
@@ -30,11 +30,12 @@ type reader struct {
 	running, assigned, reading context.Context
 
 	// The present connection.
-	conn      *outbound.Stream
-	unwatch   func() bool
-	opened    time.Time
-	from      int64 // the cursor when it opened
-	listening bool  // the host's limits have let the next frame in
+	conn     *outbound.Stream
+	unwatch  func() bool
+	opened   time.Time
+	from     int64     // the cursor when it opened
+	listened time.Time // since when it has waited for the next frame
+	idle     bool      // none has begun
 
 	// The frame being read.
 	frame   *[]byte
@@ -42,11 +43,13 @@ type reader struct {
 }
 
 // startReader reads the host for as long as it is assigned.
-func startReader(running, assigned context.Context, h *host, at model.Host) {
-	r := &reader{host: h, backoff: stream.NewBackoff(at, time.Now()), running: running, assigned: assigned}
+func startReader(ctx context.Context, s *pipeline, at model.Host) {
+	assigned, stop := context.WithCancel(ctx)
+	r := &reader{host: newHost(s, at, stop), backoff: stream.NewBackoff(at, time.Now()), running: ctx, assigned: assigned}
 	r.startAt(at.Position, at.Claimed)
-	h.session.readers.Add(1)
-	r.resume()
+	s.hosts.Store(at.ID, r.host)
+	s.readers.Add(1)
+	go r.run()
 }
 
 func (r *reader) startAt(from, claimed model.StreamPosition) {
@@ -54,97 +57,85 @@ func (r *reader) startAt(from, claimed model.StreamPosition) {
 	if claimed.Epoch >= r.claimed.Epoch && !r.claimed.Covers(claimed) {
 		r.claimed = claimed
 	}
-	r.source = r.session.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
+	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
 	var evict context.CancelFunc
 	r.reading, evict = context.WithCancel(r.assigned)
 	r.evict.Store(&evict)
 }
 
-const evicted = "it was disconnected for holding the most memory while that was short: its frames come slowly, or its events wait for the directory"
+var errEvicted = errors.New("it was disconnected for holding the most memory while that was short: its frames come slowly, or its events wait for the directory")
 
-func (r *reader) resume() { go r.run() }
-
+// run goes on until the host is dismissed or its connection is idle, dialling again whenever one fails.
 func (r *reader) run() {
-	for r.read(r.reading) {
-		if !r.startAgain() {
-			r.session.readers.Done()
+	for {
+		var err error
+		if r.conn == nil {
+			err = r.connect(r.reading)
+		}
+		for err == nil {
+			err = r.next(r.reading)
+		}
+		if r.idle {
+			r.conn.Notify(func() { go r.run() })
 			return
 		}
+		attempt, err := r.hangUp(err)
+		if r.reading.Err() != nil {
+			if !r.startAgain() {
+				r.pipeline.readers.Done()
+				return
+			}
+			attempt.Evicted, err = true, errEvicted
+		}
+		attempt.RetryAfter = outbound.RetryAfter(err)
+		pause := r.backoff.Next(attempt, rand.Float64())
+		r.fail(err, pause)
+		// A host that has only just failed keeps its place ahead of those that wait for one.
+		if r.backoff.Standing() > stream.Failing || errors.Is(err, errTurnOver) {
+			r.releaseSlot()
+		}
+		r.sleep(pause)
 	}
-	r.conn.Notify(r.resume)
 }
 
 // startAgain gives back all that the host holds. After an eviction it begins at the first event that was dropped.
 func (r *reader) startAgain() bool {
 	r.releaseSlot()
-	finished, read, err := r.drop(r.running, r.source)
-	if err != nil || r.assigned.Err() != nil {
+	r.locked(func(*flow.Queue) { r.lane.Clear() })
+	l, dropped := r.pipeline.loop, make(chan struct{})
+	var finished, read model.StreamPosition
+	wait.Send(r.running, l.actions, func(time.Time) {
+		finished, read = l.core.Drop(r.source)
+		close(dropped)
+	})
+	if _, err := wait.Receive(r.running, dropped); err != nil || r.assigned.Err() != nil {
 		return false
 	}
 	r.startAt(finished, read)
-	r.status.frame(finished, false, false, time.Now())
-	r.session.metrics.evictions.Inc()
-	pause := r.penalty.Next(time.Now(), rand.Float64())
-	r.fail(evicted, pause)
-	wait.Sleep(r.assigned, pause)
+	r.status.frame(finished, model.Traffic{}, false, time.Now())
+	r.pipeline.metrics.evictions.Inc()
 	return true
 }
 
-func (r *reader) fail(problem string, pause time.Duration) {
-	if r.status.fail(problem, time.Now().Add(pause)) {
-		r.session.hostLog.problem(r.name, problem)
+// fail logs only a problem that is new.
+func (r *reader) fail(err error, pause time.Duration) {
+	problem, last := triage.Describe(err), ""
+	r.status.change(func(report *model.HostReport) {
+		last, report.Problem, report.NextDial = report.Problem, problem, time.Now().Add(pause)
+	})
+	if problem != last {
+		r.pipeline.hostLog.problem(r.name, problem)
 	}
 }
 
-// read goes on until ctx has ended or the connection is idle, dialling again whenever one fails.
-func (r *reader) read(ctx context.Context) (ended bool) {
-	for {
-		var err error
-		if r.conn == nil {
-			err = r.connect(ctx)
-		}
-		for err == nil {
-			err = r.next(ctx)
-		}
-		if r.listening {
-			return false
-		}
-		attempt, err := r.hangUp(err)
-		if ctx.Err() != nil {
-			return true
-		}
-		attempt.RetryAfter = outbound.RetryAfter(err)
-		wait := r.backoff.Next(attempt, rand.Float64())
-		r.fail(triage.Describe(err), wait)
-		// A host that has only just failed keeps its place ahead of those that wait for one.
-		if r.backoff.Standing() > stream.Failing || errors.Is(err, errTurnOver) {
-			r.releaseSlot()
-		}
-		if r.sleep(ctx, wait) {
-			r.awaitPace(ctx)
-		}
-	}
-}
-
-func (r *reader) lane() *dialQueue { return &r.session.dialers[r.backoff.Standing()] }
-
-func (r *reader) awaitPace(ctx context.Context) {
-	if delay := r.lane().pace.Reserve().Delay(); delay > 0 {
-		r.status.postpone(time.Now().Add(delay))
-		r.sleep(ctx, delay)
-	}
-}
-
-// sleep reports whether a pause ran its length. A request to crawl the host ends it.
-func (r *reader) sleep(ctx context.Context, pause time.Duration) bool {
+// sleep is ended by a request to crawl the host.
+func (r *reader) sleep(pause time.Duration) {
 	select {
 	case <-time.After(pause):
-		return true
 	case <-r.crawled:
 		r.backoff.Forgive()
-	case <-ctx.Done():
+	case <-r.reading.Done():
 	}
-	return false
 }
 
 // connect also tells the loop of an epoch that begins with the connection.
@@ -156,14 +147,14 @@ func (r *reader) connect(ctx context.Context) error {
 	now := time.Now()
 	r.conn, r.opened, r.from = conn, now, r.passed.Cursor
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
-	r.session.metrics.connected.Inc()
+	r.pipeline.metrics.connected.Inc()
 	r.status.connect(conn, now)
 	r.tracker.Opened(now.Sub(r.added))
 	position := r.tracker.Position()
 	if position == r.passed {
 		return nil
 	}
-	r.status.frame(position, false, false, now)
+	r.status.frame(position, model.Traffic{}, false, now)
 	return r.pass(ctx, &triage.Item{Source: r.source, Read: now, Cost: triage.ItemOverhead, Position: position})
 }
 
@@ -175,26 +166,25 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	r.unwatch()
 	r.conn.Close()
 	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
-	r.session.metrics.connected.Dec()
+	r.pipeline.metrics.connected.Dec()
 	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed.Cursor > r.from}, r.status.disconnect(err)
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
-	done, err := r.lane().turn(ctx)
-	if err == nil {
-		err = r.takeSlot(ctx) // only now, since thousands may wait for their turn
+	if delay := r.pipeline.paces[r.backoff.Standing()].Reserve().Delay(); delay > 0 {
+		r.status.change(func(report *model.HostReport) { report.NextDial = time.Now().Add(delay) })
+		r.sleep(delay)
 	}
-	if err != nil {
+	// A socket is taken only now, since thousands may wait for their turn.
+	if err := r.takeSlot(ctx); err != nil {
 		return nil, err
 	}
 	if !r.backoff.Worked() {
-		r.session.newcomers.dialling.Add(1)
-		defer r.session.newcomers.dialling.Add(-1)
+		r.pipeline.newcomers.dialling.Add(1)
+		defer r.pipeline.newcomers.dialling.Add(-1)
 	}
-	r.session.metrics.dials.Inc()
-	conn, err := r.session.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())
-	done(err != nil)
-	return conn, err
+	r.pipeline.metrics.dials.Inc()
+	return r.pipeline.config.Outbound.Subscribe(ctx, r.name, r.tracker.Dial())
 }
 
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.
@@ -213,7 +203,7 @@ func (r *reader) grow(begun []byte, size int) ([]byte, error) {
 
 func (r *reader) charge(ctx context.Context, size int64) error {
 	if !r.holder.TryTake(size - r.charged) {
-		r.status.holdBack()
+		r.status.begin(heldBack, time.Now())
 		if err := r.holder.Take(ctx, size-r.charged); err != nil {
 			return err
 		}
@@ -242,24 +232,22 @@ func (r *reader) endFrame() {
 	r.frame, r.charged = nil, 0
 }
 
-// next deals with one message. An error ends the connection, unless the reader is still listening.
+// next deals with one message. An error ends the connection, unless the reader is idle.
 func (r *reader) next(ctx context.Context) error {
-	if !r.listening {
-		if err := r.awaitRoom(ctx); err != nil {
-			return err
-		}
-		r.status.begin(listening, time.Now())
+	if !r.idle {
+		r.listened = time.Now()
+		r.status.begin(listening, r.listened)
 	}
 	defer r.endFrame()
 	frame, err := r.conn.Poll(r.grow)
-	r.listening = errors.Is(err, outbound.ErrIdle)
+	r.idle = errors.Is(err, outbound.ErrIdle)
 	if err != nil && !errors.Is(err, outbound.ErrUnreadable) {
 		return err
 	}
 	it := &triage.Item{Source: r.source, Read: time.Now(), Cost: triage.ItemOverhead}
 	var ev *event.Event
 	if err == nil {
-		r.session.metrics.bytes.Add(float64(len(frame)))
+		r.pipeline.metrics.bytes.Add(float64(len(frame)))
 		ev, err = event.Parse(r.trim(frame))
 	}
 	if ev == nil {
@@ -268,7 +256,12 @@ func (r *reader) next(ctx context.Context) error {
 		err = r.accept(it, ev, err)
 	}
 	it.Position = r.tracker.Position()
-	r.count(it, len(frame))
+	sent := model.Traffic{Events: 1, Bytes: int64(len(frame))}
+	if it.Event != nil && stream.Late(it.Event.Time, it.Read, it.Read.Sub(r.listened)) {
+		sent.Late = 1
+	}
+	r.status.frame(it.Position, sent, it.Event != nil, it.Read)
+	r.pipeline.gauges.hear(r.name, len(frame))
 	if it.Event == nil && it.Position == r.passed {
 		return err
 	}
@@ -287,7 +280,7 @@ var errStreamChanged = errors.New("the host's stream does not continue from our 
 
 // accept puts an event into its item, if it needs a claim. Invalid is the parser's complaint.
 func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
-	r.session.metrics.events[ev.Kind].Inc()
+	r.pipeline.metrics.events[ev.Kind].Inc()
 	switch action := r.tracker.Frame(ev, it.Read); {
 	case ev.Kind == event.Error:
 		return fmt.Errorf("the host sent the error %q: %q", ev.Name, ev.Message)
@@ -303,12 +296,8 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	return nil
 }
 
-// pass hands an item to the loop.
+// pass queues an item for the loop, and returns once the host may be read again.
 func (r *reader) pass(ctx context.Context, it *triage.Item) error {
-	position := it.Position
-	err := r.admit(ctx, it)
-	if err == nil {
-		r.passed = position
-	}
-	return err
+	r.passed = it.Position
+	return r.pipeline.loop.queue.put(ctx, &r.lane, it)
 }

@@ -16,11 +16,11 @@ const (
 )
 
 // watchConnections finds connections that are half open.
-func (s *session) watchConnections(ctx context.Context) error {
+func (s *pipeline) watchConnections(ctx context.Context) error {
 	for wait.Sleep(ctx, probeInterval) {
 		now := time.Now()
 		s.endTurns(now)
-		for _, h := range s.hosts.all() {
+		for h := range s.eachHost {
 			if conn := h.status.probe(now); conn != nil {
 				// The write may block. If it fails, no pong comes, and a later probe sees that.
 				s.readers.Go(func() { _ = conn.Ping() })
@@ -31,14 +31,14 @@ func (s *session) watchConnections(ctx context.Context) error {
 }
 
 // reportHosts tells the leader what changed, and tells a new leader everything.
-func (s *session) reportHosts(ctx context.Context) error {
+func (s *pipeline) reportHosts(ctx context.Context) error {
 	var informed uint64 // the term whose leader has every report
 	for wait.Sleep(ctx, reportInterval) {
 		beatReply, _ := s.config.Control.LastReply()
 		var reports []model.HostReport
 		now := time.Now()
-		for _, h := range s.hosts.all() {
-			if report := h.traffic.moveTo(h.addFlow(h.status.nextReport(now), now)); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
+		for h := range s.eachHost {
+			if report := h.nextReport(now); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
 				reports, h.reported = append(reports, report), report
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -49,13 +50,13 @@ func (n *newcomers) take(ctx context.Context, sockets *files.Slots) error {
 }
 
 func (r *reader) takeSlot(ctx context.Context) (err error) {
-	sockets := r.session.config.Sockets
+	sockets := r.pipeline.config.Sockets
 	if !r.hasSlot && !sockets.TryTake() {
-		r.fail(errTurnOver.Error(), 0)
+		r.fail(errTurnOver, 0)
 		if r.backoff.Worked() {
 			err = sockets.Take(ctx)
 		} else {
-			err = r.session.newcomers.take(ctx, sockets)
+			err = r.pipeline.newcomers.take(ctx, sockets)
 		}
 	}
 	r.hasSlot = err == nil
@@ -65,13 +66,13 @@ func (r *reader) takeSlot(ctx context.Context) (err error) {
 func (r *reader) releaseSlot() {
 	if r.hasSlot {
 		r.hasSlot = false
-		r.session.config.Sockets.Release()
+		r.pipeline.config.Sockets.Release()
 	}
 }
 
 // endTurns disconnects the hosts that have been quiet longest, if others wait for a socket.
 // Newcomers' dials mostly fail and free their sockets again, so only a few sockets are cleared for them.
-func (s *session) endTurns(now time.Time) {
+func (s *pipeline) endTurns(now time.Time) {
 	most, forKnown := 1+s.config.Sockets.Size()/turnover, s.config.Sockets.Waiting()
 	forNewcomers := max(0, min(int(s.newcomers.waiting.Load()), most-int(s.newcomers.dialling.Load())))
 	wanted := min(forKnown+forNewcomers, most)
@@ -84,8 +85,9 @@ func (s *session) endTurns(now time.Time) {
 	}
 	var quiet []quietHost
 	silent := 0
-	for _, h := range s.hosts.all() {
-		report := h.status.current()
+	for h := range s.eachHost {
+		var report model.HostReport
+		h.status.change(func(r *model.HostReport) { report = *r })
 		if report.Connected && report.LastEvent.IsZero() {
 			silent++
 		}

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +23,6 @@ type status struct {
 	since    time.Time // when the activity began
 	liveness stream.Liveness
 	cut      error // why the watchdog closed conn
-	heldBack bool  // at some moment since the last report
 }
 
 type activity uint8
@@ -53,40 +54,27 @@ func (s *status) disconnect(err error) error {
 	return err
 }
 
-// fail reports whether the problem is a new one.
-func (s *status) fail(problem string, nextDial time.Time) bool {
+func (s *status) change(edit func(*model.HostReport)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	changed := problem != s.report.Problem
-	s.report.Problem, s.report.NextDial = problem, nextDial
-	return changed
-}
-
-func (s *status) postpone(nextDial time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.report.NextDial = nextDial
+	edit(&s.report)
 }
 
 func (s *status) begin(next activity, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.activity, s.since = next, now
+	if s.activity, s.since = next, now; next == heldBack {
+		s.report.Throttle = model.ThrottleMemory
+	}
 }
 
-func (s *status) holdBack() {
+// frame records that a whole message has been read, or only that the position has changed.
+func (s *status) frame(position model.StreamPosition, sent model.Traffic, isEvent bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.activity, s.heldBack = heldBack, true
-}
-
-// frame records that a whole message has been read.
-func (s *status) frame(position model.StreamPosition, isEvent, late bool, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.read, s.activity = position, working
+	s.read, s.activity, s.report.Sent = position, working, s.report.Sent.Plus(sent, 1)
 	if isEvent {
-		s.report.LastEvent, s.report.Behind = now, late
+		s.report.LastEvent, s.report.Behind = now, sent.Late > 0
 	}
 }
 
@@ -102,16 +90,15 @@ func (s *status) hasSettledPast(position model.StreamPosition) bool {
 	return position.Epoch <= s.settled.Epoch && !position.Covers(s.settled)
 }
 
-func (s *status) refuse(refusal model.Refusal) {
+func (s *status) refuse(label string, refusal model.Refusal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.report.LastRefusal = refusal
-}
-
-func (s *status) doubt(doubt model.Refusal) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.report.LastDoubt = doubt
+	s.report.Sent.Refused++
+	s.report.RefusedInARow++
+	if !slices.Contains(strings.Fields(s.report.RefusedFor), label) {
+		s.report.RefusedFor = strings.TrimSpace(s.report.RefusedFor + " " + label)
+	}
 }
 
 func (s *status) progress() model.StreamProgress {
@@ -131,14 +118,14 @@ func (s *status) progress() model.StreamProgress {
 func (s *status) nextReport(now time.Time) model.HostReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.report.Throttle = 0
-	if s.heldBack || s.activity == heldBack {
-		s.report.Throttle, s.heldBack = model.ThrottleMemory, false
-	}
 	if s.activity == listening && now.Sub(s.since) > reportInterval {
 		s.report.Behind = false
 	}
-	return s.report
+	report := s.report
+	if s.report.Sent, s.report.RefusedFor = (model.Traffic{}), ""; s.activity != heldBack {
+		s.report.Throttle = 0
+	}
+	return report
 }
 
 const frameTimeout = 2 * time.Minute
@@ -170,10 +157,4 @@ func (s *status) probe(now time.Time) *outbound.Stream {
 		s.conn.Close()
 	}
 	return nil
-}
-
-func (s *status) current() model.HostReport {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.report
 }

@@ -41,7 +41,7 @@ func TestUnfinishedFramesDoNotStopALargeOne(t *testing.T) {
 	c.await("the holders are told why", func() bool {
 		told := 0
 		for _, report := range c.reports {
-			if report.Problem == evicted {
+			if report.Problem == errEvicted.Error() {
 				told++
 			}
 		}
@@ -71,7 +71,7 @@ func TestAnEvictedHostLosesNothing(t *testing.T) {
 	p.awaitCursor(0, 1)
 	s := c.ingest.current.Load()
 	c.await("events wait", func() bool { progress, _ := c.ingest.Progress(p.id); return progress.Read == 4 })
-	(*s.hosts.get(p.id).evict.Load())()
+	(*s.host(p.id).evict.Load())()
 	c.await("all is given back", func() bool { return s.held.Used() == 0 })
 
 	c.locked(func() { c.directory[unknown.DID] = model.Identity{Host: p.name, Key: unknown.Key} })
@@ -113,13 +113,13 @@ func TestAHostThatDeliversKeepsItsSocketFromOneThatHasNeverAnswered(t *testing.T
 	newcomer.assign()
 	c.await("the newcomer waits", func() bool { return c.ingest.Warning() != "" })
 
-	session := c.ingest.current.Load()
-	session.endTurns(time.Now().Add(2 * quietTurn))
+	pipeline := c.ingest.current.Load()
+	pipeline.endTurns(time.Now().Add(2 * quietTurn))
 	working.post(alice, 1)
 	working.awaitCursor(0, 2)
 	require.Len(t, working.dials(), 1)
 	require.Empty(t, newcomer.dials())
 
-	session.endTurns(time.Now().Add(2 * idleTurn))
+	pipeline.endTurns(time.Now().Add(2 * idleTurn))
 	newcomer.awaitCursor(0, 1)
 }

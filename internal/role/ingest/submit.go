@@ -26,7 +26,7 @@ const canonicalSlack = 160
 // submitter takes batches through the stores to the sequencer, in order and many at a time.
 // It keeps each until its receipt, to send it to the next leader or store it in the next session.
 type submitter struct {
-	*session
+	*pipeline
 	running context.Context // ends with the loop, which must hear of every receipt
 	scratch []byte          // belongs to pack
 	packed  chan struct{}   // signalled when unconfirmed grows

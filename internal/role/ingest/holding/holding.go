@@ -76,12 +76,9 @@ func (h *Holder) Add(bytes int64) {
 	}
 }
 
-// TryTake adds bytes if there is room. With 0 it tells whether the holder may go on.
+// TryTake adds bytes if there is room.
 func (h *Holder) TryTake(bytes int64) bool {
 	p, want := h.pool, h.held.Load()+bytes
-	if want == 0 {
-		return true
-	}
 	spare := p.size / 4
 	if h.proven.Load() {
 		spare = min(headroom*want, p.size/8)
@@ -89,10 +86,8 @@ func (h *Holder) TryTake(bytes int64) bool {
 	if p.size-p.used.Load() < bytes+spare {
 		return false
 	}
-	if bytes > 0 {
-		h.Add(bytes)
-		h.lastTake.Store(p.takes.Add(1))
-	}
+	h.Add(bytes)
+	h.lastTake.Store(p.takes.Add(1))
 	return true
 }
 

@@ -46,6 +46,7 @@ func TestAProvenHolderOutlastsASmallerOneThatIsNot(t *testing.T) {
 		r := newRig(t, 400, 200, 200)
 		r.holders[0].Prove()
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		require.ElementsMatch(t, []int{1, 2}, r.evicted)
 	})
 }
@@ -68,6 +69,7 @@ func TestBytesThatPassThroughAreNoReasonToEvict(t *testing.T) {
 		r.holders[2].Add(-350)
 		r.holders[2].Add(350)
 		time.Sleep(sweepInterval)
+		synctest.Wait()
 		require.Equal(t, []int{1}, r.evicted)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	longestWait = 45 * time.Second
 	// steadyAfter is how long a connection lasts before earlier failures are forgotten.
 	steadyAfter = 10 * time.Second
+	// evictedWait doubles with each eviction, until a connection has lasted forgivenAfter.
+	evictedWait, forgivenAfter = time.Second, 5 * time.Minute
 	// deadAfter is the wait that a host reaches after about 30 s of failures.
 	deadAfter = 10 * time.Second
 	// importedFor is how long after its import a host's first dial is in no hurry.
@@ -57,6 +60,7 @@ func (b *Backoff) Worked() bool { return b.workedEver }
 type Attempt struct {
 	Lasted     time.Duration // 0 if it never opened
 	Advanced   bool          // the cursor rose
+	Evicted    bool          // it was ended for holding too much memory
 	RetryAfter time.Duration // what the host asked for
 }
 
@@ -67,12 +71,14 @@ func (b *Backoff) Next(last Attempt, jitter float64) time.Duration {
 		b.workedEver, b.workedLately = true, true
 	}
 	switch {
+	case last.Evicted && last.Lasted < forgivenAfter: // such hosts thin out until those that are connected fit
+		b.wait = min(max(b.wait*4/3, evictedWait), longestWait)
 	case last.Lasted >= steadyAfter:
 		b.wait = firstWait
 	case last.Advanced:
 		b.wait = min(b.wait, usefulWait)
 	}
-	return max(last.RetryAfter, time.Duration(float64(b.wait)*(0.75+jitter/2)))
+	return max(last.RetryAfter, backoff.Jitter(b.wait, jitter))
 }
 
 // Standing judges the host by its attempts so far.

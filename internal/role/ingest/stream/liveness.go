@@ -12,6 +12,8 @@ const (
 	pongTimeout   = 8 * time.Second
 	// deafSilence ends a connection to a host that answers no pings, since a proxy may keep a dead one open.
 	deafSilence = 10 * time.Minute
+	// An event is backlog after lateAfter, unless the socket was empty for caughtUpAfter: then the host's clock is slow.
+	lateAfter, caughtUpAfter = 5 * time.Second, 50 * time.Millisecond
 )
 
 // Why a connection is taken for dead.
@@ -57,4 +59,9 @@ func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+// Late reports whether an event read now is backlog, after a wait on the socket.
+func Late(sent, now time.Time, waited time.Duration) bool {
+	return waited < caughtUpAfter && !sent.IsZero() && now.Sub(sent) > lateAfter
 }

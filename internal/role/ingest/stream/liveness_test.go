@@ -48,11 +48,9 @@ func TestAHostThatStopsAnsweringIsCutOnce(t *testing.T) {
 }
 
 func TestEvictionsInARowCostMore(t *testing.T) {
-	var p Penalty
-	now := time.Now()
-	for _, want := range []int{1, 2, 4, 8, 16, 32, 64, 128, 128} {
-		require.Equal(t, time.Duration(want)*time.Second, p.Next(now, 0.5))
-		now = now.Add(time.Duration(want) * time.Second)
+	var b Backoff
+	for _, want := range []int{1, 2, 4, 8, 16, 32, 45, 45} {
+		require.Equal(t, time.Duration(want)*time.Second, b.Next(Attempt{Evicted: true, Advanced: true, Lasted: time.Minute}, 0.5))
 	}
-	require.Equal(t, time.Second, p.Next(now.Add(time.Hour), 0.5))
+	require.Less(t, b.Next(Attempt{Evicted: true, Lasted: time.Hour}, 0.5), time.Second)
 }

@@ -3,40 +3,51 @@ package ingest
 import (
 	"context"
 	"errors"
-	"maps"
-	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/holding"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/internal/system/machine"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// session is the hosts that a node reads, and their events on the way. It outlives the sequencer's sessions.
-type session struct {
+// These are dials a second: for a node, and the others for each core.
+const trustedDials, doubtedDials, deadDials = 10_000, 1000, 50
+
+// pipeline is the hosts that a node reads, and their events on the way. It outlives the sequencer's sessions.
+type pipeline struct {
 	*Ingest
-	hosts   hostSet
+	hosts   sync.Map // *host by model.HostID
 	loop    *loop
 	held    *holding.Pool
-	dialers *dialers
+	paces   [stream.Standings]*rate.Limiter
 	readers sync.WaitGroup
 }
 
-func newSession(in *Ingest) *session {
+func newPipeline(in *Ingest) *pipeline {
 	moving, held := divideMemory(in.config.Memory)
-	return &session{
-		Ingest: in, hosts: hostSet{byID: map[model.HostID]*host{}},
-		loop: newLoop(in, runtime.GOMAXPROCS(0), moving, held/2), held: holding.NewPool(held), dialers: newDialers(machine.Cores()),
+	return &pipeline{
+		Ingest: in, loop: newLoop(in, moving, held/2), held: holding.NewPool(held), paces: newPaces(machine.Cores()),
 	}
 }
 
-// run returns why the session ended, once all its goroutines have.
-func (s *session) run(ctx context.Context) error {
+// newPaces spaces the dials of each standing apart, so that no host waits for a worse one. Those that may well
+// answer go about as fast as the cores make handshakes, and the dead take a few per cent however many they are.
+func newPaces(cores int) [stream.Standings]*rate.Limiter {
+	pace := func(perCore int) *rate.Limiter { return rate.NewLimiter(rate.Limit(perCore*cores), deadDials*cores) }
+	return [...]*rate.Limiter{
+		stream.Trusted:  rate.NewLimiter(trustedDials, trustedDials/5),
+		stream.Imported: pace(doubtedDials), stream.Failing: pace(doubtedDials), stream.Lapsed: pace(deadDials), stream.Dead: pace(deadDials),
+	}
+}
+
+// run returns why the pipeline ended, once all its goroutines have.
+func (s *pipeline) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
 		s.loop.run, s.keepSessions, s.watchConnections, s.reportHosts, s.followPressure, s.evictHolders,
@@ -45,15 +56,15 @@ func (s *session) run(ctx context.Context) error {
 	}
 	err := group.Wait()
 	s.readers.Wait()
-	for _, h := range s.hosts.all() {
-		s.config.Watcher.Forget(h.id)
+	for h := range s.eachHost {
+		s.dismiss(h.id)
 	}
 	return err
 }
 
-func (s *session) evictHolders(ctx context.Context) error {
+func (s *pipeline) evictHolders(ctx context.Context) error {
 	return s.held.Run(ctx, func() (holders []*holding.Holder) {
-		for _, h := range s.hosts.all() {
+		for h := range s.eachHost {
 			holders = append(holders, h.holder)
 		}
 		return holders
@@ -63,8 +74,8 @@ func (s *session) evictHolders(ctx context.Context) error {
 var errWentBack = errors.New("the sequencer has gone back, and lacks events that it had confirmed")
 
 // keepSessions begins one session after another. The end of one voids only its batches, which go again in the next.
-func (s *session) keepSessions(ctx context.Context) error {
-	submitter := &submitter{session: s, running: ctx, packed: make(chan struct{}, 1)}
+func (s *pipeline) keepSessions(ctx context.Context) error {
+	submitter := &submitter{pipeline: s, running: ctx, packed: make(chan struct{}, 1)}
 	for {
 		id, version, err := s.begin(ctx)
 		if errors.Is(err, errWentBack) {
@@ -87,7 +98,7 @@ func (s *session) keepSessions(ctx context.Context) error {
 }
 
 // begin keeps the readers of those hosts that are still the node's.
-func (s *session) begin(ctx context.Context) (id model.Session, version uint64, err error) {
+func (s *pipeline) begin(ctx context.Context) (id model.Session, version uint64, err error) {
 	begun, err := control.Call(ctx, s.config.Control, control.BeginSession, &s.config.Self)
 	if err != nil {
 		return 0, 0, err
@@ -98,12 +109,12 @@ func (s *session) begin(ctx context.Context) (id model.Session, version uint64, 
 	}
 	kept := map[model.HostID]bool{}
 	for _, assigned := range reply.Hosts {
-		if h := s.hosts.get(assigned.ID); h != nil && h.isAheadOf(assigned) {
+		if h := s.host(assigned.ID); h != nil && h.isAheadOf(assigned) {
 			return 0, 0, errWentBack
 		}
 		kept[assigned.ID] = true
 	}
-	for _, h := range s.hosts.all() {
+	for h := range s.eachHost {
 		if !kept[h.id] {
 			reply.Gone = append(reply.Gone, h.id)
 		}
@@ -119,7 +130,7 @@ func (h *host) isAheadOf(assigned model.Host) bool {
 }
 
 // followAssignments ends with open. Its readers last until ctx ends.
-func (s *session) followAssignments(ctx, open context.Context, id model.Session, version uint64) error {
+func (s *pipeline) followAssignments(ctx, open context.Context, id model.Session, version uint64) error {
 	for {
 		reply, err := control.Call(open, s.config.Control, control.Assignments, &control.AssignmentsRequest{Node: s.config.Self, Session: id, Since: version})
 		if err == nil {
@@ -131,7 +142,7 @@ func (s *session) followAssignments(ctx, open context.Context, id model.Session,
 	}
 }
 
-func (s *session) obey(ctx context.Context, reply *control.AssignmentsReply) {
+func (s *pipeline) obey(ctx context.Context, reply *control.AssignmentsReply) {
 	for _, id := range reply.Gone {
 		s.dismiss(id)
 	}
@@ -140,8 +151,8 @@ func (s *session) obey(ctx context.Context, reply *control.AssignmentsReply) {
 	}
 }
 
-func (s *session) assign(ctx context.Context, assigned model.Host) {
-	h := s.hosts.get(assigned.ID)
+func (s *pipeline) assign(ctx context.Context, assigned model.Host) {
+	h := s.host(assigned.ID)
 	if h != nil && h.assignment != assigned.Assignment || assigned.Banned {
 		s.dismiss(assigned.ID)
 		h = nil
@@ -150,51 +161,28 @@ func (s *session) assign(ctx context.Context, assigned model.Host) {
 	case assigned.Banned:
 		return
 	case h == nil:
-		reading, stop := context.WithCancel(ctx)
-		h = newHost(s, assigned, stop)
-		s.hosts.put(h)
-		startReader(ctx, reading, h, assigned)
+		startReader(ctx, s, assigned)
 	default:
 		h.update(assigned)
 	}
 	s.config.Watcher.Watch(assigned)
 }
 
-func (s *session) dismiss(id model.HostID) {
-	if h := s.hosts.take(id); h != nil {
+func (s *pipeline) dismiss(id model.HostID) {
+	if h := s.host(id); h != nil {
+		s.hosts.Delete(id)
 		h.stop()
 		s.config.Watcher.Forget(id)
 	}
 }
 
-// hostSet is safe for concurrent use.
-type hostSet struct {
-	mu   sync.Mutex
-	byID map[model.HostID]*host
-}
-
-func (s *hostSet) get(id model.HostID) *host {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.byID[id]
-}
-
-func (s *hostSet) put(h *host) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.byID[h.id] = h
-}
-
-func (s *hostSet) take(id model.HostID) *host {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	h := s.byID[id]
-	delete(s.byID, id)
+// host returns nil for one that the node does not read.
+func (s *pipeline) host(id model.HostID) *host {
+	found, _ := s.hosts.Load(id)
+	h, _ := found.(*host)
 	return h
 }
 
-func (s *hostSet) all() []*host {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.AppendSeq(make([]*host, 0, len(s.byID)), maps.Values(s.byID))
+func (s *pipeline) eachHost(yield func(*host) bool) {
+	s.hosts.Range(func(_, h any) bool { return yield(h.(*host)) })
 }
