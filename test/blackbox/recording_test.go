@@ -79,10 +79,12 @@ type player struct {
 	relay     *harness.Node
 	feed      *harness.Feed
 	played    map[string][]played // by DID
+	// unannounced has the accounts whose documents have changed since their last #identity.
+	unannounced map[string]bool
 }
 
 func newPlayer(t *testing.T) *player {
-	p := &player{directory: harness.NewDirectory(t), hosts: map[string]*harness.Host{}, played: map[string][]played{}}
+	p := &player{directory: harness.NewDirectory(t), hosts: map[string]*harness.Host{}, played: map[string][]played{}, unannounced: map[string]bool{}}
 	p.relay = harness.StartRelay(t, p.directory.URL, 1)[0]
 	for _, recorded := range []string{"http://localhost:2583", "http://localhost:2584"} {
 		p.hosts[recorded] = harness.NewHost(t)
@@ -111,6 +113,13 @@ func (p *player) play(t *testing.T, lines []atptest.RecordedLine) {
 func (p *player) send(t *testing.T, l atptest.RecordedLine, export []byte) {
 	before := len(p.feed.History())
 	frame := played{l, p.hosts[l.Host].Send(t, l.Frame, export)}
+	if frame.mustShow() && frame.Type != harness.Account {
+		if p.unannounced[l.DID] && frame.HasHead() {
+			own := harness.Event{Content: harness.Content{Type: harness.Identity, DID: l.DID}}
+			p.played[l.DID] = append(p.played[l.DID], played{atptest.RecordedLine{N: l.N, Expect: "deliver"}, own})
+		}
+		p.unannounced[l.DID] = false
+	}
 	p.played[l.DID] = append(p.played[l.DID], frame)
 	if frame.mustShow() {
 		p.feed.Await(t, fmt.Sprintf("line %d (%s)", l.N, l.Expect), func(h harness.History) bool { return slices.ContainsFunc(h[before:], frame.allows) })
@@ -128,4 +137,5 @@ func (p *player) publish(t *testing.T, l atptest.RecordedLine) {
 		document = bytes.ReplaceAll(document, fmt.Appendf(nil, "%q", recorded), fmt.Appendf(nil, "%q", host.URL))
 	}
 	p.directory.Publish(l.DID, document)
+	p.unannounced[l.DID] = len(p.played[l.DID]) > 0
 }
