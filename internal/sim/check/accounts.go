@@ -220,7 +220,7 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 		h.judgeOpsOfSync(a, a.sent[named], d)
 	}
 	if bridges {
-		c.bridged = append(c.bridged, bridge)
+		c.bridged = append(c.bridged, bridge, revs{d.Rev - 1, d.Rev})
 	}
 	c.moveTo(d)
 	c.synced = d.Rev

@@ -210,7 +210,8 @@ func TestAMoveExcusesOnlyWhatItOvertook(t *testing.T) {
 		change func(*world)
 		want   []check.Rule
 	}{
-		"a commit in flight":         {resync(last, last+2), nil},
+		"a commit in flight":         {resync(last, last+1), nil},
+		"and one of the new host":    {resync(last, last+2), []check.Rule{check.Lost}},
 		"a commit sent long before":  {resync(last-2, last), needless},
 		"a commit of the new host":   {resync(last+1, last+2), needless},
 		"a #sync that skips nothing": {func(w *world) { w.feed = slices.Insert(w.feed, last+1, w.sync(w.feed[last])) }, []check.Rule{check.Resync}},

@@ -53,7 +53,15 @@ func (h *history) bridge(a *account, c *chain, to uint64) (revs, bool) {
 			return revs{cutoff.Through, to}, true
 		}
 	}
-	return revs{from, to}, beforeChain || next >= 0 && h.cutOff(a, a.sent[next])
+	if next < 0 || !h.cutOff(a, a.sent[next]) {
+		return revs{}, beforeChain
+	}
+	// What the account's present host sent under its present key has not been overtaken.
+	var superseded uint64
+	for _, cutoff := range a.cutoffs {
+		superseded = max(superseded, cutoff.Through)
+	}
+	return revs{from, min(to, superseded)}, true
 }
 
 // cutOff reports whether a commit was still on its way when it could no longer be relayed. A change of identity may

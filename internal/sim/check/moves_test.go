@@ -36,27 +36,52 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 			}
 		}
 	}
-	behind := func(w *world) { w.bystander(other, -0.5, 16) }
+	// crowd has three events of another host wait in each second from one to the move.
+	crowd := func(w *world, from float64) {
+		for due := from; due < 12; due += 0.3 {
+			w.bystander(other, due, 16)
+		}
+	}
+	behind := func(w *world) { crowd(w, -0.5) }
+	prompt := func(w *world, count int) {
+		for i := range count {
+			due := 10.01 + 0.9*float64(i)/float64(count)
+			w.bystander(other, due, due+0.01)
+		}
+	}
+	passOver := func(from, to int, then func(*world)) func(*world) {
+		return func(w *world) {
+			w.feed = slices.Replace(w.feed, from, to+1, w.sync(w.feed[to]))
+			then(w)
+		}
+	}
+	nothing, lost := func(*world) {}, []check.Rule{check.Lost}
 	unexcused := []check.Rule{check.Lost, check.Resync}
 	for name, c := range map[string]struct {
 		feed, evidence func(*world)
 		want           []check.Rule
 	}{
-		"another host waited as long":    {withSync, func(w *world) { w.bystander(other, 9.9, 16) }, nil},
-		"its host's backlog was unread":  {withSync, func(w *world) { w.bystander(own, 9.9, 16).Untimed = true }, nil},
-		"the record is silent":           {withSync, func(*world) {}, unexcused},
-		"the relay caught up in time":    {withSync, func(w *world) { w.bystander(other, 9.9, 15.4) }, unexcused},
-		"the relay fell behind later":    {withSync, func(w *world) { w.bystander(other, 10.1, 16) }, unexcused},
-		"another host was at fault":      {withSync, func(w *world) { w.bystander(other, 9.9, 16).Untimed = true }, unexcused},
-		"another account was at fault":   {withSync, func(w *world) { w.ledger.Faults = []record.Fault{{Account: w.bystander(own, 9.9, 16).Account}} }, unexcused},
-		"the relay read its host on":     {withSync, func(w *world) { behind(w); w.bystander(own, 11, 11.1) }, unexcused},
-		"the host had erased it":         {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Erased = true }, unexcused},
-		"a commit of the new host":       {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Through-- }, unexcused},
-		"a break with no #sync":          {func(w *world) { w.feed = slices.Delete(w.feed, missing, missing+1) }, behind, []check.Rule{check.Chain}},
-		"the chain begins with no #sync": {startAfter, behind, []check.Rule{check.Lost}},
-		"the chain begins with a #sync":  {syncAt(0), behind, nil},
-		"that #sync comes late":          {syncAt(20), behind, nil},
-		"it comes twice":                 {syncAt(0, 20), behind, unexcused},
+		"other hosts waited as long":                   {withSync, func(w *world) { crowd(w, 9.9); prompt(w, 20) }, nil},
+		"one straggler":                                {withSync, func(w *world) { w.bystander(other, 9.9, 16); prompt(w, 20) }, unexcused},
+		"a few stragglers among many":                  {withSync, func(w *world) { crowd(w, 9.9); prompt(w, 100) }, unexcused},
+		"its host's later event was slow, but in time": {withSync, func(w *world) { behind(w); w.bystander(own, 10.5, 14) }, unexcused},
+		"the #sync passes over the new host's commits": {passOver(missing, 15, nothing), behind, lost},
+		"a first #sync passes over them":               {func(w *world) { w.feed = w.feed[15:]; w.feed[0].kind = "#sync" }, behind, lost},
+		"a late #sync passes over them":                {passOver(13, 20, startAfter), behind, lost},
+		"its host's backlog was unread":                {withSync, func(w *world) { w.bystander(own, 9.9, 16).Untimed = true }, nil},
+		"the record is silent":                         {withSync, nothing, unexcused},
+		"the relay caught up in time":                  {withSync, func(w *world) { crowd(w, 9.9); w.ledger.Cutoffs[0].At = start + 16.1e6 }, unexcused},
+		"the relay fell behind later":                  {withSync, func(w *world) { crowd(w, 10.1) }, unexcused},
+		"another host was at fault":                    {withSync, func(w *world) { crowd(w, 10.1); w.bystander(other, 9.9, 16).Untimed = true }, unexcused},
+		"another account was at fault":                 {withSync, func(w *world) { w.ledger.Faults = []record.Fault{{Account: w.bystander(own, 9.9, 16).Account}} }, unexcused},
+		"the relay read its host on":                   {withSync, func(w *world) { behind(w); w.bystander(own, 11, 11.1) }, unexcused},
+		"the host had erased it":                       {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Erased = true }, unexcused},
+		"a commit of the new host":                     {withSync, func(w *world) { behind(w); w.ledger.Cutoffs[0].Through-- }, unexcused},
+		"a break with no #sync":                        {func(w *world) { w.feed = slices.Delete(w.feed, missing, missing+1) }, behind, []check.Rule{check.Chain}},
+		"the chain begins with no #sync":               {startAfter, behind, []check.Rule{check.Lost}},
+		"the chain begins with a #sync":                {syncAt(0), behind, nil},
+		"that #sync comes late":                        {syncAt(20), behind, nil},
+		"it comes twice":                               {syncAt(0, 20), behind, unexcused},
 		"the chain goes on without it": {func(w *world) {
 			w.feed[missing+1].since, w.feed[missing+1].prevData = w.feed[missing-1].rev, w.feed[missing-1].root
 			w.feed = slices.Delete(w.feed, missing, missing+1)

@@ -1,16 +1,25 @@
 package check
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
+)
+
+const (
+	// lookupTime is how much longer than its host's others an event may take, in microseconds.
+	lookupTime = 500_000
+	// A relay that is behind on one node delays at least one in so many events, and more than a straggler or two.
+	leastShare, leastDelayed = 20, 3
 )
 
 // progress is when the events of accounts that behaved were due, and when they were delivered.
 type progress struct {
 	byHost map[uint32][]consumer.Span
-	// late has those of any host that a relay must deliver promptly, and that took longer than inFlight.
-	late []consumer.Span
+	// timed has those of any host that a relay must deliver promptly, by due time. Late has those of them that took inFlight or longer.
+	timed, late []consumer.Span
 }
 
 // progressOf takes accounts that have been judged.
@@ -23,20 +32,34 @@ func (h *history) progressOf(accounts []*account) *progress {
 			}
 			wait := consumer.Span{From: h.scheduled(d.source), To: d.arrived}
 			p.byHost[d.source.Host] = append(p.byHost[d.source.Host], wait)
-			if !d.source.Untimed && wait.To-wait.From >= inFlight {
-				p.late = append(p.late, wait)
+			if !d.source.Untimed {
+				p.timed = append(p.timed, wait)
 			}
 		}
 	}
+	slices.SortFunc(p.timed, func(a, b consumer.Span) int { return cmp.Compare(a.From, b.From) })
+	p.late = slices.DeleteFunc(slices.Clone(p.timed), func(wait consumer.Span) bool { return wait.To-wait.From < inFlight })
 	return p
 }
 
-// wasBehind reports whether the record shows that an event of a host could not have been sequenced between
-// its due time and a later moment. Another event, due no later, must have waited that long too, so that silence
-// alone shows nothing. And nothing that the host sent after it may have come through in good time.
+// wasBehind reports whether the record shows that an event of a host could not have been sequenced between its due time
+// and a later moment. Nothing that the host sent after it may have come through by then. And another event, due no
+// later, must have waited that long too, so that silence shows nothing: one of the same host, or one of a crowd.
 func (p *progress) wasBehind(host uint32, wait consumer.Span) bool {
 	waitedToo := func(other consumer.Span) bool { return other.From <= wait.From && other.To >= wait.To }
-	passed := func(other consumer.Span) bool { return other.From > wait.From && other.To < wait.To-inFlight }
+	passed := func(other consumer.Span) bool { return other.From > wait.From && other.To < wait.To-lookupTime }
 	own := p.byHost[host]
-	return (slices.ContainsFunc(own, waitedToo) || slices.ContainsFunc(p.late, waitedToo)) && !slices.ContainsFunc(own, passed)
+	return !slices.ContainsFunc(own, passed) && (slices.ContainsFunc(own, waitedToo) || slices.ContainsFunc(p.late, waitedToo) && p.crowdWaited(wait))
+}
+
+// crowdWaited looks at the events that were due in the first second of a wait.
+func (p *progress) crowdWaited(wait consumer.Span) bool {
+	var all, delayed int
+	for i := sort.Search(len(p.timed), func(i int) bool { return p.timed[i].From > wait.From }); i < len(p.timed) && p.timed[i].From <= wait.From+1e6; i++ {
+		all++
+		if p.timed[i].To >= wait.To {
+			delayed++
+		}
+	}
+	return delayed >= leastDelayed && delayed*leastShare >= all
 }
