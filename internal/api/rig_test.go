@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/api/admin"
+	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -51,15 +53,15 @@ func newRig(t *testing.T, changes ...func(*api.Config)) *rig {
 	var running sync.WaitGroup
 	running.Go(func() { client.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	config := api.Config{
-		Net: network, Control: client, Operator: operator{}, AdminPassword: password,
-		Outbound: outbound.New(outbound.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+	config := api.Config{Net: network, Config: admin.Config{
+		Operator: operator{}, AdminPassword: password,
+		Backend: web.Backend{Control: client, Outbound: outbound.New(outbound.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
 			return nil, errors.New("no route to 10.1.2.3")
-		}}),
+		}})},
 		LookupTXT: func(context.Context, string) ([]string, error) { return nil, errors.New("no such host") },
 		Health:    func() (string, error) { return "", nil },
 		Metrics:   prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
-	}
+	}}
 	for _, change := range changes {
 		change(&config)
 	}

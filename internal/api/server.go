@@ -5,47 +5,26 @@ package api
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"net/http"
-	"net/netip"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"driftwood.example/driftwood/internal/api/admin"
-	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/public"
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/edge"
 	"driftwood.example/driftwood/internal/role/repair"
 )
 
-// Operator is what only the node itself can do.
-type Operator = admin.Operator
-
 // Config describes a Server.
 type Config struct {
-	Version      string
-	Net          *rpc.Network
-	Control      *control.Client
-	Outbound     *outbound.Client
-	LookupTXT    func(ctx context.Context, name string) ([]string, error)
-	AllowPrivate bool
-	Edge         *edge.Edge       // nil without the edge role
-	Repair       *repair.Repairer // nil without the ingest role
-	// Health gives an error while the node cannot serve, and a warning while it serves with a caveat.
-	Health   func() (warning string, err error)
-	Operator Operator
-
-	AdminPassword, ClusterSecret string
-	TrustedProxies               []netip.Prefix
-	Metrics                      *prometheus.Registry
-	Log                          *slog.Logger
+	admin.Config
+	Version string
+	Net     *rpc.Network
+	Edge    *edge.Edge       // nil without the edge role
+	Repair  *repair.Repairer // nil without the ingest role
 }
 
 // Server is an http.Handler. It may serve before the cluster exists.
@@ -59,20 +38,14 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux()}
 	s.survey = survey.New(survey.Config{Net: config.Net, Control: config.Control, Edge: config.Edge, Repair: config.Repair, Metrics: config.Metrics})
-	backend := web.Backend{Control: config.Control, Outbound: config.Outbound, AllowPrivate: config.AllowPrivate, TrustedProxies: config.TrustedProxies}
-	crawls := crawl.New(backend)
 	s.mux.HandleFunc("GET /{$}", s.welcome)
 	s.mux.HandleFunc("GET /_health", s.health)
 	s.mux.Handle("/xrpc/_health", public.AnyOrigin(http.MethodGet, http.HandlerFunc(s.health)))
 	s.mux.HandleFunc("/xrpc/com.atproto.sync.subscribeRepos", s.feed((*edge.Edge).ServeHTTP))
 	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
 	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
-	(&public.API{Backend: backend, Crawls: crawls}).Mount(s.mux)
-	(&admin.API{
-		Backend: backend, Crawls: crawls, Survey: s.survey, Health: config.Health,
-		LookupTXT: config.LookupTXT, Operator: config.Operator, Metrics: config.Metrics, Log: config.Log,
-		Password: config.AdminPassword, ClusterSecret: config.ClusterSecret,
-	}).Mount(s.mux)
+	public.Mount(s.mux, config.Backend)
+	admin.Mount(s.mux, config.Config, s.survey)
 	return s
 }
 

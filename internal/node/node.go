@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"driftwood.example/driftwood/internal/api"
+	"driftwood.example/driftwood/internal/api/admin"
+	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -150,11 +152,11 @@ func (n *Node) openRoles() (err error) {
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
-	n.api = api.New(api.Config{
-		Version: n.Version, Net: n.net, Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate,
-		Edge: n.edge, Repair: n.repair, Health: n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT,
-		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, TrustedProxies: n.TrustedProxies, Metrics: n.metrics, Log: n.Log,
-	})
+	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
+		Backend: web.Backend{Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
+		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT,
+		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,
+	}})
 	if !n.Roles.Has(model.Sequencer) {
 		consensus.Abstain(n.net, n.lastVoters)
 	}

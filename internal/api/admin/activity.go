@@ -2,7 +2,6 @@ package admin
 
 import (
 	"math"
-	"net/http"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/survey"
@@ -10,26 +9,11 @@ import (
 )
 
 // pageSize reads a limit on a list that is whole by default.
-func pageSize(r *http.Request) (int, error) {
-	return web.Number(r, "limit", math.MaxInt32, 1, math.MaxInt32)
-}
+func pageSize(c *web.Call) int { return c.Number("limit", math.MaxInt32, 1, math.MaxInt32) }
 
-func (a *API) repairs(r *http.Request) (any, error) {
-	limit, err := pageSize(r)
-	if err != nil {
-		return nil, err
-	}
-	return a.Survey.Repairs(r.Context(), limit), nil
-}
+func (a *api) repairs(c *web.Call) any { return a.survey.Repairs(c.Context(), pageSize(c)) }
 
-func (a *API) everyConsumer(r *http.Request) (any, error) {
-	return a.Survey.Consumers(r.Context(), "", math.MaxInt32).Items, nil
-}
-
-func (a *API) activity(r *http.Request) (any, error) {
-	seconds, err := web.Number(r, "seconds", 300, 10, int(survey.MaxWindow.Seconds()))
-	if err != nil {
-		return nil, err
-	}
-	return a.Survey.Activity(r.Context(), time.Duration(seconds)*time.Second), nil
+func (a *api) activity(c *web.Call) any {
+	seconds := c.Number("seconds", 300, 10, int(survey.MaxWindow.Seconds()))
+	return a.survey.Activity(c.Context(), time.Duration(seconds)*time.Second)
 }

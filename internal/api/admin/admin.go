@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/dashboard"
 	"driftwood.example/driftwood/internal/api/survey"
 	"driftwood.example/driftwood/internal/api/web"
@@ -31,81 +30,84 @@ type Operator interface {
 	Backup(context.Context, io.Writer) error
 }
 
-// API holds what the admin routes need.
-type API struct {
+// Config is what the admin routes need.
+type Config struct {
 	web.Backend
-	Crawls                  *crawl.Desk
-	LookupTXT               func(ctx context.Context, name string) ([]string, error)
-	Survey                  *survey.Survey
-	Health                  func() (warning string, err error)
-	Operator                Operator
-	Metrics                 prometheus.Gatherer
-	Log                     *slog.Logger
-	Password, ClusterSecret string
+	LookupTXT func(ctx context.Context, name string) ([]string, error)
+	// Health gives an error while the node cannot serve, and a warning while it serves with a caveat.
+	Health   func() (warning string, err error)
+	Operator Operator
+	Metrics  prometheus.Gatherer
+	Log      *slog.Logger
 
+	AdminPassword, ClusterSecret string
+}
+
+type api struct {
+	Config
+	survey  *survey.Survey
 	guesses *web.Buckets[netip.Prefix]
 }
 
 // Mount adds the routes, all behind authentication.
-func (a *API) Mount(mux *http.ServeMux) {
-	a.guesses = web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses)
+func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
+	a := &api{config, nodes, web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses)}
 	routes := http.NewServeMux()
-	for pattern, handler := range map[string]http.Handler{
-		"GET /admin/cluster":                web.Handler(a.cluster),
-		"GET /admin/cluster/health":         web.Handler(a.health),
-		"GET /admin/cluster/reach":          web.Handler(a.reach),
-		"POST /admin/cluster/init":          change(a.initCluster),
-		"POST /admin/cluster/skip-recovery": change(a.skipRecovery),
-		"POST /admin/cluster/skip-lost":     web.Handler(a.skipLost),
-		"POST /admin/cluster/drain":         web.Handler(a.drain),
-		"POST /admin/cluster/remove":        change(a.remove),
+	for pattern, route := range map[string]func(*web.Call) any{
+		"GET /admin/cluster":                cluster,
+		"GET /admin/cluster/health":         a.health,
+		"GET /admin/cluster/reach":          a.reach,
+		"POST /admin/cluster/init":          a.initCluster,
+		"POST /admin/cluster/skip-recovery": a.skipRecovery,
+		"POST /admin/cluster/skip-lost":     a.skipLost,
+		"POST /admin/cluster/drain":         a.drain,
+		"POST /admin/cluster/remove":        a.remove,
 
-		"GET /admin/hosts":         web.Handler(a.hosts),
-		"POST /admin/hosts/import": web.Handler(a.importHosts),
-		"POST /admin/repo/redact":  web.Handler(a.redact),
-		"POST /admin/hosts/remove": a.moderate(a.onHost(control.RemoveHost), false),
-		"GET /admin/backup":        web.Handler(a.backup),
-		"GET /admin/explain":       web.Handler(a.explain),
-		"GET /admin/consumers":     web.Handler(a.consumers),
-		"GET /admin/repairs":       web.Handler(a.repairs),
-		"GET /admin/activity":      web.Handler(a.activity),
+		"GET /admin/hosts":         listHosts,
+		"POST /admin/hosts/import": a.importHosts,
+		"POST /admin/repo/redact":  a.redact,
+		"POST /admin/hosts/remove": a.moderate(onHost(control.RemoveHost), false),
+		"GET /admin/backup":        a.backup,
+		"GET /admin/explain":       a.explain,
+		"GET /admin/consumers":     a.consumers,
+		"GET /admin/repairs":       a.repairs,
+		"GET /admin/activity":      a.activity,
 
-		"GET /admin/hosts/limits":          web.Handler(a.limits),
+		"GET /admin/hosts/limits":          listLimits,
 		"POST /admin/hosts/takedown":       a.takeDownHost(false),
 		"POST /admin/hosts/restore":        a.takeDownHost(true),
-		"POST /admin/hosts/drop-backlog":   a.moderate(a.onHost(control.DropBacklog), false),
-		"GET /admin/repo/redactions":       web.Handler(a.redactions),
-		"POST /admin/consumers/disconnect": web.Handler(a.disconnect),
-		"POST /admin/consumers/ban":        a.moderate(a.readConsumerBan, false),
-		"POST /admin/consumers/unban":      a.moderate(a.readConsumerBan, true),
-		"GET /admin/consumers/bans":        a.policy(consumerBans),
+		"POST /admin/hosts/drop-backlog":   a.moderate(onHost(control.DropBacklog), false),
+		"GET /admin/repo/redactions":       redactions,
+		"POST /admin/consumers/disconnect": a.disconnect,
+		"POST /admin/consumers/ban":        a.moderate(readConsumerBan, false),
+		"POST /admin/consumers/unban":      a.moderate(readConsumerBan, true),
+		"GET /admin/consumers/bans":        consumerBans,
 
 		// The reference relay's routes, in its shapes.
-		"GET /admin/pds/list":              web.Handler(a.everyHost),
-		"POST /admin/pds/requestCrawl":     change(a.Crawls.FromOperator),
-		"POST /admin/pds/changeLimits":     a.moderate(a.readLimits, false),
-		"POST /admin/subs/killUpstream":    a.moderate(a.readKill, false),
-		"POST /admin/pds/block":            a.moderate(a.onHost(control.BanHost), false),
-		"POST /admin/pds/unblock":          a.moderate(a.onHost(control.BanHost), true),
-		"GET /admin/repo/takedowns":        web.Handler(a.takedowns),
+		"GET /admin/pds/list":              everyHost,
+		"POST /admin/pds/requestCrawl":     addHost,
+		"POST /admin/pds/changeLimits":     a.moderate(readLimits, false),
+		"POST /admin/subs/killUpstream":    a.moderate(readKill, false),
+		"POST /admin/pds/block":            a.moderate(onHost(control.BanHost), false),
+		"POST /admin/pds/unblock":          a.moderate(onHost(control.BanHost), true),
+		"GET /admin/repo/takedowns":        takedowns,
 		"POST /admin/repo/takeDown":        a.moderate(readTakedown, false),
 		"POST /admin/repo/reverseTakedown": a.moderate(readTakedown, true),
-		"GET /admin/subs/listDomainBans":   a.policy(domainBans),
-		"POST /admin/subs/banDomain":       a.moderate(a.readDomainBan, false),
-		"POST /admin/subs/unbanDomain":     a.moderate(a.readDomainBan, true),
-		"GET /admin/subs/getEnabled":       a.policy(crawling),
+		"GET /admin/subs/listDomainBans":   domainBans,
+		"POST /admin/subs/banDomain":       a.moderate(readDomainBan, false),
+		"POST /admin/subs/unbanDomain":     a.moderate(readDomainBan, true),
+		"GET /admin/subs/getEnabled":       crawling,
 		"POST /admin/subs/setEnabled":      a.moderate(readCrawling, false),
-		"GET /admin/consumers/list":        web.Handler(a.everyConsumer),
-
-		"GET /admin/{$}":                 http.StripPrefix("/admin", dashboard.Files),
-		"GET /admin/assets/{file}":       http.StripPrefix("/admin", dashboard.Files),
-		"GET /admin/metrics":             a.metrics(),
-		"GET /admin/debug/pprof/":        http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)),
-		"GET /admin/debug/pprof/profile": http.HandlerFunc(pprof.Profile),
-		"GET /admin/debug/pprof/trace":   http.HandlerFunc(pprof.Trace),
+		"GET /admin/consumers/list":        a.everyConsumer,
 	} {
-		routes.Handle(pattern, handler)
+		routes.Handle(pattern, a.Handle(route))
 	}
+	routes.Handle("GET /admin/{$}", http.StripPrefix("/admin", dashboard.Files))
+	routes.Handle("GET /admin/assets/{file}", http.StripPrefix("/admin", dashboard.Files))
+	routes.Handle("GET /admin/metrics", a.metrics())
+	routes.Handle("GET /admin/debug/pprof/", http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
+	routes.Handle("GET /admin/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	routes.Handle("GET /admin/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	token := sync.OnceValue(func() string {
 		if a.ClusterSecret == "" {
 			return ""
@@ -117,7 +119,12 @@ func (a *API) Mount(mux *http.ServeMux) {
 	mux.Handle("/admin/cluster/", a.guard(routes, token))
 }
 
-// change serves a route that has nothing to report but success.
-func change(do func(*http.Request) error) web.Handler {
-	return func(r *http.Request) (any, error) { return wire.Done{Success: "true"}, do(r) }
+// done is the answer of a route that has nothing to report but success.
+var done = wire.Done{Success: "true"}
+
+// record leaves a trail of what operators changed.
+func (a *api) record(c *web.Call, subject string) {
+	if c.OK() {
+		a.Log.Info("an operator made a change", "request", c.URL.RequestURI(), "subject", subject, "from", c.RemoteAddr)
+	}
 }

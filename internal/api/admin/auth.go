@@ -20,7 +20,7 @@ const (
 )
 
 // guard lets through the admin password, or the cluster token if one is given.
-func (a *API) guard(next http.Handler, token func() string) http.Handler {
+func (a *api) guard(next http.Handler, token func() string) http.Handler {
 	// A browser repeats Basic credentials by itself, whichever site made the request.
 	crossSite := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -35,7 +35,7 @@ func (a *API) guard(next http.Handler, token func() string) http.Handler {
 			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
 		case a.guesses.Spent(admit.AddressGroup(client)): // even if it is right, or the answer would tell
 			refuse(w, r, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
-		case user == "admin" && matches(password, a.Password), hasBearer && token != nil && matches(bearer, token()):
+		case user == "admin" && matches(password, a.AdminPassword), hasBearer && token != nil && matches(bearer, token()):
 			next.ServeHTTP(w, r)
 		default:
 			// Loopback is spared, so that no stranger can lock the operator out.
@@ -56,11 +56,11 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	web.Fail(w, err)
 }
 
-func (a *API) turnAway(w http.ResponseWriter, triedToken bool) error {
+func (a *api) turnAway(w http.ResponseWriter, triedToken bool) error {
 	switch {
 	case triedToken:
 		return web.Errorf(http.StatusUnauthorized, wire.Unauthenticated, "wrong cluster secret: set DRIFTWOOD_CLUSTER_SECRET to the node's")
-	case a.Password == "":
+	case a.AdminPassword == "":
 		return web.Errorf(http.StatusForbidden, "AdminDisabled", "the admin API is off: start the node with DRIFTWOOD_ADMIN_PASSWORD set")
 	default:
 		w.Header().Set("WWW-Authenticate", `Basic realm="driftwood", charset="UTF-8"`)

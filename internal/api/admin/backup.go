@@ -11,8 +11,8 @@ import (
 // backupTime bounds how long a client can make the leader keep an old state.
 const backupTime = time.Hour
 
-func (a *API) backup(r *http.Request) (any, error) {
-	_, err := web.Ask(r.Context(), a.Control, control.ConfirmBounds, control.None{}) // so that having no leader is a plain error
+func (a *api) backup(c *web.Call) any {
+	web.Ask(c, control.ConfirmBounds, control.None{}) // so that having no leader is a plain error
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(backupTime))
 		w.Header().Set("Content-Type", "application/gzip")
@@ -20,5 +20,5 @@ func (a *API) backup(r *http.Request) (any, error) {
 			a.Log.Warn("a backup was cut short", "problem", err)
 			panic(http.ErrAbortHandler) // so that no client takes it for whole
 		}
-	}), err
+	})
 }

@@ -13,79 +13,74 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (a *API) initCluster(r *http.Request) error {
-	return refused(a.Operator.InitCluster(r.Context()))
-}
+func (a *api) initCluster(c *web.Call) any { return outcome(a.Operator.InitCluster(c.Context())) }
 
-func (a *API) skipRecovery(*http.Request) error { return refused(a.Operator.SkipRecovery()) }
+func (a *api) skipRecovery(*web.Call) any { return outcome(a.Operator.SkipRecovery()) }
 
-func refused(err error) error {
+func outcome(err error) any {
 	if err != nil {
 		return web.Errorf(http.StatusConflict, "Refused", "%s", err)
 	}
-	return nil
+	return done
 }
 
-func (a *API) cluster(r *http.Request) (any, error) {
-	status, err := web.Ask(r.Context(), a.Control, control.GetStatus, control.None{})
+// health is /xrpc/_health with the addresses left in.
+func (a *api) health(*web.Call) any {
+	warning, err := a.Health()
 	if err != nil {
-		return nil, err
+		return web.Errorf(http.StatusServiceUnavailable, wire.Unavailable, "%s", err)
 	}
-	cluster := describeCluster(status)
-	cluster.Version = int(a.Control.View().ClusterVersion)
-	return cluster, nil
+	return wire.Serving(warning)
+}
+
+func cluster(c *web.Call) any {
+	cluster := describeCluster(web.Ask(c, control.GetStatus, control.None{}))
+	cluster.Version = int(c.Control.View().ClusterVersion)
+	return cluster
 }
 
 // reach needs no leader.
-func (a *API) reach(r *http.Request) (any, error) {
-	reach := wire.Reach{Nodes: []wire.Node{}, Silent: a.Survey.Silent(r.Context()), LeaderlessSeconds: a.Survey.Leaderless().Seconds()}
-	for _, n := range a.Control.View().Nodes {
+func (a *api) reach(c *web.Call) any {
+	reach := wire.Reach{Nodes: []wire.Node{}, Silent: a.survey.Silent(c.Context()), LeaderlessSeconds: a.survey.Leaderless().Seconds()}
+	for _, n := range c.Control.View().Nodes {
 		n.Down = slices.Contains(reach.Silent, n.Addr)
 		reach.Nodes = append(reach.Nodes, describeNode(control.NodeStatus{Node: n}))
 	}
-	return reach, nil
+	return reach
 }
 
-func (a *API) drain(r *http.Request) (any, error) {
-	id, undo, err := a.readNode(r)
-	if err == nil {
-		_, err = web.Ask(r.Context(), a.Control, control.Drain, control.NodeChange{Node: id, Undo: undo})
-		a.record(r, id.String(), err)
-	}
-	return wire.NodeChange{Node: id.String(), Undo: undo}, err
+func (a *api) drain(c *web.Call) any {
+	body := web.Body[wire.NodeChange](c)
+	id := findNode(c, body.Node)
+	web.Ask(c, control.Drain, control.NodeChange{Node: id, Undo: body.Undo})
+	a.record(c, id.String())
+	return wire.NodeChange{Node: id.String(), Undo: body.Undo}
 }
 
-func (a *API) remove(r *http.Request) error {
-	id, _, err := a.readNode(r)
-	if err == nil {
-		_, err = web.Ask(r.Context(), a.Control, control.Remove, id)
-		a.record(r, id.String(), err)
-	}
-	return err
+func (a *api) remove(c *web.Call) any {
+	id := findNode(c, web.Body[wire.NodeChange](c).Node)
+	web.Ask(c, control.Remove, id)
+	a.record(c, id.String())
+	return done
 }
 
-// readNode finds a node by id or address. A machine that came back with an empty disk shares its address with its old self.
-func (a *API) readNode(r *http.Request) (id model.NodeID, undo bool, err error) {
-	body, err := web.Body[wire.NodeChange](r)
-	if err != nil {
-		return 0, false, err
-	}
-	if number, err := strconv.ParseUint(body.Node, 16, 64); err == nil {
-		return model.NodeID(number), body.Undo, nil
+// findNode takes an id or an address. A machine that came back with an empty disk shares its address with its old self.
+func findNode(c *web.Call, name string) model.NodeID {
+	if number, err := strconv.ParseUint(name, 16, 64); err == nil {
+		return model.NodeID(number)
 	}
 	var found []model.NodeID
-	for _, n := range a.Control.View().Nodes {
-		if n.Addr == body.Node {
+	for _, n := range c.Control.View().Nodes {
+		if n.Addr == name {
 			found = append(found, n.ID)
 		}
 	}
-	switch len(found) {
-	case 0:
-		return 0, false, web.Errorf(http.StatusNotFound, "NotFound", "no node has the id or cluster address %.80q: `driftwood cluster status` lists them", body.Node)
-	case 1:
-		return found[0], body.Undo, nil
+	if len(found) == 0 {
+		c.Check(web.Errorf(http.StatusNotFound, "NotFound", "no node has the id or cluster address %.80q: `driftwood cluster status` lists them", name))
+		return 0
 	}
-	return 0, false, web.Invalid("the nodes %v all have the address %s: name one by its id", found, body.Node)
+	c.Require(len(found) == 1, "the nodes %v all have the address %s: name one by its id", found, name)
+	return found[0]
 }
 
 func describeCluster(s *control.ClusterStatus) wire.Cluster {

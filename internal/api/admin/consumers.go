@@ -1,7 +1,7 @@
 package admin
 
 import (
-	"net/http"
+	"math"
 	"net/netip"
 	"strings"
 
@@ -11,45 +11,40 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
-func (a *API) consumers(r *http.Request) (any, error) {
-	limit, err := pageSize(r)
-	if err != nil {
-		return nil, err
-	}
-	return a.Survey.Consumers(r.Context(), r.URL.Query().Get("search"), limit), nil
+func (a *api) consumers(c *web.Call) any {
+	return a.survey.Consumers(c.Context(), c.Query("search"), pageSize(c))
 }
 
-// readConsumers takes a range, or an address. An IPv6 address stands for its subscriber's /64.
-func (a *API) readConsumers(r *http.Request) (body wire.ConsumerChange, addresses netip.Prefix, err error) {
-	if body, err = web.Body[wire.ConsumerChange](r); err != nil {
-		return body, addresses, err
-	}
-	text := strings.TrimSpace(body.Address)
+func (a *api) everyConsumer(c *web.Call) any {
+	return a.survey.Consumers(c.Context(), "", math.MaxInt32).Items
+}
+
+// addressRange takes a range, or an address. An IPv6 address stands for its subscriber's /64.
+func addressRange(c *web.Call, text string) netip.Prefix {
+	text = strings.TrimSpace(text)
 	if address, err := netip.ParseAddr(strings.Trim(text, "[]")); err == nil {
-		addresses = admit.AddressGroup(address.Unmap().WithZone(""))
-	} else if addresses, err = netip.ParsePrefix(text); err != nil {
-		return body, addresses, web.Invalid("%.80q is not an IP address, or a range such as 192.0.2.0/24", text)
+		return admit.AddressGroup(address.Unmap().WithZone("")).Masked()
 	}
-	return body, addresses.Masked(), nil
+	addresses, err := netip.ParsePrefix(text)
+	c.Require(err == nil, "%.80q is not an IP address, or a range such as 192.0.2.0/24", text)
+	return addresses.Masked()
 }
 
-func (a *API) readConsumerBan(r *http.Request) (control.Moderation, error) {
-	_, addresses, err := a.readConsumers(r)
-	return control.Moderation{Action: control.BanConsumer, Subject: addresses.String()}, err
+func readConsumerBan(c *web.Call) control.Moderation {
+	return control.Moderation{Action: control.BanConsumer, Subject: addressRange(c, web.Body[wire.ConsumerChange](c).Address).String()}
 }
 
-func (a *API) disconnect(r *http.Request) (any, error) {
-	body, addresses, err := a.readConsumers(r)
-	if err == nil && (body.ID == 0) != (body.Node == "") {
-		err = web.Invalid("give both node and id, or neither")
+func (a *api) disconnect(c *web.Call) any {
+	body := web.Body[wire.ConsumerChange](c)
+	addresses := addressRange(c, body.Address)
+	c.Require((body.ID == 0) == (body.Node == ""), "give both node and id, or neither")
+	if !c.OK() {
+		return nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	a.record(r, addresses.String(), nil)
-	return a.Survey.Disconnect(r.Context(), addresses, body.Node, body.ID), nil
+	a.record(c, addresses.String())
+	return a.survey.Disconnect(c.Context(), addresses, body.Node, body.ID)
 }
 
-func consumerBans(p *control.Policy) any {
-	return wire.ConsumerBans{Addresses: append([]netip.Prefix{}, p.BannedConsumers...)}
+func consumerBans(c *web.Call) any {
+	return wire.ConsumerBans{Addresses: append([]netip.Prefix{}, policy(c).BannedConsumers...)}
 }

@@ -2,8 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"strings"
 	"time"
 
@@ -14,47 +12,33 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
-func (a *API) explain(r *http.Request) (any, error) {
-	ctx, subject := r.Context(), strings.TrimSpace(r.URL.Query().Get("subject"))
+func (a *api) explain(c *web.Call) any {
+	subject := strings.TrimSpace(c.Query("subject"))
 	account, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(subject, "at://"), "@"), "/")
 	switch {
 	case strings.HasPrefix(strings.ToLower(account), "did:"):
-		return a.explainAccount(ctx, account)
+		return a.explainAccount(c, account)
 	case strings.HasPrefix(subject, "at://"), strings.HasPrefix(subject, "@"):
-		if did := a.resolveHandle(ctx, account); did != "" {
-			return a.explainAccount(ctx, did)
-		}
-		return nil, web.Invalid("%.80q is no handle that resolves: give the account's DID", account)
+		did := a.resolveHandle(c, account)
+		c.Require(did != "", "%.80q is no handle that resolves: give the account's DID", account)
+		return a.explainAccount(c, did)
 	}
-	name, err := web.Host(subject, a.AllowPrivate)
-	if err != nil {
-		return nil, err
+	e := evidence(c, c.Hostname(subject))
+	if e.Host != nil {
+		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
+	} else if did := a.resolveHandle(c, e.HostName); did != "" {
+		return a.explainAccount(c, did)
 	}
-	evidence, err := a.evidence(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	if evidence.Host == nil {
-		if did := a.resolveHandle(ctx, name); did != "" {
-			return a.explainAccount(ctx, did)
-		}
-		return explain.Host(evidence), nil
-	}
-	accounts, err := web.Ask(ctx, a.Control, control.Hosted, control.AccountsOfHost{Host: evidence.Host.ID, Limit: control.MaxPage})
-	if err != nil {
-		return nil, err
-	}
-	evidence.Accounts = *accounts
-	return explain.Host(evidence), nil
+	return explain.Host(e)
 }
 
 // resolveHandle returns the DID that a handle names in DNS or over HTTPS, or "".
-func (a *API) resolveHandle(ctx context.Context, text string) string {
+func (a *api) resolveHandle(c *web.Call, text string) string {
 	handle, err := syntax.ParseHandle(strings.ToLower(text))
-	if err != nil || !handle.AllowedTLD() {
+	if err != nil || !c.OK() || !handle.AllowedTLD() {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
 	defer cancel()
 	records, _ := a.LookupTXT(ctx, "_atproto."+handle.String()+".") // any failure leaves the other way
 	for _, record := range records {
@@ -63,35 +47,20 @@ func (a *API) resolveHandle(ctx context.Context, text string) string {
 		}
 	}
 	body, _ := a.Outbound.Get(ctx, "https://"+handle.String()+"/.well-known/atproto-did", 2048)
-	did, _ := web.DID(string(body))
-	return did
+	did, _ := syntax.ParseDID(strings.TrimSpace(string(body)))
+	return did.String()
 }
 
-func (a *API) explainAccount(ctx context.Context, did string) (any, error) {
-	account, err := web.Account(ctx, a.Control, did)
-	if err != nil {
-		return nil, err
+func (a *api) explainAccount(c *web.Call, did string) any {
+	account := c.Account(did)
+	e := evidence(c, account.Identity.Host)
+	if e.Host != nil && account.Mark != 0 {
+		e.Repair = a.survey.Repair(c.Context(), e.Host.Host, account.DID)
 	}
-	evidence, err := a.evidence(ctx, account.Identity.Host)
-	if err != nil {
-		return nil, err
-	}
-	if evidence.Host != nil && account.Mark != 0 {
-		evidence.Repair = a.Survey.Repair(ctx, evidence.Host.Host, account.DID)
-	}
-	return explain.Account(account, evidence), nil
+	return explain.Account(account, e)
 }
 
-func (a *API) evidence(ctx context.Context, host string) (explain.Evidence, error) {
-	e := explain.Evidence{Now: time.Now(), HostName: host, View: a.Control.View()}
-	e.HeartbeatReply, _ = a.Control.LastReply()
-	policy, err := web.Ask(ctx, a.Control, control.GetPolicy, control.None{})
-	if err != nil {
-		return e, err
-	}
-	e.Policy = *policy
-	if e.Host, err = web.Ask(ctx, a.Control, control.GetHost, host); errors.Is(err, control.ErrNotFound) {
-		e.Host, err = nil, nil
-	}
-	return e, err
+func evidence(c *web.Call, host string) explain.Evidence {
+	beatReply, _ := c.Control.LastReply()
+	return explain.Evidence{Now: time.Now(), HostName: host, Host: c.FindHost(host), Policy: *policy(c), View: c.Control.View(), HeartbeatReply: beatReply}
 }

@@ -2,8 +2,7 @@ package admin
 
 import (
 	"cmp"
-	"context"
-	"net/http"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,30 +16,27 @@ import (
 
 var hostStatuses = []control.HostStatus{control.HostActive, control.HostIdle, control.HostOffline, control.HostThrottled, control.HostBanned}
 
-func (a *API) hosts(r *http.Request) (any, error) {
-	query, err := web.HostQuery(r)
-	if err != nil {
-		return nil, err
-	}
-	given := r.URL.Query()
-	query.Search = strings.ToLower(strings.TrimSpace(given.Get("search")))
+func listHosts(c *web.Call) any {
+	query := c.HostQuery()
+	query.Search = strings.ToLower(strings.TrimSpace(c.Query("search")))
 	if name, err := hostname.Normalize(query.Search, true); err == nil { // such as a pasted URL
 		query.Search = name
 	}
-	query.Status, query.Busiest = control.HostStatus(given.Get("status")), given.Get("order") == "busiest"
-	query.RefusedFor = given.Get("refused")
-	if query.Status != "" && !slices.Contains(hostStatuses, query.Status) {
-		return nil, web.Invalid("status must be one of %v", hostStatuses)
-	}
-	page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
-	if err != nil {
-		return nil, err
-	}
-	list, view := wire.Hosts{Hosts: make([]wire.Host, len(page.Hosts)), Cursor: web.HostCursor(page)}, a.Control.View()
+	query.Status, query.Busiest, query.RefusedFor = control.HostStatus(c.Query("status")), c.Query("order") == "busiest", c.Query("refused")
+	c.Require(query.Status == "" || slices.Contains(hostStatuses, query.Status), "status must be one of %v", hostStatuses)
+	page := web.Ask(c, control.ListHosts, query)
+	list, view := wire.Hosts{Hosts: make([]wire.Host, len(page.Hosts)), Cursor: web.HostCursor(page)}, c.Control.View()
 	for i, h := range page.Hosts {
 		list.Hosts[i] = describeHost(h, view)
 	}
-	return list, nil
+	return list
+}
+
+// addHost takes any host that is not banned.
+func addHost(c *web.Call) any {
+	host := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname)
+	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
+	return done
 }
 
 func describeHost(h control.HostInfo, view *model.View) wire.Host {
@@ -78,36 +74,25 @@ type referenceHost struct {
 
 type referenceRate struct{ Max, Window float64 }
 
-func (a *API) everyHost(r *http.Request) (any, error) {
+func everyHost(c *web.Call) any {
 	hosts := []referenceHost{}
-	err := a.eachHost(r.Context(), control.HostQuery{}, func(h *control.HostInfo) bool {
+	for _, h := range allHosts(c, control.HostQuery{}, math.MaxInt) {
 		hosts = append(hosts, referenceHost{
-			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(a.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
+			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(c.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
 			Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
 			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: shownLimit(h.Limits.Accounts),
 			PerSecondEventRate: referenceRate{cmp.Or(h.Limits.EventsPerSecond, -1), 1},
 			PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
 		})
-		return true
-	})
-	return hosts, err
+	}
+	return hosts
 }
 
-// eachHost visits the hosts that a query finds, until visit returns false.
-func (a *API) eachHost(ctx context.Context, query control.HostQuery, visit func(*control.HostInfo) bool) error {
-	for {
-		page, err := web.Ask(ctx, a.Control, control.ListHosts, query)
-		if err != nil {
-			return err
-		}
-		for i := range page.Hosts {
-			if !visit(&page.Hosts[i]) {
-				return nil
-			}
-		}
-		query.After = page.Next
-		if page.Next == 0 {
-			return nil
-		}
+// allHosts pages through the hosts that a query finds, until it has enough.
+func allHosts(c *web.Call, query control.HostQuery, enough int) (hosts []control.HostInfo) {
+	for more := true; more && len(hosts) < enough; {
+		page := web.Ask(c, control.ListHosts, query)
+		hosts, query.After, more = append(hosts, page.Hosts...), page.Next, page.Next != 0
 	}
+	return hosts
 }

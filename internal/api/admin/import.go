@@ -1,65 +1,50 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
-	"net/http"
 
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
-func (a *API) importHosts(r *http.Request) (any, error) {
-	body, err := web.Body[wire.Import](r)
-	if err != nil {
-		return nil, err
-	}
+func (a *api) importHosts(c *web.Call) any {
+	body := web.Body[wire.Import](c)
 	for _, name := range body.Hostnames {
 		body.Hosts = append(body.Hosts, wire.ImportedHost{Hostname: name})
 	}
 	if items := len(body.Hosts) + len(body.BannedDomains) + len(body.Takedowns); items == 0 || items > wire.MaxImport {
-		return nil, web.Invalid("hostnames, hosts, bannedDomains and takedowns must list 1 to %d items in all", wire.MaxImport)
+		return web.Invalid("hostnames, hosts, bannedDomains and takedowns must list 1 to %d items in all", wire.MaxImport)
 	}
-	settings, invalid := a.checkImport(body)
-	imported, err := web.Ask(r.Context(), a.Control, control.ImportSettings, settings)
-	a.record(r, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)), err)
-	if err != nil {
-		return nil, err
+	invalid := []string{}
+	settings := control.Import{
+		Hosts:         valid(c, body.Hosts, importedHost, &invalid),
+		BannedDomains: valid(c, body.BannedDomains, domain, &invalid),
+		Takedowns:     valid(c, body.Takedowns, (*web.Call).DID, &invalid),
 	}
-	return wire.Imported{Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}, nil
+	imported := web.Ask(c, control.ImportSettings, settings)
+	a.record(c, fmt.Sprintf("%d hosts, %d domain bans and %d takedowns", len(settings.Hosts), len(settings.BannedDomains), len(settings.Takedowns)))
+	return wire.Imported{Added: imported.Added, Skipped: len(settings.Hosts) - imported.Added, Invalid: invalid}
 }
 
-// checkImport leaves out what is invalid, and says why.
-func (a *API) checkImport(body wire.Import) (settings control.Import, invalid []string) {
-	invalid = []string{}
-	valid := func(err error) bool {
-		if err != nil {
-			invalid = append(invalid, err.Error())
-		}
-		return err == nil
-	}
-	for _, host := range body.Hosts {
-		accounts, refusal := a.accountLimit(host.AccountLimit)
-		if name, err := hostname.Normalize(host.Hostname, a.AllowPrivate); valid(err) && valid(refusal) {
-			limits := model.Limits{Accounts: accounts, EventsPerSecond: max(host.RateLimit, 0)}
-			imported := control.ImportedHost{Name: name, Cursor: host.Cursor, Banned: host.Banned, Limits: limits}
-			if host.Cursor <= 0 {
-				imported.Cursor = model.Live
-			}
-			settings.Hosts = append(settings.Hosts, imported)
+// valid leaves out the items that cannot be read, and notes why.
+func valid[T, V any](c *web.Call, items []T, read func(*web.Call, T) V, invalid *[]string) (values []V) {
+	for _, item := range items {
+		var value V
+		if err := c.Attempt(func(c *web.Call) { value = read(c, item) }); err != nil {
+			*invalid = append(*invalid, err.Error())
+		} else {
+			values = append(values, value)
 		}
 	}
-	for _, text := range body.BannedDomains {
-		if domain, err := a.domain(text); valid(err) {
-			settings.BannedDomains = append(settings.BannedDomains, domain)
-		}
+	return values
+}
+
+func importedHost(c *web.Call, host wire.ImportedHost) control.ImportedHost {
+	return control.ImportedHost{
+		Name: c.Hostname(host.Hostname), Cursor: cmp.Or(max(host.Cursor, 0), model.Live), Banned: host.Banned,
+		Limits: model.Limits{Accounts: accountLimit(c, host.AccountLimit), EventsPerSecond: max(host.RateLimit, 0)},
 	}
-	for _, text := range body.Takedowns {
-		if did, err := web.DID(text); valid(err) {
-			settings.Takedowns = append(settings.Takedowns, did)
-		}
-	}
-	return settings, invalid
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 
@@ -11,51 +10,37 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (a *API) readLimits(r *http.Request) (control.Moderation, error) {
-	body, err := web.Body[wire.Limits](r)
-	if err == nil && body.Accounts != nil {
-		if *body.Accounts == 0 && fromIndigo(r) {
+func readLimits(c *web.Call) control.Moderation {
+	body := web.Body[wire.Limits](c)
+	if body.Accounts != nil {
+		if *body.Accounts == 0 && fromIndigo(c) {
 			*body.Accounts = wire.Nobody
 		}
-		*body.Accounts, err = a.accountLimit(*body.Accounts)
+		*body.Accounts = accountLimit(c, *body.Accounts)
 	}
-	change := control.Moderation{Action: control.LimitHost, Accounts: body.Accounts, EventsPerSecond: body.PerSecond, Undo: body.Clear}
+	c.Require(body.Clear != (body.Accounts != nil || body.PerSecond != nil), "give repo_limit, per_second or both, or else clear")
+	c.Require(body.PerSecond == nil || *body.PerSecond >= 0, "a limit cannot be negative; 0 lifts it")
+	change := control.Moderation{Action: control.LimitDomain, Accounts: body.Accounts, EventsPerSecond: body.PerSecond, Undo: body.Clear}
 	switch subject := strings.TrimSpace(body.Host); {
-	case err != nil:
-	case body.Clear == (body.Accounts != nil || body.PerSecond != nil):
-		err = web.Invalid("give repo_limit, per_second or both, or else clear")
-	case body.PerSecond != nil && *body.PerSecond < 0:
-		err = web.Invalid("a limit cannot be negative; 0 lifts it")
 	case subject == "*" || strings.EqualFold(subject, "default"):
-		change.Action = control.LimitDomain
 	case strings.HasPrefix(subject, "*.") || strings.HasPrefix(subject, "."):
-		change.Action = control.LimitDomain
-		change.Subject, err = a.domain(subject)
+		change.Subject = domain(c, subject)
 	default:
-		change.Subject, err = web.Host(subject, a.AllowPrivate)
+		change.Action, change.Subject = control.LimitHost, c.Hostname(subject)
 	}
-	return change, err
+	return change
 }
 
-// limits lists the rules for domains, widest first, and then the hosts with limits of their own.
-func (a *API) limits(r *http.Request) (any, error) {
-	limit, err := pageSize(r)
-	if err != nil {
-		return nil, err
-	}
-	policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
-	if err != nil {
-		return nil, err
-	}
-	rules := []wire.Limits{}
-	for _, rule := range slices.Backward(policy.Limits) {
+// listLimits gives the rules for domains, widest first, and then the hosts with limits of their own.
+func listLimits(c *web.Call) any {
+	rules, limit := []wire.Limits{}, pageSize(c)
+	for _, rule := range slices.Backward(policy(c).Limits) {
 		rules = append(rules, describeLimits(strings.TrimSuffix("*."+rule.Domain, "."), rule.Limits))
 	}
-	err = a.eachHost(r.Context(), control.HostQuery{Limited: true}, func(h *control.HostInfo) bool {
+	for _, h := range allHosts(c, control.HostQuery{Limited: true}, limit) {
 		rules = append(rules, describeLimits(h.Name, h.OwnLimits))
-		return len(rules) < limit
-	})
-	return rules[:min(len(rules), limit)], err
+	}
+	return rules[:min(len(rules), limit)]
 }
 
 func describeLimits(subject string, set model.Limits) wire.Limits {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 )
@@ -17,13 +16,13 @@ import (
 const statusWait = 500 * time.Millisecond
 
 // metrics serves the node's own metrics and the cluster's, which every node reports alike.
-func (a *API) metrics() http.Handler {
+func (a *api) metrics() http.Handler {
 	cluster := prometheus.NewRegistry()
 	cluster.MustRegister(clusterGauges{a})
 	return promhttp.HandlerFor(prometheus.Gatherers{a.Metrics, cluster}, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
 
-type clusterGauges struct{ *API }
+type clusterGauges struct{ *api }
 
 // Describe names no metric, since most exist only while there is a leader.
 func (clusterGauges) Describe(chan<- *prometheus.Desc) {}
@@ -38,7 +37,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 
 	ctx, cancel := context.WithTimeout(context.Background(), statusWait)
 	defer cancel()
-	status, err := web.Ask(ctx, g.Control, control.GetStatus, control.None{})
+	status, err := control.Call(ctx, g.Control, control.GetStatus, &control.None{})
 	gauge("cluster_has_leader", "1 if the leader answered this node. The other cluster gauges are absent if not.", oneIf(err == nil), nil)
 	if err != nil {
 		return

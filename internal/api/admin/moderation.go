@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"net/http"
 	"strconv"
 	"strings"
 
@@ -11,112 +10,65 @@ import (
 )
 
 // moderate serves a route that records a decision or, with undo, its reversal.
-func (a *API) moderate(read func(*http.Request) (control.Moderation, error), undo bool) web.Handler {
-	return change(func(r *http.Request) error {
-		decision, err := read(r)
-		if err != nil {
-			return err
-		}
+func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(*web.Call) any {
+	return func(c *web.Call) any {
+		decision := read(c)
 		decision.Undo = decision.Undo || undo
-		_, err = web.Ask(r.Context(), a.Control, control.Moderate, decision)
-		a.record(r, decision.Subject, err)
-		return err
-	})
-}
-
-// record leaves a trail of what operators changed.
-func (a *API) record(r *http.Request, subject string, err error) {
-	if err == nil {
-		a.Log.Info("an operator made a change", "request", r.URL.RequestURI(), "subject", subject, "from", r.RemoteAddr)
+		web.Ask(c, control.Moderate, decision)
+		a.record(c, decision.Subject)
+		return done
 	}
 }
 
-func readTakedown(r *http.Request) (control.Moderation, error) {
-	body, err := web.Body[struct{ DID string }](r)
-	if err == nil {
-		body.DID, err = web.DID(body.DID)
-	}
-	return control.Moderation{Action: control.TakeDownAccount, Subject: body.DID}, err
+func readTakedown(c *web.Call) control.Moderation {
+	return control.Moderation{Action: control.TakeDownAccount, Subject: c.DID(web.Body[struct{ DID string }](c).DID)}
 }
 
 // onHost reads a decision about the host in the query.
-func (a *API) onHost(action control.Action) func(*http.Request) (control.Moderation, error) {
-	return func(r *http.Request) (control.Moderation, error) {
-		host, err := web.Host(r.URL.Query().Get("host"), a.AllowPrivate)
-		return control.Moderation{Action: action, Subject: host}, err
+func onHost(action control.Action) func(*web.Call) control.Moderation {
+	return func(c *web.Call) control.Moderation {
+		return control.Moderation{Action: action, Subject: c.Hostname(c.Query("host"))}
 	}
 }
 
-func (a *API) readDomainBan(r *http.Request) (control.Moderation, error) {
-	body, err := web.Body[struct{ Domain string }](r)
-	if err == nil {
-		body.Domain, err = a.domain(body.Domain)
-	}
-	return control.Moderation{Action: control.BanDomain, Subject: body.Domain}, err
+func readDomainBan(c *web.Call) control.Moderation {
+	return control.Moderation{Action: control.BanDomain, Subject: domain(c, web.Body[struct{ Domain string }](c).Domain)}
 }
 
 // domain reads *.example.com and .example.com as example.com, which covers its subdomains anyway.
-func (a *API) domain(text string) (string, error) {
-	return web.Host(strings.TrimLeft(text, " *."), a.AllowPrivate)
-}
+func domain(c *web.Call, text string) string { return c.Hostname(strings.TrimLeft(text, " *.")) }
 
-func (a *API) takeDownHost(undo bool) web.Handler {
-	return func(r *http.Request) (any, error) {
-		body, err := web.Body[wire.AccountsChange](r)
-		if err == nil {
-			body.Host, err = web.Host(body.Host, a.AllowPrivate)
-		}
-		if err != nil {
-			return nil, err
-		}
-		done, err := web.Ask(r.Context(), a.Control, control.TakeDownHost, control.HostTakedown{Host: body.Host, After: body.Cursor, Undo: undo})
-		if err != nil {
-			return nil, err
-		}
+func (a *api) takeDownHost(undo bool) func(*web.Call) any {
+	return func(c *web.Call) any {
+		body := web.Body[wire.AccountsChange](c)
+		host := c.Hostname(body.Host)
+		page := web.Ask(c, control.TakeDownHost, control.HostTakedown{Host: host, After: body.Cursor, Undo: undo})
 		if body.Cursor == "" {
-			a.record(r, body.Host, nil)
+			a.record(c, host)
 		}
-		return wire.AccountsChanged{Accounts: done.Accounts, Cursor: done.Next}, nil
+		return wire.AccountsChanged{Accounts: page.Accounts, Cursor: page.Next}
 	}
 }
 
-func readCrawling(r *http.Request) (control.Moderation, error) {
-	enabled, err := strconv.ParseBool(r.URL.Query().Get("enabled"))
-	if err != nil {
-		err = web.Invalid("enabled must be true or false")
-	}
-	return control.Moderation{Action: control.CloseCrawl, Undo: enabled}, err
+func readCrawling(c *web.Call) control.Moderation {
+	enabled, err := strconv.ParseBool(c.Query("enabled"))
+	c.Require(err == nil, "enabled must be true or false")
+	return control.Moderation{Action: control.CloseCrawl, Undo: enabled}
 }
 
-// policy serves a part of the operators' policy.
-func (a *API) policy(part func(*control.Policy) any) web.Handler {
-	return func(r *http.Request) (any, error) {
-		policy, err := web.Ask(r.Context(), a.Control, control.GetPolicy, control.None{})
-		if err != nil {
-			return nil, err
-		}
-		return part(policy), nil
-	}
+func policy(c *web.Call) *control.Policy { return web.Ask(c, control.GetPolicy, control.None{}) }
+
+func crawling(c *web.Call) any { return wire.Crawling{Enabled: !policy(c).CrawlClosed} }
+
+func domainBans(c *web.Call) any {
+	return wire.DomainBans{Domains: append([]string{}, policy(c).BannedDomains...)}
 }
 
-func crawling(p *control.Policy) any { return wire.Crawling{Enabled: !p.CrawlClosed} }
-
-func domainBans(p *control.Policy) any {
-	return wire.DomainBans{Domains: append([]string{}, p.BannedDomains...)}
-}
-
-func (a *API) takedowns(r *http.Request) (any, error) {
-	query, err := web.AccountQuery(r)
-	if err != nil {
-		return nil, err
-	}
-	page, err := web.Ask(r.Context(), a.Control, control.ListTakedowns, query)
-	if err != nil {
-		return nil, err
-	}
+func takedowns(c *web.Call) any {
+	page := web.Ask(c, control.ListTakedowns, c.AccountQuery())
 	list := wire.Takedowns{DIDs: make([]string, len(page.Accounts)), Cursor: page.Next}
 	for i, account := range page.Accounts {
 		list.DIDs[i] = account.DID
 	}
-	return list, nil
+	return list
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"math"
-	"net/http"
 	"strconv"
 
 	"driftwood.example/driftwood/internal/api/web"
@@ -11,52 +10,32 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
-func (a *API) redact(r *http.Request) (any, error) {
-	body, err := web.Body[wire.AccountsChange](r)
-	switch {
-	case err != nil:
-	case (body.DID == "") == (body.Host == ""):
-		err = web.Invalid("give either did or host")
-	case body.DID != "":
-		body.DID, err = web.DID(body.DID)
-	default:
-		body.Host, err = web.Host(body.Host, a.AllowPrivate)
+func (a *api) redact(c *web.Call) any {
+	body := web.Body[wire.AccountsChange](c)
+	c.Require((body.DID == "") != (body.Host == ""), "give either did or host")
+	if body.DID != "" {
+		body.DID = c.DID(body.DID)
+	} else {
+		body.Host = c.Hostname(body.Host)
 	}
-	if err != nil {
-		return nil, err
-	}
-	done, err := web.Ask(r.Context(), a.Control, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
-	a.record(r, cmp.Or(body.DID, body.Host), err)
-	if err != nil {
-		return nil, err
-	}
-	return wire.AccountsChanged{Redaction: done.Number, Accounts: done.Accounts, Cursor: done.Next}, nil
+	page := web.Ask(c, control.Redact, control.RedactRequest{DID: body.DID, Host: body.Host, After: body.Cursor})
+	a.record(c, cmp.Or(body.DID, body.Host))
+	return wire.AccountsChanged{Redaction: page.Number, Accounts: page.Accounts, Cursor: page.Next}
 }
 
-func (a *API) redactions(r *http.Request) (any, error) {
-	after, err := web.Number(r, "cursor", 0, 0, math.MaxInt32)
+func redactions(c *web.Call) any {
 	list := wire.Redactions{Redactions: []wire.Redaction{}}
-	if err != nil {
-		return list, err
-	}
-	page, err := web.Ask(r.Context(), a.Control, control.ListRedactions, uint64(after))
-	if err != nil {
-		return nil, err
-	}
-	for _, made := range *page {
+	for _, made := range *web.Ask(c, control.ListRedactions, uint64(c.Number("cursor", 0, 0, math.MaxInt32))) {
 		list.Redactions = append(list.Redactions, wire.Redaction{Number: made.Number, At: made.At, Subject: cmp.Or(made.Host, made.DIDs[0]), Accounts: len(made.DIDs)})
 		list.Cursor = strconv.FormatUint(made.Number, 10)
 	}
-	return list, nil
+	return list
 }
 
-func (a *API) skipLost(r *http.Request) (any, error) {
-	lost, err := web.Ask(r.Context(), a.Control, control.GiveUp, control.None{})
-	a.record(r, "the lost events", err)
-	if err != nil {
-		return nil, err
-	}
-	return wire.Seqs(*lost), nil
+func (a *api) skipLost(c *web.Call) any {
+	lost := web.Ask(c, control.GiveUp, control.None{})
+	a.record(c, "the lost events")
+	return wire.Seqs(*lost)
 }
 
 func describeWindow(s *control.ClusterStatus) wire.Window {

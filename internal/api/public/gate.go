@@ -38,18 +38,18 @@ func newGate(working int64, perSecond, room int) *gate {
 	}
 }
 
-func (g *gate) guard(trustedProxies []netip.Prefix, read web.Handler) http.Handler {
-	paced := web.Handler(func(r *http.Request) (any, error) {
-		ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler {
+	paced := backend.Handle(func(c *web.Call) any {
+		ctx, cancel := context.WithTimeout(c.Context(), maxWait)
 		defer cancel()
 		if g.pace.Wait(ctx) != nil || g.working.Acquire(ctx, 1) != nil {
-			return nil, web.TooMany("requests")
+			return web.TooMany("requests")
 		}
 		defer g.working.Release(1)
-		return read(r)
+		return read(c)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		client := admit.ClientAddress(r, trustedProxies)
+		client := admit.ClientAddress(r, backend.TrustedProxies)
 		if !g.enter(client) {
 			web.Fail(w, web.TooMany("requests at once"))
 			return

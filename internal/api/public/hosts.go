@@ -1,7 +1,6 @@
 package public
 
 import (
-	"errors"
 	"net/http"
 
 	"driftwood.example/driftwood/internal/api/web"
@@ -32,32 +31,20 @@ func describeHost(h control.HostInfo) hostStatus {
 	return hostStatus{Hostname: h.Name, Seq: max(h.Position.Cursor, 0), AccountCount: h.Accounts, Status: h.Status}
 }
 
-func (a *API) listHosts(r *http.Request) (any, error) {
-	query, err := web.HostQuery(r)
-	if err != nil {
-		return nil, err
-	}
-	page, err := web.Ask(r.Context(), a.Control, control.ListHosts, query)
-	if err != nil {
-		return nil, err
-	}
+func listHosts(c *web.Call) any {
+	page := web.Ask(c, control.ListHosts, c.HostQuery())
 	list := hostList{Cursor: web.HostCursor(page), Hosts: make([]hostStatus, len(page.Hosts))}
 	for i, h := range page.Hosts {
 		list.Hosts[i] = describeHost(h)
 	}
-	return list, nil
+	return list
 }
 
-func (a *API) getHostStatus(r *http.Request) (any, error) {
-	name, err := web.Host(r.URL.Query().Get("hostname"), a.AllowPrivate)
-	if err != nil {
-		return nil, err
-	}
-	h, err := web.Ask(r.Context(), a.Control, control.GetHost, name)
-	if errors.Is(err, control.ErrNotFound) {
-		return nil, web.Errorf(http.StatusNotFound, "HostNotFound", "this relay does not know %s", name)
-	} else if err != nil {
-		return nil, err
+func getHostStatus(c *web.Call) any {
+	name := c.Hostname(c.Query("hostname"))
+	h := c.FindHost(name)
+	if h == nil {
+		return web.Errorf(http.StatusNotFound, "HostNotFound", "this relay does not know %s", name)
 	}
 	refusal := h.Report.LastRefusal
 	answer := hostDiagnosis{hostStatus: describeHost(*h), LastRefusal: wire.Refusal{At: refusal.At, DID: refusal.DID, Reason: refusal.Reason}}
@@ -70,5 +57,5 @@ func (a *API) getHostStatus(r *http.Request) (any, error) {
 	default:
 		answer.Problem = h.Report.Throttle.String()
 	}
-	return answer, nil
+	return answer
 }

@@ -5,35 +5,26 @@ import (
 	"net/http"
 	"strings"
 
-	"driftwood.example/driftwood/internal/api/crawl"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 )
 
 const prefix = "/xrpc/com.atproto.sync."
 
-// API holds what the public routes need.
-type API struct {
-	web.Backend
-	Crawls *crawl.Desk
-}
-
 // Mount adds the routes, and the answer for every other method under /xrpc.
-func (a *API) Mount(mux *http.ServeMux) {
+func Mount(mux *http.ServeMux, backend web.Backend) {
 	lists, lookups := newGate(1, 50, 128), newGate(16, 2000, 1024)
 	for method, handler := range map[string]http.Handler{
-		"listHosts":       lists.guard(a.TrustedProxies, a.listHosts),
-		"listRepos":       lists.guard(a.TrustedProxies, a.listRepos),
-		"getHostStatus":   lookups.guard(a.TrustedProxies, a.getHostStatus),
-		"getRepoStatus":   lookups.guard(a.TrustedProxies, a.getRepoStatus),
-		"getLatestCommit": lookups.guard(a.TrustedProxies, a.getLatestCommit),
-		"getRepo":         lookups.guard(a.TrustedProxies, a.getRepo),
+		"listHosts":       lists.guard(backend, listHosts),
+		"listRepos":       lists.guard(backend, listRepos),
+		"getHostStatus":   lookups.guard(backend, getHostStatus),
+		"getRepoStatus":   lookups.guard(backend, getRepoStatus),
+		"getLatestCommit": lookups.guard(backend, getLatestCommit),
+		"getRepo":         lookups.guard(backend, getRepo),
 	} {
 		mux.Handle(prefix+method, AnyOrigin(http.MethodGet, handler))
 	}
-	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, web.Handler(func(r *http.Request) (any, error) {
-		return nil, a.Crawls.FromAnyone(r)
-	})))
+	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, backend.Handle(newDesk().requestCrawl)))
 	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		web.Fail(w, lacking(strings.TrimPrefix(r.URL.Path, "/xrpc/")))

@@ -37,16 +37,11 @@ func describeRepo(a *model.Account) repo {
 	return repo{DID: a.DID, Active: !status.Inactive, Status: status.Reason}
 }
 
-func (a *API) listRepos(r *http.Request) (any, error) {
-	query, err := web.AccountQuery(r)
-	if err != nil {
-		return nil, err
-	}
+func listRepos(c *web.Call) any {
+	query := c.AccountQuery()
 	var page *control.AccountPage
 	for range maxEmptyPages {
-		if page, err = web.Ask(r.Context(), a.Control, control.ListAccounts, query); err != nil {
-			return nil, err
-		}
+		page = web.Ask(c, control.ListAccounts, query)
 		query.After = page.Next
 		if len(page.Accounts) > 0 || page.Next == "" {
 			break
@@ -59,74 +54,59 @@ func (a *API) listRepos(r *http.Request) (any, error) {
 		rev, commit := account.Latest()
 		list.Repos[i].Head, list.Repos[i].Rev = commit.String(), rev.String()
 	}
-	return list, nil
+	return list
 }
 
-func (a *API) getRepoStatus(r *http.Request) (any, error) {
-	account, err := a.account(r)
-	if err != nil {
-		return nil, err
-	}
+func getRepoStatus(c *web.Call) any {
+	account := knownAccount(c)
 	answer := describeRepo(account)
 	if rev, _ := account.Latest(); answer.Active && rev != 0 {
 		answer.Rev = rev.String()
 	}
-	return answer, nil
+	return answer
 }
 
-func (a *API) getLatestCommit(r *http.Request) (any, error) {
-	account, err := a.activeAccount(r)
-	if err != nil {
-		return nil, err
-	}
-	rev, commit := account.Latest()
+func getLatestCommit(c *web.Call) any {
+	rev, commit := activeAccount(c).Latest()
 	if rev == 0 {
-		return nil, repoNotFound("this relay knows no commit of the account yet")
+		return repoNotFound("this relay knows no commit of the account yet")
 	}
-	return latestCommit{CID: commit.String(), Rev: rev.String()}, nil
+	return latestCommit{CID: commit.String(), Rev: rev.String()}
 }
 
-func (a *API) getRepo(r *http.Request) (any, error) {
-	account, err := a.activeAccount(r)
-	if err != nil {
-		return nil, err
-	}
+func getRepo(c *web.Call) any {
+	account := activeAccount(c)
 	query := url.Values{"did": {account.DID}}
-	if since := r.URL.Query().Get("since"); since != "" {
-		if _, err := tid.Parse(since); err != nil {
-			return nil, web.Invalid("since: %s", err)
-		}
+	if since := c.Query("since"); since != "" {
+		_, err := tid.Parse(since)
+		c.Require(err == nil, "since: %v", err)
 		query.Set("since", since)
 	}
-	return http.RedirectHandler(a.Outbound.HostURL(account.Identity.Host)+prefix+"getRepo?"+query.Encode(), http.StatusFound), nil
+	return http.RedirectHandler(c.Outbound.HostURL(account.Identity.Host)+prefix+"getRepo?"+query.Encode(), http.StatusFound)
 }
 
 func repoNotFound(why string) error {
 	return web.Errorf(http.StatusNotFound, "RepoNotFound", "%s", why)
 }
 
-func (a *API) account(r *http.Request) (*model.Account, error) {
-	account, err := web.Account(r.Context(), a.Control, r.URL.Query().Get("did"))
-	if err == nil && !account.TakenDown && !account.Identity.Exists() && account.Head.Rev == 0 {
-		err = repoNotFound("this relay does not know the account")
+func knownAccount(c *web.Call) *model.Account {
+	account := c.Account(c.Query("did"))
+	if !account.TakenDown && !account.Identity.Exists() && account.Head.Rev == 0 {
+		c.Check(repoNotFound("this relay does not know the account"))
 	}
-	return account, err
+	return account
 }
 
 var inactiveErrors = map[string]string{"takendown": "RepoTakendown", "suspended": "RepoSuspended"}
 
-func (a *API) activeAccount(r *http.Request) (*model.Account, error) {
-	account, err := a.account(r)
-	if err != nil {
-		return nil, err
-	}
+func activeAccount(c *web.Call) *model.Account {
+	account := knownAccount(c)
 	switch status := account.Status(); {
-	case !status.Inactive:
-		return account, nil
-	case status.Reason == "deleted":
-		return nil, repoNotFound("the account is deleted")
-	default: // statuses are an open set, and the lexicons' errors are not
+	case status.Inactive && status.Reason == "deleted":
+		c.Check(repoNotFound("the account is deleted"))
+	case status.Inactive: // statuses are an open set, and the lexicons' errors are not
 		name := cmp.Or(inactiveErrors[status.Reason], "RepoDeactivated")
-		return nil, web.Errorf(http.StatusForbidden, name, "the account is %s", cmp.Or(status.Reason, "inactive"))
+		c.Check(web.Errorf(http.StatusForbidden, name, "the account is %s", cmp.Or(status.Reason, "inactive")))
 	}
+	return account
 }

@@ -1,10 +1,9 @@
 package web
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,80 +16,81 @@ import (
 )
 
 // Body reads a JSON request.
-func Body[T any](r *http.Request) (body T, err error) {
-	err = json.NewDecoder(r.Body).Decode(&body)
+func Body[T any](c *Call) (body T) {
+	err := json.NewDecoder(c.Body).Decode(&body)
 	if over, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return body, Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "the body may have %d bytes at most", over.Limit)
-	} else if err != nil {
-		return body, Invalid("the body must be a JSON object with the route's fields: %.200s", err)
+		c.Check(Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "the body may have %d bytes at most", over.Limit))
 	}
-	return body, nil
+	c.Require(err == nil, "the body must be a JSON object with the route's fields: %.200v", err)
+	return body
 }
 
+// Query reads a parameter of the URL.
+func (c *Call) Query(name string) string { return c.URL.Query().Get(name) }
+
 // Number reads an optional query parameter that lies between low and high.
-func Number(r *http.Request, name string, preset, low, high int) (int, error) {
-	text := r.URL.Query().Get(name)
-	if text == "" {
-		return preset, nil
-	}
-	n, err := strconv.Atoi(text)
-	if err != nil || n < low || n > high {
-		return 0, Invalid("%s must be a whole number from %d to %d", name, low, high)
-	}
-	return n, nil
+func (c *Call) Number(name string, preset, low, high int) int {
+	n, err := strconv.Atoi(cmp.Or(c.Query(name), strconv.Itoa(preset)))
+	c.Require(err == nil && low <= n && n <= high, "%s must be a whole number from %d to %d", name, low, high)
+	return min(max(n, low), high)
 }
 
 // DID checks a DID's syntax.
-func DID(text string) (string, error) {
+func (c *Call) DID(text string) string {
 	did, err := syntax.ParseDID(strings.TrimSpace(text))
-	if err != nil {
-		return "", Invalid("%.80q is not a DID, which starts with did:plc: or did:web:", text)
-	}
-	return did.String(), nil
+	c.Require(err == nil, "%.80q is not a DID, which starts with did:plc: or did:web:", text)
+	return did.String()
 }
 
-// Host normalises a host's name.
-func Host(text string, allowPrivate bool) (string, error) {
-	host, err := hostname.Normalize(text, allowPrivate)
-	if err != nil {
-		return "", Invalid("%s", err)
-	}
-	return host, nil
+// Hostname normalises a host's name.
+func (c *Call) Hostname(text string) string {
+	host, err := hostname.Normalize(text, c.AllowPrivate)
+	c.Require(err == nil, "%v", err)
+	return host
+}
+
+// Attempt runs a step whose failure does not fail the call, and returns it.
+func (c *Call) Attempt(step func(*Call)) error {
+	trial := *c
+	step(&trial)
+	return trial.err
 }
 
 // Account fetches the account that text names. An unknown one has only its DID.
-func Account(ctx context.Context, c *control.Client, text string) (*model.Account, error) {
-	did, err := DID(text)
-	if err != nil {
-		return nil, err
+func (c *Call) Account(text string) *model.Account {
+	if accounts := *Ask(c, control.Accounts, []string{c.DID(text)}); c.OK() {
+		return &accounts[0]
 	}
-	accounts, err := Ask(ctx, c, control.Accounts, []string{did})
-	if err != nil {
-		return nil, err
-	}
-	return &(*accounts)[0], nil
+	return new(model.Account)
 }
 
-var errCursor = Invalid("cursor must be the one that the last page gave")
+// FindHost fetches a host by its normalised name, or returns nil.
+func (c *Call) FindHost(name string) (host *control.HostInfo) {
+	err := c.Attempt(func(c *Call) { host = Ask(c, control.GetHost, name) })
+	if err == nil {
+		return host
+	}
+	if !errors.Is(err, control.ErrNotFound) {
+		c.Check(err)
+	}
+	return nil
+}
+
+const badCursor = "cursor must be the one that the last page gave"
 
 // AccountQuery reads the limit and cursor of a list of accounts.
-func AccountQuery(r *http.Request) (control.Page, error) {
-	cursor := r.URL.Query().Get("cursor")
-	if _, err := syntax.ParseDID(cursor); err != nil && cursor != "" {
-		return control.Page{}, errCursor
-	}
-	limit, err := Number(r, "limit", 500, 1, control.MaxPage)
-	return control.Page{After: cursor, Limit: limit}, err
+func (c *Call) AccountQuery() control.Page {
+	cursor := c.Query("cursor")
+	_, err := syntax.ParseDID(cursor)
+	c.Require(err == nil || cursor == "", badCursor)
+	return control.Page{After: cursor, Limit: c.Number("limit", 500, 1, control.MaxPage)}
 }
 
 // HostQuery reads the limit and cursor of a list of hosts.
-func HostQuery(r *http.Request) (control.HostQuery, error) {
-	after, err := Number(r, "cursor", 0, 0, math.MaxInt32)
-	if err != nil {
-		return control.HostQuery{}, errCursor
-	}
-	limit, err := Number(r, "limit", 200, 1, control.MaxPage)
-	return control.HostQuery{After: model.HostID(after), Limit: limit}, err
+func (c *Call) HostQuery() control.HostQuery {
+	after, err := strconv.ParseUint(cmp.Or(c.Query("cursor"), "0"), 10, 31)
+	c.Require(err == nil, badCursor)
+	return control.HostQuery{After: model.HostID(after), Limit: c.Number("limit", 200, 1, control.MaxPage)}
 }
 
 // HostCursor is the cursor that leads to the next page, or "" on the last.

@@ -3,6 +3,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,22 +34,47 @@ type Backend struct {
 	TrustedProxies []netip.Prefix
 }
 
-// Handler answers with JSON. An answer of nil is an empty 200, and one that is an http.Handler writes itself.
-type Handler func(*http.Request) (any, error)
+// Call is one request. It keeps its first error, which becomes the answer. From then on its
+// steps ask the leader nothing and give zero values, so a route checks OK only before another effect.
+type Call struct {
+	*http.Request
+	Backend
+	err error
+}
 
-func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(slowClient))
+// Handle serves a route in JSON. An answer of nil is an empty 200, an error fails the call, and an http.Handler writes itself.
+func (b Backend) Handle(route func(*Call) any) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(slowClient))
+		}
+		r.Body = http.MaxBytesReader(w, r.Body, maxBody)
+		c := &Call{Request: r, Backend: b}
+		answer := route(c)
+		if err, failed := answer.(error); failed {
+			c.Check(err)
+		}
+		switch other, writesItself := answer.(http.Handler); {
+		case c.err != nil:
+			Fail(w, c.err)
+		case writesItself:
+			other.ServeHTTP(w, r)
+		case answer != nil:
+			Send(w, http.StatusOK, answer)
+		}
 	}
-	r.Body = http.MaxBytesReader(w, r.Body, maxBody)
-	answer, err := h(r)
-	switch other, writesItself := answer.(http.Handler); {
-	case err != nil:
-		Fail(w, err)
-	case writesItself:
-		other.ServeHTTP(w, r)
-	case answer != nil:
-		Send(w, http.StatusOK, answer)
+}
+
+// OK reports that no step has failed.
+func (c *Call) OK() bool { return c.err == nil }
+
+// Check fails the call if err is not nil.
+func (c *Call) Check(err error) { c.err = cmp.Or(c.err, err) }
+
+// Require fails the call for bad input unless a condition holds.
+func (c *Call) Require(holds bool, format string, args ...any) {
+	if !holds {
+		c.Check(Invalid(format, args...))
 	}
 }
 
@@ -103,13 +129,17 @@ func TooMany(what string) error {
 	return Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many %s: try again later", what)
 }
 
-// Ask calls the leader, and gives up with a 503 if there is none.
-func Ask[Q, A any](ctx context.Context, c *control.Client, method rpc.Method[Q, A], request Q) (*A, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderWait)
+// Ask calls the leader, and gives up with a 503 if there is none. The answer is never nil.
+func Ask[Q, A any](c *Call, method rpc.Method[Q, A], request Q) *A {
+	if !c.OK() {
+		return new(A)
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), leaderWait)
 	defer cancel()
-	reply, err := control.Call(ctx, c, method, &request)
+	reply, err := control.Call(ctx, c.Control, method, &request)
 	if err != nil && ctx.Err() != nil {
 		err = Errorf(http.StatusServiceUnavailable, wire.Unavailable, "no answer from the cluster's leader: /xrpc/_health says why")
 	}
-	return reply, err
+	c.err = err
+	return cmp.Or(reply, new(A))
 }

@@ -1,5 +1,4 @@
-// Package crawl takes requests to crawl a host, from anyone or from an operator.
-package crawl
+package public
 
 import (
 	"context"
@@ -23,9 +22,8 @@ const (
 	describeTime = 8 * time.Second
 )
 
-// Desk answers both requestCrawl routes. It refuses what is over a limit at once, and queues nothing.
-type Desk struct {
-	web.Backend
+// desk answers requestCrawl. It refuses what is over a limit at once, and queues nothing.
+type desk struct {
 	inFlight *semaphore.Weighted
 	// New hosts have a limit of their own, so that a flood of them cannot keep a known one from being redialled.
 	requests, newHosts limit
@@ -42,10 +40,8 @@ func (l limit) allow(client netip.Addr) bool {
 	return l.perAddress.Allow(admit.AddressGroup(client)) && l.overall.Allow()
 }
 
-// New returns a Desk.
-func New(backend web.Backend) *Desk {
-	return &Desk{
-		Backend:  backend,
+func newDesk() *desk {
+	return &desk{
 		inFlight: semaphore.NewWeighted(maxInFlight),
 		requests: limit{web.NewBuckets[netip.Prefix](2, 100), rate.NewLimiter(200, 1000)},
 		newHosts: limit{web.NewBuckets[netip.Prefix](rate.Every(time.Minute), 20), rate.NewLimiter(control.NewHostRate, control.NewHostBurst)},
@@ -53,58 +49,34 @@ func New(backend web.Backend) *Desk {
 	}
 }
 
-func (d *Desk) host(r *http.Request) (string, error) {
-	r.Body = http.MaxBytesReader(nil, r.Body, maxBody)
-	body, err := web.Body[struct{ Hostname string }](r)
-	if err != nil {
-		return "", err
-	}
-	return web.Host(body.Hostname, d.AllowPrivate)
-}
-
-// FromOperator adds any host that is not banned.
-func (d *Desk) FromOperator(r *http.Request) error {
-	host, err := d.host(r)
-	if err == nil {
-		_, err = web.Ask(r.Context(), d.Control, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
-	}
-	return err
-}
-
-// FromAnyone has a known host redialled, and adds a new one if it answers as a host of accounts.
-func (d *Desk) FromAnyone(r *http.Request) error {
-	ctx, client := r.Context(), admit.ClientAddress(r, d.TrustedProxies)
-	limited := !d.AllowPrivate || !web.IsLocal(client)
+// requestCrawl has a known host redialled, and adds a new one if it answers as a host of accounts.
+func (d *desk) requestCrawl(c *web.Call) any {
+	client := admit.ClientAddress(c.Request, c.TrustedProxies)
+	limited := !c.AllowPrivate || !web.IsLocal(client)
 	if limited && !d.requests.allow(client) {
 		return web.TooMany("requests to crawl")
 	}
-	host, err := d.host(r)
-	if err != nil {
-		return err
-	}
-	if (limited && !d.perHost.Allow(host)) || !d.inFlight.TryAcquire(1) {
+	c.Body = http.MaxBytesReader(nil, c.Body, maxBody)
+	host := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname)
+	if !c.OK() || (limited && !d.perHost.Allow(host)) || !d.inFlight.TryAcquire(1) {
 		return web.TooMany("requests to crawl this host")
 	}
 	defer d.inFlight.Release(1)
-	if _, err := web.Ask(ctx, d.Control, control.Admissible, host); err != nil {
-		return err
-	}
-	if _, err = web.Ask(ctx, d.Control, control.GetHost, host); errors.Is(err, control.ErrNotFound) {
+	web.Ask(c, control.Admissible, host)
+	if c.FindHost(host) == nil && c.OK() {
 		if limited && !d.newHosts.allow(client) {
 			return web.TooMany("new hosts")
 		}
-		err = d.describe(ctx, host)
+		c.Check(describe(c, host))
 	}
-	if err == nil {
-		_, err = web.Ask(ctx, d.Control, control.CrawlHosts, control.Crawl{Names: []string{host}})
-	}
-	return err
+	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}})
+	return nil
 }
 
-func (d *Desk) describe(ctx context.Context, host string) error {
-	ctx, cancel := context.WithTimeout(ctx, describeTime)
+func describe(c *web.Call, host string) error {
+	ctx, cancel := context.WithTimeout(c.Context(), describeTime)
 	defer cancel()
-	switch err := d.Outbound.DescribeServer(ctx, host); {
+	switch err := c.Outbound.DescribeServer(ctx, host); {
 	case err == nil:
 		return nil
 	case errors.Is(err, outbound.ErrIsRelay):
