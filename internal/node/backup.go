@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -26,7 +27,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	file, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
-	file.Comment = fmt.Sprintf(backupComment, model.NewestVersion, n.cluster.Load())
+	file.Comment = fmt.Sprintf(backupComment, model.NewestVersion, n.cluster())
 	for {
 		part, err := leader.Recv()
 		if errors.Is(err, io.EOF) {
@@ -59,8 +60,7 @@ func Restore(path string, backup io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
-	dir.ForceAlone, dir.Founders, dir.Voters, dir.Clustered = true, nil, nil, false
-	return dir.Save()
+	return dir.Update(func(r *datadir.Record) { r.ForceAlone, r.Founders, r.Voters, r.Clustered = true, nil, nil, false })
 }
 
 func load(dir *datadir.Dir, backup io.Reader) error {
@@ -76,7 +76,7 @@ func load(dir *datadir.Dir, backup io.Reader) error {
 		return errors.New("the file was not written by driftwood backup")
 	case format > model.NewestVersion:
 		return fmt.Errorf("the backup has format %d, and this program reads up to %d: run a newer driftwood", format, model.NewestVersion)
-	case dir.Cluster != 0 && dir.Cluster != cluster:
+	case cmp.Or(dir.Record().Cluster, cluster) != cluster:
 		return errors.New("the backup is of another cluster: give --data an empty or new folder")
 	case len(present) > 0:
 		return fmt.Errorf("it has a state, which may be newer than the backup: to give that up, delete %s", folder)
@@ -84,6 +84,5 @@ func load(dir *datadir.Dir, backup io.Reader) error {
 	if err := sequencer.Prepare(folder, file); err != nil {
 		return errors.Join(err, os.RemoveAll(folder))
 	}
-	dir.Cluster, dir.Format = cluster, max(dir.Format, format)
-	return nil
+	return dir.Update(func(r *datadir.Record) { r.Cluster, r.Format = cluster, max(r.Format, format) })
 }

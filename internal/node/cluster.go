@@ -37,42 +37,31 @@ func (g greeting) failed() bool { return g.err != nil }
 
 // settleMode makes a lone node its own cluster, and refuses to run a member of a cluster alone.
 func (n *Node) settleMode() error {
-	n.self = model.Node{ID: n.dir.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
-	n.cluster.Store(n.dir.Cluster)
-	n.saved.Store(new(n.dir.Record))
-	switch clustered := n.ClusterListen != ""; {
-	case clustered && !n.dir.Clustered:
-		n.dir.Clustered = true
-		return n.dir.Save()
-	case clustered:
-		return nil
-	case n.dir.Cluster == 0:
-		n.dir.Clustered = false
-		return n.enter(datadir.NewID(), []model.Node{n.self})
-	case n.dir.Clustered:
+	record, clustered := n.dir.Record(), n.ClusterListen != ""
+	n.self = model.Node{ID: record.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
+	if !clustered && record.Clustered && record.Cluster != 0 {
 		return fmt.Errorf("%s belongs to a member of a cluster: start it with --cluster-listen and --join, as before", n.Data)
 	}
-	return nil
+	if err := n.dir.Update(func(r *datadir.Record) { r.Clustered = clustered }); err != nil || clustered {
+		return err
+	}
+	return n.enter(datadir.NewID(), []model.Node{n.self})
 }
+
+// cluster is the id of the node's cluster, or 0 while it is in none.
+func (n *Node) cluster() uint64 { return n.dir.Record().Cluster }
 
 // enter records the node's cluster, once and for good.
 func (n *Node) enter(cluster uint64, founders []model.Node) error {
-	n.dirMu.Lock()
-	defer n.dirMu.Unlock()
-	if n.dir.Cluster != 0 {
-		return nil
-	}
-	n.dir.Cluster, n.dir.Founders = cluster, founders
-	if err := n.dir.Save(); err != nil {
-		n.dir.Cluster, n.dir.Founders = 0, nil
-		return err
-	}
-	n.cluster.Store(cluster)
-	return nil
+	return n.dir.Update(func(r *datadir.Record) {
+		if r.Cluster == 0 {
+			r.Cluster, r.Founders = cluster, founders
+		}
+	})
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	return &greeting{Node: n.self, Cluster: n.cluster.Load(), Version: model.NewestVersion}, n.admit(caller.Version)
+	return &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion}, n.admit(caller.Version)
 }
 
 // greetPeers says hello to every --join address.
@@ -96,7 +85,7 @@ func (n *Node) greetPeers(ctx context.Context) []greeting {
 
 // peersCluster returns the cluster that the peers are in, or 0, and why some did not answer.
 func (n *Node) peersCluster(greetings []greeting) (cluster uint64, silent, conflict error) {
-	cluster = n.cluster.Load()
+	cluster = n.cluster()
 	for _, g := range greetings {
 		silent = errors.Join(silent, g.err)
 		if g.Cluster != 0 && cluster != 0 && g.Cluster != cluster {
@@ -111,7 +100,7 @@ func (n *Node) peersCluster(greetings []greeting) (cluster uint64, silent, confl
 func (n *Node) awaitCluster(ctx context.Context) error {
 	var reminded time.Time
 	var missed bool // the last reminder named nodes that did not answer
-	for n.cluster.Load() == 0 && ctx.Err() == nil {
+	for n.cluster() == 0 && ctx.Err() == nil {
 		cluster, silent, conflict := n.peersCluster(n.greetPeers(ctx))
 		switch {
 		case conflict != nil:
@@ -143,22 +132,6 @@ func (n *Node) watchPeers(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// awaitRemoval stops a node that an operator has removed.
-func (n *Node) awaitRemoval(ctx context.Context) error {
-	for changed := n.control.Changed(); !n.control.Removed(); changed = n.control.Changed() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	// It stays a moment, in case the operator's command came through it.
-	if !wait.Sleep(ctx, time.Second) {
-		return nil
-	}
-	return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
 }
 
 // InitCluster creates a cluster of this node and its --join peers, all of which must answer.
@@ -202,7 +175,7 @@ func (n *Node) SkipRecovery() error {
 }
 
 func (n *Node) heartbeat() control.Heartbeat {
-	beat := control.Heartbeat{Cluster: n.cluster.Load(), Node: n.self}
+	beat := control.Heartbeat{Cluster: n.cluster(), Node: n.self}
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
@@ -228,7 +201,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 
 // answerBeat lets any member point a newcomer to the voters.
 func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
-	if beat.Cluster != n.cluster.Load() {
+	if beat.Cluster != n.cluster() {
 		return nil, errors.New("a heartbeat from another cluster")
 	}
 	if err := n.admit(beat.Vitals.Version); err != nil {

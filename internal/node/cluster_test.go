@@ -30,18 +30,18 @@ func TestClusterIsCreatedOnceAndJoinedByEmptyDisks(t *testing.T) {
 	require.NoError(t, a.InitCluster(t.Context()))
 	require.ErrorContains(t, b.InitCluster(t.Context()), "exists already")
 	require.NoError(t, b.awaitCluster(t.Context()))
-	require.Equal(t, a.dir.Cluster, b.dir.Cluster)
-	require.Empty(t, b.dir.Founders)
+	require.Equal(t, a.dir.Record().Cluster, b.dir.Record().Cluster)
+	require.Empty(t, b.dir.Record().Founders)
 }
 
 func TestOtherClustersAreKeptOut(t *testing.T) {
 	a, b, newcomer := open(t), open(t), open(t)
 	require.NoError(t, a.InitCluster(t.Context()))
 	require.NoError(t, b.InitCluster(t.Context()))
-	_, err := a.answerBeat(t.Context(), &control.Heartbeat{Cluster: b.dir.Cluster, Node: b.self})
+	_, err := a.answerBeat(t.Context(), &control.Heartbeat{Cluster: b.dir.Record().Cluster, Node: b.self})
 	require.ErrorContains(t, err, "another cluster")
 
 	newcomer.Join = []string{a.self.Addr, b.self.Addr}
 	require.ErrorContains(t, newcomer.InitCluster(t.Context()), "is in another cluster")
-	require.Zero(t, newcomer.dir.Cluster)
+	require.Zero(t, newcomer.dir.Record().Cluster)
 }

@@ -12,46 +12,44 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Config is a node's settings, already checked.
+// Config is a node's settings, already checked. The tags make them the flags of serve.
 type Config struct {
-	Version string
-	Data    string
-	Roles   model.Roles
-	Log     *slog.Logger
+	Data         string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
+	Listen       string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
+	Retention    time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
+	ArchiveURL   string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
+	RewriteAfter time.Duration `default:"30s" help:"How old events are when they are rewritten into compressed segments."`
+	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
-	Listen          string
-	TLS             *tls.Config // nil for plain HTTP
-	AdminPassword   string
-	TrustedProxies  []netip.Prefix
-	MaxConsumers    int
-	MaxPerAddress   int
-	ContinueExpired bool
-	AlwaysDeflate   bool
+	DirectoryURLs   []string      `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
+	FeedURLs        []string      `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
+	UnlimitedFeed   bool          `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
+	DirectoryLag    time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
+	DirectoryOutage string        `group:"Directory and hosts" enum:"hold,flow" default:"hold" help:"While the directory is unreachable: hold makes the feed wait; flow relays known accounts, and so may relay an old host."`
+	DirectoryMirror bool          `group:"Directory and hosts" help:"Store every identity in the directory. They are imported in the background."`
+	SweepInterval   time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. 0 turns that off."`
+	AllowPrivate    bool          `name:"allow-private-hosts" group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
+	PrivateTLS      bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
 
-	// ClusterListen is empty for a node that runs alone.
-	ClusterListen   string
-	Advertise       string
-	Join            []string
-	ClusterSecret   string
-	PreviousSecrets []string // one, while the secret is being rotated
-	RepairAfter     time.Duration
+	MaxConsumers  int    `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
+	MaxPerAddress int    `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
+	ExpiredCursor string `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
+	Deflate       string `group:"Public port" enum:"auto,always" default:"auto" help:"For clients that offer permessage-deflate: auto compresses where the link is the limit or the URL asks, always compresses for all."`
 
-	DirectoryURLs []string
-	// FeedURLs serve the directory's change feed, if DirectoryURLs do not.
-	FeedURLs        []string
-	UnlimitedFeed   bool
-	DirectoryLag    time.Duration
-	FlowInOutage    bool
-	MirrorDirectory bool
-	SweepInterval   time.Duration
-	AllowPrivate    bool
-	PrivateTLS      bool
+	ClusterListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
+	Advertise     string        `group:"Cluster" placeholder:"ADDR" help:"Where other nodes reach this one, if not at --cluster-listen."`
+	Join          []string      `group:"Cluster" placeholder:"ADDR" help:"Cluster addresses of the first sequencers. Give every node the same list."`
+	RepairAfter   time.Duration `group:"Cluster" default:"30s" help:"How long a node may be down before others take over its copies and its vote."`
 
-	Retention    time.Duration
-	RewriteAfter time.Duration
-	ArchiveURL   string // empty if segments stay on the stores
-	MaxDisk      int64
-	FirstSeq     model.Seq
+	Version         string         `kong:"-"`
+	Roles           model.Roles    `kong:"-"`
+	MaxDisk         int64          `kong:"-"`
+	Log             *slog.Logger   `kong:"-"`
+	TLS             *tls.Config    `kong:"-"` // nil for plain HTTP
+	TrustedProxies  []netip.Prefix `kong:"-"`
+	AdminPassword   string         `kong:"-"`
+	ClusterSecret   string         `kong:"-"`
+	PreviousSecrets []string       `kong:"-"` // one, while the secret is being rotated
 }
 
 // extentAge is how long an extent is written to. It is released only after that, once its events are rewritten.

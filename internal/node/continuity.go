@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// watchLog stops a node whose leader it cannot follow: one that is too old, or one that lacks
-// a part of the log from which this node's memory holds events and sessions.
+// watchLog stops a node that was removed, or whose leader it cannot follow: one that is too old,
+// or one that lacks a part of the log from which this node's memory holds events and sessions.
 func (n *Node) watchLog(ctx context.Context) error {
 	var seen model.Seq
 	return n.onChange(ctx, helloInterval, func() error {
@@ -17,10 +18,13 @@ func (n *Node) watchLog(ctx context.Context) error {
 			seen = max(seen, n.edge.Newest())
 		}
 		beatReply, led := n.control.LastReply()
-		if led && !n.control.View().Reached(model.Version2) {
+		switch {
+		case n.control.Removed():
+			wait.Sleep(ctx, time.Second) // in case the operator's command came through this node
+			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")
+		case led && !n.control.View().Reached(model.Version2):
 			return errors.New("the cluster still has nodes of the first release: stop every node, and then start each with this program")
-		}
-		if n.control.Outlived(seen) {
+		case n.control.Outlived(seen):
 			return errors.New("the sequencers have gone back to older disks while this node ran: start it again")
 		}
 		seen = beatReply.Bounds.Head
@@ -30,8 +34,6 @@ func (n *Node) watchLog(ctx context.Context) error {
 
 // onChange calls check at once, when the view or the leader changes, and at every interval.
 func (n *Node) onChange(ctx context.Context, interval time.Duration, check func() error) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
 	for {
 		changed := n.control.Changed()
 		if err := check(); err != nil {
@@ -39,7 +41,7 @@ func (n *Node) onChange(ctx context.Context, interval time.Duration, check func(
 		}
 		select {
 		case <-changed:
-		case <-ticker.C:
+		case <-time.After(interval):
 		case <-ctx.Done():
 			return nil
 		}

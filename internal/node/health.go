@@ -20,7 +20,7 @@ func (n *Node) Health() (warning string, err error) {
 	switch {
 	case n.resting.Load():
 		return "", errors.New("the node is stopping")
-	case n.cluster.Load() == 0:
+	case n.cluster() == 0:
 		return "", errors.New("the node is in no cluster yet: for a new one, run driftwood cluster init; otherwise its log says why --join leads to none")
 	case !recent:
 		return "", n.whyNoLeader()

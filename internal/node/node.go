@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"net/url"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,10 +55,7 @@ type Node struct {
 	repair    *repair.Repairer
 	sequencer atomic.Pointer[sequencer.Service]
 
-	dirMu   sync.Mutex
 	dir     *datadir.Dir
-	cluster atomic.Uint64                  // dir.Cluster, for heartbeats
-	saved   atomic.Pointer[datadir.Record] // for those that cannot wait for a save
 	resting atomic.Bool
 	founded atomic.Bool // this process began the log, so there is no older copy of it
 }
@@ -135,7 +131,7 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Log: n.Log, Metrics: n.metrics,
-			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ContinueExpired, AlwaysDeflate: n.AlwaysDeflate, TrustedProxies: n.TrustedProxies,
+			Archive: n.archive, MaxConsumers: n.MaxConsumers, MaxPerAddress: n.MaxPerAddress, ContinueExpired: n.ExpiredCursor == "continue", AlwaysDeflate: n.Deflate == "always", TrustedProxies: n.TrustedProxies,
 			CacheBytes: memory.Shares().Edge, Dir: n.dir.Path(""), DiskBytes: cmp.Or(n.MaxDisk/8, math.MaxInt64),
 			SharesDisk: n.Roles.Has(model.Store) || n.Roles.Has(model.Sequencer),
 		})
@@ -166,14 +162,12 @@ func (n *Node) openRoles() (err error) {
 }
 
 func (n *Node) openSequencer() (*sequencer.Service, error) {
-	n.dirMu.Lock()
-	defer n.dirMu.Unlock()
-	record := &n.dir.Record
+	record := n.dir.Record()
 	n.founded.Store(record.Founders != nil)
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
-		DirectoryLag: n.DirectoryLag, FlowInOutage: n.FlowInOutage, MirrorDirectory: n.MirrorDirectory,
+		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,
 	})
@@ -181,10 +175,7 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 		return nil, err
 	}
 	// The log now holds the effect of both. Done again, they could fork the cluster.
-	if record.Founders != nil || record.ForceAlone {
-		record.Founders, record.ForceAlone = nil, false
-		err = n.dir.Save()
-	}
+	err = n.dir.Update(func(r *datadir.Record) { r.Founders, r.ForceAlone = nil, false })
 	n.sequencer.Store(service)
 	return service, err
 }

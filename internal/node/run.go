@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	handOverTimeout = 3 * time.Second
+	handOverTimeout, handOverPoll = 3 * time.Second, 5 * time.Millisecond
 	// settleTime lets batches in flight be sequenced, and writers leave this store.
 	settleTime = 300 * time.Millisecond
 )
@@ -90,7 +90,6 @@ func (n *Node) startRoles(front, intake, core *stage) {
 	core.start(n.watchPeers)
 	core.start(n.watchLog)
 	core.start(n.recordView)
-	core.start(n.awaitRemoval)
 	front.start(n.api.Run)
 	if n.archive != nil && n.Roles.ReadsWindow() {
 		core.start(func(ctx context.Context) error { n.archive.Watch(ctx, n.store != nil); return nil })
@@ -116,15 +115,8 @@ func (n *Node) handOver() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
-	for ctx.Err() == nil {
-		changed := n.control.Changed()
-		if self, member := n.control.View().Node(n.self.ID); self.Resting || !member {
-			break
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
+	for self, member := n.control.View().Node(n.self.ID); member && !self.Resting && wait.Sleep(ctx, handOverPoll); {
+		self, member = n.control.View().Node(n.self.ID)
 	}
 	wait.Sleep(ctx, settleTime)
 	if service := n.sequencer.Load(); service != nil {

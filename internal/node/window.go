@@ -21,7 +21,7 @@ func (n *Node) openArchive() error {
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster.Load}
+	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster}
 	return nil
 }
 

@@ -3,13 +3,8 @@ package operator
 import (
 	"compress/gzip"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -27,27 +22,17 @@ func (*backupCommand) Help() string {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	draft, err := os.CreateTemp(filepath.Dir(c.File), filepath.Base(c.File)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	defer draft.Close()
-	err = c.get(ctx, "/admin/backup", nil, download(func(body io.Reader) error {
-		file, err := gzip.NewReader(io.TeeReader(body, draft))
-		if err == nil {
-			_, err = io.Copy(io.Discard, file) // which checks its sum and its end
-		}
-		if err != nil {
-			return fmt.Errorf("the backup is not whole, and was not kept: %w", err)
-		}
-		return draft.Sync()
+	err := c.get(ctx, "/admin/backup", nil, download(func(body io.Reader) error {
+		return volume.Replace(c.File, func(saved io.Writer) error {
+			file, err := gzip.NewReader(io.TeeReader(body, saved))
+			if err == nil {
+				_, err = io.Copy(io.Discard, file) // which checks its sum and its end
+			}
+			return err
+		})
 	}))
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(draft.Name(), c.File), volume.SyncFolder(vfs.Default, filepath.Dir(c.File))); err != nil {
-		return err
+		return fmt.Errorf("no backup was saved: %w", err)
 	}
 	return c.done("saved", c.File)
 }

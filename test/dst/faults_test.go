@@ -210,7 +210,7 @@ func (n *nemesis) isolate(s *server) bool {
 func (n *nemesis) safe() bool {
 	if s := n.amnesiac; s != nil {
 		left := n.plan.reached && !slices.Contains(n.plan.voters, s.ID) // and so never catches up
-		if left || s.up() && !s.sequencer.Core.Status().Recovering && s.sequencer.machine.Applied() >= n.owed {
+		if left || s.up() && s.sequencer.Core.Status().Waiting == "" && s.sequencer.machine.Applied() >= n.owed {
 			n.amnesiac = nil
 		}
 	}
@@ -340,7 +340,7 @@ func (n *nemesis) rejoin() {
 	leadsOn := func(addr string) bool { return n.world.serverAt(addr) != nil }
 	for _, s := range n.world.servers {
 		q := s.sequencer
-		if q == nil || !q.Core.Status().Recovering || len(q.seeds) == 0 {
+		if q == nil || q.Core.Status().Waiting == "" || len(q.seeds) == 0 {
 			continue
 		}
 		awaited := strings.Fields(strings.ReplaceAll(q.Core.Status().Waiting, ",", ""))

@@ -205,7 +205,7 @@ func (w *world) unfinished() string {
 	}
 	for _, id := range w.nemesis.plan.voters {
 		s := w.serverOf(id)
-		if !s.up() || s.sequencer.Core.Status().Recovering || s.sequencer.machine.Applied() != w.oracle.committed() {
+		if !s.up() || s.sequencer.Core.Status().Waiting != "" || s.sequencer.machine.Applied() != w.oracle.committed() {
 			return fmt.Sprintf("%d has not caught up", id)
 		}
 	}

@@ -71,7 +71,7 @@ func TestAFollowersTroubleCostsNoElection(t *testing.T) {
 		w.runUntil(w.now + time.Second)
 		w.nemesis.cut(func(id model.NodeID) bool { return id == follower.ID }, false, true, w.now+time.Second)
 		w.runUntil(w.now + 1500*ms)
-		if status := follower.sequencer.Core.Status(); status.Term != term || status.Leader != leader.ID || status.Recovering {
+		if status := follower.sequencer.Core.Status(); status.Term != term || status.Leader != leader.ID || status.Waiting != "" {
 			failf("term %d of %d did not last: %+v", term, leader.ID, status)
 		}
 	})

@@ -134,7 +134,7 @@ func (w *world) goBack() {
 		machine, err := state.Open(image.state, "/", w.log)
 		must(err)
 		if s.forceAlone { // it will apply what it knows to be committed before it runs
-			_, err := consensus.OpenReplica(consensus.ReplicaConfig{
+			_, err := consensus.OpenReplica(consensus.Config{
 				Config: core.Config{Self: s.Member, Log: w.log}, FS: image.log, Dir: logDir, SegmentBytes: segmentBytes, Machine: machine, ForceAlone: true,
 			})
 			must(err)

@@ -49,7 +49,7 @@ func startSequencer(s *server, bootstrap bool) *sequencer {
 	must(err)
 	q := &sequencer{process: s.process, server: s, machine: machine, seeds: w.nemesis.joinList()}
 	s.sequencer = q
-	q.Replica, err = consensus.OpenReplica(consensus.ReplicaConfig{
+	q.Replica, err = consensus.OpenReplica(consensus.Config{
 		Config: core.Config{Self: s.Member, Seeds: q.seeds, LastVoters: s.lastVoters, Seed: w.rand.Uint64(), Retention: retention, Log: w.log},
 		FS:     s.faulty(w.sabotage.logDisk(s.disks.log)), Dir: logDir, SegmentBytes: segmentBytes,
 		Machine: w.sabotage.machine(machine), Bootstrap: bootstrap, ForceAlone: s.forceAlone,

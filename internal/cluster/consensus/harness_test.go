@@ -273,7 +273,7 @@ func (g group) commit(item string) {
 func (g group) hold(items ...string) {
 	for _, m := range g {
 		require.Eventually(m.t, func() bool {
-			return !m.node.Status().Recovering && slices.Equal(items, slices.Compact(slices.Clone(m.machine.read().Items)))
+			return m.node.Status().Waiting == "" && slices.Equal(items, slices.Compact(slices.Clone(m.machine.read().Items)))
 		}, patience, poll, "node %d", m.ID)
 	}
 }

@@ -37,18 +37,10 @@ var (
 
 // Config describes a node.
 type Config struct {
+	core.Config
 	Dir     string
-	Self    Member
 	Net     *rpc.Network
 	Machine Machine
-	Log     *slog.Logger
-	// Peers are addresses of other nodes, and may include this one. A node whose
-	// disk shows it as the only voter waits until all of them have answered, and all
-	// the voters that they name, as the disk may date from before the group grew.
-	Peers []string
-	// LastVoters, if set, names the voters as this node last heard of them, which
-	// the log of a spare does not. It must not block.
-	LastVoters func() []Member
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -58,9 +50,9 @@ type Config struct {
 	// Refound is an entry that the machine then applies. It enters no log.
 	Refound []byte
 
-	// FS and Retention have defaults.
-	FS        vfs.FS
-	Retention core.Retention
+	// Open gives defaults to these, and to Seed, Retention and Log.
+	FS           vfs.FS
+	SegmentBytes int
 }
 
 // Node is one member of a group. It is safe for concurrent use.
@@ -90,20 +82,14 @@ type Node struct {
 
 // Open reads the node's log. Nothing happens until Run.
 func Open(config Config) (*Node, error) {
-	log := cmp.Or(config.Log, slog.Default())
-	replica, err := OpenReplica(ReplicaConfig{
-		Config: core.Config{
-			Self: config.Self, Seeds: config.Peers, LastVoters: config.LastVoters, Seed: rand.Uint64(), Log: log,
-			Retention: cmp.Or(config.Retention, core.DefaultRetention),
-		},
-		FS: cmp.Or(config.FS, vfs.Default), Dir: config.Dir, SegmentBytes: wal.DefaultSegmentBytes,
-		Machine: config.Machine, Bootstrap: config.Bootstrap, ForceAlone: config.ForceAlone, Refound: config.Refound,
-	})
+	config.Seed, config.Retention, config.Log = rand.Uint64(), cmp.Or(config.Retention, core.DefaultRetention), cmp.Or(config.Log, slog.Default())
+	config.FS, config.SegmentBytes = cmp.Or(config.FS, vfs.Default), wal.DefaultSegmentBytes
+	replica, err := OpenReplica(config)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		replica: replica, core: replica.Core, log: log, net: config.Net, stopped: make(chan struct{}),
+		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}),
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
@@ -176,7 +162,7 @@ func (n *Node) publishStatus() {
 		n.loggedTerm = status.Term
 		n.log.Info("the sequencers have a leader", "leader", status.Leader, "term", status.Term)
 	}
-	if old.Recovering && !status.Recovering {
+	if old.Waiting != "" && status.Waiting == "" {
 		n.log.Info("the sequencer has recovered")
 	}
 }
@@ -186,9 +172,6 @@ func (n *Node) abandon() {
 	n.followTerm(0)
 	n.events.Close()
 	n.proposals.Close()
-	status := *n.status.Load()
-	status.Leader = 0
-	n.status.Store(&status)
 	close(n.stopped)
 }
 
@@ -210,10 +193,19 @@ func await[T any](ctx context.Context, n *Node, result <-chan T) (value T, err e
 }
 
 // ask runs f in the loop, and waits for its result.
-func ask[T any](ctx context.Context, n *Node, f func() T) (T, error) {
+func ask[T any](ctx context.Context, n *Node, f func() (T, error)) (T, error) {
+	var failure error
 	result := make(chan T, 1)
-	n.events.Put(func() { result <- f() })
-	return await(ctx, n, result)
+	n.events.Put(func() {
+		value, err := f()
+		failure = err
+		result <- value
+	})
+	value, err := await(ctx, n, result)
+	if err != nil {
+		return value, err
+	}
+	return value, failure
 }
 
 // Status describes the node. The caller must not modify its slices.

@@ -49,7 +49,7 @@ func TestLoneNodeGrowsToThreeAndShrinksAway(t *testing.T) {
 	group{first}.commit("alone")
 	first.stop()
 	g := group{first, newMember(t, 2).start(consensus.Config{}), newMember(t, 3).start(consensus.Config{})}
-	first.start(consensus.Config{Peers: g[1:].addrs()})
+	first.start(consensus.Config{Config: core.Config{Seeds: g[1:].addrs()}})
 	g.reconfigure(g...)
 	g.commit("three")
 	g.hold("alone", "three")
@@ -66,7 +66,7 @@ func TestOnlyVoterWaitsForPeersUntilTheyAbstain(t *testing.T) {
 	g.commit("a")
 	g[0].stop()
 	peer := listen(t)
-	g[0].start(consensus.Config{Peers: []string{peer.Addr()}})
+	g[0].start(consensus.Config{Config: core.Config{Seeds: []string{peer.Addr()}}})
 	require.Equal(t, "an answer from "+peer.Addr(), g[0].node.Status().Waiting)
 	consensus.Abstain(peer, func() []consensus.Member { return nil })
 	g.commit("b")
@@ -93,7 +93,7 @@ func TestAllRestartAtNewAddresses(t *testing.T) {
 		m.stop()
 	}
 	for i, m := range g {
-		m.start(consensus.Config{Peers: g[:i].addrs()})
+		m.start(consensus.Config{Config: core.Config{Seeds: g[:i].addrs()}})
 	}
 	g.commit("b")
 	g.hold("a", "b")
@@ -199,7 +199,7 @@ func TestFullDiskWaitsForRoom(t *testing.T) {
 func TestStateWithoutItsLogIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := consensus.Open(consensus.Config{
-		Dir: "/raft", FS: vfs.NewMem(), Self: consensus.Member{ID: 1, Addr: rpc.LoneAddr}, Net: rpc.NewLone(),
+		Dir: "/raft", FS: vfs.NewMem(), Config: core.Config{Self: consensus.Member{ID: 1, Addr: rpc.LoneAddr}}, Net: rpc.NewLone(),
 		Machine: &list{state: listState{Last: 7}}, Bootstrap: true,
 	})
 	require.ErrorContains(t, err, "empty this node's data folder")

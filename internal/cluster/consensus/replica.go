@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
@@ -22,19 +21,8 @@ type Replica struct {
 	machine Machine
 }
 
-// ReplicaConfig has the meanings of Config.
-type ReplicaConfig struct {
-	core.Config
-	FS                    vfs.FS
-	Dir                   string
-	SegmentBytes          int
-	Machine               Machine
-	Bootstrap, ForceAlone bool
-	Refound               []byte
-}
-
 // OpenReplica reads the log, and finishes any install that a crash cut short.
-func OpenReplica(config ReplicaConfig) (*Replica, error) {
+func OpenReplica(config Config) (*Replica, error) {
 	r := &Replica{Inbox: wal.Inbox{FS: config.FS, Dir: config.Dir}, machine: config.Machine}
 	stored, err := r.load(config)
 	if errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
@@ -59,7 +47,7 @@ func OpenReplica(config ReplicaConfig) (*Replica, error) {
 }
 
 // found brings the machine up to date with the old log, if there is one, and only then replaces that.
-func (r *Replica) found(config ReplicaConfig, stored core.Stored) (core.Stored, error) {
+func (r *Replica) found(config Config, stored core.Stored) (core.Stored, error) {
 	for entries := range slices.Chunk(stored.Certain(r.machine.Applied(), config.Self), 256) {
 		if err := r.Perform(core.Task{Entries: entries, Proposals: make([]*core.Proposal, len(entries))}); err != nil {
 			return stored, err
@@ -78,7 +66,7 @@ func (r *Replica) found(config ReplicaConfig, stored core.Stored) (core.Stored, 
 	return stored, r.Log.Write([]core.Change{change})
 }
 
-func (r *Replica) load(config ReplicaConfig) (stored core.Stored, err error) {
+func (r *Replica) load(config Config) (stored core.Stored, err error) {
 	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes); err != nil {
 		return stored, err
 	}

@@ -27,7 +27,7 @@ func (m *member) appendUnsent(item string) {
 
 // restoreAndCrash loses power as soon as the log is changed.
 func (m *member) restoreAndCrash() {
-	replica, err := consensus.OpenReplica(consensus.ReplicaConfig{
+	replica, err := consensus.OpenReplica(consensus.Config{
 		Config: core.Config{Self: m.Member, Seed: 5, Log: slog.New(slog.DiscardHandler)},
 		FS:     m.disk.fs, Dir: "/raft", SegmentBytes: wal.DefaultSegmentBytes, Machine: &list{state: m.disk.state}, ForceAlone: true,
 	})

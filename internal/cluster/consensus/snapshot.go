@@ -102,17 +102,17 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 	}
 	defer snapshot.Close()
 	index := snapshot.Index()
-	head, err := ask(ctx, n, func() *core.Transfer {
+	head, err := ask(ctx, n, func() (core.Transfer, error) {
 		if head, ok := n.core.Describe(to, index); ok {
-			return &head
+			return head, nil
 		}
-		return nil
+		return core.Transfer{}, errUnwanted
 	})
-	if err != nil || head == nil {
-		return errors.Join(errUnwanted, err)
+	if err != nil {
+		return err
 	}
 	n.log.Info("sending a snapshot", "to", to, "index", index)
-	return n.streamSnapshot(ctx, head, snapshot)
+	return n.streamSnapshot(ctx, &head, snapshot)
 }
 
 func (n *Node) streamSnapshot(ctx context.Context, head *core.Transfer, snapshot io.WriterTo) error {
@@ -179,7 +179,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 		return errors.Join(err, n.replica.Inbox.Clear())
 	}
 	// From here on the log may need the file, whatever becomes of the call.
-	taken, err := ask(context.WithoutCancel(ctx), n, func() bool { return n.core.Offer(*first.Head) })
+	taken, err := ask(context.WithoutCancel(ctx), n, func() (bool, error) { return n.core.Offer(*first.Head), nil })
 	if err == nil && !taken {
 		err = n.replica.Inbox.Clear()
 		s.inboxBusy.Store(false)
@@ -191,7 +191,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 }
 
 func (n *Node) saveSnapshot(ctx context.Context, head core.Transfer, pipe *rpc.Pipe[struct{}, chunk]) error {
-	if wanted, err := ask(ctx, n, func() bool { return n.core.Wants(head) }); !wanted {
+	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(head), nil }); !wanted {
 		return errors.Join(errUnwanted, err)
 	}
 	if err := pipe.Send(&struct{}{}); err != nil {

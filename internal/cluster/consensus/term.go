@@ -93,34 +93,18 @@ func (t *Term) Barrier(ctx context.Context) error {
 	return outcome
 }
 
-// step asks the core for one step of a longer job.
-func (t *Term) step(ctx context.Context, f func() (bool, error)) (bool, error) {
-	type outcome struct {
-		done bool
-		err  error
-	}
-	result, err := ask(ctx, t.node, func() outcome {
-		done, err := f()
-		return outcome{done, err}
-	})
-	if err != nil {
-		return false, err
-	}
-	return result.done, result.err
-}
-
 // Reconfigure takes one step toward a group of exactly these voters, if there is
 // a safe one, and does not wait. A node joins as a learner and votes once it has
 // caught up. Then others leave; the leader hands over rather than remove itself.
 func (t *Term) Reconfigure(ctx context.Context, want []Member) (done bool, err error) {
-	return t.step(ctx, func() (bool, error) { return t.node.core.Reconfigure(t.number, want) })
+	return ask(ctx, t.node, func() (bool, error) { return t.node.core.Reconfigure(t.number, want) })
 }
 
 // HandOver returns once leadership has gone to another voter, or fails at once
 // if none is fit to take it. For the only voter it does nothing.
 func (t *Term) HandOver(ctx context.Context) error {
 	for {
-		if done, err := t.step(ctx, t.node.core.HandOver); done || err != nil {
+		if done, err := ask(ctx, t.node, t.node.core.HandOver); done || err != nil {
 			return err
 		}
 		time.Sleep(core.TickInterval / 4)

@@ -65,11 +65,11 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 				}
 			}
 		}
-		if _, err := ask(ctx, n, func() struct{} {
+		if _, err := ask(ctx, n, func() (struct{}, error) {
 			for _, e := range envelopes {
 				n.core.Receive(e)
 			}
-			return struct{}{}
+			return struct{}{}, nil
 		}); err != nil {
 			return err
 		}

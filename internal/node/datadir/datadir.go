@@ -11,8 +11,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,7 +27,7 @@ import (
 const (
 	recordName = "node.json"
 	lockName   = "lock"
-	draftName  = recordName + ".new"
+	draftName  = recordName + volume.DraftSuffix
 )
 
 // SequencerFolder holds the sequencer's log and state.
@@ -48,11 +51,12 @@ type Record struct {
 	ForceAlone bool      `json:"forceAlone,omitempty"`
 }
 
-// Dir is a data folder that no other process is using. It is not safe for concurrent use.
+// Dir is a data folder that no other process is using. It is safe for concurrent use.
 type Dir struct {
-	Record
-	path string
-	lock io.Closer
+	record atomic.Pointer[Record]
+	saving sync.Mutex
+	path   string
+	lock   io.Closer
 }
 
 // Exists reports whether path is a node's data folder.
@@ -96,20 +100,22 @@ func refuseForeign(path string) error {
 }
 
 func (d *Dir) read() error {
+	var r Record
+	d.record.Store(&r)
 	text, err := os.ReadFile(d.Path(recordName))
 	if errors.Is(err, fs.ErrNotExist) {
-		d.Record = Record{Format: model.Version1, Node: model.NodeID(NewID())}
-		return errors.Join(d.Save(), volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
+		err = d.Update(func(r *Record) { r.Format, r.Node = model.Version1, model.NodeID(NewID()) })
+		return errors.Join(err, volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
 	}
 	if err == nil {
-		err = json.Unmarshal(text, &d.Record)
+		err = json.Unmarshal(text, &r)
 	}
 	switch {
-	case d.Format > model.NewestVersion:
-		return fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", d.path, d.Format, model.NewestVersion)
+	case r.Format > model.NewestVersion:
+		return fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", d.path, r.Format, model.NewestVersion)
 	case err != nil:
 		return fmt.Errorf("cannot read %s: %w", d.Path(recordName), err)
-	case d.Format < 1 || d.Node == 0:
+	case r.Format < 1 || r.Node == 0:
 		return fmt.Errorf("%s was not written by driftwood: give --data an empty or new folder", d.Path(recordName))
 	}
 	return nil
@@ -121,21 +127,26 @@ func NewID() uint64 { return 1 + rand.Uint64N(1<<63) }
 // Path names something inside the folder.
 func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 
-// Save stores the record, atomically and durably.
-func (d *Dir) Save() error {
-	text, err := json.MarshalIndent(&d.Record, "", "  ")
-	if err != nil {
-		return err
+// Record returns what is on the disk, without waiting for it. The caller must not modify it.
+func (d *Dir) Record() *Record { return d.record.Load() }
+
+// Update stores a change to the record, if it is one. After an error the record is as it was.
+func (d *Dir) Update(change func(*Record)) error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	next := *d.Record()
+	if change(&next); reflect.DeepEqual(&next, d.Record()) {
+		return nil
 	}
-	draft, err := os.Create(d.Path(draftName))
-	if err != nil {
-		return err
+	err := volume.Replace(d.Path(recordName), func(w io.Writer) error {
+		text := json.NewEncoder(w)
+		text.SetIndent("", "  ")
+		return text.Encode(&next)
+	})
+	if err == nil {
+		d.record.Store(&next)
 	}
-	_, err = draft.Write(append(text, '\n'))
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), d.Path(recordName))
-	}
-	return errors.Join(err, volume.SyncFolder(vfs.Default, d.path))
+	return err
 }
 
 // Close releases the folder.

@@ -12,9 +12,8 @@ func TestRecordOutlivesACrashInItsNextSave(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "data")
 	first, err := Open(path)
 	require.NoError(t, err)
-	require.NotZero(t, first.Node)
-	first.Cluster, first.FirstSeq = 1<<63, 1<<53-1
-	require.NoError(t, first.Save())
+	require.NotZero(t, first.Record().Node)
+	require.NoError(t, first.Update(func(r *Record) { r.Cluster, r.FirstSeq = 1<<63, 1<<53-1 }))
 	_, err = Open(path)
 	require.ErrorContains(t, err, "another driftwood is using")
 	require.NoError(t, first.Close())
@@ -22,7 +21,7 @@ func TestRecordOutlivesACrashInItsNextSave(t *testing.T) {
 
 	second, err := Open(path)
 	require.NoError(t, err)
-	require.Equal(t, first.Record, second.Record)
+	require.Equal(t, first.Record(), second.Record())
 	require.NoError(t, second.Close())
 }
 

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -38,7 +39,7 @@ type Config struct {
 	Control   *control.Client
 	Directory *directory.Client
 	Peers     []string // addresses from --join
-	// LastVoters is as in consensus.Config.
+	// LastVoters is as in core.Config.
 	LastVoters func() []consensus.Member
 
 	// Founders are the first members, given to the node that creates the cluster.
@@ -85,8 +86,8 @@ func Open(cfg Config) (*Service, error) {
 		return nil, err
 	}
 	raft, err := consensus.Open(consensus.Config{
-		Dir: logFolder(cfg.Dir), Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr},
-		Net: cfg.Net, Machine: machine, Log: cfg.Log, Peers: cfg.Peers, LastVoters: cfg.LastVoters, FS: cfg.FS,
+		Config: core.Config{Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log},
+		Dir:    logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: (&state.Command{Disband: true}).Encode(),
 	})
 	if err != nil {
@@ -130,12 +131,7 @@ func (s *Service) HandOver(ctx context.Context) error {
 }
 
 // Waiting says whom this voter must hear from before it may vote, or "".
-func (s *Service) Waiting() string {
-	if status := s.raft.Status(); status.Recovering {
-		return status.Waiting
-	}
-	return ""
-}
+func (s *Service) Waiting() string { return s.raft.Status().Waiting }
 
 // SkipRecovery lets this voter vote at once. It is safe only if its disk is current.
 func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }

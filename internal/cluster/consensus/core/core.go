@@ -40,9 +40,10 @@ const (
 // Config describes one run of a node.
 type Config struct {
 	Self Member
-	// Seeds are addresses at which other voters may be.
+	// Seeds are addresses at which other voters may be. A node whose disk shows it as the only voter
+	// waits for all of them, and all the voters that they name, as the group may have grown since.
 	Seeds []string
-	// LastVoters, if set, names the voters as this node last heard of them, with or without its log.
+	// LastVoters, if set, names the voters as this node last heard of them, with or without its log. It must not block.
 	LastVoters func() []Member
 	// Seed must differ from run to run.
 	Seed      uint64
@@ -266,15 +267,7 @@ func (c *Core) step(m *pb.Message) {
 // Status describes the node.
 func (c *Core) Status() Status {
 	status := c.raft.BasicStatus()
-	waiting := c.waitingFor()
-	return Status{
-		Term:       status.GetTerm(),
-		Leader:     model.NodeID(status.Lead),
-		Voters:     c.located(c.membership.Voters),
-		Applied:    c.applied,
-		Recovering: waiting != "",
-		Waiting:    waiting,
-	}
+	return Status{Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters), Waiting: c.waitingFor()}
 }
 
 // check stops on an error that only a bug can cause.

@@ -107,9 +107,9 @@ func TestAnAnswerToAnEarlierRunDoesNotCount(t *testing.T) {
 	two := voters(1, 2)
 	b := start(t, two)
 	b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed + 1}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{two}}})
-	require.True(t, b.Status().Recovering)
+	require.NotEmpty(t, b.Status().Waiting)
 	b.answer(2, 2, Position{2, 2}, two)
-	require.False(t, b.Status().Recovering)
+	require.Empty(t, b.Status().Waiting)
 }
 
 func TestASilentVoterIsFencedOff(t *testing.T) {
@@ -119,14 +119,14 @@ func TestASilentVoterIsFencedOff(t *testing.T) {
 		b.answer(id, 2, Position{2, 2}, five)
 	}
 	probes := b.wait(2 * graceTicks)
-	require.True(t, b.Status().Recovering, "node 5 may still lead, and count on a forgotten confirmation")
+	require.NotEmpty(t, b.Status().Waiting, "node 5 may still lead, and count on a forgotten confirmation")
 	fence := probes[len(probes)-1].Probe.Fence
 	require.Greater(t, fence, uint64(2))
 	for _, id := range []model.NodeID{2, 3, 4} {
-		require.True(t, b.Status().Recovering)
+		require.NotEmpty(t, b.Status().Waiting)
 		b.answer(id, fence, Position{2, 2}, five)
 	}
-	require.False(t, b.Status().Recovering)
+	require.Empty(t, b.Status().Waiting)
 
 	reply := start(t, five).hear(2, Envelope{Probe: &Probe{Fence: fence}})
 	require.Equal(t, fence, reply[0].Answer.Term)
@@ -151,7 +151,7 @@ func TestAHeartbeatDoesNotCommitAnOldDisksOwnEntries(t *testing.T) {
 	heartbeat := message(pb.MsgHeartbeat, 2, 3, Position{})
 	heartbeat.Raft.Commit, heartbeat.Confirmed = new(uint64(2)), Position{3, 2}
 	reply := b.hear(2, heartbeat)
-	require.EqualValues(t, 1, b.Status().Applied)
+	require.EqualValues(t, 1, b.applied)
 	require.EqualValues(t, 3, reply[0].Lost)
 }
 

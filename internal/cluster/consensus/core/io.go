@@ -117,13 +117,11 @@ type Output struct {
 
 // Status is a node's view of the group.
 type Status struct {
-	Term    uint64
-	Leader  model.NodeID // 0 if none is known
-	Voters  []Member
-	Applied uint64
-	// Recovering is set until the node is sure to have all that it ever confirmed.
-	Recovering bool
-	Waiting    string // whom recovery waits for
+	Term   uint64
+	Leader model.NodeID // 0 if none is known
+	Voters []Member
+	// Waiting says whom the node waits for, until it is sure to have all that it ever confirmed.
+	Waiting string
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen

@@ -64,11 +64,3 @@ func (m *Machine) trimJumps() {
 		t.Jumps = t.Jumps[1:]
 	}
 }
-
-// unrecorded is the seq up to which the order may have jumps that are not listed.
-func (m *Machine) unrecorded() model.Seq {
-	if m.upgraded() {
-		return m.totals.UpgradedAfter
-	}
-	return m.totals.Head
-}

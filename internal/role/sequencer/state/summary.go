@@ -71,7 +71,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) bounds() control.Bounds {
-	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.unrecorded(), Untimed: m.totals.Untimed, TrimmedMicros: m.totals.TrimmedMicros, Rewritten: m.totals.Rewritten, Redactions: m.totals.Redactions}
+	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.totals.UpgradedAfter, Untimed: m.totals.Untimed, TrimmedMicros: m.totals.TrimmedMicros, Rewritten: m.totals.Rewritten, Redactions: m.totals.Redactions}
 }
 
 // Verdicts counts the claims that this process has applied.
