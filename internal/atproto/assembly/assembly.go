@@ -2,6 +2,8 @@
 package assembly
 
 import (
+	"errors"
+	"log"
 	"os"
 
 	"github.com/mmcloughlin/avo/build"
@@ -28,12 +30,12 @@ func Print(code *build.Context, pkg, base string) (map[string][]byte, error) {
 	return files, nil
 }
 
-// Write puts the files in the current folder.
-func Write(files map[string][]byte) error {
+// Write puts what Print gave in the current folder, or else ends the program.
+func Write(files map[string][]byte, err error) {
 	for name, content := range files {
-		if err := os.WriteFile(name, content, 0o644); err != nil {
-			return err
-		}
+		err = errors.Join(err, os.WriteFile(name, content, 0o644))
 	}
-	return nil
+	if err != nil {
+		log.Fatal(err)
+	}
 }

@@ -17,7 +17,7 @@ import (
 type Archive struct {
 	Root cid.CID
 
-	blocks []Block
+	blocks []Section
 	// table has the blocks' numbers, from 1, by the hash of their links. Most of it is empty.
 	// A map would take longer to fill and to clear than a commit's few blocks take to hash.
 	table []uint32
@@ -55,26 +55,12 @@ func LoadAll(loads []Load) {
 	}
 }
 
-func (a *Archive) split(data []byte) error {
+func (a *Archive) split(data []byte) (err error) {
 	a.Reset()
-	section, data, err := cutSection(data)
-	if err != nil {
-		return err
+	if a.Root, err = parseHeader(data); err == nil {
+		_, a.blocks, err = Sections(a.blocks, data)
 	}
-	if a.Root, err = parseHeader(section); err != nil {
-		return err
-	}
-	for len(data) > 0 {
-		if section, data, err = cutSection(data); err != nil {
-			return err
-		}
-		block, err := cutBlock(section)
-		if err != nil {
-			return err
-		}
-		a.blocks = append(a.blocks, block)
-	}
-	return nil
+	return err
 }
 
 // index checks the blocks against their sums, and enters them in the table.
@@ -143,13 +129,9 @@ func cutSection(data []byte) (section, rest []byte, err error) {
 
 // FindBlock returns one CBOR block of a CAR, which need have no root.
 func FindBlock(data []byte, c cid.CID) ([]byte, error) {
-	_, data, err := cutSection(data)
-	for err == nil && len(data) > 0 {
-		var section []byte
-		section, data, err = cutSection(data)
-		if block, invalid := parseBlock(section); invalid == nil && bytes.Equal(block.Link, c.Link()) {
-			return block.Data, nil
-		}
+	_, blocks, err := Sections(nil, data)
+	if block, found := Find(blocks, c.Link()); found && cid.Sum(block.Data) == c {
+		return block.Data, nil
 	}
 	return nil, cmp.Or(err, fmt.Errorf("%w: it lacks the block %s", ErrMalformed, c))
 }

@@ -34,8 +34,7 @@ func Single(block []byte) []byte {
 	header = cbor.AppendInt(cbor.AppendText(header, "version"), 1)
 
 	out := append(binary.AppendUvarint(nil, uint64(len(header))), header...)
-	out = binary.AppendUvarint(out, uint64(cid.BinarySize+len(block)))
-	return append(root.Append(out), block...)
+	return append(append(AppendSectionHead(out, len(block)), root[:]...), block...)
 }
 
 // sectionSize reads the length that precedes the header and each block. The
@@ -48,8 +47,12 @@ func sectionSize(b []byte) (size uint64, width int) {
 	return size, width
 }
 
-// parseHeader returns the first root.
-func parseHeader(section []byte) (cid.CID, error) {
+// parseHeader returns the first root of a CAR.
+func parseHeader(data []byte) (cid.CID, error) {
+	section, _, err := cutSection(data)
+	if err != nil {
+		return cid.CID{}, err
+	}
 	header, rest, err := cbor.Cut(section)
 	if err != nil || len(rest) > 0 {
 		return cid.CID{}, fmt.Errorf("%w: the header is not CBOR", ErrMalformed)
@@ -78,31 +81,4 @@ func parseHeader(section []byte) (cid.CID, error) {
 		return cid.CID{}, fmt.Errorf("%w: the first root is not a link to a CBOR block", ErrMalformed)
 	}
 	return root, nil
-}
-
-func parseBlock(section []byte) (Block, error) {
-	block, err := cutBlock(section)
-	if err == nil {
-		err = block.check(cid.Sum(block.Data))
-	}
-	if err != nil {
-		return Block{}, err
-	}
-	return block, nil
-}
-
-// cutBlock returns a block that has yet to pass check.
-func cutBlock(section []byte) (Block, error) {
-	link, data, ok := cid.Cut(section)
-	if !ok {
-		return Block{}, fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
-	}
-	return Block{Link: link, Data: data}, nil
-}
-
-func (b *Block) check(sum cid.CID) error {
-	if digest, ok := b.Link.Digest(); !ok || digest != sum {
-		return fmt.Errorf("%w: %s", ErrHash, b.Link)
-	}
-	return nil
 }

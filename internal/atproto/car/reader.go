@@ -41,13 +41,21 @@ func NewReader(in io.Reader) (*Reader, error) {
 // Next returns a block, which is valid until the next call. It returns io.EOF
 // at an end between blocks, and io.ErrUnexpectedEOF at one inside a block.
 func (r *Reader) Next() (Block, error) {
-	section, err := r.section()
+	var block Section
+	whole, err := r.section()
+	if err == nil {
+		_, err = block.cut(whole)
+	}
+	if err == nil {
+		err = block.check(cid.Sum(block.Data))
+	}
 	if err != nil {
 		return Block{}, err
 	}
-	return parseBlock(section)
+	return Block{block.Link, block.Data}, nil
 }
 
+// section includes its length.
 func (r *Reader) section() ([]byte, error) {
 	// Every section is longer than this, so the peek cannot wait for a later one.
 	start, err := r.in.Peek(binary.MaxVarintLen32)
@@ -61,10 +69,7 @@ func (r *Reader) section() ([]byte, error) {
 		return nil, fmt.Errorf("%w: a section has a bad length, or one over %d bytes", ErrMalformed, MaxSectionSize)
 	}
 	whole, err := r.take(width + int(size))
-	if err != nil {
-		return nil, unexpected(err)
-	}
-	return whole[width:], nil
+	return whole, unexpected(err)
 }
 
 func (r *Reader) take(size int) ([]byte, error) {

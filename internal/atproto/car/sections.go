@@ -3,6 +3,7 @@ package car
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 )
@@ -14,26 +15,39 @@ type Section struct {
 	Whole []byte // the length, the link and the data
 }
 
-// Sections splits a CAR that an Archive has accepted before, and hashes nothing.
-// It appends the blocks to dst. The header includes its length.
-func Sections(dst []Section, data []byte) (header []byte, blocks []Section, ok bool) {
+// Sections splits a CAR, and hashes nothing. It appends the blocks to dst, after an error those before it.
+// The header includes its length.
+func Sections(dst []Section, data []byte) (header []byte, blocks []Section, err error) {
 	_, rest, err := cutSection(data)
-	if err != nil {
-		return nil, dst, false
-	}
 	header = data[:len(data)-len(rest)]
-	for data = rest; len(data) > 0; data = rest {
-		var section []byte
-		if section, rest, err = cutSection(data); err != nil {
-			return nil, dst, false
+	for err == nil && len(rest) > 0 {
+		var block Section
+		if rest, err = block.cut(rest); err == nil {
+			dst = append(dst, block)
 		}
-		link, block, ok := cid.Cut(section)
-		if !ok {
-			return nil, dst, false
-		}
-		dst = append(dst, Section{Link: link, Data: block, Whole: data[:len(data)-len(rest)]})
 	}
-	return header, dst, true
+	return header, dst, err
+}
+
+// cut reads the block that data starts with.
+func (s *Section) cut(data []byte) (rest []byte, err error) {
+	section, rest, err := cutSection(data)
+	if err != nil {
+		return nil, err
+	}
+	link, block, ok := cid.Cut(section)
+	if !ok {
+		return nil, fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
+	}
+	s.Link, s.Data, s.Whole = link, block, data[:len(data)-len(rest)]
+	return rest, nil
+}
+
+func (s *Section) check(sum cid.CID) error {
+	if digest, ok := s.Link.Digest(); !ok || digest != sum {
+		return fmt.Errorf("%w: %s", ErrHash, s.Link)
+	}
+	return nil
 }
 
 // AppendSectionHead appends what stands before the digest of a CBOR block of the given size.

@@ -9,8 +9,8 @@ import (
 
 const (
 	linkHead = "\xd8\x2a"
-	// cidHead is all that comes before the digest in a link to a CBOR block.
-	cidHead       = linkHead + "\x58\x25\x00" + cid.Prefix
+	// CIDHead is all that comes before the digest in a link to a CBOR block.
+	CIDHead       = linkHead + "\x58\x25\x00" + cid.Prefix
 	cidPrefixSize = len(cid.Prefix)
 )
 
@@ -69,10 +69,11 @@ func AppendArray(dst []byte, items int) []byte { return appendHead(dst, majorArr
 // and bytewise within a length.
 func AppendMap(dst []byte, fields int) []byte { return appendHead(dst, majorMap, uint64(fields)) }
 
+// AppendBytesHead appends the head of a byte string, whose bytes the caller appends next.
+func AppendBytesHead(dst []byte, size int) []byte { return appendHead(dst, majorBytes, uint64(size)) }
+
 // AppendBytes appends a byte string.
-func AppendBytes(dst, b []byte) []byte {
-	return append(appendHead(dst, majorBytes, uint64(len(b))), b...)
-}
+func AppendBytes(dst, b []byte) []byte { return append(AppendBytesHead(dst, len(b)), b...) }
 
 // AppendText appends a text string, which must be valid UTF-8.
 func AppendText[S ~string | ~[]byte](dst []byte, s S) []byte {
@@ -85,7 +86,7 @@ func AppendLink(dst []byte, link cid.Link) []byte {
 		return append(dst, Null...)
 	}
 	if len(link) == cid.BinarySize {
-		return append(append(dst, cidHead[:len(cidHead)-cidPrefixSize]...), link...)
+		return append(append(dst, CIDHead[:len(CIDHead)-cidPrefixSize]...), link...)
 	}
 	dst = appendHead(append(dst, linkHead...), majorBytes, uint64(1+len(link)))
 	return append(append(dst, 0), link...)
@@ -96,5 +97,5 @@ func AppendCID(dst []byte, c *cid.CID) []byte {
 	if c == nil {
 		return append(dst, Null...)
 	}
-	return append(append(dst, cidHead...), c[:]...)
+	return append(append(dst, CIDHead...), c[:]...)
 }

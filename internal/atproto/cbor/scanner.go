@@ -86,7 +86,7 @@ func (s *Scanner) Text() []byte { return s.take(s.argument(majorText)) }
 
 // Link reads a link of any kind.
 func (s *Scanner) Link() cid.Link {
-	if s.Accept(cidHead) {
+	if s.Accept(CIDHead) {
 		s.next -= cidPrefixSize
 		return s.take(cid.BinarySize)
 	}
@@ -100,7 +100,7 @@ func (s *Scanner) Link() cid.Link {
 
 // CID reads a link to a CBOR block. The result points into the block.
 func (s *Scanner) CID() *cid.CID {
-	s.Expect(cidHead)
+	s.Expect(CIDHead)
 	if digest := s.take(len(cid.CID{})); digest != nil {
 		return (*cid.CID)(digest)
 	}

@@ -69,4 +69,7 @@ func (l Link) Digest() (CID, bool) {
 }
 
 // String returns the text form.
-func (l Link) String() string { return "b" + base32Lower.EncodeToString(l) }
+func (l Link) String() string { return string(l.AppendText(nil)) }
+
+// AppendText appends the text form to dst.
+func (l Link) AppendText(dst []byte) []byte { return base32Lower.AppendEncode(append(dst, 'b'), l) }

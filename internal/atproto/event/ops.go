@@ -4,14 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/cid"
 )
 
-// readOps takes a missing list as empty: inversion shows whether that is true.
-func readOps(list cbor.Value) ([]Op, error) {
+// readOps appends to ops. It takes a missing list as empty: inversion shows whether that is true.
+func readOps(ops []Op, list cbor.Value) ([]Op, error) {
 	count, ok := list.Len()
 	if !ok && list != nil {
 		return nil, invalid("ops")
@@ -19,7 +20,7 @@ func readOps(list cbor.Value) ([]Op, error) {
 	if count > MaxOps {
 		return nil, tooLarge("ops", count, MaxOps)
 	}
-	ops := make([]Op, 0, count)
+	ops = slices.Grow(ops, count)
 	for item := range list.Items() {
 		op, err := readOp(item)
 		if err != nil {

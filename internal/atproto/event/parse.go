@@ -29,7 +29,7 @@ func Parse(frame []byte) (*Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := readFields(body)
+	f := readFields(kind, body)
 	ev := &Event{Kind: kind}
 	if kind == Info || kind == Error {
 		ev.readNotice(&f)
@@ -104,11 +104,14 @@ type fields struct {
 	handle, active, status, name, error, message, records                   cbor.Value
 }
 
-func readFields(body cbor.Value) (f fields) {
+func readFields(kind Kind, body cbor.Value) (f fields) {
 	for name, value := range body.Fields() {
 		if field := f.named(name); field != nil && !value.IsNull() {
 			*field = value
 		}
+	}
+	if kind == Commit {
+		f.did = f.repo
 	}
 	return f
 }
@@ -165,9 +168,6 @@ func tooLarge(what string, size, limit int) error {
 
 // readCommon reads as much as it can, so that a refusal can name its event.
 func (ev *Event) readCommon(f *fields) (err error) {
-	if ev.Kind == Commit {
-		f.did = f.repo
-	}
 	text, _ := f.did.Text()
 	if did, syntaxErr := syntax.ParseDID(string(text)); syntaxErr == nil {
 		ev.DID = did.String()
@@ -232,7 +232,7 @@ func (ev *Event) readCommit(f *fields) (err error) {
 	if tooBig, _ := f.tooBig.Bool(); tooBig && ev.PrevData.IsZero() {
 		return fmt.Errorf("%w: the host marked it tooBig", ErrTooLarge)
 	}
-	ev.Ops, err = readOps(f.ops)
+	ev.Ops, err = readOps([]Op{}, f.ops)
 	return err
 }
 

@@ -50,8 +50,9 @@ func (p *Parts) Load(before, after []byte) (isCommit bool) {
 	}
 	slices.SortFunc(p.kept, compareLinks)
 	p.Head, p.Tail = after[:headEnd], after[tailStart:]
-	p.CARHeader, p.Blocks, isCommit = car.Sections(p.Blocks, archive)
-	return isCommit
+	var err error
+	p.CARHeader, p.Blocks, err = car.Sections(p.Blocks, archive)
+	return err == nil
 }
 
 func (p *Parts) loadOps(before []byte) bool {

@@ -1,9 +1,5 @@
 package event
 
-import (
-	"fmt"
-)
-
 // View is a frame that this relay wrote, read without copying or allocating. It
 // points into the frame, and can be loaded again to reuse its memory.
 type View struct {
@@ -22,14 +18,11 @@ func (v *View) Load(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	f := readFields(body)
-	if kind == Commit {
-		f.did = f.repo
-	}
+	f := readFields(kind, body)
 	if f.records != nil {
 		f.blocks = f.records
 	}
-	v.Kind, v.Ops = kind, v.Ops[:0]
+	v.Kind = kind
 	v.DID, _ = f.did.Text()
 	v.Time, _ = f.time.Text()
 	v.Rev, _ = f.rev.Text()
@@ -37,12 +30,6 @@ func (v *View) Load(frame []byte) error {
 	v.Status, _ = f.status.Text()
 	v.Active, _ = f.active.Bool()
 	v.Blocks, _ = f.blocks.Bytes()
-	for item := range f.ops.Items() {
-		op, err := readOp(item)
-		if err != nil {
-			return fmt.Errorf("%w: op %d: %w", ErrInvalid, len(v.Ops), err)
-		}
-		v.Ops = append(v.Ops, op)
-	}
-	return nil
+	v.Ops, err = readOps(v.Ops[:0], f.ops)
+	return err
 }

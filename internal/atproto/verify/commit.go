@@ -67,17 +67,10 @@ func parseCommit(block []byte, name cid.CID) (Commit, error) {
 	}, nil
 }
 
-func (c *Commit) checkDID(did string) error {
-	if string(c.did) != did {
-		return fmt.Errorf("%w: the commit is for %.100q", ErrMismatch, c.did)
-	}
-	return nil
-}
-
 // checkClaims checks that a commit is the account's, and is not from the future.
 func (v *Verifier) checkClaims(c *Commit, did string, now time.Time) error {
-	if err := c.checkDID(did); err != nil {
-		return err
+	if string(c.did) != did {
+		return fmt.Errorf("%w: the commit is for %.100q", ErrMismatch, c.did)
 	}
 	if at := c.Head.Rev.Time(); v.isFuture(at, now) {
 		return fmt.Errorf("%w: %s is %s", ErrFutureRev, c.Head.Rev, at.Format(time.RFC3339))

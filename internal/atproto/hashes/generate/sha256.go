@@ -1,3 +1,4 @@
+// Generate writes the assembly of package hashes into the current folder.
 package main
 
 import (
@@ -24,6 +25,8 @@ const (
 
 // emitter writes SHA-256 as in FIPS 180-4, with a word of each of 16 messages in every register.
 type emitter struct{ *build.Context }
+
+func main() { assembly.Write(generate()) }
 
 func generate() (map[string][]byte, error) {
 	e := emitter{build.NewContext()}

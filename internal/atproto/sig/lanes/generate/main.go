@@ -3,20 +3,10 @@
 package main
 
 import (
-	"log"
-
 	"driftwood.example/driftwood/internal/atproto/assembly"
 )
 
-func main() {
-	files, err := generate()
-	if err == nil {
-		err = assembly.Write(files)
-	}
-	if err != nil {
-		log.Fatal(err)
-	}
-}
+func main() { assembly.Write(generate()) }
 
 func generate() (map[string][]byte, error) {
 	e := newEmitter()
