@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/system/clock"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -39,10 +40,8 @@ func (c *Client) Run(ctx context.Context) {
 				}
 			})
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

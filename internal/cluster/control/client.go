@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -91,10 +92,8 @@ func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], req
 		if err == nil || !again {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryPause) {
 			return nil, errors.Join(ctx.Err(), err)
-		case <-time.After(retryPause):
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -130,3 +131,39 @@ const (
 	// Unannounced: the stream has had its turn, and brought no #identity. The mark stays. It needs Version3.
 	Unannounced
 )
+
+// MovedTo, followed by the new host, is the Trouble of an account that has moved.
+const MovedTo = "moved to "
+
+// MovedWithin reports whether the account moved less than d before now, and
+// nothing has marked it since.
+func (a *Account) MovedWithin(d time.Duration, now time.Time) bool {
+	return strings.HasPrefix(a.Trouble, MovedTo) && now.Sub(a.TroubleAt) < d
+}
+
+var (
+	// Deleted is the status of an account that its host or the directory has said is deleted. Consumers purge it.
+	Deleted = Status{Inactive: true, Reason: "deleted"}
+	// Absent is that of an account that its host does not have. The host may be on the wrong disk, so it gives no reason.
+	Absent = Status{Inactive: true}
+)
+
+// Gone reports whether the account's repository may no longer exist.
+func (s Status) Gone() bool { return s == Deleted || s == Absent }
+
+// Listed is a host's word on an account that has no head here. It is shown in the
+// sync API, and no rule of the feed reads it. The zero value is none.
+type Listed struct {
+	_      struct{} `cbor:",toarray"`
+	Rev    tid.TID
+	Commit cid.CID
+	Status Status
+}
+
+// Latest returns the account's head, or else the one that its host lists. The rev is 0 if there is neither.
+func (a *Account) Latest() (tid.TID, cid.CID) {
+	if a.Head.Rev == 0 {
+		return a.Listed.Rev, a.Listed.Commit
+	}
+	return a.Head.Rev, a.Head.Commit
+}

@@ -163,12 +163,3 @@ func (n *Network) conn(addr string, lane Lane) (*grpc.ClientConn, error) {
 	n.conns[route{addr, lane}] = conn
 	return conn, nil
 }
-
-func (n *Network) open(ctx context.Context, addr string, lane Lane, name string) (grpc.ClientStream, error) {
-	conn, err := n.conn(addr, lane)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, service+name)
-	return stream, fromStatus(err)
-}

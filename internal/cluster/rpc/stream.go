@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"google.golang.org/grpc"
+
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // Stream is a call in which the caller sends any number of Q and the handler
@@ -38,9 +40,13 @@ func (s Stream[Q, A]) Handle(n *Network, serve func(context.Context, *Pipe[A, Q]
 // Open starts a stream. The caller ends it, and must release it, by cancelling ctx.
 func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[Q, A], error) {
 	if addr != n.self {
-		stream, err := n.open(ctx, addr, s.Lane, s.Name)
+		conn, err := n.conn(addr, s.Lane)
 		if err != nil {
 			return nil, err
+		}
+		stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, service+s.Name)
+		if err != nil {
+			return nil, fromStatus(err)
 		}
 		return remotePipe[Q, A](stream), nil
 	}
@@ -85,18 +91,14 @@ func localPipe[Out, In any](ctx context.Context, out chan<- *Out, in <-chan *In)
 	}
 	return &Pipe[Out, In]{
 		Send: func(message *Out) error {
-			select {
-			case out <- message:
-				return nil
-			case <-ctx.Done():
+			if !wait.Send(ctx, out, message) {
 				return ended()
 			}
+			return nil
 		},
 		Recv: func() (*In, error) {
-			select {
-			case message := <-in:
+			if message, err := wait.Receive(ctx, in); err == nil {
 				return message, nil
-			case <-ctx.Done():
 			}
 			select { // what was sent before the end still arrives
 			case message := <-in:

@@ -173,7 +173,7 @@ func (f *follower) readStream(ctx context.Context, x *exporter, after position) 
 	x.hadStream.Store(true)
 	f.send(ctx, func(now time.Time) { f.link.socket, f.link.opened = socket, now })
 	for {
-		kind, message, err := socket.Read(func(n int) []byte { return make([]byte, n) })
+		kind, message, err := socket.Receive(outbound.Allocate)
 		if err != nil {
 			return err
 		}

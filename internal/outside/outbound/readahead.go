@@ -122,8 +122,6 @@ func (c *readAheadConn) release() {
 	}
 }
 
-func (c *readAheadConn) lastHeard() time.Time { return c.born.Add(time.Duration(c.heard.Load())) }
-
 // notify calls wake once there may be something to read, or the connection is closed.
 func (c *readAheadConn) notify(wake func()) {
 	c.wake.Store(&wake)

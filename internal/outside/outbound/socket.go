@@ -35,11 +35,12 @@ const (
 // For a new message that is nil.
 type Grow func(message []byte, size int) ([]byte, error)
 
-func growWith(alloc func(n int) []byte) Grow {
-	return func(message []byte, size int) ([]byte, error) { return append(alloc(size)[:0], message...), nil }
+// Allocate is a Grow that takes memory from the heap.
+func Allocate(message []byte, size int) ([]byte, error) {
+	return append(make([]byte, 0, size), message...), nil
 }
 
-// Socket is the client's end of a WebSocket. One goroutine may call Read, and
+// Socket is the client's end of a WebSocket. One goroutine may call Receive, and
 // any may call the other methods.
 type Socket struct {
 	wire   *readAheadConn
@@ -145,11 +146,6 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 		ws.PutReader(early)
 	}
 	return nil
-}
-
-// Read is Receive with memory from alloc, which is called again as a message grows.
-func (s *Socket) Read(alloc func(n int) []byte) (ws.OpCode, []byte, error) {
-	return s.Receive(growWith(alloc))
 }
 
 // Receive returns the next text message, binary message or pong, and answers pings.
@@ -275,7 +271,7 @@ func lost(err error) error {
 	return err
 }
 
-// Ping asks for a pong with the same payload.
+// Ping asks for a pong with the same payload, which moves LastHeard once it is read.
 func (s *Socket) Ping(payload []byte) error { return s.write(ws.NewPingFrame(payload)) }
 
 func (s *Socket) write(frame ws.Frame) error {
@@ -293,7 +289,7 @@ func (s *Socket) write(frame ws.Frame) error {
 }
 
 // LastHeard is when any byte was last read. It stands still while nobody reads.
-func (s *Socket) LastHeard() time.Time { return s.wire.lastHeard() }
+func (s *Socket) LastHeard() time.Time { return s.wire.born.Add(time.Duration(s.wire.heard.Load())) }
 
-// Close cuts the connection without waiting, and ends a Read in progress.
+// Close cuts the connection without waiting, and ends a Receive in progress.
 func (s *Socket) Close() error { return s.wire.Close() }

@@ -19,6 +19,10 @@ import (
 
 func allocate(n int) []byte { return make([]byte, n, n+10) }
 
+func growWith(alloc func(n int) []byte) Grow {
+	return func(message []byte, size int) ([]byte, error) { return append(alloc(size)[:0], message...), nil }
+}
+
 func upgrading(script func(net.Conn)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if conn, _, _, err := ws.UpgradeHTTP(r, w); err == nil {
@@ -46,7 +50,7 @@ func send(conn net.Conn, frames ...ws.Frame) {
 
 func requireNext(t *testing.T, stream *Stream, want []byte) {
 	t.Helper()
-	got, err := stream.Next(allocate)
+	got, err := stream.Receive(growWith(allocate))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(want, got), "got %d bytes: %.20q", len(got), got)
 }
@@ -64,7 +68,7 @@ func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 	for _, message := range messages {
 		requireNext(t, stream, message)
 	}
-	_, err := stream.Next(allocate)
+	_, err := stream.Receive(growWith(allocate))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
@@ -75,7 +79,7 @@ func TestMemoryIsAskedForAsBytesArrive(t *testing.T) {
 			_, _ = conn.Write(make([]byte, 40_000))
 		})
 		var sizes []int
-		_, err := stream.Next(func(n int) []byte { sizes = append(sizes, n); return make([]byte, n) })
+		_, err := stream.Receive(growWith(func(n int) []byte { sizes = append(sizes, n); return make([]byte, n) }))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		require.Equal(t, []int{8 << 10, 32 << 10, 128 << 10}, sizes)
 	}
@@ -89,7 +93,7 @@ func TestFragmentsAreJoinedAroundPings(t *testing.T) {
 			ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusPolicyViolation, "Future\nCursor")))
 	})
 	requireNext(t, stream, []byte("abcd"))
-	_, err := stream.Next(allocate)
+	_, err := stream.Receive(growWith(allocate))
 	require.Equal(t, &CloseError{Code: 1008, Reason: "Future Cursor"}, err)
 }
 
@@ -110,7 +114,7 @@ func TestUnreadableMessagesArePassedOver(t *testing.T) {
 		}
 	})
 	for range bad {
-		_, err := stream.Next(func(n int) []byte { require.LessOrEqual(t, n, MaxMessage); return allocate(n) })
+		_, err := stream.Receive(growWith(func(n int) []byte { require.LessOrEqual(t, n, MaxMessage); return allocate(n) }))
 		require.ErrorIs(t, err, ErrUnreadable)
 		requireNext(t, stream, []byte("good"))
 	}
@@ -121,9 +125,9 @@ func TestIdleStreamHoldsNoBufferAndHearsPongs(t *testing.T) {
 		_, _, _ = wsutil.ReadClientData(conn) // answers pings
 	})
 	ended := make(chan error)
-	go func() { _, err := stream.Next(nil); ended <- err }()
+	go func() { _, err := stream.Receive(nil); ended <- err }()
 	before := stream.LastHeard()
-	require.NoError(t, stream.Ping())
+	require.NoError(t, stream.Ping(nil))
 	require.Eventually(t, func() bool { return stream.LastHeard().After(before) }, 10*time.Second, time.Millisecond)
 	require.Eventually(t, func() bool { return readAheadSlots.TryAcquire(maxReadAheads) }, 10*time.Second, time.Millisecond)
 	readAheadSlots.Release(maxReadAheads)
@@ -152,7 +156,7 @@ func TestPublicHostIsReadOverTLS(t *testing.T) {
 	require.ErrorContains(t, err, "certificate")
 }
 
-func BenchmarkNext(b *testing.B) {
+func BenchmarkReceive(b *testing.B) {
 	frames := bytes.Repeat(ws.MustCompileFrame(ws.NewBinaryFrame(make([]byte, 5000))), 200)
 	stream := subscribe(b, func(conn net.Conn) {
 		for err := error(nil); err == nil; {
@@ -162,7 +166,7 @@ func BenchmarkNext(b *testing.B) {
 	buffer := make([]byte, 5000)
 	b.SetBytes(5000)
 	for b.Loop() {
-		if _, err := stream.Next(func(int) []byte { return buffer }); err != nil {
+		if _, err := stream.Receive(growWith(func(int) []byte { return buffer })); err != nil {
 			b.Fatal(err)
 		}
 	}

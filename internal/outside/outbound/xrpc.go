@@ -89,14 +89,21 @@ func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, st
 		Cursor string
 		Repos  []repoJSON
 	}
-	if err := c.query(ctx, host, "sync.listRepos", pageQuery(cursor), maxPage, &answer); err != nil {
+	query := url.Values{"limit": {pageSize}}
+	if cursor != "" {
+		query.Set("cursor", cursor)
+	}
+	if err := c.query(ctx, host, "sync.listRepos", query, maxPage, &answer); err != nil {
 		return nil, "", err
 	}
 	repos := make([]Repo, len(answer.Repos))
 	for i, listed := range answer.Repos {
 		repos[i] = listed.repo()
 	}
-	return repos, nextCursor(cursor, answer.Cursor, len(repos)), nil
+	if len(repos) == 0 || answer.Cursor == cursor { // the listing has stopped moving
+		return repos, "", nil
+	}
+	return repos, answer.Cursor, nil
 }
 
 // GetRepo starts the download of a repository or, if since is not 0, of its
@@ -134,19 +141,12 @@ func (c *Client) query(ctx context.Context, host, method string, query url.Value
 	if err == nil && isRelay(header.Get("Server")) {
 		err = ErrIsRelay
 	}
-	if err == nil {
-		err = decode(body, answer)
-	}
+	_, name, _ := strings.Cut(method, ".")
 	if err != nil {
-		_, name, _ := strings.Cut(method, ".")
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	return nil
-}
-
-func decode(body []byte, answer any) error {
 	if err := json.Unmarshal(body, answer); err != nil {
-		return fmt.Errorf("the answer is not the expected JSON: %w", err)
+		return fmt.Errorf("%s: the answer is not the expected JSON: %w", name, err)
 	}
 	return nil
 }
@@ -157,20 +157,4 @@ func (c *Client) xrpcURL(host, method string, query url.Values) string {
 		address += "?" + query.Encode()
 	}
 	return address
-}
-
-func pageQuery(cursor string) url.Values {
-	query := url.Values{"limit": {pageSize}}
-	if cursor != "" {
-		query.Set("cursor", cursor)
-	}
-	return query
-}
-
-// nextCursor ends a listing that has stopped moving.
-func nextCursor(asked, given string, entries int) string {
-	if entries == 0 || given == asked {
-		return ""
-	}
-	return given
 }

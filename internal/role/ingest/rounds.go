@@ -23,7 +23,7 @@ func (s *pipeline) watchConnections(ctx context.Context) error {
 		for h := range s.eachHost {
 			if conn := h.status.probe(now); conn != nil {
 				// The write may block. If it fails, no pong comes, and a later probe sees that.
-				s.readers.Go(func() { _ = conn.Ping() })
+				s.readers.Go(func() { _ = conn.Ping(nil) })
 			}
 		}
 	}

@@ -78,11 +78,11 @@ func (h *host) listen(probe policy.Probe) (policy.Sighting, error) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.Close() })
 	opened := time.Now()
-	if err := stream.Ping(); err != nil {
+	if err := stream.Ping(nil); err != nil {
 		return policy.Sighting{}, err
 	}
 	for {
-		frame, err := stream.Next(func(n int) []byte { return make([]byte, n) })
+		frame, err := stream.Receive(outbound.Allocate)
 		switch {
 		case errors.Is(err, outbound.ErrUnreadable):
 			continue
