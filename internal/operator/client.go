@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -186,4 +188,29 @@ func (c *confirmation) Validate(app *kong.Context) error {
 		return unconfirmed(app.Selected().Detail)
 	}
 	return nil
+}
+
+// getter asks this relay, or another.
+type getter func(ctx context.Context, path string, query url.Values, answer any) error
+
+// readPages follows a list's cursor, and fails if there are more than most items.
+func readPages[T any](ctx context.Context, get getter, meter *meter, path string, query url.Values, most int) ([]T, error) {
+	query.Set("limit", cmp.Or(query.Get("limit"), "1000"))
+	for items := []T{}; len(items) <= most; {
+		var page struct {
+			Hosts, DIDs, Redactions []T
+			Cursor                  any // indigo has a number for takedowns
+		}
+		if err := get(ctx, path, query, &page); err != nil {
+			return nil, err
+		}
+		listed, next := slices.Concat(page.Hosts, page.DIDs, page.Redactions), fmt.Sprint(cmp.Or(page.Cursor, any("")))
+		items = append(items, listed...)
+		if len(listed) == 0 || next == "" || next == query.Get("cursor") {
+			return items, nil
+		}
+		query.Set("cursor", next)
+		meter.update("listed %s from %s", count(len(items)), path)
+	}
+	return nil, fmt.Errorf("%s lists over %s items", path, count(most))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/url"
 	"strconv"
 
@@ -42,14 +43,9 @@ func (c *hostsList) Run(ctx context.Context) error {
 	if c.Busiest > 0 {
 		query.Set("order", "busiest")
 	}
-	hosts := []wire.Host{}
-	for more := true; more; {
-		var page wire.Hosts
-		if err := c.get(ctx, "/admin/hosts", query, &page); err != nil {
-			return err
-		}
-		hosts, more = append(hosts, page.Hosts...), page.Cursor != ""
-		query.Set("cursor", page.Cursor)
+	hosts, err := readPages[wire.Host](ctx, c.get, c.meter, "/admin/hosts", query, math.MaxInt)
+	if err != nil {
+		return err
 	}
 	heading := row("HOST", "STATUS", "ACCOUNTS", "HELD", "TO CHECK", "STORED", "SEQ", "LAST EVENT", "NODE", "PROBLEM")
 	return c.show(hosts, table(hosts, "no hosts", heading, func(h wire.Host) []string {

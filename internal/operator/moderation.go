@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"math"
 	"net/url"
 
 	"github.com/alecthomas/kong"
@@ -90,13 +91,9 @@ func (c *someAccounts) Run(ctx context.Context, app *kong.Context) error {
 type accountsTakedowns struct{ connection }
 
 func (c *accountsTakedowns) Run(ctx context.Context) error {
-	dids := []string{}
-	for cursor, more := "", true; more; {
-		var page wire.Takedowns
-		if err := c.get(ctx, "/admin/repo/takedowns", url.Values{"cursor": {cursor}}, &page); err != nil {
-			return err
-		}
-		dids, cursor, more = append(dids, page.DIDs...), page.Cursor, page.Cursor != ""
+	dids, err := readPages[string](ctx, c.get, c.meter, "/admin/repo/takedowns", url.Values{}, math.MaxInt)
+	if err != nil {
+		return err
 	}
 	return c.list(dids)
 }

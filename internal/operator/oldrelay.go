@@ -56,7 +56,7 @@ func (h listedHost) accountLimit() int64 {
 
 // read leaves the names as the relay spells them, so that one bad name does not stop the rest.
 func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
-	listed, err := readPages[listedHost](ctx, r, "/xrpc/com.atproto.sync.listHosts", "hosts")
+	listed, err := readPages[listedHost](ctx, r.get, r.meter, "/xrpc/com.atproto.sync.listHosts", url.Values{}, maxImported)
 	if err == nil && r.password != "" {
 		listed, err = r.readSettings(ctx, listed, &found)
 	}
@@ -77,39 +77,19 @@ func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 // one those that never sent an event, and its admin one all after the first 10,000.
 func (r oldRelay) readSettings(ctx context.Context, public []listedHost, found *wire.Import) (hosts []listedHost, err error) {
 	var bans wire.DomainBans
-	if err := r.get(ctx, "/admin/subs/listDomainBans", &bans); err != nil {
+	if err := r.get(ctx, "/admin/subs/listDomainBans", nil, &bans); err != nil {
 		return nil, err
 	}
 	found.BannedDomains = bans.Domains
-	if found.Takedowns, err = readPages[string](ctx, r, "/admin/repo/takedowns", "accounts"); err != nil {
+	if found.Takedowns, err = readPages[string](ctx, r.get, r.meter, "/admin/repo/takedowns", url.Values{}, maxImported); err != nil {
 		return nil, err
 	}
-	err = r.get(ctx, "/admin/pds/list", &hosts)
+	err = r.get(ctx, "/admin/pds/list", nil, &hosts)
 	return append(hosts, public...), err
 }
 
-func readPages[T any](ctx context.Context, r oldRelay, path, noun string) (items []T, err error) {
-	for query := (url.Values{"limit": {"1000"}}); len(items) <= maxImported; {
-		var page struct {
-			Hosts, DIDs []T
-			Cursor      any // indigo has a number for takedowns
-		}
-		if err := r.get(ctx, path+"?"+query.Encode(), &page); err != nil {
-			return nil, err
-		}
-		listed, next := append(page.Hosts, page.DIDs...), fmt.Sprint(cmp.Or(page.Cursor, any("")))
-		items = append(items, listed...)
-		if len(listed) == 0 || next == "" || next == query.Get("cursor") {
-			return items, nil
-		}
-		query.Set("cursor", next)
-		r.meter.update("listed %s %s", count(len(items)), noun)
-	}
-	return nil, fmt.Errorf("it lists over %s %s", count(maxImported), noun)
-}
-
-func (r oldRelay) get(ctx context.Context, path string, answer any) error {
-	request, err := newRequest(ctx, http.MethodGet, r.url+path, nil)
+func (r oldRelay) get(ctx context.Context, path string, query url.Values, answer any) error {
+	request, err := newRequest(ctx, http.MethodGet, r.url+path+"?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"strings"
 
@@ -88,13 +89,9 @@ func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
 type accountsRedactions struct{ connection }
 
 func (c *accountsRedactions) Run(ctx context.Context) error {
-	all := []wire.Redaction{}
-	for cursor := "0"; cursor != ""; {
-		var page wire.Redactions
-		if err := c.get(ctx, "/admin/repo/redactions", url.Values{"cursor": {cursor}}, &page); err != nil {
-			return err
-		}
-		all, cursor = append(all, page.Redactions...), page.Cursor
+	all, err := readPages[wire.Redaction](ctx, c.get, c.meter, "/admin/repo/redactions", url.Values{}, math.MaxInt)
+	if err != nil {
+		return err
 	}
 	return c.show(all, table(all, "no redactions", row("SUBJECT", "ACCOUNTS", "WHEN"), func(r wire.Redaction) []string {
 		return row(r.Subject, count(r.Accounts), when(r.At))
