@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -113,7 +114,7 @@ func (r *Route) considerRace(lags bool, now time.Time) {
 			r.rival = (r.rival + 1) % count
 		}
 	case r.source != 0 && !lags && min(sinceRace, now.Sub(r.since)) >= max(r.absence, minAbsence):
-		r.rival, r.absence = 0, min(2*max(r.absence, minAbsence), maxAbsence)
+		r.rival, r.absence = 0, backoff.Doubling{First: 2 * minAbsence, Most: maxAbsence}.Next(r.absence)
 	default:
 		return
 	}
@@ -122,7 +123,7 @@ func (r *Route) considerRace(lags bool, now time.Time) {
 
 func (r *Route) endRace(rivalWon bool, now time.Time) {
 	if !r.returning {
-		r.pause = min(max(2*r.pause, r.Patience/2), maxPause)
+		r.pause = backoff.Doubling{First: r.Patience / 2, Most: maxPause}.Next(r.pause)
 	}
 	r.racing, r.raced = false, now
 	if rivalWon {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
 )
 
 const (
@@ -12,11 +13,12 @@ const (
 	payBack = 4
 	// startUp is how long a new process is not judged.
 	startUp = 2 * time.Second
-	// An idle node may look well, so a demotion lasts for a rest, which doubles with each setback.
-	firstRest, maxRest = 5 * time.Second, 5 * time.Minute
 	// forgiveAfter is how long it takes for one setback to be forgotten.
 	forgiveAfter = 5 * time.Minute
 )
+
+// An idle node may look well, so a demotion lasts for a rest, which doubles with each setback.
+var rests = backoff.Doubling{First: 5 * time.Second, Most: 5 * time.Minute}
 
 // Judge demotes the nodes whose probes are outliers, and gives each node its weight. Every sequencer
 // keeps one, so that a new leader knows at once who lags. The view holds the verdicts. The zero value is ready for use.
@@ -42,7 +44,7 @@ type record struct {
 	away     time.Time // when it was last down or demoted
 }
 
-func (r *record) rest() time.Duration { return min(firstRest<<min(max(r.setbacks-1, 0), 10), maxRest) }
+func (r *record) rest() time.Duration { return rests.After(r.setbacks) }
 
 // Observe takes the newest heartbeats. Call it many times a second.
 func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact) {
