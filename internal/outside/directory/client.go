@@ -76,7 +76,7 @@ func New(config Config) (*Client, error) {
 		}
 		c.addrs = append(c.addrs, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 		if i < len(config.URLs) {
-			c.resolvers = append(c.resolvers, &resolver{url: address, server: newServer(plcLookups)})
+			c.resolvers = append(c.resolvers, &resolver{url: address, server: newServer(plcLookups, breakerGap)})
 		}
 		if i >= len(config.URLs) || len(config.FeedURLs) == 0 {
 			c.exporters = append(c.exporters, newExporter(c, address, config.Unlimited))

@@ -56,7 +56,7 @@ func (x *exporter) limited() bool {
 
 // awaitTurn returns when a request is within the limit.
 func (x *exporter) awaitTurn(ctx context.Context) error {
-	if err := x.pause.check(); err != nil || !x.limited() {
+	if err := x.pause.admit(); err != nil || !x.limited() {
 		return err
 	}
 	return x.budget.Wait(ctx)
@@ -90,7 +90,7 @@ func isAbsent(err error) bool {
 func (x *exporter) page(ctx context.Context, class work.Class, after position, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
 	body, err := x.client.trusted.Get(ctx, x.url+"/export?"+query.Encode(), maxPageBytes)
-	x.pause.extend(outbound.RetryAfter(err))
+	x.pause.record(err)
 	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
 		x.refused.Store(true)
 	}

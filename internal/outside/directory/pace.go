@@ -12,28 +12,53 @@ import (
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
 
-// pause is the quiet that a server has asked for.
+const (
+	// After breakerFailures in a row, a directory gets one lookup in each breakerGap until one succeeds.
+	breakerFailures = 3
+	breakerGap      = 250 * time.Millisecond
+)
+
+// pause spares a server for as long as it has asked, and for a gap after each request while it keeps failing.
 type pause struct {
-	mu    sync.Mutex
-	until time.Time
+	gap time.Duration
+
+	mu          sync.Mutex
+	asked, next time.Time
+	failures    int
+	cause       error
 }
 
-// extend makes the pause last at least d from now, and returns what is left of it.
-func (p *pause) extend(d time.Duration) time.Duration {
+// admit answers as the server would, unless a request may be made now.
+func (p *pause) admit() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	left := max(d, p.until.Sub(now))
-	p.until = now.Add(left)
-	return left
-}
-
-// check answers as the server would.
-func (p *pause) check() error {
-	if left := p.extend(0); left > 0 {
+	if left := p.asked.Sub(now); left > 0 {
 		return &outbound.StatusError{Status: http.StatusTooManyRequests, RetryAfter: left.Round(time.Millisecond)}
 	}
+	if p.failures >= breakerFailures && now.Before(p.next) {
+		return p.cause
+	}
+	p.next = now.Add(p.gap)
 	return nil
+}
+
+func (p *pause) record(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil {
+		p.failures = 0
+		return
+	}
+	now := time.Now()
+	p.failures, p.cause, p.next = p.failures+1, err, now.Add(p.gap)
+	p.asked = now.Add(max(p.asked.Sub(now), outbound.RetryAfter(err)))
+}
+
+func (p *pause) failing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failures >= breakerFailures
 }
 
 // server paces the lookups at one place.
@@ -42,62 +67,19 @@ type server struct {
 	pause pause
 }
 
-func newServer(slots int64) *server { return &server{slots: semaphore.NewWeighted(slots)} }
+func newServer(slots int64, gap time.Duration) *server {
+	return &server{slots: semaphore.NewWeighted(slots), pause: pause{gap: gap}}
+}
 
 func (s *server) call(ctx context.Context, lookUp func() (model.Identity, error)) (model.Identity, error) {
 	if err := s.slots.Acquire(ctx, 1); err != nil {
 		return model.Unusable, err
 	}
 	defer s.slots.Release(1)
-	if err := s.pause.check(); err != nil {
+	if err := s.pause.admit(); err != nil {
 		return model.Unusable, err
 	}
 	identity, err := lookUp()
-	s.pause.extend(outbound.RetryAfter(err))
+	s.pause.record(err)
 	return identity, err
-}
-
-const (
-	breakerFailures = 3
-	breakerGap      = 250 * time.Millisecond
-)
-
-// breaker spares a server that is down: after some failures in a row, it admits
-// one request in each gap until one succeeds.
-type breaker struct {
-	mu       sync.Mutex
-	failures int
-	cause    string
-	nextTry  time.Time
-}
-
-// spared is the last failure's text, with no Retry-After to be obeyed a second time.
-type spared string
-
-func (s spared) Error() string { return string(s) }
-
-func (b *breaker) isOpen() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.failures >= breakerFailures
-}
-
-func (b *breaker) admit(now time.Time) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.failures >= breakerFailures && now.Before(b.nextTry) {
-		return spared(b.cause)
-	}
-	b.nextTry = now.Add(breakerGap)
-	return nil
-}
-
-func (b *breaker) record(err error, now time.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err == nil {
-		b.failures = 0
-		return
-	}
-	b.failures, b.cause, b.nextTry = b.failures+1, err.Error(), now.Add(breakerGap)
 }

@@ -35,7 +35,6 @@ const (
 type resolver struct {
 	url string
 	*server
-	breaker breaker
 }
 
 // Resolve looks a DID up. Only a tombstone gives the zero identity: a DID that is unknown or
@@ -64,7 +63,7 @@ func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error
 // LookupsFail reports whether every directory is failing to answer them.
 func (c *Client) LookupsFail() bool {
 	for _, r := range c.resolvers {
-		if !r.breaker.isOpen() {
+		if !r.pause.failing() {
 			return false
 		}
 	}
@@ -89,14 +88,7 @@ func (c *Client) resolvePLC(ctx context.Context, did string) (identity model.Ide
 func (c *Client) ask(ctx context.Context, r *resolver, did string, timeout time.Duration) (model.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return r.call(ctx, func() (model.Identity, error) {
-		if err := r.breaker.admit(time.Now()); err != nil {
-			return model.Unusable, err
-		}
-		identity, err := c.fetch(ctx, r.url, did)
-		r.breaker.record(err, time.Now())
-		return identity, err
-	})
+	return r.call(ctx, func() (model.Identity, error) { return c.fetch(ctx, r.url, did) })
 }
 
 func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identity, error) {
@@ -148,7 +140,7 @@ func (c *Client) domain(host string) *server {
 	if owner, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && !hostname.IsPrivate(host) {
 		host = owner
 	}
-	fresh := newServer(domainLookups)
+	fresh := newServer(domainLookups, 0) // one site that fails says nothing of the others
 	if known, ok, _ := c.domains.PeekOrAdd(host, fresh); ok {
 		return known
 	}

@@ -26,9 +26,7 @@ type comparison struct {
 
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
-	ours map[uint64]struct{}
-	// counted is how many of them are in the host's count of accounts.
-	counted   int64
+	ours      map[uint64]struct{}
 	differing page
 }
 
@@ -61,7 +59,7 @@ func (c *comparison) awaitCaughtUp() (err error) {
 }
 
 func (c *comparison) comparePage(p *page) bool {
-	var quiet, unknown []outbound.Repo
+	var quiet []outbound.Repo
 	for i, repo := range p.repos {
 		a := &p.accounts[i]
 		switch {
@@ -71,16 +69,12 @@ func (c *comparison) comparePage(p *page) bool {
 		case a.Identity.Host == c.name:
 			quiet, a.Listed = append(quiet, repo), answerOf(repo).Listed()
 		case a.Resolved.IsZero():
-			unknown = append(unknown, repo)
+			c.startLearning(p.cursor)
 		}
 		if a.Identity.Host == c.name {
 			c.ours[maphash.String(c.seed, repo.DID)] = struct{}{}
-			if policy.Counted(a) {
-				c.counted++
-			}
 		}
 	}
-	c.startLearning(unknown, p.next)
 	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing.repos) < control.MaxPage || c.persist(c.markDiffering))
 }
 
@@ -138,18 +132,10 @@ func (c *comparison) dropExplained() error {
 // markUnlisted marks the active accounts that the host's whole list left out,
 // since their deletion may be among the lost events.
 func (c *comparison) markUnlisted() error {
-	expected := true
-	if !c.reset { // the count spares the leader a second read of every account
-		info, err := control.Call(c.ctx, c.config.Control, control.GetHost, &c.name)
-		if err != nil {
-			return err
-		}
-		expected = info.Accounts > c.counted
-	}
 	if len(c.ours) > 0 {
 		c.believed()
 	}
-	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); expected; {
+	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); ; {
 		hosted, err := callSparingly(c.host, control.Hosted, &request)
 		if err != nil {
 			return err
@@ -159,7 +145,6 @@ func (c *comparison) markUnlisted() error {
 		}
 		request.After = (*hosted)[len(*hosted)-1].DID
 	}
-	return nil
 }
 
 func (c *comparison) markAbsent(hosted []model.Account) error {

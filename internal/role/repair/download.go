@@ -8,8 +8,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/system/work"
@@ -33,23 +31,7 @@ const (
 
 var errTrickle = errors.New("the export arrives too slowly")
 
-// fetchSlot is a fetch's hold on a small or a large slot.
-type fetchSlot struct {
-	slots *semaphore.Weighted
-	large bool
-}
-
-func (r *Repairer) enterLane(ctx context.Context, large bool) (*fetchSlot, error) {
-	l := &fetchSlot{slots: r.fetchSlots, large: large}
-	if large {
-		l.slots = r.largeSlots
-	}
-	return l, l.slots.Acquire(ctx, 1)
-}
-
-func (l *fetchSlot) leave() { l.slots.Release(1) }
-
-func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, since tid.TID) error {
+func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began := time.Now()
@@ -61,7 +43,7 @@ func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, 
 	}
 	defer body.Close()
 	credit := max(stallLimit, startLimit-time.Since(began))
-	m := &meter{job: j, lane: lane, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
+	m := &meter{job: j, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
 	defer func() { m.turn.Leave() }()
 	if err := repo.Add(m); err != nil {
 		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
@@ -73,7 +55,6 @@ func (j *job) download(ctx context.Context, repo *export.Repo, lane *fetchSlot, 
 // waiting for the host counts against it.
 type meter struct {
 	job      *job
-	lane     *fetchSlot
 	body     io.Reader
 	watchdog *time.Timer
 	credit   time.Duration
@@ -88,7 +69,7 @@ func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.body.Read(p[:min(len(p), exportStep)])
 	m.watchdog.Stop()
 	leastRate := time.Duration(leastSmallRate)
-	if m.lane.large {
+	if m.job.lane == m.job.largeSlots {
 		leastRate = leastLargeRate
 	}
 	// A host may send the export's header long before its first block.
@@ -107,12 +88,12 @@ func (m *meter) admit(n int) error {
 		return errTrickle
 	case total > maxExport:
 		return fmt.Errorf("%w: over %d bytes", export.ErrTooLarge, maxExport)
-	case total > smallExport && !m.lane.large:
+	case total > smallExport && j.lane != j.largeSlots:
 		if !j.largeSlots.TryAcquire(1) {
 			return errors.New("the export is large, and waits its turn behind other large ones")
 		}
-		m.lane.leave()
-		*m.lane = fetchSlot{slots: j.largeSlots, large: true}
+		j.lane.Release(1)
+		j.lane = j.largeSlots
 	}
 	return nil
 }

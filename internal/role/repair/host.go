@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -33,11 +35,7 @@ type host struct {
 	ctx            context.Context
 	end            context.CancelFunc
 	calls, fetches *gate
-	jobEnded       chan struct{}
-
-	// These belong to the sweep that is under way.
-	resets    policy.Spell
-	lastReset time.Time
+	room           *semaphore.Weighted // for jobs
 
 	mu                           sync.Mutex
 	state                        model.Host
@@ -51,7 +49,7 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches),
-		jobEnded: make(chan struct{}, 1), jobs: map[string]*job{},
+		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)
@@ -138,26 +136,16 @@ func (h *host) historyOf(did string) history {
 	return history{host: h.id}
 }
 
-// start waits for room, and fails if the host goes away meanwhile.
+// start waits for room among the host's jobs. It fails if the node has none to spare.
 func (h *host) start(did string) bool {
-	for h.connected() {
-		if h.tryStart(did) {
-			return true
-		}
-		select {
-		case <-h.ctx.Done():
-			return false
-		case <-h.jobEnded:
-		case <-time.After(mostRest):
-		}
+	if h.room.Acquire(h.ctx, 1) != nil {
+		return false
 	}
-	return false
-}
-
-func (h *host) tryStart(did string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.jobs) >= hostJobs || (len(h.jobs) >= ownJobs && !h.jobSlots.TryAcquire(1)) {
+	shared := len(h.jobs) >= ownJobs
+	if shared && !h.jobSlots.TryAcquire(1) {
+		h.room.Release(1)
 		return false
 	}
 	j := newJob(h, did)
@@ -165,18 +153,14 @@ func (h *host) tryStart(did string) bool {
 	h.metrics.jobs.Inc()
 	h.tasks.Go(func() {
 		j.run()
-		h.finish(did)
+		if shared {
+			h.jobSlots.Release(1)
+		}
+		h.room.Release(1)
+		h.metrics.jobs.Dec()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.jobs, did)
 	})
 	return true
-}
-
-func (h *host) finish(did string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if len(h.jobs) > ownJobs {
-		h.jobSlots.Release(1)
-	}
-	delete(h.jobs, did)
-	h.metrics.jobs.Dec()
-	wait.Signal(h.jobEnded)
 }

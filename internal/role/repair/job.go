@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -34,13 +36,14 @@ type job struct {
 	past        history
 	facts       policy.Case
 	fetching    time.Duration
+	lane        *semaphore.Weighted // the slots for exports of its size
 
 	stage   atomic.Value
 	fetched atomic.Int64
 }
 
 func newJob(h *host, did string) *job {
-	j := &job{host: h, did: did, past: h.historyOf(did), facts: policy.Case{HostAdded: h.added}}
+	j := &job{host: h, did: did, lane: h.fetchSlots, past: h.historyOf(did), facts: policy.Case{HostAdded: h.added}}
 	j.stage.Store(Asking)
 	return j
 }

@@ -20,44 +20,26 @@ const (
 	spareLookups = 1000
 )
 
-// startLearning looks up accounts that never wrote, and then those in the rest of the list.
+// startLearning looks up the accounts that never wrote, from a place in the list on.
 // It reads that at its own pace: a large host takes hours, and its sweeps must not wait for that.
-func (h *host) startLearning(unknown []outbound.Repo, cursor string) {
+func (h *host) startLearning(cursor string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(unknown) == 0 || h.learning || !h.learnerSlots.TryAcquire(1) {
+	if h.learning || !h.learnerSlots.TryAcquire(1) {
 		return
 	}
 	h.learning = true
 	h.tasks.Go(func() {
 		defer h.learnerSlots.Release(1)
-		h.learn(unknown, cursor)
+		h.learn(cursor)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.learning = false
 	})
 }
 
-func (h *host) learn(first []outbound.Repo, cursor string) {
+func (h *host) learn(cursor string) {
 	spare := spareLookups
-	learn := func(unknown []outbound.Repo) bool {
-		for some := range slices.Chunk(unknown, learnedTogether) {
-			var confirmed, asked int
-			step := func() (err error) {
-				confirmed, asked, err = h.learnSome(some)
-				return err
-			}
-			ok := h.persist(step)
-			spare += confirmed - (asked - confirmed)
-			if !ok || spare < 0 {
-				return false
-			}
-		}
-		return true
-	}
-	if !learn(first) || cursor == "" {
-		return
-	}
 	h.eachPage(cursor, func(p *page) bool {
 		var unknown []outbound.Repo
 		for i, repo := range p.repos {
@@ -65,15 +47,20 @@ func (h *host) learn(first []outbound.Repo, cursor string) {
 				unknown = append(unknown, repo)
 			}
 		}
-		return learn(unknown)
+		for some := range slices.Chunk(unknown, learnedTogether) {
+			if !h.persist(func() error { return h.learnSome(some, &spare) }) || spare < 0 {
+				return false
+			}
+		}
+		return true
 	})
 }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(repos []outbound.Repo) (confirmed, asked int, err error) {
+func (h *host) learnSome(repos []outbound.Repo, spare *int) error {
 	accounts, err := h.accountsOf(repos)
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
 	var dids []string
 	for i := range accounts {
@@ -81,11 +68,12 @@ func (h *host) learnSome(repos []outbound.Repo) (confirmed, asked int, err error
 			dids = append(dids, accounts[i].DID)
 		}
 	}
-	confirmed, _ = h.lookUpAll(dids)
-	if confirmed > 0 || len(dids) < len(repos) {
-		err = h.noteListed(repos)
+	confirmed, _ := h.lookUpAll(dids)
+	*spare += confirmed - (len(dids) - confirmed)
+	if confirmed == 0 && len(dids) == len(repos) {
+		return nil
 	}
-	return confirmed, len(dids), err
+	return h.noteListed(repos)
 }
 
 // lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.

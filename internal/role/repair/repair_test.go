@@ -213,17 +213,17 @@ func (d drip) Read(p []byte) (int, error) {
 func TestDownloadLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHost(New(Config{}), model.Host{})
-		read := func(rate int, size int64) (*fetchSlot, error) {
+		read := func(rate int, size int64) (large bool, err error) {
 			ctx, cancel := context.WithCancelCause(t.Context())
 			defer cancel(nil)
-			lane, err := h.enterLane(ctx, false)
-			require.NoError(t, err)
+			j := newJob(h, "")
+			require.NoError(t, j.lane.Acquire(ctx, 1))
 			watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
 			defer watchdog.Stop()
-			m := &meter{newJob(h, ""), lane, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
+			m := &meter{j, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
 			_, err = io.CopyN(io.Discard, m, size)
 			m.turn.Leave()
-			return lane, err
+			return j.lane == h.largeSlots, err
 		}
 		for _, rate := range []int{0, 100, leastSmallRate / 2} {
 			_, err := read(rate, 1<<20)
@@ -232,9 +232,9 @@ func TestDownloadLimits(t *testing.T) {
 		_, err := read(2*leastSmallRate, 4<<20)
 		require.NoError(t, err)
 		for range nodeLargeFetches {
-			lane, err := read(1<<30, 2*smallExport)
+			large, err := read(1<<30, 2*smallExport)
 			require.NoError(t, err)
-			require.True(t, lane.large)
+			require.True(t, large)
 		}
 		_, err = read(1<<30, 2*smallExport)
 		require.ErrorContains(t, err, "waits its turn")

@@ -70,12 +70,14 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	defer cancel(nil)
 	j.tasks.Go(func() { j.watchFetch(ctx, cancel) })
 	err = j.fetches.pass(ctx, func() error {
-		lane, err := j.enterLane(ctx, j.past.Large)
-		if err != nil {
+		if j.past.Large {
+			j.lane = j.largeSlots
+		}
+		if err := j.lane.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer lane.leave()
-		finding, err = j.fetch(ctx, lane)
+		defer func() { j.lane.Release(1) }()
+		finding, err = j.fetch(ctx)
 		j.past.Large = j.fetched.Load() > smallExport
 		return err
 	})
@@ -103,7 +105,7 @@ func (j *job) fetchWanted(ctx context.Context) bool {
 	return err != nil || *wanted
 }
 
-func (j *job) fetch(ctx context.Context, lane *fetchSlot) (model.Finding, error) {
+func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 	// The queue may have been long enough for the gap to close.
 	if err := j.reread(ctx); err != nil {
 		return model.Finding{}, err
@@ -123,14 +125,14 @@ func (j *job) fetch(ctx context.Context, lane *fetchSlot) (model.Finding, error)
 		return model.Finding{}, err
 	}
 	defer repo.Close()
-	return j.complete(ctx, repo, lane)
+	return j.complete(ctx, repo)
 }
 
 // complete adds replies until one root is whole.
-func (j *job) complete(ctx context.Context, repo *export.Repo, lane *fetchSlot) (finding model.Finding, err error) {
+func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Finding, err error) {
 	var since tid.TID
 	for range maxRounds {
-		if err := j.download(ctx, repo, lane, since); err != nil {
+		if err := j.download(ctx, repo, since); err != nil {
 			return model.Finding{}, downloadError{err}
 		}
 		head, hasHead := repo.Head()

@@ -48,21 +48,12 @@ func (h *host) sweep(state model.Host) {
 	}
 	h.metrics.sweeps.Inc()
 	h.plan(func(s *policy.Sweeps) { s.Ended(began, time.Now()) })
-	if c.reset { // a host that keeps resetting is compared ever more seldom
-		wait.Sleep(h.ctx, max(time.Since(began), h.resetPause()))
+	if c.reset { // a host may keep resetting
+		wait.Sleep(h.ctx, time.Since(began))
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false
-}
-
-func (h *host) resetPause() time.Duration {
-	now := time.Now()
-	if now.Sub(h.lastReset) > 2*mostComparePause {
-		h.resets = policy.Spell{}
-	}
-	h.lastReset = now
-	return h.resets.Again(now, mostComparePause)
 }
 
 func (h *host) plan(change func(*policy.Sweeps)) {
@@ -91,9 +82,9 @@ func (h *host) persist(step func() error) bool {
 
 // page is part of a host's list, with what we have of each account.
 type page struct {
-	repos    []outbound.Repo
-	accounts []model.Account
-	next     string
+	repos        []outbound.Repo
+	accounts     []model.Account
+	cursor, next string
 }
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
@@ -118,7 +109,7 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 
 // readPage returns nil if the host gives no list.
 func (h *host) readPage(cursor string) (p *page, err error) {
-	p = new(page)
+	p = &page{cursor: cursor}
 	err = h.call(h.ctx, func(ctx context.Context) (err error) {
 		p.repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
 		return err

@@ -2,9 +2,9 @@ package sequencer
 
 import (
 	"context"
-	"maps"
-	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 )
@@ -15,9 +15,7 @@ const fetchSilence = 10 * control.FetchingInterval
 // fetches lets an export's download stay where it is when its host moves. Of two for one
 // account, the one that is further on wins, so a new leader need not know what the last one did.
 type fetches struct {
-	mu      sync.Mutex
-	leading map[string]reportedFetch // by DID
-	swept   time.Time
+	leading *lru.Cache[string, reportedFetch] // by DID
 }
 
 type reportedFetch struct {
@@ -25,21 +23,17 @@ type reportedFetch struct {
 	at time.Time
 }
 
-func (f *fetches) leads(fetch *control.Fetch, now time.Time) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	silent := func(_ string, r reportedFetch) bool { return now.Sub(r.at) > fetchSilence }
-	if f.leading == nil {
-		f.leading = map[string]reportedFetch{}
-	}
-	if now.Sub(f.swept) > fetchSilence {
-		maps.DeleteFunc(f.leading, silent)
-		f.swept = now
-	}
-	if other := f.leading[fetch.DID]; other.Reader != fetch.Reader && other.Host == fetch.Host && other.Bytes > fetch.Bytes && !silent("", other) {
+func newFetches() fetches {
+	leading, _ := lru.New[string, reportedFetch](1 << 14) // the size is positive
+	return fetches{leading}
+}
+
+func (f fetches) leads(fetch *control.Fetch, now time.Time) bool {
+	other, _ := f.leading.Peek(fetch.DID)
+	if other.Reader != fetch.Reader && other.Bytes > fetch.Bytes && now.Sub(other.at) <= fetchSilence {
 		return false
 	}
-	f.leading[fetch.DID] = reportedFetch{*fetch, now}
+	f.leading.Add(fetch.DID, reportedFetch{*fetch, now})
 	return true
 }
 

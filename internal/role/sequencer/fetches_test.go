@@ -10,7 +10,7 @@ import (
 )
 
 func TestOfTwoFetchesTheOneThatIsFurtherOnWins(t *testing.T) {
-	var f fetches
+	f := newFetches()
 	began := time.Now()
 	leads := func(reader uint64, bytes int64, after time.Duration) bool {
 		return f.leads(&control.Fetch{DID: "did:plc:a", Reader: reader, Bytes: bytes}, began.Add(after))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/directory"
@@ -13,8 +14,6 @@ import (
 )
 
 const (
-	// installDelay lets lookups share an entry.
-	installDelay = time.Millisecond
 	// changesInFlight bounds what the feed has put in the log and is not yet applied.
 	// Entries weigh little, since the fence waits whenever the feed does.
 	changesInFlight = 8192
@@ -24,20 +23,13 @@ const (
 // identities puts what the directory says into the log, in an order that never
 // lets an older answer replace a newer one.
 type identities struct {
-	o       *leadership
-	awaited *awaited.Accounts
+	o        *leadership
+	awaited  *awaited.Accounts
+	requests singleflight.Group
 
 	mu        sync.Mutex
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup         // those that are running
-	unsent    *install
-}
-
-// install is a group of changes that share an entry.
-type install struct {
-	changes  []state.IdentityChange
-	proposed chan struct{}
-	proposal proposal
 }
 
 func newIdentities(o *leadership) *identities {
@@ -69,17 +61,16 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
-	group := ids.group()
+	changes := make([]state.IdentityChange, len(update.Changes))
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = &c.Identity
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity
 		}
-		group.changes = append(group.changes, state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true})
+		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
 	}
-	ids.flush(update.Cursor)
-	return group.proposal
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Cursor: update.Cursor}})
 }
 
 func (ids *identities) applied(update directory.Update) {
@@ -92,34 +83,6 @@ func (ids *identities) applied(update directory.Update) {
 		}
 		ids.awaited.Changed(c.DID)
 	}
-}
-
-func (ids *identities) group() *install {
-	if ids.unsent == nil {
-		ids.unsent = &install{proposed: make(chan struct{})}
-	}
-	return ids.unsent
-}
-
-func (ids *identities) flush(cursor string) {
-	if group := ids.unsent; group != nil {
-		group.proposal = ids.o.propose(&state.Command{Identities: &state.Identities{Changes: group.changes, Cursor: cursor}})
-		close(group.proposed)
-		ids.unsent = nil
-	}
-}
-
-func (ids *identities) installSoon(change state.IdentityChange) *install {
-	group := ids.group()
-	group.changes = append(group.changes, change)
-	if len(group.changes) == 1 {
-		time.AfterFunc(installDelay, func() {
-			ids.mu.Lock()
-			defer ids.mu.Unlock()
-			ids.flush("")
-		})
-	}
-	return group
 }
 
 // recentChange returns the change feed's last word on a DID, if it has had one lately.

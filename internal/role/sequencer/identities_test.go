@@ -164,11 +164,7 @@ func TestALookupBeginsAfterItWasAskedFor(t *testing.T) {
 	callers.Go(func() { _, _ = try(r, control.Lookup, bob.DID) })
 	r.eventually(func() bool { return requests.Load() == 1 })
 	r.directory.cache(bob, newHost)
-	callers.Go(func() {
-		defer close(release)
-		ids := r.leadership.Load().identities
-		r.eventually(func() bool { ids.mu.Lock(); defer ids.mu.Unlock(); return ids.lookups[bob.DID].next != nil })
-	})
+	time.AfterFunc(200*time.Millisecond, func() { close(release) }) // by when the second caller is waiting
 	require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
 	callers.Wait()
 }

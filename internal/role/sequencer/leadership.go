@@ -44,7 +44,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
-	o := &leadership{Service: s, ctx: ctx, term: term, reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[hostRefusal]time.Time{}}}
+	o := &leadership{Service: s, ctx: ctx, term: term, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[hostRefusal]time.Time{}}}
 	if o.prepare() != nil {
 		return
 	}

@@ -16,68 +16,50 @@ import (
 // usableOnce is a freshness that has run out before the next event comes.
 const usableOnce = time.Nanosecond
 
-// lookup is one request to the directory. Those who ask while it runs share the next one,
-// so that each answer is newer than its question, and an account has one lookup at a time.
+// lookup is one request to the directory.
 type lookup struct {
-	changed  *model.Identity // what the change feed has said since it began
-	next     *lookup
-	done     chan struct{}
+	began    time.Time
+	changed  *model.Identity // what the change feed has said since then
 	identity model.Identity
-	err      error
 }
 
+// lookup has one request at a time for an account. Those who ask while it runs share the next one, so that each answer is newer than its question.
 func (o *leadership) lookup(ctx context.Context, did *string) (*model.Identity, error) {
 	if err := o.awaitRoom(ctx); err != nil {
 		return nil, err
 	}
-	ids, mine := o.identities, &lookup{done: make(chan struct{})}
-	ids.mu.Lock()
-	running, shared := ids.lookups[*did], false
-	switch {
-	case running == nil:
-		ids.lookups[*did] = mine
-	case running.next == nil:
-		running.next = mine
-	default:
-		mine, shared = running.next, true
-	}
-	ids.mu.Unlock()
-	if !shared {
-		if running != nil {
-			<-running.done
+	for asked := time.Now(); ; {
+		answer, err := wait.Receive(ctx, o.identities.requests.DoChan(*did, func() (_ any, err error) {
+			l := &lookup{began: time.Now()}
+			l.identity, err = o.identities.resolve(*did, l)
+			return l, err
+		}))
+		if err != nil {
+			return nil, err
 		}
-		mine.identity, mine.err = ids.resolve(*did, mine)
-		ids.finish(*did, mine)
+		if l := answer.Val.(*lookup); !l.began.Before(asked) {
+			return &l.identity, answer.Err
+		}
 	}
-	if _, err := wait.Receive(ctx, mine.done); err != nil {
-		return nil, err
-	}
-	return &mine.identity, mine.err
-}
-
-func (ids *identities) finish(did string, l *lookup) {
-	ids.mu.Lock()
-	defer ids.mu.Unlock()
-	if l.next == nil {
-		delete(ids.lookups, did)
-	} else {
-		ids.lookups[did] = l.next
-	}
-	close(l.done)
 }
 
 // resolve stores the answer, unless it is unusable: that may pass, and says nothing against what is stored.
 func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
+	ids.mu.Lock()
+	ids.lookups[did] = l
+	ids.mu.Unlock()
 	identity, err := ids.ask(did)
 	stored, readErr := ids.o.state.Accounts([]string{did})
 
 	ids.mu.Lock()
+	delete(ids.lookups, did)
 	if l.changed != nil {
 		identity, err = *l.changed, nil
 	}
-	var group *install
+	var proposed *proposal
 	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
-		group = ids.installSoon(state.IdentityChange{DID: did, Identity: identity, Create: true})
+		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes}}))
 	}
 	ids.mu.Unlock()
 
@@ -85,11 +67,10 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		return identity, fmt.Errorf("%w: %s", control.ErrDirectoryUnavailable, err.Error())
 	}
 	ids.o.fence.lookedUp(did)
-	if group == nil {
+	if proposed == nil {
 		return identity, readErr
 	}
-	<-group.proposed
-	_, err = group.proposal.wait(ids.o.ctx)
+	_, err = proposed.wait(ids.o.ctx)
 	return identity, err
 }
 

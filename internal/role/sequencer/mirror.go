@@ -13,9 +13,8 @@ const (
 	importInterval = 100 * time.Millisecond
 	// importRetry is the pause after an import has failed.
 	importRetry = 2 * time.Second
-	// Once the feed has had no event for stillAfter, the import runs at full speed, with pagesInFlight.
-	stillAfter    = 5 * time.Second
-	pagesInFlight = 4
+	// Once the feed has had no event for stillAfter, the import runs at full speed.
+	stillAfter = 5 * time.Second
 )
 
 // importDirectory stores every identity in the directory, beside the relay's other work.
@@ -24,7 +23,6 @@ func (o *leadership) importDirectory() error {
 	if !o.MirrorDirectory || summary.Import.Done != 0 || !o.fence.current() {
 		return nil
 	}
-	var inFlight []proposal
 	var flowed time.Time // when the head was last seen to move
 	sparing, head := wait.NewSparing(), summary.Bounds.Head
 	err := o.Directory.Import(o.ctx, summary.Import.Cursor, func(update directory.Update) error {
@@ -38,20 +36,14 @@ func (o *leadership) importDirectory() error {
 		if now := o.state.Summary().Bounds.Head; now != head {
 			head, flowed = now, time.Now()
 		}
-		// Live batches share the log, and wait while a page is applied.
-		if time.Since(flowed) < stillAfter {
-			return sparing.Do(o.ctx, func() error {
-				_, err := o.commit(o.ctx, &state.Command{Identities: page})
-				return err
-			})
+		store := func() error {
+			_, err := o.commit(o.ctx, &state.Command{Identities: page})
+			return err
 		}
-		inFlight = append(inFlight, o.propose(&state.Command{Identities: page}))
-		if len(inFlight) < pagesInFlight {
-			return nil
+		if time.Since(flowed) >= stillAfter {
+			return store()
 		}
-		_, err := inFlight[0].wait(o.ctx)
-		inFlight = inFlight[1:]
-		return err
+		return sparing.Do(o.ctx, store) // live batches share the log, and wait while a page is applied
 	})
 	if err != nil {
 		wait.Sleep(o.ctx, importRetry)

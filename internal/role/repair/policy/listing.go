@@ -40,8 +40,3 @@ func StillSuspect(before, now *model.Account, listed Answer, host model.Host) bo
 func Unnoted(a *model.Account, listed Answer) bool {
 	return a.Head.Rev == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()
 }
-
-// Counted reports whether an account is sure to be in its host's count of accounts.
-func Counted(a *model.Account) bool {
-	return (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0) && !a.HostStatus.Gone()
-}
