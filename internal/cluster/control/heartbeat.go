@@ -51,9 +51,9 @@ type Vitals struct {
 // Audience is an edge's consumers.
 type Audience struct {
 	Consumers int
-	// Live ones have lately been at the head.
-	Live int
-	// Delay is how far the median live one is behind.
+	// Reading ones have not stalled.
+	Reading int
+	// Delay is how far the typical one of those is behind.
 	Delay time.Duration
 }
 

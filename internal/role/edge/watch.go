@@ -91,7 +91,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 		w.streams.Shed(behind, before)
 	}
 	w.balanced = now
-	w.vitals.Store(&control.Audience{Live: all.Live, Delay: status.Behind + all.Delay()})
+	w.vitals.Store(&control.Audience{Reading: reading, Delay: status.Behind + all.Delay()})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, w.streams.Broadcasting(), int(w.children.Load()), status, memory, files)
 }

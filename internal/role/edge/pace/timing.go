@@ -77,7 +77,7 @@ func (t *Timing) Blocked(now time.Time) time.Duration {
 // Census sums up the consumers over one period.
 type Census struct {
 	Live, Late, Laggards, Stalled int
-	delays                        []time.Duration // of the live ones
+	delays, liveDelays            []time.Duration // of all that read, and of the live ones
 }
 
 // Count adds a consumer, given its log time and the head's, starts its next period, and reports whether it is falling behind.
@@ -102,27 +102,32 @@ func (c *Census) Count(t *Timing, at, head time.Duration, now time.Time) (fallin
 	}
 	late := older(t.owedSince, LateAfter)
 	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
+	if t.inHistory { // the edge does not know when these events were new
+		delay = t.lag
+	} else if late {
+		delay = max(delay, now.Sub(t.owedSince))
+	}
+	c.delays = append(c.delays, delay)
 	if near || recent {
-		c.Live++
+		c.Live, c.liveDelays = c.Live+1, append(c.liveDelays, delay)
 		if late {
 			c.Late++
-			delay = max(delay, now.Sub(t.owedSince))
 		}
-		if t.inHistory { // the edge does not know when these events were new
-			delay = t.lag
-		}
-		c.delays = append(c.delays, delay)
 	}
 	return (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter
 }
 
-// Delay is the median live consumer's, so that a few with poor links do not speak for the edge.
-// All but the slowest tenth count too, for an eighth of theirs, so that no common form of the feed is left behind.
+// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far behind count, or a
+// backlog that had buried them all would meet no limit. So do nine tenths of the live ones, for an eighth of their
+// delay, so that no common form of the feed is left behind.
 func (c *Census) Delay() time.Duration {
-	if len(c.delays) == 0 {
+	return max(percentile(c.delays, 50), percentile(c.liveDelays, 90)/8)
+}
+
+func percentile(delays []time.Duration, percent int) time.Duration {
+	if len(delays) == 0 {
 		return 0
 	}
-	slices.Sort(c.delays)
-	last := len(c.delays) - 1
-	return max(c.delays[last/2], c.delays[last*9/10]/8)
+	slices.Sort(delays)
+	return delays[(len(delays)-1)*percent/100]
 }

@@ -28,15 +28,16 @@ func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{all.Live, all.Late})
 }
 
-func TestTheDelayIsTheMedianLiveConsumers(t *testing.T) {
+func TestTheDelayIsTheMedianConsumers(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	prompt := func() *Timing { return &Timing{wasLive: true, delay: time.Millisecond} }
 	late := func() *Timing { return &Timing{wasLive: true, owedSince: now.Add(-time.Second)} }
 	stalled := &Timing{wasLive: true, owedSince: now.Add(-5 * time.Second), busySince: now.Add(-5 * time.Second)}
-	replaying := &Timing{inHistory: true, owedSince: now.Add(-time.Second)}
+	replaying := &Timing{inHistory: true, owedSince: now.Add(-time.Second), lag: time.Hour}
 	for want, consumers := range map[time.Duration][]*Timing{
-		time.Millisecond: {prompt(), late(), stalled, stalled, replaying, replaying},
+		time.Millisecond: {prompt(), prompt(), stalled, stalled, replaying},
+		time.Hour:        {prompt(), replaying, replaying},
 		time.Second:      {prompt(), late(), late()},
 		time.Second / 8:  {prompt(), prompt(), prompt(), late(), late()},
 	} {

@@ -7,15 +7,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
-// Audience sums up the edges. Its delay is that of the edge with the median live
+// Audience sums up the edges. Its delay is that of the edge with the median reading
 // consumer, so neither one bad edge nor a minority of slow links holds a drain back.
 func Audience(edges []control.Audience) (all control.Audience) {
 	for _, edge := range edges {
-		all.Consumers, all.Live = all.Consumers+edge.Consumers, all.Live+edge.Live
+		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
 	}
 	slices.SortFunc(edges, func(a, b control.Audience) int { return cmp.Compare(a.Delay, b.Delay) })
-	for i, quicker := 0, 0; 2*quicker < all.Live; i++ {
-		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Live
+	for i, quicker := 0, 0; 2*quicker < all.Reading; i++ {
+		all.Delay, quicker = edges[i].Delay, quicker+edges[i].Reading
 	}
 	return all
 }

@@ -155,8 +155,8 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 }
 
 func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
-	quick, slow := control.Audience{Consumers: 12, Live: 10, Delay: 1}, control.Audience{Consumers: 10, Live: 10, Delay: 9}
-	require.Equal(t, control.Audience{Consumers: 22, Live: 20, Delay: 1}, Audience([]control.Audience{slow, {}, quick}))
+	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
+	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, Audience([]control.Audience{slow, {}, quick}))
 	require.EqualValues(t, 9, Audience([]control.Audience{slow, quick, slow}).Delay)
-	require.Zero(t, Audience([]control.Audience{{Consumers: 3, Delay: 9}}).Delay, "replays hold nothing back")
+	require.Zero(t, Audience([]control.Audience{{Consumers: 3, Delay: 9}}).Delay, "stalled consumers hold nothing back")
 }
