@@ -29,7 +29,7 @@ misbehaviour:
   - {kind: migrate, count: 1000, at: 10s, over: 4m}
   - {kind: forgery, count: 1000, at: 10s, over: 4m}
   - {kind: flood, count: 6, at: 20s, over: 3m, for: 30s}
-  - {kind: greed, count: 6, at: 20s, over: 3m, for: 30s}
+  - {kind: greed, count: 6, rate: 50, at: 20s, over: 3m, for: 30s}
   - {kind: directory, variant: down, at: 270s, for: 20s}
 faults:
   - {kind: lossy_link, target: follower, at: 30s, for: 2m}
