@@ -153,7 +153,6 @@ func (e *Edge) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { e.streams.Run(ctx) })
 	tasks.Go(func() { e.cache.Keep(ctx) })
 	w := watcher{Edge: e, balanced: time.Now()}
 	tasks.Go(func() { w.consult(ctx) })

@@ -173,6 +173,12 @@ func TestARedactionErasesOnlyWhatItTouches(t *testing.T) {
 	}
 	require.Subset(t, void, []model.Seq{63, 104})
 	require.Less(t, len(void), 30, "a page for each")
+	w.log.mu.Lock()
+	w.log.bounds.Redactions.Erased = 1 // the accounts of the first are forgotten, but the pages know that they show it
+	w.log.mu.Unlock()
+	_, reads := w.work()
+	w.listen(t, "/subscribe?cursor=119", "").expect(w.records(t, 118), nil)
+	require.Equal(t, reads, w.stores.reads.Load())
 	for _, form := range keptForms {
 		l := w.listen(t, "/subscribe?cursor=0"+form[0], form[1])
 		var takenDown []string
@@ -188,4 +194,17 @@ func TestARedactionErasesOnlyWhatItTouches(t *testing.T) {
 		}
 		require.Equal(t, []string{w.accounts[5].DID, w.accounts[4].DID}, takenDown)
 	}
+}
+
+func TestARedactionReachesWhatIsInMemory(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	live := w.listen(t, "/subscribe", offerDeflate)
+	for _, a := range w.accounts[:3] {
+		w.emit(t, w.commit(a, 1, 100))
+		require.Equal(t, "commit", live.record().Kind)
+	}
+	w.log.redact(w.accounts[1].DID)
+	l := w.listen(t, "/subscribe?cursor=0", offerDeflate)
+	require.Equal(t, []string{"commit", "account", "commit"}, []string{l.record().Kind, l.record().Kind, l.record().Kind})
 }

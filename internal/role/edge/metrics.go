@@ -49,8 +49,8 @@ func (m *metrics) rendered(form render.Form, events int) {
 	m.renders.WithLabelValues(form.String()).Add(float64(events))
 }
 
-func (m *metrics) observe(all pace.Census, shared, children int, status feed.Status, memory, files int64) {
-	for state, count := range map[string]int{"live": all.Live, "late": all.Late, "replaying": all.Laggards, "stalled": all.Stalled, "broadcast": shared} {
+func (m *metrics) observe(all pace.Census, children int, status feed.Status, memory, files int64) {
+	for state, count := range map[string]int{"live": all.Live, "late": all.Late, "replaying": all.Laggards, "stalled": all.Stalled} {
 		m.consumers.WithLabelValues(state).Set(float64(count))
 	}
 	var stores, parent float64

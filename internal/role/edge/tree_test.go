@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/feed"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
 
@@ -67,9 +68,10 @@ func TestAChildIsSentOnlyTheShardsThatItsConsumersRead(t *testing.T) {
 	quarter.expectAll()
 	require.Eventually(t, func() bool { return child.Newest() == child.log.head() }, deadline, poll)
 
-	received := 0
+	received, reader := 0, child.feed.Join(t.Context(), 0, model.Selection{Cover: model.Cover{quarter.shard}})
+	defer reader.Close()
 	for after := model.Seq(0); after < child.log.head(); {
-		b := child.cache.Frames(after, model.Selection{Cover: model.Cover{quarter.shard}})
+		b, _ := reader.Get(render.Want{After: after})
 		received, after = received+len(b.Events), b.Last
 	}
 	require.InDelta(t, 200, received, 100)
@@ -99,7 +101,7 @@ func TestAChildIsSentProofsOnlyWhileAReaderNeedsThem(t *testing.T) {
 	awaitDetail := func(want model.Detail) {
 		require.Eventually(t, func() bool {
 			child.log.add(1, 5, 100)
-			b := child.cache.Frames(child.Newest()-1, model.Selection{Detail: model.WithoutProofs})
+			b, _ := records.Get(render.Want{After: child.Newest() - 1})
 			return b != nil && b.Detail == want
 		}, deadline, poll)
 	}

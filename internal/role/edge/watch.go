@@ -93,5 +93,5 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 	w.balanced = now
 	w.vitals.Store(&control.Audience{Reading: reading, Delay: status.Behind + all.Delay()})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
-	w.metrics.observe(all, w.streams.Broadcasting(), int(w.children.Load()), status, memory, files)
+	w.metrics.observe(all, int(w.children.Load()), status, memory, files)
 }

@@ -1,11 +1,11 @@
 package assemble
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -18,9 +18,8 @@ const (
 	liveBlockBytes = 1 << 20
 	liveRecords    = 1024
 	liveWait       = 250 * time.Millisecond
-	// The most bytes, and blocks, that are being built at once.
-	liveWindowBytes  = 32 << 20
-	liveWindowBlocks = 256
+	// liveWindow blocks are built at once. They grow to their full size while it is the limit.
+	liveWindow = 32
 )
 
 // Update is a step of the live feed.
@@ -35,94 +34,60 @@ type Update struct {
 // fails. It asks for the next records while it reads the payloads of earlier ones.
 func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cover, deliver func(*Update) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	p := pipeline{Assembler: a, cover: cover, tasks: tasks, window: semaphore.NewWeighted(liveWindowBytes), queue: make(chan *step, liveWindowBlocks)}
-	tasks.Go(func() error { return p.plan(ctx, after) })
-	tasks.Go(func() error { return p.drain(ctx, deliver) })
+	queue := make(chan chan *Update, liveWindow)
+	start := func(build func() (*Update, error)) {
+		if built := make(chan *Update, 1); wait.Send(ctx, queue, built) {
+			tasks.Go(func() error {
+				update, err := build()
+				if err == nil {
+					built <- update
+				}
+				return err
+			})
+		}
+	}
+	tasks.Go(func() error { return drain(ctx, queue, deliver) })
+	tasks.Go(func() error {
+		for {
+			plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}, liveBlockBytes*Stretch(cover))
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			if len(plans) == 0 {
+				start(func() (*Update, error) { return &Update{Reached: bounds.Head}, nil })
+			}
+			seen := time.Now()
+			for _, plan := range plans {
+				start(func() (*Update, error) { return a.buildLive(ctx, plan, cover, seen) })
+				after = plan.Last
+			}
+		}
+	})
 	return tasks.Wait()
 }
 
-type pipeline struct {
-	*Assembler
-	cover  model.Cover
-	tasks  *errgroup.Group
-	window *semaphore.Weighted
-	queue  chan *step
-}
-
-type step struct {
-	weight int64
-	update chan *Update
-}
-
-func (p *pipeline) plan(ctx context.Context, after model.Seq) error {
-	for {
-		plans, bounds, err := p.Plans(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}, liveBlockBytes*Stretch(p.cover))
-		if err != nil {
-			return err
-		}
-		seen := time.Now()
-		if len(plans) == 0 {
-			s, err := p.enqueue(ctx, 0)
-			if err != nil {
-				return err
-			}
-			s.update <- &Update{Reached: bounds.Head}
-		}
-		for _, plan := range plans {
-			if err := p.start(ctx, plan, seen); err != nil {
-				return err
-			}
-			after = plan.Last
-		}
-	}
-}
-
-func (p *pipeline) start(ctx context.Context, plan Plan, seen time.Time) error {
-	s, err := p.enqueue(ctx, min(plan.Bytes/Stretch(p.cover), liveWindowBytes))
+func (a *Assembler) buildLive(ctx context.Context, plan Plan, cover model.Cover, seen time.Time) (*Update, error) {
+	frame, err := a.Read(ctx, plan, model.Selection{Cover: cover}, rpc.Live)
 	if err != nil {
-		return err
-	}
-	p.tasks.Go(func() error {
-		frame, err := p.Read(ctx, plan, model.Selection{Cover: p.cover}, rpc.Live)
-		if err != nil {
-			return err
-		}
-		b, err := frame()
-		if err == nil {
-			b.Seen = seen
-			s.update <- &Update{Blocks: []*block.Block{b}}
-		}
-		return err
-	})
-	return nil
-}
-
-func (p *pipeline) enqueue(ctx context.Context, weight int64) (*step, error) {
-	if err := p.window.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	s := &step{weight: weight, update: make(chan *Update, 1)}
-	select {
-	case p.queue <- s:
-		return s, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	b, err := frame()
+	b.Seen = seen
+	return &Update{Blocks: []*block.Block{b}}, err
 }
 
-func (p *pipeline) drain(ctx context.Context, deliver func(*Update) error) error {
+func drain(ctx context.Context, queue <-chan chan *Update, deliver func(*Update) error) error {
 	for {
-		s, err := wait.Receive(ctx, p.queue)
+		built, err := wait.Receive(ctx, queue)
 		if err != nil {
 			return err
 		}
-		update, err := wait.Receive(ctx, s.update)
+		update, err := wait.Receive(ctx, built)
+		if err == nil {
+			err = deliver(update)
+		}
 		if err != nil {
 			return err
 		}
-		if err := deliver(update); err != nil {
-			return err
-		}
-		p.window.Release(s.weight)
 	}
 }

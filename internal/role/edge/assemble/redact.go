@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
 // redactedSet holds the accounts of the redactions above one number, up to another. It only grows.
@@ -21,7 +22,7 @@ type redactedSet struct {
 	above, upTo uint64 // guarded by redactions.loading
 
 	mu      sync.RWMutex
-	keys    map[uint32]bool
+	keys    map[uint32]uint64    // the number of each shard key's last
 	through map[string]model.Seq // by DID
 }
 
@@ -42,28 +43,19 @@ func (r *redactions) load(ctx context.Context, leader *control.Client, count mod
 	}
 	defer r.loading.Release(1)
 	if r.set == nil || r.set.above > count.Erased || r.set.upTo < count.Erased {
-		r.set = &redactedSet{above: count.Erased, upTo: count.Erased, keys: map[uint32]bool{}, through: map[string]model.Seq{}}
+		r.set = &redactedSet{above: count.Erased, upTo: count.Erased, keys: map[uint32]uint64{}, through: map[string]model.Seq{}}
 	}
 	for r.set.upTo < count.Made {
-		page, err := ListRedactions(ctx, leader, r.set.upTo)
-		if err != nil {
-			return nil, err
+		page, err := control.Call(ctx, leader, control.ListRedactions, new(r.set.upTo))
+		if err == nil && len(*page) == 0 {
+			err = errors.New("the leader does not know them yet")
 		}
-		r.set.add(page)
+		if err != nil {
+			return nil, fmt.Errorf("reading the redactions: %w", err)
+		}
+		r.set.add(*page)
 	}
 	return r.set, nil
-}
-
-// ListRedactions returns the next few after a number. There must be some.
-func ListRedactions(ctx context.Context, leader *control.Client, after uint64) ([]model.Redaction, error) {
-	page, err := control.Call(ctx, leader, control.ListRedactions, &after)
-	if err == nil && len(*page) == 0 {
-		err = errors.New("the leader does not know them yet")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the redactions: %w", err)
-	}
-	return *page, nil
 }
 
 func (r *redactions) forget(erased uint64) {
@@ -81,13 +73,27 @@ func (s *redactedSet) add(page []model.Redaction) {
 	defer s.mu.Unlock()
 	for _, r := range page {
 		for _, did := range r.DIDs {
-			s.keys[model.ShardKey(did)], s.through[did] = true, r.Through
+			s.keys[model.ShardKey(did)], s.through[did] = r.Number, r.Through
 		}
 		s.upTo = r.Number
 	}
 }
 
-func (s *redactedSet) hasKey(key uint32) bool {
+// Voids returns a test of whether a block lacks one of so many redactions. The erased ones are
+// no longer known by account, so any block from before those does.
+func (a *Assembler) Voids(ctx context.Context, count model.Redactions) (func(*block.Block) bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+	defer cancel()
+	set, err := a.redactions.load(ctx, a.Control, count)
+	return func(b *block.Block) bool {
+		return b.Redactions < count.Erased ||
+			set != nil && slices.ContainsFunc(b.Events, func(ev block.Event) bool { return set.last(ev.ShardKey) > b.Redactions })
+	}, err
+}
+
+func (s *redactedSet) hasKey(key uint32) bool { return s.last(key) > 0 }
+
+func (s *redactedSet) last(key uint32) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.keys[key]

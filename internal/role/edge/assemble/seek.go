@@ -71,7 +71,11 @@ func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply
 	plans := splitSegment(0, reply, index)
 	plan := plans[min(index.FindWall(micros+1), len(plans)-1)]
 	last = plan.After
-	err = a.eachInSegment(ctx, plan, model.Selection{Detail: model.WithoutProofs}, func(ev segment.Event) error {
+	each, err := a.fetchBlock(ctx, plan, model.Selection{Detail: model.WithoutProofs})
+	if err != nil {
+		return 0, err
+	}
+	err = each(func(ev segment.Event) error {
 		if ev.Wall <= micros {
 			last = ev.Seq
 		}

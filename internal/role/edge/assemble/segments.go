@@ -72,14 +72,6 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 	return index, start, inSegment(s, err)
 }
 
-func (a *Assembler) eachInSegment(ctx context.Context, plan Plan, selection model.Selection, visit func(segment.Event) error) error {
-	each, err := a.fetchBlock(ctx, plan, selection)
-	if err != nil {
-		return err
-	}
-	return each(visit)
-}
-
 // fetchBlock reads the proofs only if they are wanted.
 func (a *Assembler) fetchBlock(ctx context.Context, plan Plan, selection model.Selection) (events, error) {
 	var records, proofs []byte

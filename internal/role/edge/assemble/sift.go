@@ -14,6 +14,8 @@ const sparseOnStores, sparseInArchive = 4, 32
 // Unwanted reads the shard keys of the segment that continues from after. It returns where that ends, or
 // after if there is none, and the plans without a wanted event, if they are worth skipping.
 func (a *Assembler) Unwanted(ctx context.Context, after model.Seq, wanted func(shardKey uint32) bool) (unwanted []Plan, last model.Seq, err error) {
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+	defer cancel()
 	reply, err := a.order(ctx, control.OrderRequest{After: after, Limit: 1})
 	if err != nil || reply.Segment == nil {
 		return nil, after, err

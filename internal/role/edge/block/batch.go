@@ -117,25 +117,6 @@ func (b *Batch) take(block *Block, i int) {
 	b.runs = append(b.runs, run{block, i, i + 1})
 }
 
-// TakeRest makes the batch those events of another, of the whole feed, that are above after.
-func (b *Batch) TakeRest(other *Batch, after model.Seq) {
-	b.Reset(Position{Through: after})
-	p := &b.whole
-	for _, r := range other.runs {
-		r.from = max(r.from, r.block.FirstAbove(after))
-		if r.from >= r.to {
-			continue
-		}
-		b.see(r.block)
-		b.runs = append(b.runs, r)
-		p.Time, p.Events, p.Bytes = other.whole.Time, p.Events+r.to-r.from, p.Bytes+r.block.offset(r.to)-r.block.offset(r.from)
-	}
-	p.Through = max(after, other.whole.Through)
-}
-
-// Len is the batch's size in bytes.
-func (b *Batch) Len() int { return b.whole.Bytes }
-
 // Buffers returns the bytes to write. They are valid until Reset.
 func (b *Batch) Buffers() [][]byte {
 	b.buffers = b.buffers[:0]

@@ -26,6 +26,8 @@ type Block struct {
 	Events []Event `cbor:"-"`
 	// Seen is when this edge learnt of the events from the live feed. It is zero for history.
 	Seen time.Time `cbor:"-"`
+	// Packed is set for live frames. So they are packed once, by the edge that assembled them, and those below pass on what they got.
+	Packed func() (Packed, error) `cbor:"-"`
 	// ID names the deflate context that the messages share.
 	ID uint64 `cbor:"-"`
 	// Only records have a subject for each message.
@@ -87,7 +89,11 @@ func (b *Block) Frame(i int) []byte {
 // Size is about how much memory the block takes.
 func (b *Block) Size() int64 {
 	const blockSize, eventSize, subjectSize, collectionSize = 512, 32, 16, 48
-	return int64(blockSize + cap(b.Data) + eventSize*cap(b.Events) + subjectSize*cap(b.Subjects) + collectionSize*len(b.Collections))
+	size := int64(blockSize + cap(b.Data) + eventSize*cap(b.Events) + subjectSize*cap(b.Subjects) + collectionSize*len(b.Collections))
+	if b.Packed != nil {
+		size += int64(len(b.Data) / 2)
+	}
+	return size
 }
 
 // FirstAbove returns the index of the first event above a seq.

@@ -40,6 +40,9 @@ type piece struct {
 func (r *Reader) readAhead(want render.Want, b *block.Block, head model.Seq) {
 	a := &r.ahead
 	switch {
+	case len(b.Data) == 0: // one who has skipped is likely to skip again
+		a.window, a.reached = 0, 0
+		return
 	case b.After > a.reached || a.reached == 0 || b.Last >= head:
 		a.window = 0
 	case r.waited && b.Last > a.reached:

@@ -45,7 +45,7 @@ type Cache struct {
 	// Each has room of its own for the blocks that are being read, so one that hangs holds up only its own readers.
 	stores, archive source
 	disk, turns     *semaphore.Weighted
-	redactions      redactions
+	heard           atomic.Pointer[redactions]
 	jobs            sync.WaitGroup
 	warnings        rate.Sometimes
 
@@ -89,10 +89,10 @@ func New(config Config) *Cache {
 	c := &Cache{
 		config: config, shelves: map[render.Form]*block.Shelf[*entry]{}, disk: semaphore.NewWeighted(pageReads),
 		stores: newSource(config.Assembler.WithoutArchive(), config.Bytes), archive: newSource(config.Assembler, config.Bytes),
-		redactions: redactions{leader: config.Assembler.Control, loading: semaphore.NewWeighted(1)},
-		turns:      semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		warnings:   rate.Sometimes{Interval: time.Minute},
+		turns:    semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		warnings: rate.Sometimes{Interval: time.Minute},
 	}
+	c.heard.Store(new(redactions))
 	c.Tend(time.Now(), 0, 0)
 	return c
 }

@@ -30,12 +30,12 @@ func (c *Cache) Keep(ctx context.Context) {
 		size, err := files.Fit(c.trimmed.Load())
 		c.filed.Store(size)
 		c.warn(err)
-		redactions := c.redactions.made.Load()
-		moved := c.erase(ctx, redactions)
+		heard := c.heard.Load()
+		moved := c.erase(ctx, heard.Made)
 		for form, pages := range c.unfiled() {
 			for _, blocks := range pages {
-				if !slices.ContainsFunc(blocks, c.doubted) {
-					n, err := files.Write(form, blocks, redactions)
+				if !slices.ContainsFunc(blocks, heard.doubted) {
+					n, err := files.Write(form, blocks, heard.Made)
 					moved += n
 					c.warn(err)
 				}
@@ -56,17 +56,12 @@ func (c *Cache) warn(err error) {
 	}
 }
 
-func (c *Cache) doubted(b *block.Block) bool {
-	void, known := c.redactions.judge(b)
-	return void || !known
-}
-
 // erase takes a turn at wiping what the first so many redactions touch, and returns the bytes that it moved.
 func (c *Cache) erase(ctx context.Context, redactions uint64) (moved int) {
 	for moved < turnBytes {
 		// The leader may be away, and meanwhile the files must go on making room.
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		n, err := c.config.Files.Erase(redactions, func(b *block.Block) (bool, error) { return c.redactions.void(asking, b) })
+		n, err := c.config.Files.Erase(redactions, func(b *block.Block) (bool, error) { return c.void(asking, b) })
 		cancel()
 		if n == 0 {
 			if err == nil {

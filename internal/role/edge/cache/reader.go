@@ -49,8 +49,9 @@ type search struct {
 	buffers map[render.Form]weak.Pointer[kept.Buffer]
 	sent    render.Form    // the form that the reader sends
 	plan    *assemble.Plan // if that is known already
-	early   bool           // nobody waits for the block yet
-	waited  bool           // for work that is worth starting early
+	sifted  sifting
+	early   bool // nobody waits for the block yet
+	waited  bool // for work that is worth starting early
 }
 
 // Reader returns a reader. When ctx ends, so does all that was started for it.
@@ -97,12 +98,6 @@ func (c *Cache) Seek(ctx context.Context, bounds control.Bounds, micros int64) (
 	return after, expired, err
 }
 
-// Frames returns the block of frames that continues from after, if it is in memory.
-func (c *Cache) Frames(after model.Seq, selection model.Selection) *block.Block {
-	b, _ := (&search{Cache: c}).take(c.find(render.Form{}, after, selection), false)
-	return b
-}
-
 // get looks in memory, then in the files, and otherwise makes the block.
 func (s *search) get(want render.Want) (*block.Block, error) {
 	if e := s.find(want.Form, want.After, s.Selection); e != nil {
@@ -131,9 +126,6 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 
 // take waits for a rendering in any case, since that needs no I/O.
 func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
-	if e == nil {
-		return nil, nil
-	}
 	select {
 	case <-e.done:
 	default:
@@ -156,13 +148,13 @@ func (s *search) take(e *entry, mayWait bool) (*block.Block, error) {
 
 // checked returns a block that shows every redaction which this edge has heard of. No other may be served.
 func (s *search) checked(b *block.Block, mayWait bool, forget func()) (*block.Block, error) {
-	if !s.doubted(b) {
+	if !s.heard.Load().doubted(b) {
 		return b, nil
 	}
 	if !mayWait {
 		return nil, nil
 	}
-	if void, err := s.redactions.void(s.ctx, b); err != nil {
+	if void, err := s.void(s.ctx, b); err != nil {
 		return nil, err
 	} else if void {
 		forget()

@@ -2,15 +2,19 @@ package cache
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
 type oneFile struct {
@@ -24,11 +28,13 @@ func (f oneFile) ReadPaged(_ context.Context, _ []model.NodeID, _ model.ExtentID
 
 const events = 16
 
-// oneSegment has two events to a block, each of the account whose key is its seq.
+func didOf(seq model.Seq) string { return fmt.Sprintf("did:web:%d.test", seq) }
+
+// oneSegment has two events to a block, each of an account of its own.
 func oneSegment(t *testing.T) (model.Segment, []byte) {
 	var writer segment.Writer
 	for seq := range model.Seq(events) {
-		writer.Add(segment.Event{Seq: seq + 1, Wall: 100 + seq + 1, StoredEvent: model.StoredEvent{ShardKey: uint32(seq + 1), After: make([]byte, 1<<20)}})
+		writer.Add(segment.Event{Seq: seq + 1, Wall: 100 + seq + 1, StoredEvent: model.StoredEvent{ShardKey: model.ShardKey(didOf(seq + 1)), After: make([]byte, 1<<20)}})
 	}
 	file := writer.Finish()
 	indexSize, err := segment.IndexSize(file)
@@ -39,27 +45,31 @@ func oneSegment(t *testing.T) (model.Segment, []byte) {
 func TestOnlyBlocksWithoutAWantedAccountAreSkipped(t *testing.T) {
 	row, file := oneSegment(t)
 	synctest.Test(t, func(t *testing.T) {
-		c := cacheOf(t, oneFile{file: file}, func(after model.Seq) *control.OrderReply {
-			if after >= events {
-				return &control.OrderReply{}
+		read := func(after model.Seq, wanted ...model.Seq) (seqs []model.Seq) {
+			var options jetstream.Options
+			for _, seq := range wanted {
+				options.WantedDIDs = append(options.WantedDIDs, didOf(seq))
 			}
-			return &control.OrderReply{Segment: &row}
-		})
-		read := func(after model.Seq, wanted func(uint32) bool) (seqs []model.Seq) {
-			for skipper := c.Skipper(wanted); after <= events; {
-				if passed := skipper.Skip(t.Context(), after); passed != nil {
-					after = passed.Last
-					require.Equal(t, 100+after, passed.Events[0].Micros)
-					continue
+			only, err := filter.New(options)
+			require.NoError(t, err)
+			r := reader(t.Context(), cacheOf(t, oneFile{file: file}, func(model.Seq) *control.OrderReply { return &control.OrderReply{Segment: &row} }))
+			for after < events {
+				want := render.Want{After: after, Filter: only, Wait: true}
+				b, err := r.Get(want, events)
+				require.NoError(t, err)
+				require.Equal(t, 100+b.Last, b.Events[len(b.Events)-1].Micros)
+				require.True(t, len(b.Data) > 0 || want.Unwanted(b))
+				for _, ev := range b.Events {
+					if len(b.Data) > 0 {
+						seqs = append(seqs, ev.Seq)
+					}
 				}
-				after++
-				seqs = append(seqs, after)
+				after = b.Last
 			}
 			return seqs
 		}
-		sparse := func(key uint32) bool { return key == 6 || key == 11 }
-		require.Equal(t, []model.Seq{5, 6, 11, 12, 17}, read(0, sparse))
-		require.Equal(t, []model.Seq{11, 12, 17}, read(7, sparse))
-		require.Len(t, read(0, func(key uint32) bool { return key <= 6 }), events+1, "reading ahead is quicker")
+		require.Equal(t, []model.Seq{5, 6, 11, 12}, read(0, 6, 11))
+		require.Equal(t, []model.Seq{11, 12}, read(7, 6, 11))
+		require.Len(t, read(0, 1, 3, 5), events, "reading ahead is quicker")
 	})
 }

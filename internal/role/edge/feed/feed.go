@@ -39,13 +39,11 @@ type Config struct {
 type Feed struct {
 	config Config
 	runs   sync.WaitGroup
-	packed packCache
 
-	mu         sync.Mutex
-	run        *run // nil while idle
-	readers    map[model.Shard]int
-	needProofs int // of the readers
-	idleSince  time.Time
+	mu        sync.Mutex
+	run       *run // nil while idle
+	readers   map[*Reader]bool
+	idleSince time.Time
 }
 
 // Status describes the feed. All of it is zero while the feed is idle.
@@ -60,7 +58,7 @@ type Status struct {
 
 // New returns an idle feed.
 func New(config Config) *Feed {
-	return &Feed{config: config, packed: packCache{byBlock: map[*block.Block]packer{}}, readers: map[model.Shard]int{}}
+	return &Feed{config: config, readers: map[*Reader]bool{}}
 }
 
 // Join returns a reader of a selection, which must be closed, and whose ctx must end. An idle feed starts above head.
@@ -69,50 +67,35 @@ func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selecti
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		r := &run{Config: f.config, grown: make(chan struct{}), stop: stop, packed: &f.packed, demand: f.demand}
+		r := &run{Config: f.config, grown: make(chan struct{}), stop: stop, demand: f.demand}
 		r.last.Store(head)
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
 	}
-	f.count(selection, 1)
 	cover := func() model.Cover {
 		demand, _ := f.demand()
 		return demand.Cover
 	}
-	return &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover})}
-}
-
-func (f *Feed) leave(selection model.Selection) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.count(selection, -1)
-	f.idleSince = time.Now()
-}
-
-func (f *Feed) count(selection model.Selection, change int) {
-	if selection.Detail == model.WithProofs {
-		f.needProofs += change
-	}
-	cover := selection.Cover
-	if len(cover) == 0 {
-		cover = model.Cover{{}}
-	}
-	for _, shard := range cover {
-		f.readers[shard] += change
-		if f.readers[shard] == 0 {
-			delete(f.readers, shard)
-		}
-	}
+	reader := &Reader{feed: f, run: f.run, selection: selection, cache: f.config.Cache.Reader(ctx, cache.Needs{Selection: selection, Cover: cover})}
+	f.readers[reader] = true
+	return reader
 }
 
 // demand returns what the readers need between them, if there are any.
 func (f *Feed) demand() (model.Selection, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	demand := model.Selection{Cover: model.CoverOf(slices.Collect(maps.Keys(f.readers))...)}
-	if f.needProofs == 0 {
-		demand.Detail = model.WithoutProofs
+	shards, demand := map[model.Shard]bool{}, model.Selection{Detail: model.WithoutProofs}
+	for r := range f.readers {
+		demand.Detail = min(demand.Detail, r.selection.Detail)
+		for _, shard := range r.selection.Cover {
+			shards[shard] = true
+		}
+		if len(r.selection.Cover) == 0 {
+			shards[model.Shard{}] = true
+		}
 	}
+	demand.Cover = model.CoverOf(slices.Collect(maps.Keys(shards))...)
 	return demand, len(f.readers) > 0
 }
 
@@ -152,7 +135,12 @@ type Reader struct {
 }
 
 // Close lets the feed go idle.
-func (r *Reader) Close() { r.feed.leave(r.selection) }
+func (r *Reader) Close() {
+	r.feed.mu.Lock()
+	defer r.feed.mu.Unlock()
+	delete(r.feed.readers, r)
+	r.feed.idleSince = time.Now()
+}
 
 // Head is the newest seq that the feed has.
 func (r *Reader) Head() model.Seq { return r.run.last.Load() }
@@ -166,7 +154,6 @@ func (r *Reader) Get(want render.Want) (*block.Block, error) {
 }
 
 // Later returns a channel that is closed when there may be events above after, or nil if there are some now.
-// Any goroutine may call it.
 func (r *Reader) Later(after model.Seq) <-chan struct{} {
 	r.run.mu.Lock()
 	defer r.run.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 )
@@ -19,6 +20,20 @@ type Request struct {
 	After  model.Seq
 	Cover  model.Cover
 	Detail model.Detail `cbor:",omitempty"`
+}
+
+// PackedUpdate is an assemble.Update with its blocks compressed.
+type PackedUpdate struct {
+	Blocks  []block.Packed
+	Reached model.Seq
+}
+
+// Attachments implements rpc.Attached, so that a parent copies nothing for a child.
+func (u *PackedUpdate) Attachments() (parts []*[]byte) {
+	for i := range u.Blocks {
+		parts = append(parts, &u.Blocks[i].Records, &u.Blocks[i].Proofs)
+	}
+	return parts
 }
 
 const (
@@ -40,7 +55,7 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 	quiet := time.NewTimer(signOfLife)
 	defer quiet.Stop()
 	for {
-		update, size := &assemble.Update{}, 0
+		update, size := &PackedUpdate{}, 0
 		reached := reader.run.reachedHead() // before the read, so that no block below it is still to come
 		for size < updateBytes {
 			b, err := reader.Get(render.Want{After: after, Wait: len(update.Blocks) == 0})
@@ -50,7 +65,11 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 			if b == nil {
 				break
 			}
-			update.Blocks, after, size = append(update.Blocks, b), b.Last, size+len(b.Data)
+			packed, err := request.pack(b)
+			if err != nil {
+				return err
+			}
+			update.Blocks, after, size = append(update.Blocks, packed.Only(request.Detail)), b.Last, size+len(b.Data)
 		}
 		if len(update.Blocks) == 0 {
 			later := reader.Later(after)
@@ -66,15 +85,21 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 				return ctx.Err()
 			}
 		}
-		message, err := f.packed.pack(update, request)
-		if err != nil {
-			return err
-		}
-		if err := child.Send(message); err != nil {
+		if err := child.Send(update); err != nil {
 			return err
 		}
 		quiet.Reset(signOfLife)
 	}
+}
+
+func (r *Request) pack(b *block.Block) (block.Packed, error) {
+	switch {
+	case !r.Cover.Includes(b.Cover):
+		return b.Pack(r.Cover)
+	case b.Packed == nil:
+		return b.Pack(b.Cover)
+	}
+	return b.Packed()
 }
 
 func (r *run) followParent(ctx context.Context, addr tree.Source, request Request, deliver func(*assemble.Update) error) error {
@@ -88,13 +113,14 @@ func (r *run) followParent(ctx context.Context, addr tree.Source, request Reques
 		if err != nil {
 			return err
 		}
-		seen := time.Now()
-		update, err := r.packed.unpack(message)
-		if err != nil {
-			return err
-		}
-		for _, b := range update.Blocks {
-			b.Seen = seen
+		update, seen := &assemble.Update{Reached: message.Reached}, time.Now()
+		for _, packed := range message.Blocks {
+			b, err := packed.Unpack()
+			if err != nil {
+				return err
+			}
+			b.Seen, b.Packed = seen, func() (block.Packed, error) { return packed, nil }
+			update.Blocks = append(update.Blocks, b)
 		}
 		if err := deliver(update); err != nil {
 			return err

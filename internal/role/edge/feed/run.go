@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
+	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/tree"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -24,7 +25,6 @@ const watchInterval = 15 * time.Millisecond
 type run struct {
 	Config
 	last   atomic.Int64 // the newest seq; changed only under mu
-	packed *packCache
 	stop   context.CancelFunc
 	demand func() (model.Selection, bool)
 
@@ -168,6 +168,9 @@ func (r *run) apply(s *stream, update *assemble.Update) error {
 		}
 		if sent = max(sent, b.Last); b.Last <= last {
 			continue
+		}
+		if b.Packed == nil {
+			b.Packed = sync.OnceValues(func() (block.Packed, error) { return b.Pack(b.Cover) })
 		}
 		r.Cache.Append(b)
 		r.last.Store(b.Last)

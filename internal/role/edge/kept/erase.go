@@ -10,7 +10,7 @@ import (
 // its blocks. It returns the bytes that it read and wrote, or 0 once every page shows them all.
 func (f *Files) Erase(redactions uint64, touched func(*block.Block) (bool, error)) (int, error) {
 	for _, file := range f.files {
-		if file.shows >= redactions {
+		if file.shows.Load() >= redactions {
 			continue
 		}
 		if file.checkedFor != redactions {
@@ -19,7 +19,7 @@ func (f *Files) Erase(redactions uint64, touched func(*block.Block) (bool, error
 		if file.checked < len(file.pages) {
 			return f.check(file, touched)
 		}
-		file.shows = redactions
+		file.shows.Store(redactions)
 	}
 	return 0, nil
 }

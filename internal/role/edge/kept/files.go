@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,8 +57,9 @@ type file struct {
 	// pages lists all that have not been wiped, also those that are no longer found.
 	pages []*Page
 	// The pages show so many redactions, and the first few of them are known to show more.
-	shows, checkedFor uint64
-	checked           int
+	shows      atomic.Uint64
+	checkedFor uint64
+	checked    int
 }
 
 // New returns files with no room, until Fit is called.
@@ -137,8 +139,10 @@ func (f *Files) open(form render.Form, shows uint64) (*file, error) {
 	if err := f.config.FS.Remove(name); err != nil {
 		return nil, errors.Join(err, created.Close())
 	}
-	f.files = append(f.files, &file{File: created, form: form, shows: shows})
-	return f.files[len(f.files)-1], nil
+	opened := &file{File: created, form: form}
+	opened.shows.Store(shows)
+	f.files = append(f.files, opened)
+	return opened, nil
 }
 
 // Fit measures the disk, drops the files that have expired or have no room, and returns the size of

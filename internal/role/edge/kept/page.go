@@ -87,6 +87,7 @@ func (b *Buffer) Holds(p *Page) bool { return b.page == p }
 // read takes the page's first bytes: all of them, or only as far as its headers end.
 func (b *Buffer) read(p *Page, size int) error {
 	b.bytes, b.Blocks = slices.Grow(b.bytes[:0], size)[:size], b.Blocks[:0]
+	shows := p.file.shows.Load() // before the read, which then fails if the page was wiped for one of them
 	if _, err := p.file.ReadAt(b.bytes, p.offset); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (b *Buffer) read(p *Page, size int) error {
 	packHeaders(&packer, &headers)
 	for i := range headers {
 		h := &headers[i]
-		h.Cover, h.Detail = p.Selection.Cover, p.Selection.Detail
+		h.Cover, h.Detail, h.Redactions = p.Selection.Cover, p.Selection.Detail, max(h.Redactions, shows)
 		h.Events, h.Subjects = recast[block.Event](tables[:h.events]), recast[block.Subject](tables[h.events:][:h.subjects])
 		tables = tables[h.events+h.subjects:]
 		if size == p.size {

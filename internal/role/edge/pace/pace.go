@@ -27,19 +27,6 @@ func RecordsPause(pause time.Duration) time.Duration {
 	return max(pause, min(stretch*pause, longest))
 }
 
-// PerWriter is how many consumers one writer takes in a round of so many bytes.
-// Each writer costs a copy of the round, so it gets about 8 ms of work, or half
-// of that if the rounds have fallen behind.
-func PerWriter(consumers, bytes int, behind bool, cores int) int {
-	const writerBytes, costOfAWrite = 56 << 20, 100 << 10
-	work := consumers * (bytes + costOfAWrite)
-	if behind {
-		work *= 2
-	}
-	writers := min(cores, 1+work/writerBytes)
-	return (consumers + writers - 1) / writers
-}
-
 // Patience says when a consumer is too slow.
 type Patience struct {
 	Stall time.Duration // for which it may take no bytes

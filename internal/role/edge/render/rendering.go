@@ -73,7 +73,7 @@ var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[
 // finish copies the messages out.
 func (w *workspace) finish(source *block.Block, subjects []block.Subject) *block.Block {
 	b := w.Finish(*source)
-	b.ID, b.Subjects = lastID.Add(1), slices.Clone(subjects)
+	b.ID, b.Subjects, b.Packed = lastID.Add(1), slices.Clone(subjects), nil
 	return b
 }
 

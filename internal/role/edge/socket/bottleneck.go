@@ -46,7 +46,7 @@ type meter struct {
 // Bottleneck judges the time since an earlier call, or else the whole connection. It needs no lock.
 func (s *Socket) Bottleneck(now time.Time) Bottleneck {
 	var present usage
-	if s.kernel == nil || s.kernel.Control(func(fd uintptr) { present = usageOf(fd) }) != nil {
+	if s.kernel.Control(func(fd uintptr) { present = usageOf(fd) }) != nil {
 		return None
 	}
 	m := &s.meter

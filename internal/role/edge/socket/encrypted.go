@@ -13,8 +13,6 @@ type gatherer interface {
 
 // offerEncrypted encrypts what it takes at once, so that the socket waits with nothing but its own copy.
 func (s *Socket) offerEncrypted(buffers [][]byte) (n int, err error) {
-	s.gatherer.Hold()
-	s.gathered = true
 	for _, buffer := range buffers {
 		buffer = buffer[:min(len(buffer), gather.Size-n)]
 		n += len(buffer)

@@ -1,20 +1,10 @@
 package socket
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-func memoryFile() (*os.File, error) {
-	const name = "driftwood-round"
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
-	}
-	return os.NewFile(uintptr(fd), name), nil
-}
 
 // usageOf is zero for a socket that is not TCP.
 func usageOf(fd uintptr) usage {

@@ -37,11 +37,9 @@ var stages = sync.Pool{New: func() any { return new([stageBytes]byte) }}
 type Socket struct {
 	sync.Mutex
 	conn      net.Conn
-	transport net.Conn        // conn, without TLS
-	kernel    syscall.RawConn // nil for a connection that has no socket
-	direct    syscall.RawConn // nil if bytes cannot go straight to the kernel
-	gatherer  gatherer        // nil unless it lies below TLS
-	gathered  bool            // it holds bytes
+	transport transport // conn, without TLS
+	kernel    syscall.RawConn
+	gatherer  gatherer // nil without TLS
 	input     *bufio.Reader
 	stage     *[stageBytes]byte
 	staged    int
@@ -50,95 +48,65 @@ type Socket struct {
 	meter     meter
 }
 
+// transport is a TCP connection.
+type transport interface {
+	syscall.Conn
+	Close() error
+	SetLinger(seconds int) error
+}
+
 // Waits is the time spent waiting for the peer.
 type Waits struct {
 	Total   time.Duration
 	Longest time.Duration // without the peer taking anything
 }
 
-// New takes over an upgraded connection, of which input is the reading side.
+// New takes over an upgraded TCP connection, of which input is the reading side. Under TLS it must be a gather.Conn.
 func New(conn net.Conn, input *bufio.Reader) *Socket {
-	s := &Socket{conn: conn, transport: conn, input: input}
+	s, below := &Socket{conn: conn, input: input}, conn
 	if secure, ok := conn.(*tls.Conn); ok {
-		s.transport = secure.NetConn()
-		s.gatherer, _ = s.transport.(gatherer)
+		below = secure.NetConn()
+		s.gatherer = below.(gatherer)
 	}
-	if kernel, ok := s.transport.(syscall.Conn); ok {
-		if raw, err := kernel.SyscallConn(); err == nil {
-			s.kernel = raw
-			var handshake usage
-			_ = raw.Control(func(fd uintptr) {
-				limitUnsent(fd, unsentBytes)
-				handshake = usageOf(fd)
-			})
-			congestion.Suit(raw, handshake.shortestTrip)
-			if s.transport == conn {
-				s.direct = raw
-			}
-		}
-	}
+	s.transport = below.(transport)
+	s.kernel, _ = s.transport.SyscallConn() // it fails only for a connection that was never opened
+	var handshake usage
+	_ = s.kernel.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // a socket works without it too
+		handshake = usageOf(fd)
+	})
+	congestion.Suit(s.kernel, handshake.shortestTrip)
 	return s
-}
-
-// limitUnsent may fail: not every kind of socket has the option, and all work without it.
-func limitUnsent(fd uintptr, bytes int) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
-}
-
-// Direct reports whether bytes go straight to the kernel.
-func (s *Socket) Direct() bool { return s.direct != nil }
-
-// Widen lets a direct socket queue a whole round of shared pages, or ends that.
-func (s *Socket) Widen(wide bool) {
-	limit := unsentBytes
-	if wide {
-		limit += RoundBytes
-	}
-	_ = s.direct.Control(func(fd uintptr) { limitUnsent(fd, limit) }) // fails only once closed
 }
 
 // Appetite is the most bytes worth offering at once.
 func (s *Socket) Appetite() int {
-	switch {
-	case s.direct != nil:
-		return directBytes
-	case s.gatherer != nil:
+	if s.gatherer != nil {
 		return gather.Size
 	}
-	return stageBytes
+	return directBytes
 }
 
-// Offer takes as many bytes as it can without waiting. Flush must follow.
-func (s *Socket) Offer(buffers [][]byte) (n int, err error) {
+// Offer takes as many bytes as it can without waiting for the peer. A replay waits its turn at the cores. Flush must follow.
+func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	if s.closing {
 		return 0, net.ErrClosed
 	}
-	if s.gatherer != nil && len(buffers) > 0 {
+	if len(buffers) == 0 {
+		return 0, nil
+	}
+	if s.gatherer != nil {
+		s.gatherer.Hold() // first, since TLS may be waiting to answer the peer, and nothing may wait in a slot
+	}
+	if replay {
+		defer work.Enter(work.Replay).Leave()
+	}
+	if s.gatherer != nil {
 		return s.offerEncrypted(buffers)
 	}
-	if s.direct == nil || len(buffers) == 0 {
-		for _, buffer := range buffers {
-			n += s.Stage(buffer)
-		}
-		return n, nil
-	}
-	return s.try(func(fd int) (int, error) { return unix.Writev(fd, buffers) })
-}
-
-// OfferReplay is Offer for a consumer that is behind, which takes its turn at the cores.
-func (s *Socket) OfferReplay(buffers [][]byte) (int, error) {
-	if s.gatherer != nil && len(buffers) > 0 {
-		s.gatherer.Hold() // this can wait for the peer, which nothing may do in a slot
-	}
-	defer work.Enter(work.Replay).Leave()
-	return s.Offer(buffers)
-}
-
-// try makes one system call, which does not wait.
-func (s *Socket) try(write func(fd int) (int, error)) (n int, err error) {
-	failure := s.direct.Write(func(fd uintptr) bool {
-		n, err = write(int(fd))
-		return true
+	failure := s.kernel.Write(func(fd uintptr) bool {
+		n, err = unix.Writev(int(fd), buffers)
+		return true // it does not wait
 	})
 	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 		return 0, nil
@@ -161,8 +129,7 @@ func (s *Socket) Stage(p []byte) int {
 
 // Flush waits until the staged bytes are written.
 func (s *Socket) Flush() error {
-	if s.gathered {
-		s.gathered = false
+	if s.gatherer != nil {
 		if err := s.await(s.gatherer.Send); err != nil {
 			return err
 		}
@@ -219,3 +186,9 @@ func (s *Socket) TakeWaits() Waits {
 
 // Abort cuts the connection, and so ends every read and write. It needs no lock.
 func (s *Socket) Abort() { s.transport.Close() }
+
+// Reset is Abort, and also drops what the kernel has yet to send, so that the peer need not wait for it.
+func (s *Socket) Reset() {
+	_ = s.transport.SetLinger(0) // fails only once closed
+	s.Abort()
+}

@@ -45,10 +45,8 @@ type Consumer struct {
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
 
-	// Only the consumer's own goroutine uses these, or the broadcast while that sleeps.
+	// Only the consumer's own goroutine uses these.
 	reader    *feed.Reader
-	skipping  skipping
-	skipUntil model.Seq // the end of the segments when it connected
 	messages  render.Stream
 	batch     block.Batch
 	pings     <-chan time.Time
@@ -82,7 +80,6 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	if err := cmp.Or(c.awaitHello(ctx), c.adopt(c.options.Load())); err != nil {
 		return err
 	}
-	c.skipUntil = bounds.Rewritten
 	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection())
 	defer c.reader.Close()
 	c.hub.add(c)
@@ -119,27 +116,22 @@ func (c *Consumer) step(ctx context.Context) error {
 		return assemble.ErrTrimmed
 	}
 	at, head := block.Position{Through: after, Part: c.part}, c.reader.Head()
-	if err := c.fill(ctx, at); err != nil {
-		return err
+	c.batch.Reset(at)
+	if err := c.messages.Fill(&c.batch, c.reader.Get); err != nil {
+		return unreadable(ctx, err)
 	}
 	if c.batch.Position() == at {
-		return c.rest(ctx, c.reader.Later(after))
+		return c.rest(ctx, after)
 	}
 	start := time.Now()
 	more := c.batch.Full || c.batch.Position().Through < head
 	whole, err := c.write(ctx)
 	c.chooseCompression(more)
-	switch {
-	case err != nil:
-		return err
-	case !whole || more:
-	case c.joinsBroadcast():
-		return c.rest(ctx, nil)
-	default:
+	if err == nil && whole && !more {
 		c.timing.AtHead()
 		time.Sleep(c.pause() - time.Since(start))
 	}
-	return nil
+	return err
 }
 
 // pause is the least time between writes at the head.
@@ -153,16 +145,6 @@ func (c *Consumer) pause() time.Duration {
 	return c.hub.pause()
 }
 
-// fill makes the next batch.
-func (c *Consumer) fill(ctx context.Context, at block.Position) error {
-	c.batch.Reset(at)
-	if passed := c.skip(ctx, at); passed != nil {
-		c.batch.Pass(passed)
-		return nil
-	}
-	return unreadable(ctx, c.messages.Fill(&c.batch, c.reader.Get))
-}
-
 func unreadable(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
@@ -170,18 +152,10 @@ func unreadable(ctx context.Context, err error) error {
 	return err
 }
 
-// joinsBroadcast reports whether the consumer gains by that, at the head.
-func (c *Consumer) joinsBroadcast() bool {
-	return c.messages.Form == render.Form{} && c.messages.WantsAll() && c.socket.Direct() && c.hub.pause() > 0
-}
-
-// rest waits at the head. Later is closed when there is more to read; nil if that is unknown.
-func (c *Consumer) rest(ctx context.Context, later <-chan struct{}) error {
+// rest waits at the head.
+func (c *Consumer) rest(ctx context.Context, after model.Seq) error {
 	c.timing.AtHead()
-	switch {
-	case c.joinsBroadcast():
-		return c.hub.broadcast.lend(ctx, c)
-	case later != nil && c.sleep(ctx, later):
+	if later := c.reader.Later(after); later != nil && c.sleep(ctx, later) {
 		return c.ping()
 	}
 	return nil

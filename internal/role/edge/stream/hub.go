@@ -3,7 +3,6 @@ package stream
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -65,7 +64,6 @@ type Hub struct {
 
 	filters, pinned *semaphore.Weighted
 	inbox           *socket.Inbox
-	broadcast       broadcast
 	rejections      *rejections
 	lastID          atomic.Uint64
 	count           atomic.Int64
@@ -75,29 +73,20 @@ type Hub struct {
 	consumers map[*Consumer]bool
 }
 
-// NewHub returns a hub, which needs Run.
+// NewHub returns a hub with no consumers.
 func NewHub(config Config) *Hub {
 	return &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
-		inbox: socket.NewInbox(config.Bytes / 12), broadcast: broadcast{joined: make(chan struct{}, 1)},
+		inbox:      socket.NewInbox(config.Bytes / 12),
 		rejections: newRejections(), consumers: map[*Consumer]bool{},
 	}
 }
-
-// Run makes the broadcast until ctx ends.
-func (h *Hub) Run(ctx context.Context) { h.broadcast.run(ctx, h.pause) }
 
 // pause is the least time between writes to a consumer at the head.
 func (h *Hub) pause() time.Duration { return pace.Pause(int(h.count.Load() - h.offHead.Load())) }
 
 // Count is the number of consumers.
 func (h *Hub) Count() int { return int(h.count.Load()) }
-
-// Broadcasting is the number of those that the broadcast writes to.
-func (h *Hub) Broadcasting() int {
-	seats, _ := h.broadcast.present()
-	return len(seats)
-}
 
 func (h *Hub) add(c *Consumer) {
 	h.mu.Lock()

@@ -10,24 +10,15 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
-// write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all.
+// write sends the batch, or as many whole messages of it as the socket has room for. It reports whether that was all,
+// and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	c.timing.Writing(time.Now(), c.batch.Seen)
 	c.socket.Lock()
-	offer := c.socket.Offer
-	if c.batch.Seen.IsZero() {
-		offer = c.socket.OfferReplay
-	}
-	n, err := offer(c.batch.Buffers())
-	return c.complete(ctx, n, err)
-}
-
-// complete takes the outcome of an offer, ends the message in which it stopped,
-// and unlocks the socket. It waits only if some of the batch was left.
-func (c *Consumer) complete(ctx context.Context, n int, failure error) (whole bool, err error) {
-	if failure != nil {
+	n, err := c.socket.Offer(c.batch.Buffers(), c.batch.Seen.IsZero())
+	if err != nil {
 		c.socket.Unlock()
-		return false, failure
+		return false, err
 	}
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
@@ -50,7 +41,8 @@ func (c *Consumer) complete(ctx context.Context, n int, failure error) (whole bo
 
 // advance records a write, and judges the consumer's speed.
 func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
-	passed := c.moveTo(progress)
+	c.position.Store(progress.Through)
+	c.part, c.micros = progress.Part, max(c.micros, progress.Micros)
 	if progress.Events > 0 {
 		c.told, c.toldAt = c.mark(), time.Now()
 		c.events.Add(int64(progress.Events))
@@ -60,6 +52,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	}
 	var slip time.Duration
 	if progress.Time > 0 {
+		passed := progress.Time - time.Duration(c.logTime.Swap(int64(progress.Time)))
 		slip = c.timing.Slipped(waits.Total, passed)
 	}
 	switch patience := c.hub.Patience; {
@@ -69,16 +62,6 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 		return tooSlow("the connection has fallen a further %s behind; read faster, or split the feed with ?shard=i/n", patience.Slip)
 	}
 	return nil
-}
-
-// moveTo returns how much log time the consumer has passed.
-func (c *Consumer) moveTo(progress block.Progress) time.Duration {
-	c.position.Store(progress.Through)
-	c.part, c.micros = progress.Part, max(c.micros, progress.Micros)
-	if progress.Time == 0 {
-		return 0
-	}
-	return progress.Time - time.Duration(c.logTime.Swap(int64(progress.Time)))
 }
 
 // finish waits for the socket to take the rest of a message. A small tail is
