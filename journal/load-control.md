@@ -1,0 +1,42 @@
+# One load control
+
+## The problem
+Eleven mechanisms decided whether a frame was read, and none bounded the total. A healthy host with 3 MB/s of large frames was paced on an idle relay, a flood of 28 KB records passed every limit, and in an overload live events became "late" and got the worst service.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The leader sets one rate for all events, and divides it by demand | The plan. Not built. Its signal is 300 ms old, in which a flood fills any queue. A pause looks like overload just when speed is wanted, and a new leader must learn the rate again |
+| Each node keeps a window that its receipts clock, and a budget that follows what the leader hears of consumers and room | Chosen. Nothing is divided, and an election resets nothing |
+| Consumers can cut the total down to its recent average | Not built. After a restart there is no average, so slow clients could make hosts overrun their replay windows |
+| Consumers can cut only what a host sends beyond its own pace, by its own clock and up to 1 MiB/s | Chosen. It needs no history |
+| Readers queue for a turn | Not built. A reader is out of the queue while it reads, so the quickest takes the room. Frames queue instead, up to 512 KiB for each host |
+| A quota on all of a host's stored bytes, weighted by accounts | Not built. It stops an endless flood, but an upgrade would throttle large hosts for hours. The [old quota](disk-shares.md) stays |
+
+## What was wrong on the way
+The first four showed in the seeded model (`role/ingest/flow`), and the others only in real runs.
+
+| Finding | Change |
+|---|---|
+| A budget that grows 10% in each step swung between 84% of the links and a delay of 300 ms | It grows by 3% near a rate that was lately too much: 96% or more, at 210 ms |
+| One slow round raised the window's base for as long as an overload lasted: 350 ms for healthy hosts | A window that stays full is probed with 1 MiB, at most every 10 s |
+| The first items after a change of the window meet the old queue, so it doubled twice | They are not timed |
+| A wait of a few milliseconds for a refund made a host "throttled" | It takes 100 ms in a second |
+| Small hosts waited 8.7 s in an overload. One whose last event had been backlog needed budget for its next, and the first lane to wait took all of that | A young event is at its host's own pace, and the lane that empties the budget ends its turn: 1.1 s |
+| After an overload the budget crept up from 1 MB/s for ten seconds, beside 25 MB/s of live traffic | Changes are a share of the whole flow. This is shown only in the model |
+| With the median alone, all zstd consumers, a ninth of the crowd, slipped 6.5 s | The 90th percentile counts for an eighth: 3.9 s. The edges saw 0.9 s of that, so the rest probably lay in the sockets of a simulator that was short of cores |
+
+Reusing a batch's payload would save 11% of a node's garbage. It was not built: the node's own store keeps the same bytes for the edges, so it needs a count of references across three roles.
+
+## Figures
+One run each, on a busy machine with 14 cores for relay and simulator, at various commits of this change.
+
+| Scenario | Result |
+|---|---|
+| 28,000 hosts and 151 consumers on three nodes of 2 cores, offered 15,000 and then 23,000 commits/s | 13,800 and 16,200 delivered. Small hosts' worst 10 s p99 was 1.1 s, with no election or verdict |
+| `floods` | Worst 10 s p99 of 204 ms |
+| `drain` | 402 ms, at 8,000 to 10,000 commits/s |
+| `drain-crowd` with three nodes of 3 cores, 176 consumers and 40 s away | 27,400 commits/s in the first 15 s, and nearly done after 20 s. a2066bc made 22,400, fell to 10,000, and was not done after 30 s. Both failed P4 for the zstd consumers, at 3.9 and 7.1 s |
+
+The hosts of `drain-crowd` come back over about 15 s, as their back-offs end, so a short outage understates both programs.
