@@ -254,3 +254,22 @@ func TestEventsAreNotGivenUpWhileAStoreThatHasThemIsAway(t *testing.T) {
 	awaitWindow(t, head, allRewritten)
 	harness.RequireReplay(t, saved, head)
 }
+
+func TestErasureWaitsForAnEdgeThatMayHaveRenderings(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, edge := harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL)
+	harness.Link(n, edge)
+	n.Env = append(n.Env, quickRewrite)
+	n.Start(t)
+	edge.Start(t, "--roles", "edge")
+	n.Do(t, "cluster", "init")
+	harness.AwaitHealth(t, n)
+	w.announce(n)
+	w.flow(n, edge)
+	edge.Stop(t)
+	n.Do(t, "accounts", "redact", w.authors[0].DID, "--yes", "--no-wait")
+	require.Zero(t, awaitWindow(t, n, func(c wire.Cluster) bool { return strings.Contains(c.Window.Erasing, "the edge") }).Window.Erased)
+	edge.Start(t, "--roles", "edge")
+	awaitWindow(t, n, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+}
