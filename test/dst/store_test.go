@@ -53,7 +53,7 @@ func (st *store) askForPlan() {
 }
 
 func (st *store) follow(report *control.StoreReport, next *control.StorePlan) {
-	st.plan = next.Complete(st.plan)
+	st.plan = next
 	findings := stores.Review(st.node, st.plan, st.disk.Copies())
 	for _, id := range stores.Released(report.Unplaced, findings.Report.Unplaced, st.plan.Keep) {
 		must(st.disk.Remove(id))

@@ -143,9 +143,6 @@ type StorePlan struct {
 	Tag     uint64
 	// Urgent are the drafts that may take the workspace.
 	Urgent []model.ExtentID `cbor:",omitempty"`
-	// Partial means that Extents and Gone, both by id, are only what differs from the plan that the store has.
-	Partial bool
-	Gone    []model.ExtentID
 }
 
 // Calls of the edge role.

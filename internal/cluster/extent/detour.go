@@ -2,21 +2,18 @@ package extent
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // In a partial partition, both synced copies of a record may be on the far side, and the
 // feed cannot pass that record. So a store that the view has written off is also asked through other nodes.
 const (
-	detourAfter = 50 * time.Millisecond
-	goBetweens  = 3
+	goBetweens    = 3
+	detourTimeout = time.Second
 )
 
 type readCall = rpc.Method[ReadRequest, ReadReply]
@@ -38,59 +35,28 @@ func (r *Reader) forwardReads() {
 	}
 }
 
-// reach makes a call to a store, directly or by a detour.
-func (r *Reader) reach(ctx context.Context, call readCall, store model.Node, request *ReadRequest) (*ReadReply, error) {
-	direct, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	detoured := make(chan *ReadReply, 1)
-	defer time.AfterFunc(detourAfter, func() {
-		for !r.writtenOff(store.ID) && wait.Sleep(direct, detourAfter) {
-		}
-		if reply := r.detour(direct, call, request); reply != nil {
-			detoured <- reply
-			giveUp()
-		}
-	}).Stop()
-	reply, err := call.Call(direct, r.net, store.Addr, request)
-	if len(detoured) > 0 {
-		return <-detoured, nil
-	}
-	if errors.Is(err, rpc.ErrUnreachable) && r.writtenOff(store.ID) {
-		if reply := r.detour(ctx, call, request); reply != nil {
-			return reply, nil
-		}
-	}
-	return reply, err
+// route is a way to a store. Via is the go-between's address, or empty.
+type route struct {
+	store model.Node
+	via   string
 }
 
-func (r *Reader) writtenOff(store model.NodeID) bool {
-	n, _ := r.cluster.View().Node(store)
-	return n.Down || n.Degraded != ""
-}
-
-// detour returns the first reply that comes through a sound node, or nil.
-func (r *Reader) detour(ctx context.Context, call readCall, request *ReadRequest) *ReadReply {
-	if ctx.Err() != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(r.cluster.View().Nodes), func(n model.Node) bool {
-		return n.Down || n.Degraded != "" || n.Addr == r.net.Addr() || !n.Roles.Has(model.Store|model.Edge)
-	})
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	nodes = nodes[:min(len(nodes), goBetweens)]
-	replies := make(chan *ReadReply, len(nodes))
-	for _, n := range nodes {
-		go func() {
-			reply, _ := forwarded(call).Call(ctx, r.net, n.Addr, request) // the direct call's error is the one to report
-			replies <- reply
-		}()
-	}
-	for range nodes {
-		if reply := <-replies; reply != nil {
-			return reply
+// detours returns routes to those of the stores that the view has written off, and the other stores.
+func (r *Reader) detours(stores []model.NodeID) (routes []route, rest []model.NodeID) {
+	view := r.cluster.View()
+	writtenOff := func(n model.Node) bool { return n.Down || n.Degraded != "" }
+	for _, id := range stores {
+		store, _ := view.Node(id)
+		if !writtenOff(store) {
+			rest = append(rest, id)
+			continue
+		}
+		enough := len(routes) + goBetweens
+		for _, i := range rand.Perm(len(view.Nodes)) {
+			if n := view.Nodes[i]; len(routes) < enough && !writtenOff(n) && n.Addr != r.net.Addr() && n.Roles.Has(model.Store|model.Edge) {
+				routes = append(routes, route{store, n.Addr})
+			}
 		}
 	}
-	return nil
+	return routes, rest
 }

@@ -39,22 +39,20 @@ func newRanking(self string) *ranking {
 	return &ranking{self: self, busy: map[model.NodeID]int{}, shunned: map[model.NodeID]time.Time{}}
 }
 
-// order returns those of stores that are members, best first.
-func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) []model.Node {
-	var nodes []model.Node
-	for _, id := range stores {
-		if node, ok := view.Node(id); ok && !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
+// order returns the direct routes to those of stores that are members, best first.
+func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) (routes []route) {
+	for _, i := range rand.Perm(len(stores)) {
+		if node, ok := view.Node(stores[i]); ok && !slices.Contains(routes, route{store: node}) {
+			routes = append(routes, route{store: node})
 		}
 	}
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
-	slices.SortStableFunc(nodes, func(a, b model.Node) int {
-		return cmp.Or(cmp.Compare(r.class(a), r.class(b)), cmp.Compare(r.busy[a.ID], r.busy[b.ID]))
+	slices.SortStableFunc(routes, func(a, b route) int {
+		return cmp.Or(cmp.Compare(r.class(a.store), r.class(b.store)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
 	})
-	return nodes
+	return routes
 }
 
 // class is lower for a better store.
@@ -98,11 +96,11 @@ func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 	switch {
 	case errors.Is(a.err, ErrNotHeld): // quick, and normal for the last of three copies
 	case a.err != nil:
-		r.shun(a.store, now)
+		r.shun(a.store.ID, now)
 	default:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		delete(r.shunned, a.store) // it beat any hedge
+		delete(r.shunned, a.store.ID) // it beat any hedge
 		if lane != rpc.Bulk {
 			r.usual += (min(a.took, maxLivePatience) - r.usual) / 16
 		}

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,7 +126,7 @@ func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.Ex
 }
 
 type answer struct {
-	store model.NodeID
+	route
 	reply *ReadReply
 	err   error
 	took  time.Duration
@@ -136,20 +137,17 @@ type answer struct {
 func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadRequest, lane rpc.Lane, accept func(ReadReply) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	view := r.cluster.View()
-	untried, mayHave := r.ranking.order(view, stores, time.Now()), slices.Clone(stores)
-	answers := make(chan answer, len(untried))
+	untried, mayHave, direct := r.ranking.order(r.cluster.View(), stores, time.Now()), slices.Clone(stores), stores
+	answers := make(chan answer, len(stores)*(1+goBetweens))
 	var failures []error
 	fail := func(last error) error {
 		summary := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
 		return errors.Join(summary, errors.Join(failures...), last)
 	}
 	for waiting := 0; waiting > 0 || len(untried) > 0; {
-		var hedge <-chan time.Time
-		var asked model.Node
+		var asked route
 		if len(untried) > 0 {
 			asked, untried = untried[0], untried[1:]
-			hedge = time.After(r.ranking.patience(lane, request.Limit))
 			waiting++
 			go func() { answers <- r.ask(ctx, asked, request, lane) }()
 		}
@@ -159,20 +157,27 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			if a.err == nil && !accept(*a.reply) {
 				a.err = ErrCorrupt
 			}
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && a.via == "" {
 				r.ranking.judge(a, lane, time.Now())
 			}
 			if a.err == nil {
 				return nil
 			}
-			failures = append(failures, fmt.Errorf("store %s: %w", a.store, a.err))
-			if n, _ := view.Node(a.store); errors.Is(a.err, ErrNotHeld) || errors.Is(a.err, ErrWrongStore) || n.Down && n.Draining {
-				mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store })
+			if a.via == "" { // the store's own answer is the one to report
+				failures = append(failures, fmt.Errorf("store %s: %w", a.store.ID, a.err))
+				if errors.Is(a.err, ErrNotHeld) || errors.Is(a.err, ErrWrongStore) || a.store.Down && a.store.Draining {
+					mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store.ID })
+				}
 			}
-		case <-hedge:
-			r.ranking.shun(asked.ID, time.Now())
+		case <-time.After(r.ranking.patience(lane, request.Limit)):
+			if asked != (route{}) {
+				r.ranking.shun(asked.store.ID, time.Now())
+			}
 		case <-ctx.Done():
 			return fail(ctx.Err())
+		}
+		if len(untried) == 0 {
+			untried, direct = r.detours(direct)
 		}
 	}
 	if len(mayHave) == 0 {
@@ -181,14 +186,20 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 	return fail(nil)
 }
 
-func (r *Reader) ask(ctx context.Context, store model.Node, request ReadRequest, lane rpc.Lane) answer {
-	defer r.ranking.occupy(store.ID)()
+func (r *Reader) ask(ctx context.Context, to route, request ReadRequest, lane rpc.Lane) answer {
+	defer r.ranking.occupy(to.store.ID)()
 	call := LiveRead
 	if lane == rpc.Bulk {
 		call = BulkRead
 	}
-	request.Store, request.Upkeep = store.ID, r.upkeep
+	if to.via != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, detourTimeout)
+		defer cancel()
+		call = forwarded(call)
+	}
+	request.Store, request.Upkeep = to.store.ID, r.upkeep
 	start := time.Now()
-	reply, err := r.reach(ctx, call, store, &request)
-	return answer{store.ID, reply, err, time.Since(start)}
+	reply, err := call.Call(ctx, r.net, cmp.Or(to.via, to.store.Addr), &request)
+	return answer{to, reply, err, time.Since(start)}
 }

@@ -94,5 +94,5 @@ func (u *Upkeep) noteDropped(r *control.StoreReport) {
 	})
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.erasure.Reported(r.Node, u.plans.answered(r), dropped)
+	u.erasure.Reported(r.Node, u.plans.had(r).number, dropped)
 }

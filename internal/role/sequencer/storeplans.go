@@ -13,16 +13,15 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// StorePlans remembers each store's last plan, so that the next need hold only what has changed.
+// StorePlans remembers each store's last plan, to know which reports have been compared with it.
 type StorePlans struct {
-	last sync.Map      // *sentPlan by node id
+	last sync.Map      // sentPlan by node id
 	sent atomic.Uint64 // numbers the plans of all stores, from 1
 }
 
 type sentPlan struct {
 	tag, number uint64
-	rounds      int             // the plans that the store has had in a row
-	extents     []*model.Extent // the catalog's, by id; it replaces one that changes
+	rounds      int // the plans that the store has had in a row
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
 	// offered has, for each of its unplaced copies, the plan that followed its first report of it.
@@ -34,8 +33,10 @@ type sentPlan struct {
 func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*control.StorePlan, []state.Placement) {
 	keep, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
-	next := s.next(r, slices.Collect(catalog.HeldBy(r.Node)), catalog.Issued)
-	next.Keep = keep
+	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Tag: s.next(r)}
+	for e := range catalog.HeldBy(r.Node) {
+		next.Extents = append(next.Extents, *e)
+	}
 	return next, takenBack
 }
 
@@ -57,7 +58,7 @@ func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreRepor
 func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, unplacedCopy model.ExtentID) bool {
 	last := map[model.NodeID]sentPlan{}
 	for id, sent := range s.last.Range {
-		last[id.(model.NodeID)] = *sent.(*sentPlan)
+		last[id.(model.NodeID)] = sent.(sentPlan)
 	}
 	return func(holder model.NodeID, unplacedCopy model.ExtentID) bool {
 		since, offered := last[store].offered[unplacedCopy]
@@ -71,42 +72,25 @@ func (s *StorePlans) settled(view *model.View) bool {
 	const rounds = 4
 	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
 		last, ok := s.last.Load(n.ID)
-		return n.Roles.Has(model.Store) && n.Serves() && (!ok || last.(*sentPlan).rounds < rounds)
+		return n.Roles.Has(model.Store) && n.Serves() && (!ok || last.(sentPlan).rounds < rounds)
 	})
 }
 
-// answered is the number of the plan with which a report was made, or 0 if that was not this leader's.
-func (s *StorePlans) answered(r *control.StoreReport) uint64 {
-	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
-		return last.(*sentPlan).number
+// had is the plan with which a report was made. It is zero if that was not this leader's.
+func (s *StorePlans) had(r *control.StoreReport) sentPlan {
+	if last, ok := s.last.Load(r.Node); ok && last.(sentPlan).tag == r.Has {
+		return last.(sentPlan)
 	}
-	return 0
+	return sentPlan{}
 }
 
-func (s *StorePlans) next(r *control.StoreReport, held []*model.Extent, issued model.ExtentID) *control.StorePlan {
-	plan := &control.StorePlan{Issued: issued, Tag: rand.Uint64() | 1}
-	var had sentPlan
-	if last, ok := s.last.Load(r.Node); ok && last.(*sentPlan).tag == r.Has {
-		plan.Partial, had = true, *last.(*sentPlan)
-	}
-	sent := &sentPlan{tag: plan.Tag, number: s.sent.Add(1), extents: held, rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}}
+// next notes the plan that answers a report, and returns its tag.
+func (s *StorePlans) next(r *control.StoreReport) uint64 {
+	had := s.had(r)
+	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}}
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
 	}
 	s.last.Store(r.Node, sent)
-	old := had.extents
-	for len(held)+len(old) > 0 {
-		switch {
-		case len(held) > 0 && len(old) > 0 && held[0] == old[0]:
-			held, old = held[1:], old[1:]
-		case len(held) == 0 || (len(old) > 0 && old[0].ID < held[0].ID):
-			plan.Gone, old = append(plan.Gone, old[0].ID), old[1:]
-		default:
-			if len(old) > 0 && old[0].ID == held[0].ID {
-				old = old[1:]
-			}
-			plan.Extents, held = append(plan.Extents, *held[0]), held[1:]
-		}
-	}
-	return plan
+	return sent.tag
 }

@@ -31,12 +31,14 @@ func (s *Store) followPlans(ctx context.Context) {
 func (s *Store) FollowPlan(ctx context.Context) error {
 	s.disk.Recount()
 	report := Review(s.self, s.plan, s.disk.Copies()).Report
-	report.Has = s.plan.Tag
+	if s.control.View().Reached(model.Version3) { // an older leader would send only what has changed
+		report.Has = s.plan.Tag
+	}
 	next, err := s.exchange(ctx, report)
 	if err != nil {
 		return err
 	}
-	s.plan = next.Complete(s.plan)
+	s.plan = next
 	copies := s.disk.Copies()
 	findings := Review(s.self, s.plan, copies)
 	s.losses.review(s.self, s.plan, copies, time.Now())

@@ -120,6 +120,15 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
+// Keep makes a segment's file durable in a new extent. Only an urgent one may take the workspace.
+func (s *Store) Keep(id model.ExtentID, file []byte, urgent bool) error {
+	if err := s.disk.Keep(id, file, urgent); err != nil {
+		return fmt.Errorf("extent %d: %w", id, err)
+	}
+	s.metrics.rewritten.Add(float64(len(file)))
+	return nil
+}
+
 // Usage returns the present figures.
 func (s *Store) Usage() Usage { return s.disk.Usage() }
 

@@ -111,7 +111,7 @@ func serve[Q, A any](l *leader, net *rpc.Network, method rpc.Method[Q, A], answe
 func (l *leader) listen() {
 	net := rpc.NewLone()
 	handle(net, control.Beat, func(*control.Heartbeat) (control.HeartbeatReply, error) {
-		return control.HeartbeatReply{Term: 1, Leading: true}, nil
+		return control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}, nil
 	})
 	serve(l, net, control.ReadOrder, (*sequencer.Upkeep).ReadOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })

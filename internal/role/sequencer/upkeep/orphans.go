@@ -1,9 +1,7 @@
 package upkeep
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 	"sync"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -19,18 +17,13 @@ import (
 // The zero value is a new leader's. It is safe for concurrent use.
 type Orphans struct {
 	mu     sync.RWMutex
-	offers map[model.NodeID]offer // the archive's is at 0
-}
-
-type offer struct {
-	runs    []model.Segment // by Last
-	longest model.Seq
+	offers map[model.NodeID][]model.Segment // the archive's are at 0
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
 func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentID) {
 	bounds := s.Summary().Bounds
-	var wanted offer
+	var wanted []model.Segment
 	for _, run := range offered.Runs {
 		// A jump raises the ids as well. This state itself issued any later one, and has given it up.
 		if !slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return run.ID <= model.ExtentID(j.Next) }) {
@@ -38,16 +31,14 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 		}
 		run.Last, run.Archived = bounds.BeforeJumps(min(run.Last, bounds.Head)), offered.Store == 0
 		if run.Last > max(run.After, bounds.Trimmed) && (run.Last > bounds.Rewritten || olderSegment(s, &run, nil) != nil) {
-			wanted.runs, wanted.longest = append(wanted.runs, run), max(wanted.longest, run.Last-run.After)
-			keep = append(keep, run.ID)
+			wanted, keep = append(wanted, run), append(keep, run.ID)
 		}
 	}
-	slices.SortFunc(wanted.runs, func(a, b model.Segment) int { return cmp.Compare(a.Last, b.Last) })
 	slices.Sort(keep)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.offers == nil {
-		o.offers = map[model.NodeID]offer{}
+		o.offers = map[model.NodeID][]model.Segment{}
 	}
 	o.offers[offered.Store] = wanted
 	if len(keep) == 0 {
@@ -83,15 +74,12 @@ func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores 
 	}
 	summary := s.Summary()
 	after = summary.Bounds.PastJumps(after)
-	for holder, offer := range o.offers {
+	for holder, runs := range o.offers {
 		if n, member := summary.View.Node(holder); holder != 0 && (!member || !n.Serves()) {
 			continue
 		}
-		for _, run := range offer.runs[sort.Search(len(offer.runs), func(i int) bool { return offer.runs[i].Last > after }):] {
-			if run.Last-offer.longest > after {
-				break
-			}
-			if run.After > after || (newest != nil && run.ID < newest.ID) {
+		for _, run := range runs {
+			if run.After > after || run.Last <= after || (newest != nil && run.ID < newest.ID) {
 				continue
 			}
 			if newest == nil || run.ID > newest.ID {
@@ -119,9 +107,9 @@ func (o *Orphans) Outdated(s State) *model.Segment {
 	if len(drafts) >= 2*MaxDrafts {
 		return nil
 	}
-	for _, offer := range o.offers {
-		for i := range offer.runs {
-			if older := olderSegment(s, &offer.runs[i], drafts); older != nil {
+	for _, runs := range o.offers {
+		for i := range runs {
+			if older := olderSegment(s, &runs[i], drafts); older != nil {
 				return older
 			}
 		}

@@ -9,11 +9,31 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const checkStep = 16 * model.PageSize
+const (
+	// syncStep bounds what a live sync can find waiting before it.
+	syncStep  = 128 * model.PageSize
+	checkStep = 16 * model.PageSize
+)
 
-// AppendPages writes the part of a segment's file that starts at an offset, which is that of a page.
-// It syncs, and checks that the disk itself gives the same bytes back. Ask Fits first.
-func (a *Appender) AppendPages(offset uint32, part []byte) error {
+// Keep writes a segment's file to a new extent. It returns once that is synced,
+// and the disk itself has given the same bytes back. Urgent is as for Fits.
+func (d *Disk) Keep(id model.ExtentID, file []byte, urgent bool) error {
+	out, err := d.Create(id)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	for offset := 0; offset < len(file) && err == nil; offset += syncStep {
+		// Other segments are being written and fetched meanwhile.
+		if !d.Fits(model.PagedLength(uint32(len(file)-offset)), urgent) {
+			return extent.ErrFull
+		}
+		err = out.appendPages(uint32(offset), file[offset:min(offset+syncStep, len(file))])
+	}
+	return err
+}
+
+func (a *Appender) appendPages(offset uint32, part []byte) error {
 	at := model.Location{Extent: a.Extent(), Offset: model.PagedLength(offset)}
 	for page := range slices.Chunk(part, model.PageSize) {
 		at.Offset, at.Length, at.Checksum = at.End(), extent.HeaderSize+uint32(len(page)), extent.Checksum(page)
