@@ -61,3 +61,13 @@ It is gone, and the two turns for replays and two for upkeep remain. Forty reade
 | Without | 11.0, 12.1, 11.0 | 134, 63, 48 | 1,318, 1,055, 1,048 |
 
 A slow disk was not tried.
+
+## Whole plans
+
+A store's plan used to hold only what had changed. A whole one of 6,400 files takes 691 KB and 2.1 ms, and comes once in 1.3 s. That is 0.5 MB/s for each such store, however many files it has, so the second form is gone.
+It would matter with a hundred large stores and no bucket.
+
+## Draining into small stores
+
+A backlog of 400,000 commits, 2.2 GB, went into stores of 1 GB with a bucket, once on one node and once on three, on a busy machine. No store became full. The hosts' shares of the room kept the drain to about 7,000 commits/s.
+Whether rewriting keeps up with 30,000/s on large disks was not measured.

@@ -153,7 +153,9 @@ func (s *store) interrupt(step string) error {
 	for w.chance(0.5) {
 		w.step()
 	}
-	if !s.down && w.chance(0.12) {
+	first := !w.met[step] // some steps are rare
+	w.met[step] = true
+	if !s.down && (w.chance(0.12) || first && w.chance(0.7)) {
 		s.strike(step)
 	}
 	if s.down {

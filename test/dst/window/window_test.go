@@ -45,6 +45,7 @@ type world struct {
 	load      float64 // the share of the steps that post
 
 	faulty bool
+	met    map[string]bool // the steps of tasks so far
 	struck map[string]bool // each kind of fault, with the step that it met
 
 	events   []segment.Event      // as first replayed, by seq - 1
@@ -81,7 +82,7 @@ func TestTheWindowSurvivesFaultsAtEveryStep(t *testing.T) {
 func newWorld(t *testing.T, seed uint64, stores int, capacity int64) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, retention: forever,
-		struck: map[string]bool{}, secrets: map[model.Seq][]byte{}, redacted: map[model.Seq]uint64{},
+		met: map[string]bool{}, struck: map[string]bool{}, secrets: map[model.Seq][]byte{}, redacted: map[model.Seq]uint64{},
 	}
 	if seed%2 == 0 {
 		w.bucket = &memoryBucket{world: w, objects: map[string][]byte{}}
