@@ -181,6 +181,17 @@ func TestAScarceBudgetIsSharedAndAHostThatWasOnceBehindNeedsNone(t *testing.T) {
 	})
 }
 
+func TestAScarceBudgetIsSharedByBytesWhateverTheFramesSize(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.links = 1000, 1000
+		late := behind(time.Hour, w.add(1, 1, usualSize))
+		w.add(1, 100, megabyte)
+		w.run(5 * time.Second)
+		w.run(20 * time.Second)
+		require.Greater(t, sent(late)/20, 0.4*lowestFloor)
+	})
+}
+
 func TestABacklogSlowsBeforeTheStoresFill(t *testing.T) {
 	seeded(t, func(w *world, healthy []*host) {
 		w.free, w.freeing = 2000*megabyte, 40*megabyte

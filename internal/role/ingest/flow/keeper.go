@@ -110,6 +110,13 @@ func (b *budget) count(bytes int, extra bool) {
 	}
 }
 
+// collect pays off as much of a debt as it can, and reports whether any budget is left.
+func (b *budget) collect(owed *float64) bool {
+	paid := min(*owed, max(b.left, 0))
+	*owed, b.left = *owed-paid, b.left-paid
+	return b.left > 0
+}
+
 func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
 	b.used, b.own = b.used+(b.spent/elapsed-b.used)/3, b.own+(b.passed/elapsed-b.own)/3

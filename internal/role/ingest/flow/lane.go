@@ -28,6 +28,7 @@ type Lane struct {
 	room   chan struct{} // set while its reader waits
 	// served is its place in the queue's virtual time, in bytes for each unit of weight.
 	served int64
+	owed   float64 // bytes by which it has overdrawn the budget
 
 	// lag is the age at which its events are due, so that it stays as far behind as it is.
 	lag time.Duration

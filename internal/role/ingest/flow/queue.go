@@ -111,7 +111,9 @@ func (q *Queue) Take(items []*triage.Item, now time.Time) []*triage.Item {
 		if l.served < q.virtual && len(l.items) > 0 {
 			// The lane that empties the budget ends its turn, or it would be first for all that comes.
 			had := q.budget.left > 0
-			if items, stop = q.serve(l, items, now); !stop && len(l.items) > 0 && had == (q.budget.left > 0) {
+			if items, stop = q.serve(l, items, now); had && q.budget.left <= 0 {
+				stop = false
+			} else if !stop && len(l.items) > 0 {
 				continue
 			}
 		}
@@ -137,13 +139,16 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		return items, true
 	}
 	extra := !l.atOwnPace(now, clock)
-	if extra && q.budget.left <= 0 {
+	if extra && !q.budget.collect(&l.owed) {
 		l.stop(q.budget.bound, now)
 		return items, true
 	}
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost
 	q.budget.count(it.Cost, extra)
+	if extra && q.budget.left < 0 { // the others must not wait while a large frame is paid for
+		l.owed, q.budget.left = -q.budget.left, 0
+	}
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
 		l.room = nil
