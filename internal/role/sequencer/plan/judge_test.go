@@ -152,6 +152,18 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
+	c := newCourt(4, 1)
+	c.slowLinks(2, 300*ms)
+	c.until(t, 2*time.Second, 2)
+	c.slowLinks(2, 60*ms)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Progress.Intake = 2 * heavyIntake }
+	c.run(time.Minute)
+	require.Equal(t, ids{2}, c.demoted())
+	c.heal()
+	c.until(t, 10*time.Second)
+}
+
 func TestAMildDelayTakesLonger(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(1, 65*ms)

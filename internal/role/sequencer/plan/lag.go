@@ -32,14 +32,15 @@ type lateness struct {
 type reports struct {
 	progress map[model.NodeID]control.Progress
 	late     map[model.NodeID]lateness
+	demoted  map[model.NodeID]bool
 }
 
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) map[model.NodeID]lateness {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}}, probeFloor
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting {
-			r.progress[n.ID] = c.Vitals.Progress
+			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
@@ -62,7 +63,11 @@ func (r reports) blame(id model.NodeID, cause string, wait time.Duration) {
 	}
 }
 
-func isLate(wait, usual, floor time.Duration) bool {
+// isLate asks more of a demoted node, which has no work, or a fault that shows only under load would pass.
+func isLate(wait, usual, floor time.Duration, demoted bool) bool {
+	if demoted {
+		return wait > probeFloor+usual
+	}
 	return usual < severe && wait > floor+peerFactor*usual
 }
 
@@ -76,7 +81,7 @@ func (r reports) compare(cause string, gauge func(control.Progress) time.Duratio
 	}
 	slices.Sort(waits)
 	for id, p := range r.progress {
-		if wait := r.own(gauge(p), id); wait > 0 && isLate(wait, waits[(len(waits)-1)/2], floor) {
+		if wait := r.own(gauge(p), id); wait > 0 && isLate(wait, waits[(len(waits)-1)/2], floor, r.demoted[id]) {
 			r.blame(id, cause, wait)
 		}
 	}
@@ -120,7 +125,7 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
 		for peer, delay := range peers {
-			if delay = r.own(r.own(delay, id), peer); isLate(delay, usual, floor) {
+			if delay = r.own(r.own(delay, id), peer); isLate(delay, usual, floor, r.demoted[id] || r.demoted[peer]) {
 				late.note(id, peer, delay)
 			}
 		}
