@@ -1,10 +1,10 @@
 # machines/bad-day on one machine of 32 cores. The leader has every role, and a kill of all stands in for the power cut.
 name: bad-day
-network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
+network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_memory: 4GiB, replay_disk: 3GiB}
 load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
-  flags: [--directory-mirror, --memory=8GiB]
+  flags: [--directory-mirror, --memory=6GiB]
   bucket: true
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"}
   nodes:
