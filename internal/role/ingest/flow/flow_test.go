@@ -42,6 +42,9 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			seeded(t, func(w *world, healthy []*host) {
 				w.relay, w.links, w.consumers = c.relay*megabyte, c.links*megabyte, 300
+				if c.cause == model.ThrottleBusy {
+					w.consumers = 1 // or the flood would be stopped before it filled the relay
+				}
 				w.run(3 * time.Second)
 				flood := w.add(1, 300*megabyte/float64(c.size), c.size)
 				flood[0].repeats = c.repeats
@@ -54,6 +57,16 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFloodDoesNotUseUpACrowdsSlack(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers = 300
+		flood := w.add(1, 50, megabyte)
+		w.run(5 * time.Second)
+		w.run(10 * time.Second)
+		require.InEpsilon(t, ownRate+hostFanOut/300, sent(flood)/10, 0.1)
+	})
 }
 
 func TestOverloadKeepsTheRateAndSparesSmallHosts(t *testing.T) {

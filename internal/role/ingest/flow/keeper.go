@@ -75,6 +75,8 @@ const (
 	// These are bytes a second, summed over all consumers. The budget rests at the
 	// first while it is not used, and consumers cannot cut it below the second.
 	restingFanOut, leastFanOut = 2e9, 5e8
+	// One host of weight 1 gets no more of it than this. The budget follows the typical consumer, so a flood that had all of it would bury the rest.
+	hostFanOut = 7.5e8
 	// The bounds of that floor, for one node. A lone slow consumer does not stretch a drain over days.
 	lowestFloor, highestFloor = 1e6, 1e7
 	// The stores' free room lasts so long at the budget's rate, so a drain settles at the rate at which room is freed.
@@ -104,7 +106,7 @@ func (b *budget) refill(now time.Time) {
 
 func (b *budget) count(bytes int, extra bool) {
 	if extra {
-		b.left, b.spent = b.left-float64(bytes), b.spent+float64(bytes)
+		b.spent += float64(bytes)
 	} else {
 		b.passed += float64(bytes)
 	}

@@ -139,6 +139,10 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 		return items, true
 	}
 	extra := !l.atOwnPace(now, clock)
+	if l.shareFull = max(l.shareFull, clock); extra && l.shareFull-clock > maxSlip {
+		l.stop(model.ThrottleConsumers, now)
+		return items, true
+	}
 	if extra && !q.budget.collect(&l.owed) {
 		l.stop(q.budget.bound, now)
 		return items, true
@@ -146,8 +150,10 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	it := l.pop(extra, l.weight(&q.pressure), now, clock)
 	q.window.used += it.Cost
 	q.budget.count(it.Cost, extra)
-	if extra && q.budget.left < 0 { // the others must not wait while a large frame is paid for
-		l.owed, q.budget.left = -q.budget.left, 0
+	if extra {
+		q.charge(l, it.Cost)
+		// The others must not wait while a large frame is paid for.
+		l.owed, q.budget.left = max(-q.budget.left, 0), max(q.budget.left, 0)
 	}
 	if l.room != nil && l.bytes <= q.share()/2 {
 		close(l.room)
@@ -159,11 +165,17 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 	return append(items, it), false
 }
 
+// charge takes bytes that are beyond a host's own pace from the budget, and from the host's share of it.
+func (q *Queue) charge(l *Lane, bytes int) {
+	q.budget.left -= float64(bytes)
+	l.shareFull += time.Duration(float64(bytes*q.pressure.Consumers) / hostFanOut / float64(l.weight(&q.pressure)) * float64(time.Second))
+}
+
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.
 func (q *Queue) Release(l *Lane, cost int, extra bool) {
 	q.window.used, l.pending = q.window.used-cost, l.pending-cost
 	if extra {
-		q.budget.left += float64(cost)
+		q.charge(l, -cost)
 	}
 }
 
@@ -172,7 +184,7 @@ func (q *Queue) Stored(l *Lane, cost int, extra bool) {
 	l.disk.Bytes += int64(cost - triage.ItemOverhead)
 	l.disk.Recent += int64(cost - triage.ItemOverhead)
 	if extra {
-		q.budget.left -= float64(cost)
+		q.charge(l, cost)
 	}
 }
 
