@@ -1,6 +1,6 @@
 # machines/bad-day on one machine of 32 cores. The leader has every role, and a kill of all stands in for the power cut.
 name: bad-day
-network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_memory: 4GiB, replay_disk: 3GiB}
+network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_memory: 6GiB, replay_disk: 4GiB}
 load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
@@ -9,7 +9,7 @@ relay:
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"}
   nodes:
     - {count: 5, cores: 3}
-    - {count: 3, cores: 3, roles: [ingest, store, edge]}
+    - {count: 3, cores: 2, roles: [ingest, store, edge]}
 consumers:
   - {name: whole, count: 13}
   - {name: deflated, count: 13, compress: deflate}
@@ -37,4 +37,4 @@ faults:
   - {kind: empty_disk, target: 7, at: 230s, for: 1m}
   - {kind: bucket_down, at: 200s, for: 40s}
   - {kind: kill, target: all, at: 330s, for: 1m}
-expect: {worst_p99: 2s, settle: 10m, replays: 1}
+expect: {worst_p99: 2s, caught_up_p99: 2s, waits_for_directory: true, settle: 10m, replays: 1}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -43,15 +44,28 @@ func (d Drain) covers(scheduled int64) bool {
 	return scheduled >= d.untimed.From && scheduled < d.untimed.To
 }
 
+// stops returns, in order, the times when the feed may stand still. The directory's count only for latency.
+func (h *history) stops() []consumer.Span {
+	stops := slices.Clone(h.Outages)
+	for _, m := range h.Scenario.Misbehaviour {
+		if h.Scenario.Expect.WaitsForDirectory && m.Kind == "directory" && m.Variant == "down" {
+			stops = append(stops, consumer.Span{From: h.Start + m.At.Microseconds(), To: h.Start + (m.At + m.For).Microseconds()})
+		}
+	}
+	slices.SortFunc(stops, func(a, b consumer.Span) int { return cmp.Compare(a.From, b.From) })
+	return stops
+}
+
 func (h *history) measureDrains() []Drain {
 	var drains []Drain
 	if h.Scenario.Load.Backlog > 0 {
 		drains = append(drains, h.measureDrain(h.Crawled, h.Start))
 	}
-	for i, outage := range h.Outages {
+	stops := h.stops()
+	for i, outage := range stops {
 		end := int64(never)
-		if i+1 < len(h.Outages) {
-			end = h.Outages[i+1].From
+		if i+1 < len(stops) {
+			end = stops[i+1].From
 		}
 		d := h.measureDrain(outage.To, end)
 		d.untimed = consumer.Span{From: outage.From - inFlight, To: min(end, outage.To+int64(d.CaughtUp*1e6))}

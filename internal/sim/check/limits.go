@@ -15,7 +15,7 @@ func (h *history) judgeLimits(m Measures) {
 	if expect.Resyncs > 0 && m.Resyncs > expect.Resyncs {
 		h.findings.Add(Bounds, "%d resyncs, over the limit of %d", m.Resyncs, expect.Resyncs)
 	}
-	for _, d := range m.Drains[len(m.Drains)-len(h.Outages):] {
+	for _, d := range m.Drains[len(m.Drains)-len(h.stops()):] {
 		if limit := expect.ConnectWithin; limit > 0 && (d.AllConnected < 0 || d.AllConnected > limit.Seconds()) {
 			h.findings.Add(Bounds, "not every host was connected within %v of the start at %.0f s", limit, d.At)
 		}

@@ -113,6 +113,8 @@ type Expect struct {
 	ReplayReaders int `yaml:"replay_readers"`
 	// Outage says that someone else stops the whole relay once during the run.
 	Outage bool `yaml:"outage"`
+	// WaitsForDirectory has each outage of the directory timed as one of the whole relay is.
+	WaitsForDirectory bool `yaml:"waits_for_directory"`
 	// ConnectWithin and CaughtUpP99 limit the recovery from each total outage.
 	ConnectWithin time.Duration `yaml:"connect_within"`
 	CaughtUpP99   time.Duration `yaml:"caught_up_p99"`
