@@ -10,7 +10,6 @@ import (
 	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/idle"
 )
 
 // Stream is a host's events. One goroutine may call Receive or Poll, and any may call the
@@ -53,7 +52,7 @@ func (s *Stream) Receive(grow Grow) ([]byte, error) {
 
 // Poll is Receive, but gives ErrIdle where that would wait for a message to begin.
 func (s *Stream) Poll(grow Grow) ([]byte, error) {
-	s.hasty = idle.Supported && s.wire.raw != nil
+	s.hasty = s.wire.raw != nil
 	defer func() { s.hasty = false }()
 	return s.Receive(grow)
 }

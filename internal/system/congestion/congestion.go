@@ -12,6 +12,8 @@ import (
 	"net/netip"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // choice returns "" for the system's. Reno is allowed by every kernel, and is enough where there is no link at all.
@@ -77,4 +79,13 @@ func Suit(socket syscall.RawConn, shortestRoundTrip time.Duration) {
 	if shortestRoundTrip >= farAway {
 		swap(socket, "bbr")
 	}
+}
+
+// swap gives a socket an algorithm, and returns the one that it had.
+func swap(socket syscall.RawConn, algorithm string) (before string) {
+	_ = socket.Control(func(fd uintptr) { // fails only once closed
+		before, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+	})
+	return before
 }

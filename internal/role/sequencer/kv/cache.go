@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"driftwood.example/driftwood/internal/atproto/prefetch"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -210,7 +212,7 @@ func (c *Cache) Reset() error {
 	if err != nil {
 		return errors.Join(err, buckets.free())
 	}
-	preferHugePages(slots.bytes())
+	_ = unix.Madvise(slots.bytes(), unix.MADV_HUGEPAGE) // only advice, which a kernel may refuse
 	return c.replace(buckets, slots)
 }
 

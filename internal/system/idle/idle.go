@@ -11,9 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Supported says that Notify works on this system.
-const Supported = true
-
 type watcher struct {
 	epoll int
 

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package congestion
-
-import "syscall"
-
-func swap(syscall.RawConn, string) string { return "" }
