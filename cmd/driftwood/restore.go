@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
 
 	"driftwood.example/driftwood/internal/node"
@@ -27,11 +26,7 @@ lead a second feed.`
 }
 
 func (c *restoreCommand) Run() error {
-	var backup io.Reader
-	if c.Backup != nil {
-		backup = c.Backup
-	}
-	if err := node.Restore(c.Data, backup); err != nil {
+	if err := node.Restore(c.Data, c.Backup); err != nil {
 		return fmt.Errorf("cannot restore %s: %w", c.Data, err)
 	}
 	_, err := fmt.Println("Restored. Start the other nodes, and then this one.")

@@ -42,12 +42,9 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	budget, err := divideMemory(c.Memory, c.EdgeCache)
-	if err != nil {
+	if err := tuneRuntime(c.Memory, c.EdgeCache); err != nil {
 		return err
 	}
-	tuneMemory(budget)
-	tuneThreads()
 	n, err := node.Open(config)
 	if err != nil {
 		return err

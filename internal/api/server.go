@@ -50,10 +50,7 @@ func New(config Config) *Server {
 }
 
 // Run samples the node for the dashboard until ctx ends.
-func (s *Server) Run(ctx context.Context) error {
-	s.survey.Run(ctx)
-	return nil
-}
+func (s *Server) Run(ctx context.Context) error { return s.survey.Run(ctx) }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Other relays look for this word, so that relays never feed each other in a loop.

@@ -43,7 +43,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 
 // Restore makes a stopped node the only member of its cluster at its next start,
 // with the state in a backup or, if that is nil, with its own.
-func Restore(path string, backup io.Reader) (err error) {
+func Restore(path string, backup *os.File) (err error) {
 	if backup == nil && !datadir.Exists(path) {
 		return errors.New("it is not a driftwood data folder")
 	}

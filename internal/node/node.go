@@ -110,12 +110,11 @@ func (n *Node) listen() (err error) {
 
 func (n *Node) openRoles() (err error) {
 	agent := "driftwood/" + n.Version + " (atproto-relay)"
-	out := outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
-	n.outbound = out
+	n.outbound = outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
 	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe")})
 	n.directory, err = directory.New(directory.Config{
-		URLs: n.DirectoryURLs, FeedURLs: n.FeedURLs, Unlimited: n.UnlimitedFeed, Outbound: out, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log,
+		URLs: n.DirectoryURLs, FeedURLs: n.FeedURLs, Unlimited: n.UnlimitedFeed, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("--plc-url or --plc-feed-url: %w", err)
@@ -139,17 +138,17 @@ func (n *Node) openRoles() (err error) {
 	if n.Roles.Has(model.Ingest) {
 		verifier := verify.New()
 		n.repair = repair.New(repair.Config{
-			Dir: n.dir.Path("exports"), Control: n.control, Outbound: out, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
+			Dir: n.dir.Path("exports"), Control: n.control, Outbound: n.outbound, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
 			SweepInterval: n.SweepInterval,
 			Progress:      func(host model.HostID) (model.StreamProgress, bool) { return n.ingest.Progress(host) },
 		})
 		n.ingest = ingest.New(ingest.Config{
-			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: out, Verifier: verifier,
+			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier,
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
-		Backend: web.Backend{Control: n.control, Outbound: out, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
+		Backend: web.Backend{Control: n.control, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
 		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,
 	}})

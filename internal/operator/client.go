@@ -96,10 +96,17 @@ func (c *connection) call(ctx context.Context, method, path string, body, answer
 	if err != nil {
 		return err
 	}
-	request, err := newRequest(ctx, method, c.URL+path, body)
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, &content)
 	if err != nil {
 		return err
 	}
+	request.Header.Set("Content-Type", "application/json")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	} else {
@@ -113,20 +120,6 @@ func (c *connection) call(ctx context.Context, method, path string, body, answer
 		return errors.New("set DRIFTWOOD_ADMIN_PASSWORD to the node's admin password, or give --admin-password-file")
 	}
 	return err
-}
-
-func newRequest(ctx context.Context, method, address string, body any) (*http.Request, error) {
-	var content bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&content).Encode(body); err != nil {
-			return nil, err
-		}
-	}
-	request, err := http.NewRequestWithContext(ctx, method, address, &content)
-	if err == nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
-	return request, err
 }
 
 func (t *target) send(request *http.Request, answer any) error {

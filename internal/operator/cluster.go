@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -41,16 +40,15 @@ func (c *clusterConnection) AfterApply(app *kong.Context) error {
 	return errors.Join(err, c.target.AfterApply(app))
 }
 
-func (c *clusterConnection) status(ctx context.Context) (cluster wire.Cluster, err error) {
+func (c *connection) status(ctx context.Context) (cluster wire.Cluster, err error) {
 	err = c.get(ctx, "/admin/cluster", nil, &cluster)
 	return cluster, err
 }
 
 // ailment is why the node does not serve, or "" if it does or cannot say.
 func (c *clusterConnection) ailment(ctx context.Context) string {
-	err := c.get(ctx, "/admin/cluster/health", nil, new(wire.Health))
-	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
-		return refusal.Message
+	if err := c.get(ctx, "/admin/cluster/health", nil, new(wire.Health)); isNamed(err, wire.Unavailable) {
+		return err.Error()
 	}
 	return ""
 }
@@ -139,10 +137,7 @@ func summary(c wire.Cluster) [][]string {
 	} else if c.BufferSeconds > 0 {
 		retention += fmt.Sprintf("; the disks have room for %s without the bucket", span(c.BufferSeconds))
 	}
-	var hosts []string
-	for _, status := range slices.Sorted(maps.Keys(c.Hosts)) {
-		hosts = append(hosts, count(c.Hosts[status])+" "+status)
-	}
+	hosts := wire.List(slices.Sorted(maps.Keys(c.Hosts)), func(status string) string { return count(c.Hosts[status]) + " " + status })
 	return [][]string{
 		{"Leader", fmt.Sprintf("%s, term %d", c.Leader, c.Term)},
 		{"Version", clusterVersion(c)},

@@ -16,7 +16,7 @@ type consumerCommands struct {
 	Disconnect consumersDisconnect `cmd:"" help:"Close the connections from some addresses, on every node. They may come back."`
 	Ban        someAddresses       `cmd:"" route:"/admin/consumers/ban" field:"address" done:"banned" help:"Close and refuse the connections from some addresses, on every node."`
 	Unban      someAddresses       `cmd:"" route:"/admin/consumers/unban" field:"address" done:"unbanned" help:"Lift bans."`
-	Bans       consumersBans       `cmd:"" help:"List the banned addresses."`
+	Bans       nameList            `cmd:"" route:"/admin/consumers/bans" field:"addresses" help:"List the banned addresses."`
 }
 
 type consumersList struct {
@@ -56,14 +56,4 @@ func (c *consumersDisconnect) Run(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-type consumersBans struct{ connection }
-
-func (c *consumersBans) Run(ctx context.Context) error {
-	var bans struct{ Addresses []string }
-	if err := c.get(ctx, "/admin/consumers/bans", nil, &bans); err != nil {
-		return err
-	}
-	return c.list(bans.Addresses)
 }

@@ -82,8 +82,6 @@ func (c *clusterDrain) Run(ctx context.Context) error {
 	return c.done("drained", c.Node)
 }
 
-func isNoVoter(n wire.Node) bool { return !n.Voter }
-
 type clusterRemove struct{ nodeCommand }
 
 func (*clusterRemove) Help() string {
@@ -101,7 +99,7 @@ func (c *clusterRemove) Run(ctx context.Context) error {
 		return err
 	}
 	c.warn("empty the removed node's data folder, if it still has one")
-	if cluster, err := c.status(ctx); err == nil && len(slices.DeleteFunc(cluster.Nodes, isNoVoter)) == 2 {
+	if cluster, err := c.status(ctx); err == nil && len(slices.DeleteFunc(cluster.Nodes, func(n wire.Node) bool { return !n.Voter })) == 2 {
 		c.warn("two voters are left, and the feed stops if either does: start a third")
 	}
 	return c.done("removed", c.Node)

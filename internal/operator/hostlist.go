@@ -41,9 +41,6 @@ type hostList struct {
 }
 
 func (l *hostList) entry(name string) *wire.ImportedHost {
-	if l.index == nil {
-		l.index = map[string]int{}
-	}
 	if _, seen := l.index[name]; !seen {
 		l.index[name] = len(l.hosts)
 		l.hosts = append(l.hosts, wire.ImportedHost{Hostname: name})
@@ -75,7 +72,7 @@ func readHostList(file io.Reader) ([]wire.ImportedHost, error) {
 	} else if len(content) > maxListBytes {
 		return nil, fmt.Errorf("it is over %s: split it", size(maxListBytes))
 	}
-	var list hostList
+	list := hostList{index: map[string]int{}}
 	if start := bytes.TrimSpace(content); bytes.HasPrefix(start, []byte("{")) || bytes.HasPrefix(start, []byte("[")) {
 		err = list.readJSON(content)
 	} else {

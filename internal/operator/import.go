@@ -167,9 +167,5 @@ func (c *hostsImport) readRelay(ctx context.Context) (found wire.Import, withSet
 }
 
 func complain(problems []string) error {
-	var text string
-	for _, problem := range problems[:min(len(problems), maxComplaints)] {
-		text += "\n" + outbound.Printable(problem)
-	}
-	return errors.New(text)
+	return errors.New("\n" + strings.Join(wire.List(problems[:min(len(problems), maxComplaints)], outbound.Printable), "\n"))
 }

@@ -51,8 +51,8 @@ func limitText[N int64 | float64](limit *N) string {
 type hostsTop struct{ connection }
 
 func (c *hostsTop) Run(ctx context.Context) error {
-	var cluster wire.Cluster
-	if err := c.get(ctx, "/admin/cluster", nil, &cluster); err != nil {
+	cluster, err := c.status(ctx)
+	if err != nil {
 		return err
 	}
 	rank := func(heading string, ranking wire.Ranking, format func(int64) string) [][]string {

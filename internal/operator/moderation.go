@@ -37,19 +37,20 @@ func (c *connection) changeEach(ctx context.Context, app *kong.Context, subjects
 }
 
 type domainCommands struct {
-	List  domainsList `cmd:"" help:"List the banned domains."`
+	List  nameList    `cmd:"" route:"/admin/subs/listDomainBans" field:"banned_domains" help:"List the banned domains."`
 	Ban   someDomains `cmd:"" route:"/admin/subs/banDomain" field:"domain" done:"banned" help:"Stop reading, and refuse, every host at or under a domain."`
 	Unban someDomains `cmd:"" route:"/admin/subs/unbanDomain" field:"domain" done:"unbanned" help:"Lift a domain's ban. Hosts that are banned by name stay so."`
 }
 
-type domainsList struct{ connection }
+// nameList is a command whose tags name its route, and the answer's field that has the names.
+type nameList struct{ connection }
 
-func (c *domainsList) Run(ctx context.Context) error {
-	var bans wire.DomainBans
-	if err := c.get(ctx, "/admin/subs/listDomainBans", nil, &bans); err != nil {
+func (c *nameList) Run(ctx context.Context, app *kong.Context) error {
+	var answer map[string][]string
+	if err := c.get(ctx, app.Selected().Tag.Get("route"), nil, &answer); err != nil {
 		return err
 	}
-	return c.list(bans.Domains)
+	return c.list(answer[app.Selected().Tag.Get("field")])
 }
 
 type someDomains struct {
@@ -99,21 +100,15 @@ func (c *accountsTakedowns) Run(ctx context.Context) error {
 }
 
 type crawlCommands struct {
-	Open   crawlOpen   `cmd:"" help:"Let anyone add a host with requestCrawl."`
-	Close  crawlClose  `cmd:"" help:"Refuse new hosts, also those that accounts move to. Known hosts are still read."`
+	Open   crawlChange `cmd:"" route:"/admin/subs/setEnabled?enabled=true" done:"opened" help:"Let anyone add a host with requestCrawl."`
+	Close  crawlChange `cmd:"" route:"/admin/subs/setEnabled?enabled=false" done:"closed" help:"Refuse new hosts, also those that accounts move to. Known hosts are still read."`
 	Status crawlStatus `cmd:"" help:"Print whether requestCrawl is open."`
 }
 
-type crawlOpen struct{ connection }
+type crawlChange struct{ connection }
 
-func (c *crawlOpen) Run(ctx context.Context) error {
-	return c.change(ctx, "/admin/subs/setEnabled?enabled=true", nil, "opened", "requestCrawl")
-}
-
-type crawlClose struct{ connection }
-
-func (c *crawlClose) Run(ctx context.Context) error {
-	return c.change(ctx, "/admin/subs/setEnabled?enabled=false", nil, "closed", "requestCrawl")
+func (c *crawlChange) Run(ctx context.Context, app *kong.Context) error {
+	return c.change(ctx, app.Selected().Tag.Get("route"), nil, app.Selected().Tag.Get("done"), "requestCrawl")
 }
 
 type crawlStatus struct{ connection }

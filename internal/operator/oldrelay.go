@@ -42,10 +42,6 @@ type listedHost struct {
 	EventsSeenSinceStartup *uint64 // only indigo has it
 }
 
-func (h listedHost) name() string { return cmp.Or(h.Hostname, h.Host) }
-
-func (h listedHost) banned() bool { return h.Blocked || isBanned(h.Status) }
-
 // accountLimit reads a 0 as the relay means it: indigo admits nobody, and driftwood everybody.
 func (h listedHost) accountLimit() int64 {
 	if h.RepoLimit == 0 && h.EventsSeenSinceStartup != nil {
@@ -60,10 +56,10 @@ func (r oldRelay) read(ctx context.Context) (found wire.Import, err error) {
 	if err == nil && r.password != "" {
 		listed, err = r.readSettings(ctx, listed, &found)
 	}
-	var list hostList
+	list := hostList{index: map[string]int{}}
 	for _, h := range listed {
-		host := list.entry(h.name())
-		host.Banned = host.Banned || h.banned()
+		host := list.entry(cmp.Or(h.Hostname, h.Host))
+		host.Banned = host.Banned || h.Blocked || isBanned(h.Status)
 		if r.password != "" {
 			host.Cursor = max(host.Cursor, h.Seq, h.Cursor)
 			host.AccountLimit, host.RateLimit = cmp.Or(host.AccountLimit, h.accountLimit()), max(host.RateLimit, h.PerSecondEventRate.Max)
@@ -89,7 +85,7 @@ func (r oldRelay) readSettings(ctx context.Context, public []listedHost, found *
 }
 
 func (r oldRelay) get(ctx context.Context, path string, query url.Values, answer any) error {
-	request, err := newRequest(ctx, http.MethodGet, r.url+path+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url+path+"?"+query.Encode(), nil)
 	if err != nil {
 		return err
 	}

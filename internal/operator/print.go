@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -77,11 +78,7 @@ func table[T any](items []T, whenEmpty string, heading []string, cells func(T) [
 
 // list prints one name a line, and nothing else, for other programs to read.
 func (t *target) list(names []string) error {
-	rows := make([][]string, len(names))
-	for i, name := range names {
-		rows[i] = row(name)
-	}
-	return t.show(names, rows...)
+	return t.show(names, slices.Collect(slices.Chunk(names, 1))...)
 }
 
 // done reports a change that was made.

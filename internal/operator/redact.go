@@ -28,12 +28,8 @@ type accountsRedact struct {
 func (*accountsRedact) Help() string { return redactionRisk }
 
 func (c *accountsRedact) Run(ctx context.Context) error {
-	var requests []wire.AccountsChange
-	for _, did := range c.DIDs {
-		requests = append(requests, wire.AccountsChange{DID: did})
-	}
 	c.warnOfStrangers(ctx)
-	return c.redact(ctx, &c.connection, requests)
+	return c.redact(ctx, &c.connection, wire.List(c.DIDs, func(did string) wire.AccountsChange { return wire.AccountsChange{DID: did} }))
 }
 
 type hostsRedact struct {
@@ -71,8 +67,7 @@ func (f redactFlags) redact(ctx context.Context, c *connection, requests []wire.
 
 func awaitErasure(ctx context.Context, c *connection, redaction uint64) error {
 	for {
-		var cluster wire.Cluster
-		err := c.get(ctx, "/admin/cluster", nil, &cluster)
+		cluster, err := c.status(ctx)
 		if cluster.Window.Erased >= redaction && err == nil {
 			return c.done("erased", "their bytes from every store and the archive")
 		}

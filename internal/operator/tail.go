@@ -16,6 +16,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/outside/outbound"
 )
@@ -131,9 +132,7 @@ func describeEvent(ev *event.Event) eventLine {
 	if ev.Kind == event.Account {
 		line.Active = &ev.Active
 	}
-	for _, op := range ev.Ops {
-		line.Ops = append(line.Ops, opLine{op.Action.String(), string(op.Path)})
-	}
+	line.Ops = wire.List(ev.Ops, func(op event.Op) opLine { return opLine{op.Action.String(), string(op.Path)} })
 	return line
 }
 

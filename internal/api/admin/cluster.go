@@ -41,12 +41,12 @@ func cluster(c *web.Call) any {
 
 // reach needs no leader.
 func (a *api) reach(c *web.Call) any {
-	reach := wire.Reach{Nodes: []wire.Node{}, Silent: a.survey.Silent(c.Context()), LeaderlessSeconds: a.survey.Leaderless().Seconds()}
-	for _, n := range c.Control.View().Nodes {
-		n.Down = slices.Contains(reach.Silent, n.Addr)
-		reach.Nodes = append(reach.Nodes, describeNode(control.NodeStatus{Node: n}))
-	}
-	return reach
+	silent := a.survey.Silent(c.Context())
+	nodes := wire.List(c.Control.View().Nodes, func(n model.Node) wire.Node {
+		n.Down = slices.Contains(silent, n.Addr)
+		return describeNode(control.NodeStatus{Node: n})
+	})
+	return wire.Reach{Nodes: nodes, Silent: silent, LeaderlessSeconds: a.survey.Leaderless().Seconds()}
 }
 
 func (a *api) drain(c *web.Call) any {

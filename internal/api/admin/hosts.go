@@ -24,12 +24,8 @@ func listHosts(c *web.Call) any {
 	}
 	query.Status, query.Busiest, query.RefusedFor = control.HostStatus(c.Query("status")), c.Query("order") == "busiest", c.Query("refused")
 	c.Require(query.Status == "" || slices.Contains(hostStatuses, query.Status), "status must be one of %v", hostStatuses)
-	page := web.Ask(c, control.ListHosts, query)
-	list, view := wire.Hosts{Hosts: make([]wire.Host, len(page.Hosts)), Cursor: web.HostCursor(page)}, c.Control.View()
-	for i, h := range page.Hosts {
-		list.Hosts[i] = describeHost(h, view)
-	}
-	return list
+	page, view := web.Ask(c, control.ListHosts, query), c.Control.View()
+	return wire.Hosts{Hosts: wire.List(page.Hosts, func(h control.HostInfo) wire.Host { return describeHost(h, view) }), Cursor: web.HostCursor(page)}
 }
 
 // addHost takes any host that is not banned.
@@ -75,17 +71,15 @@ type referenceHost struct {
 type referenceRate struct{ Max, Window float64 }
 
 func everyHost(c *web.Call) any {
-	hosts := []referenceHost{}
-	for _, h := range allHosts(c, control.HostQuery{}, math.MaxInt) {
-		hosts = append(hosts, referenceHost{
+	return wire.List(allHosts(c, control.HostQuery{}, math.MaxInt), func(h control.HostInfo) referenceHost {
+		return referenceHost{
 			ID: h.ID, CreatedAt: h.Added.UTC(), Host: h.Name, SSL: strings.HasPrefix(c.Outbound.HostURL(h.Name), "https:"), Cursor: h.Position.Cursor,
 			Registered: !h.Banned, Blocked: h.Banned, HasActiveConnection: h.Report.Connected,
 			RepoCount: h.Accounts, UserCount: h.Accounts, RepoLimit: shownLimit(h.Limits.Accounts),
 			PerSecondEventRate: referenceRate{cmp.Or(h.Limits.EventsPerSecond, -1), 1},
 			PerHourEventRate:   referenceRate{-1, 3600}, PerDayEventRate: referenceRate{-1, 86400},
-		})
-	}
-	return hosts
+		}
+	})
 }
 
 // allHosts pages through the hosts that a query finds, until it has enough.

@@ -56,11 +56,7 @@ func describeLimits(subject string, set model.Limits) wire.Limits {
 
 func describeLeaders(l control.Leaders) wire.Leaders {
 	rank := func(leaders []control.Leader, total int64) wire.Ranking {
-		ranking := wire.Ranking{Hosts: []wire.Leader{}, Total: total}
-		for _, leader := range leaders {
-			ranking.Hosts = append(ranking.Hosts, wire.Leader(leader))
-		}
-		return ranking
+		return wire.Ranking{Hosts: wire.List(leaders, func(l control.Leader) wire.Leader { return wire.Leader(l) }), Total: total}
 	}
 	return wire.Leaders{
 		Seconds:     control.TrafficWindow.Seconds(),

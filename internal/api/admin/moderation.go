@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // moderate serves a route that records a decision or, with undo, its reversal.
@@ -66,9 +67,5 @@ func domainBans(c *web.Call) any {
 
 func takedowns(c *web.Call) any {
 	page := web.Ask(c, control.ListTakedowns, c.AccountQuery())
-	list := wire.Takedowns{DIDs: make([]string, len(page.Accounts)), Cursor: page.Next}
-	for i, account := range page.Accounts {
-		list.DIDs[i] = account.DID
-	}
-	return list
+	return wire.Takedowns{DIDs: wire.List(page.Accounts, func(a model.Account) string { return a.DID }), Cursor: page.Next}
 }

@@ -3,8 +3,6 @@ package public
 import (
 	"context"
 	"net/http"
-	"net/netip"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,16 +23,13 @@ type gate struct {
 	working *semaphore.Weighted
 	pace    *rate.Limiter
 	room    int // requests that wait, work, or are being answered
-
-	mu        sync.Mutex
-	inside    int
-	byAddress map[netip.Prefix]int
+	inside  *admit.Roster
 }
 
 func newGate(working int64, perSecond, room int) *gate {
 	return &gate{
 		working: semaphore.NewWeighted(working), pace: rate.NewLimiter(rate.Limit(perSecond), perSecond),
-		room: room, byAddress: map[netip.Prefix]int{},
+		room: room, inside: admit.NewRoster(room, 0),
 	}
 }
 
@@ -49,35 +44,15 @@ func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler
 		return read(c)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		client := admit.ClientAddress(r, backend.TrustedProxies)
-		if !g.enter(client) {
+		client, share := admit.ClientAddress(r, backend.TrustedProxies), g.room/addressShare
+		if web.IsLocal(client) {
+			share = g.room
+		}
+		if g.inside.EnterUpTo(client, share) != nil {
 			web.Fail(w, web.TooMany("requests at once"))
 			return
 		}
-		defer g.leave(client)
+		defer g.inside.Leave(client)
 		paced.ServeHTTP(w, r)
 	})
-}
-
-func (g *gate) enter(client netip.Addr) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	group := admit.AddressGroup(client)
-	if g.inside >= g.room || (!web.IsLocal(client) && g.byAddress[group] >= g.room/addressShare) {
-		return false
-	}
-	g.inside++
-	g.byAddress[group]++
-	return true
-}
-
-func (g *gate) leave(client netip.Addr) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	group := admit.AddressGroup(client)
-	g.inside--
-	g.byAddress[group]--
-	if g.byAddress[group] == 0 {
-		delete(g.byAddress, group)
-	}
 }

@@ -33,11 +33,7 @@ func describeHost(h control.HostInfo) hostStatus {
 
 func listHosts(c *web.Call) any {
 	page := web.Ask(c, control.ListHosts, c.HostQuery())
-	list := hostList{Cursor: web.HostCursor(page), Hosts: make([]hostStatus, len(page.Hosts))}
-	for i, h := range page.Hosts {
-		list.Hosts[i] = describeHost(h)
-	}
-	return list
+	return hostList{Cursor: web.HostCursor(page), Hosts: wire.List(page.Hosts, describeHost)}
 }
 
 func getHostStatus(c *web.Call) any {

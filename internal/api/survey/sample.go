@@ -17,7 +17,7 @@ const (
 )
 
 // Run samples this node until ctx ends. Nodes sample at the same moments, so that their steps line up.
-func (s *Survey) Run(ctx context.Context) {
+func (s *Survey) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
 		beatReply, recent := s.config.Control.LastReply()
 		s.history.add(s.sample(), beatReply.Bounds)
@@ -25,6 +25,7 @@ func (s *Survey) Run(ctx context.Context) {
 			s.led.Store(new(time.Now()))
 		}
 	}
+	return nil
 }
 
 func (s *Survey) sample() sample {

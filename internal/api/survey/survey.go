@@ -167,28 +167,21 @@ func working(roles model.Roles) choice {
 func askAll[Q, A any](ctx context.Context, s *Survey, choose choice, method rpc.Method[Q, A], request Q) (answers []A, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(s.config.Control.View().Nodes), func(n model.Node) bool {
-		wanted, _ := choose(n)
-		return !wanted
-	})
+	nodes := s.config.Control.View().Nodes
 	replies := make([]*A, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
-		if _, up := choose(node); up {
-			calls.Go(func() {
-				if reply, err := method.Call(ctx, s.config.Net, node.Addr, &request); err == nil {
-					replies[i] = reply
-				}
-			})
+		if wanted, up := choose(node); wanted && up {
+			calls.Go(func() { replies[i], _ = method.Call(ctx, s.config.Net, node.Addr, &request) }) // nil is silence
 		}
 	}
 	calls.Wait()
 	silent = []string{}
 	for i, reply := range replies {
-		if reply == nil {
-			silent = append(silent, nodes[i].Addr)
-		} else {
+		if reply != nil {
 			answers = append(answers, *reply)
+		} else if wanted, _ := choose(nodes[i]); wanted {
+			silent = append(silent, nodes[i].Addr)
 		}
 	}
 	return answers, silent
@@ -221,11 +214,7 @@ func (s *Survey) ownConsumers(_ context.Context, limit *int) (*wire.Gathered[wir
 }
 
 func (s *Survey) ownRepairs(_ context.Context, limit *int) (*wire.Gathered[wire.Repair], error) {
-	var repairs []wire.Repair
-	for _, job := range s.config.Repair.Jobs() {
-		repairs = append(repairs, describeJob(job))
-	}
-	return first(repairs, *limit, soonestDue), nil
+	return first(wire.List(s.config.Repair.Jobs(), describeJob), *limit, soonestDue), nil
 }
 
 func (s *Survey) ownRepair(_ context.Context, a *account) (*[]wire.Repair, error) {

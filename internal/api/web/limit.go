@@ -1,8 +1,8 @@
 package web
 
 import (
+	"cmp"
 	"net/netip"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -15,8 +15,6 @@ const maxBuckets = 16_384
 type Buckets[K comparable] struct {
 	rate  rate.Limit
 	burst int
-
-	mu    sync.Mutex
 	byKey *lru.Cache[K, *rate.Limiter]
 }
 
@@ -28,14 +26,10 @@ func NewBuckets[K comparable](steady rate.Limit, burst int) *Buckets[K] {
 
 // Allow counts one use, and reports whether it is within the limit.
 func (b *Buckets[K]) Allow(key K) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	bucket, known := b.byKey.Get(key)
-	if !known {
-		bucket = rate.NewLimiter(b.rate, b.burst)
-		b.byKey.Add(key, bucket)
-	}
-	return bucket.Allow()
+	fresh := rate.NewLimiter(b.rate, b.burst)
+	b.byKey.ContainsOrAdd(key, fresh)
+	bucket, _ := b.byKey.Get(key) // which counts as a use of the key
+	return cmp.Or(bucket, fresh).Allow()
 }
 
 // Spent reports whether the next use would be over the limit.

@@ -28,6 +28,15 @@ type Done struct {
 	Success string `json:"success"`
 }
 
+// List describes each item. It is never nil, so that JSON has a list even if there are none.
+func List[T, D any](items []T, describe func(T) D) []D {
+	list := make([]D, len(items))
+	for i, item := range items {
+		list[i] = describe(item)
+	}
+	return list
+}
+
 // HealthOK is the status of a node that serves with no warning.
 const HealthOK = "ok"
 

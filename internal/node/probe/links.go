@@ -52,10 +52,6 @@ type peerProbe struct {
 	best atomic.Int64 // a time.Duration; 0 until there has been a round trip
 }
 
-func (l *peerProbe) delay() time.Duration {
-	return max(0, l.trip.read()-time.Duration(l.best.Load()))
-}
-
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 	peers := neighbours(p.config.Self.ID, p.config.Control.View())
 	p.mu.Lock()

@@ -68,7 +68,7 @@ func (p *Probes) Progress() control.Progress {
 	defer p.mu.Unlock()
 	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.read(), Stall: p.stalled()}
 	for id, l := range p.links {
-		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: l.delay()})
+		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: max(0, l.trip.read()-time.Duration(l.best.Load()))})
 	}
 	return progress
 }

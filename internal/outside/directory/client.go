@@ -45,7 +45,7 @@ type Client struct {
 	log          *slog.Logger
 
 	addrs     []string
-	resolvers []*resolver
+	resolvers []*server
 	exporters []*exporter
 	domains   *lru.Cache[string, *server]
 	webSlots  *semaphore.Weighted
@@ -56,10 +56,7 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("give the directory's URL")
 	}
-	domains, err := lru.New[string, *server](knownDomains)
-	if err != nil {
-		return nil, err
-	}
+	domains, _ := lru.New[string, *server](knownDomains) // fails only for a size below 1
 	c := &Client{
 		trusted:      outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, IdlePerHost: plcLookups, Dial: config.Dial}),
 		web:          config.Outbound,
@@ -76,7 +73,7 @@ func New(config Config) (*Client, error) {
 		}
 		c.addrs = append(c.addrs, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 		if i < len(config.URLs) {
-			c.resolvers = append(c.resolvers, &resolver{url: address, server: newServer(plcLookups, breakerGap)})
+			c.resolvers = append(c.resolvers, newServer(address, plcLookups, breakerGap))
 		}
 		if i >= len(config.URLs) || len(config.FeedURLs) == 0 {
 			c.exporters = append(c.exporters, newExporter(c, address, config.Unlimited))

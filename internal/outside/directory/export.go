@@ -79,11 +79,7 @@ func (x *exporter) probe(ctx context.Context) error {
 
 // isAbsent reports, of a request for a feed's start, that the server has no feed.
 func isAbsent(err error) bool {
-	switch outbound.Refusal(err).Status {
-	case http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
-		return true
-	}
-	return false
+	return slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, outbound.Refusal(err).Status)
 }
 
 // page reads up to count entries, though older directories ignore the count. Await a turn first.

@@ -63,12 +63,13 @@ func (p *pause) failing() bool {
 
 // server paces the lookups at one place.
 type server struct {
+	url   string // of a directory
 	slots *semaphore.Weighted
 	pause pause
 }
 
-func newServer(slots int64, gap time.Duration) *server {
-	return &server{slots: semaphore.NewWeighted(slots), pause: pause{gap: gap}}
+func newServer(url string, slots int64, gap time.Duration) *server {
+	return &server{url: url, slots: semaphore.NewWeighted(slots), pause: pause{gap: gap}}
 }
 
 func (s *server) call(ctx context.Context, lookUp func() (model.Identity, error)) (model.Identity, error) {

@@ -1,11 +1,13 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,12 +32,6 @@ const (
 	// tombstoneMessage is all that tells the directory's 404 for a tombstone from that for an unknown DID.
 	tombstoneMessage = "DID not available"
 )
-
-// resolver is a directory that answers lookups.
-type resolver struct {
-	url string
-	*server
-}
 
 // Resolve looks a DID up. Only a tombstone gives the zero identity: a DID that is unknown or
 // of another method, or whose document names no host and key, is model.Unusable. An error means
@@ -62,12 +58,7 @@ func (c *Client) Resolve(ctx context.Context, did string) (model.Identity, error
 
 // LookupsFail reports whether every directory is failing to answer them.
 func (c *Client) LookupsFail() bool {
-	for _, r := range c.resolvers {
-		if !r.pause.failing() {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(c.resolvers, func(s *server) bool { return !s.pause.failing() })
 }
 
 // resolvePLC goes on past a directory that does not know the DID, since a replica trails.
@@ -77,18 +68,14 @@ func (c *Client) resolvePLC(ctx context.Context, did string) (identity model.Ide
 		if i < len(c.resolvers)-1 {
 			timeout = nextAfter
 		}
-		identity, err = c.ask(ctx, r, did, timeout)
+		asking, cancel := context.WithTimeout(ctx, timeout)
+		identity, err = r.call(asking, func() (model.Identity, error) { return c.fetch(asking, r.url, did) })
+		cancel()
 		if err == nil && identity != model.Unusable {
 			break
 		}
 	}
 	return identity, err
-}
-
-func (c *Client) ask(ctx context.Context, r *resolver, did string, timeout time.Duration) (model.Identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return r.call(ctx, func() (model.Identity, error) { return c.fetch(ctx, r.url, did) })
 }
 
 func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identity, error) {
@@ -106,11 +93,7 @@ func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identi
 
 // namesNobody reports a failure that is the server's answer, and will not mend by itself.
 func namesNobody(err error) bool {
-	switch outbound.Refusal(err).Status {
-	case http.StatusNotFound, http.StatusGone, http.StatusBadRequest:
-		return true
-	}
-	return false
+	return slices.Contains([]int{http.StatusNotFound, http.StatusGone, http.StatusBadRequest}, outbound.Refusal(err).Status)
 }
 
 func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity, error) {
@@ -140,9 +123,7 @@ func (c *Client) domain(host string) *server {
 	if owner, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && !hostname.IsPrivate(host) {
 		host = owner
 	}
-	fresh := newServer(domainLookups, 0) // one site that fails says nothing of the others
-	if known, ok, _ := c.domains.PeekOrAdd(host, fresh); ok {
-		return known
-	}
-	return fresh
+	fresh := newServer("", domainLookups, 0) // one site that fails says nothing of the others
+	known, _, _ := c.domains.PeekOrAdd(host, fresh)
+	return cmp.Or(known, fresh)
 }

@@ -38,16 +38,12 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 			return model.Finding{}, fmt.Errorf("the host's head does not verify: %w", err)
 		}
 	}
-	return j.resynced(modelHead(commit.Head), block), nil
+	return j.resynced(commit.Head, block), nil
 }
 
-func modelHead(head verify.Head) model.Head {
-	return model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root}
-}
-
-func (j *job) resynced(head model.Head, block []byte) model.Finding {
+func (j *job) resynced(head verify.Head, block []byte) model.Finding {
 	return model.Finding{
-		Kind: model.Resynced, Basis: j.facts.Current, Head: head,
+		Kind: model.Resynced, Basis: j.facts.Current, Head: model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root},
 		Frame: model.Payload(nil).Append(event.NewSync(j.did, head.Rev, block), time.Now()),
 	}
 }

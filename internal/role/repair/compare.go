@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bluesky-social/indigo/atproto/syntax"
-
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
@@ -28,13 +26,6 @@ type comparison struct {
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
 	ours      map[uint64]struct{}
 	differing page
-}
-
-func newComparison(h *host, record model.Host) *comparison {
-	return &comparison{
-		host: h, record: record, began: time.Now(), reset: record.Position.Epoch > record.Compared,
-		seed: maphash.MakeSeed(), ours: map[uint64]struct{}{},
-	}
 }
 
 // run fails only if the host is forgotten.
@@ -188,25 +179,14 @@ func answerOf(repo outbound.Repo) policy.Answer {
 	return policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}
 }
 
-func withValidDIDs(repos []outbound.Repo) []outbound.Repo {
-	return slices.DeleteFunc(repos, func(repo outbound.Repo) bool {
-		_, err := syntax.ParseDID(repo.DID)
-		return err != nil
-	})
-}
-
-func didsOf(repos []outbound.Repo) []string {
-	dids := make([]string, len(repos))
-	for i, repo := range repos {
-		dids[i] = repo.DID
-	}
-	return dids
-}
-
 // accountsOf reads a page at a time, however long the host has made its own.
 func (h *host) accountsOf(repos []outbound.Repo) (all []model.Account, err error) {
 	for some := range slices.Chunk(repos, control.MaxPage) {
-		accounts, err := callSparingly(h, control.Accounts, new(didsOf(some)))
+		dids := make([]string, len(some))
+		for i, repo := range some {
+			dids[i] = repo.DID
+		}
+		accounts, err := callSparingly(h, control.Accounts, &dids)
 		if err != nil {
 			return nil, err
 		}

@@ -94,19 +94,16 @@ type metrics struct {
 
 func newMetrics(registry prometheus.Registerer) metrics {
 	factory := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
 	return metrics{
 		checks: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftwood_repair_checks_total", Help: "Checks of marked accounts, by outcome.",
 		}, []string{"outcome"}),
-		probes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "driftwood_repair_probes_total", Help: "Connections made to find the end of a host's stream.",
-		}),
-		sweeps: factory.NewCounter(prometheus.CounterOpts{
-			Name: "driftwood_repair_sweeps_total", Help: "Comparisons of a host's list of repositories with ours.",
-		}),
-		exportBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "driftwood_repair_export_bytes_total", Help: "Bytes of repositories fetched.",
-		}),
+		probes:      counter("driftwood_repair_probes_total", "Connections made to find the end of a host's stream."),
+		sweeps:      counter("driftwood_repair_sweeps_total", "Comparisons of a host's list of repositories with ours."),
+		exportBytes: counter("driftwood_repair_export_bytes_total", "Bytes of repositories fetched."),
 		jobs: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "driftwood_repair_jobs", Help: "Accounts that are being checked or fetched.",
 		}),

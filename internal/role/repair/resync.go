@@ -175,7 +175,7 @@ func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, erro
 	if err != nil {
 		return model.Finding{}, fmt.Errorf("the host's export does not verify: %w", err)
 	}
-	return j.resynced(modelHead(head), block), nil
+	return j.resynced(head, block), nil
 }
 
 func (j *job) verify(ctx context.Context, repo *export.Repo) (verify.Head, []byte, error) {

@@ -2,7 +2,11 @@ package repair
 
 import (
 	"context"
+	"hash/maphash"
+	"slices"
 	"time"
+
+	"github.com/bluesky-social/indigo/atproto/syntax"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -35,7 +39,7 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 
 // sweep marks the accounts whose last events the host's stream has left out.
 func (h *host) sweep(state model.Host) {
-	began, c := time.Now(), newComparison(h, state)
+	c := &comparison{host: h, record: state, began: time.Now(), reset: state.Position.Epoch > state.Compared, seed: maphash.MakeSeed(), ours: map[uint64]struct{}{}}
 	if !c.run() {
 		return
 	}
@@ -47,9 +51,9 @@ func (h *host) sweep(state model.Host) {
 		return
 	}
 	h.metrics.sweeps.Inc()
-	h.plan(func(s *policy.Sweeps) { s.Ended(began, time.Now()) })
+	h.plan(func(s *policy.Sweeps) { s.Ended(c.began, time.Now()) })
 	if c.reset { // a host may keep resetting
-		wait.Sleep(h.ctx, time.Since(began))
+		wait.Sleep(h.ctx, time.Since(c.began))
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -119,7 +123,10 @@ func (h *host) readPage(cursor string) (p *page, err error) {
 		return nil, nil
 	}
 	if err == nil {
-		p.repos = withValidDIDs(p.repos)
+		p.repos = slices.DeleteFunc(p.repos, func(repo outbound.Repo) bool {
+			_, err := syntax.ParseDID(repo.DID)
+			return err != nil
+		})
 		p.accounts, err = h.accountsOf(p.repos)
 	}
 	return p, err

@@ -51,14 +51,17 @@ func (r *Roster) limitFor(addr netip.Addr) int {
 }
 
 // Enter counts a connection, unless a limit is reached.
-func (r *Roster) Enter(address netip.Addr) *Refusal {
+func (r *Roster) Enter(address netip.Addr) *Refusal { return r.EnterUpTo(address, r.limitFor(address)) }
+
+// EnterUpTo is Enter with the caller's own limit for the address.
+func (r *Roster) EnterUpTo(address netip.Addr, limit int) *Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	group := AddressGroup(address)
 	if r.count >= r.maxConsumers {
 		return &Refusal{http.StatusServiceUnavailable, "TooManyConsumers", fmt.Sprintf("this node has its limit of %d consumers", r.maxConsumers)}
 	}
-	if limit := r.limitFor(address); r.byAddress[group] >= limit {
+	if r.byAddress[group] >= limit {
 		return &Refusal{http.StatusTooManyRequests, "RateLimitExceeded", fmt.Sprintf("%s has its limit of %d connections", group, limit)}
 	}
 	r.byAddress[group]++

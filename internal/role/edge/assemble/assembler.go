@@ -43,11 +43,11 @@ func New(leader *control.Client, stores Stores, archive *archive.Archive) *Assem
 	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, redactions: redactions{loading: semaphore.NewWeighted(1)}}
 }
 
-// order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds.
+// order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds. The reply is never nil.
 func (a *Assembler) order(ctx context.Context, request control.OrderRequest) (*control.OrderReply, error) {
 	reply, err := control.Call(ctx, a.Control, control.ReadOrder, &request)
 	if err != nil {
-		return nil, fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
+		return new(control.OrderReply), fmt.Errorf("reading the order log after seq %d: %w", request.After, err)
 	}
 	if request.After < reply.Bounds.Trimmed {
 		return reply, ErrTrimmed

@@ -19,20 +19,18 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 		selection.Detail = model.WithProofs
 	}
 	each, err := a.fetch(ctx, plan, selection, lane)
-	return func() (*block.Block, error) { return each.frame(plan, selection, lane) }, err
-}
-
-func (each events) frame(plan Plan, selection model.Selection, lane rpc.Lane) (*block.Block, error) {
 	class := work.Replay
 	if lane == rpc.Live {
 		class = work.Live
 	}
-	slot := work.Enter(class)
-	defer func() { slot.Leave() }()
-	f := block.NewFramer()
-	err := each(plan.redacted.before(func(ev segment.Event) error {
-		slot = slot.Renew()
-		return f.AddFrame(ev)
-	}))
-	return f.Finish(block.Block{After: plan.After, Last: plan.Last, Cover: selection.Cover, Detail: selection.Detail, Redactions: plan.Bounds.Redactions.Made}), err
+	return func() (*block.Block, error) {
+		slot := work.Enter(class)
+		defer func() { slot.Leave() }()
+		f := block.NewFramer()
+		err := each(plan.redacted.before(func(ev segment.Event) error {
+			slot = slot.Renew()
+			return f.AddFrame(ev)
+		}))
+		return f.Finish(block.Block{After: plan.After, Last: plan.Last, Cover: selection.Cover, Detail: selection.Detail, Redactions: plan.Bounds.Redactions.Made}), err
+	}, err
 }

@@ -48,10 +48,7 @@ func (p Plan) Until(last model.Seq) Plan {
 // read about size bytes each. There are none if no event lies between After and the head.
 func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, size int64) ([]Plan, control.Bounds, error) {
 	reply, err := a.order(ctx, request)
-	switch {
-	case reply == nil:
-		return nil, control.Bounds{}, err
-	case err != nil:
+	if err != nil {
 		return nil, reply.Bounds, err
 	}
 	plans := splitRecords(request.After, reply, size)
@@ -65,15 +62,14 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 			return nil, reply.Bounds, err
 		}
 	}
-	var redacted *redactedSet
 	if r := reply.Bounds.Redactions; request.After < r.Through || r.Erased == r.Made {
-		redacted, err = a.redactions.load(ctx, a.Control, r)
-	}
-	if err != nil {
-		return nil, reply.Bounds, err
-	}
-	for i := range plans {
-		plans[i].redacted = redacted
+		redacted, err := a.redactions.load(ctx, a.Control, r)
+		if err != nil {
+			return nil, reply.Bounds, err
+		}
+		for i := range plans {
+			plans[i].redacted = redacted
+		}
 	}
 	return plans, reply.Bounds, nil
 }

@@ -53,13 +53,10 @@ func (a *Assembler) index(ctx context.Context, s *model.Segment, stores []model.
 		return index, nil
 	}
 	index, _, err := a.readIndex(ctx, s, stores, s.IndexSize)
-	if err == nil {
-		a.indexes.Add(s.ID, index)
-	}
 	return index, err
 }
 
-// readIndex also returns the first length bytes of the file.
+// readIndex caches the index, and also returns the first length bytes of the file.
 func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []model.NodeID, length uint32) (*segment.Index, []byte, error) {
 	start, err := a.ReadSegment(ctx, s, stores, 0, length)
 	if err != nil {
@@ -68,6 +65,8 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 	index, err := segment.ParseIndex(start)
 	if err == nil && (index.Size != s.Size || (len(s.Lost) == 0 && index.FindSeq(max(s.Last, s.FileLast)) != len(index.Blocks)-1)) {
 		err = errors.New("another segment is in its place")
+	} else if err == nil {
+		a.indexes.Add(s.ID, index)
 	}
 	return index, start, inSegment(s, err)
 }
@@ -116,7 +115,6 @@ func (a *Assembler) matching(ctx context.Context, s *model.Segment, stores []mod
 	if err != nil {
 		return nil, nil, err
 	}
-	a.indexes.Add(s.ID, index)
 	blocks, err := index.Matching(start[index.Keys.Offset:], wanted)
 	return index, blocks, inSegment(s, err)
 }

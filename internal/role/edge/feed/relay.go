@@ -56,7 +56,7 @@ func (f *Feed) ServePacked(ctx context.Context, child *rpc.Pipe[PackedUpdate, Re
 	defer quiet.Stop()
 	for {
 		update, size := &PackedUpdate{}, 0
-		reached := reader.run.reachedHead() // before the read, so that no block below it is still to come
+		reached := reader.run.reached.Load() // before the read, so that no block below it is still to come
 		for size < updateBytes {
 			b, err := reader.Get(render.Want{After: after, Wait: len(update.Blocks) == 0})
 			if err != nil {
@@ -102,8 +102,12 @@ func (r *Request) pack(b *block.Block) (block.Packed, error) {
 	return b.Packed()
 }
 
-func (r *run) followParent(ctx context.Context, addr tree.Source, request Request, deliver func(*assemble.Update) error) error {
-	parent, err := PackedRelay.Open(ctx, r.Net, string(addr))
+// read delivers from the stores or from a parent, and returns only with an error.
+func (r *run) read(ctx context.Context, source tree.Source, request Request, deliver func(*assemble.Update) error) error {
+	if source == tree.Stores {
+		return r.Assembler.Follow(ctx, request.After, request.Cover, deliver)
+	}
+	parent, err := PackedRelay.Open(ctx, r.Net, string(source))
 	if err != nil {
 		return err
 	}

@@ -24,9 +24,10 @@ const watchInterval = 15 * time.Millisecond
 // run is the feed from one start to the next stop.
 type run struct {
 	Config
-	last   atomic.Int64 // the newest seq; changed only under mu
-	stop   context.CancelFunc
-	demand func() (model.Selection, bool)
+	last    atomic.Int64 // the newest seq; changed only under mu
+	reached atomic.Int64 // the highest assemble.Update.Reached; likewise
+	stop    context.CancelFunc
+	demand  func() (model.Selection, bool)
 
 	// Only follow's goroutine uses these.
 	route   tree.Route
@@ -39,10 +40,9 @@ type run struct {
 	needed         time.Time       // when the readers last needed all of it
 	warnings       rate.Sometimes
 
-	mu      sync.Mutex
-	state   Status
-	reached model.Seq
-	grown   chan struct{}
+	mu    sync.Mutex
+	state Status
+	grown chan struct{}
 }
 
 // stream is an open source. The run's mutex guards it.
@@ -85,7 +85,7 @@ func (r *run) watch(ctx context.Context) {
 	}
 	r.dropFailed(now)
 	r.open(ctx, now)
-	r.state.Behind, r.state.Stuck = r.lag.Observe(now, beatReply.Bounds.Head, max(r.reached, r.last.Load()))
+	r.state.Behind, r.state.Stuck = r.lag.Observe(now, beatReply.Bounds.Head, max(r.reached.Load(), r.last.Load()))
 	behind, _ := r.sourceLag.Observe(now, beatReply.Bounds.Head, r.streams[r.route.Source()].Sent)
 	r.route.Observe(now, behind, func(source tree.Source) tree.Stream { return r.streams[source].Stream })
 	r.open(ctx, now)
@@ -136,14 +136,6 @@ func (r *run) open(ctx context.Context, now time.Time) {
 	}
 }
 
-// read returns only with an error.
-func (r *run) read(ctx context.Context, source tree.Source, request Request, deliver func(*assemble.Update) error) error {
-	if source == tree.Stores {
-		return r.Assembler.Follow(ctx, request.After, request.Cover, deliver)
-	}
-	return r.followParent(ctx, source, request, deliver)
-}
-
 // refit widens the selection at once and narrows it after a while, and reports
 // whether it changed.
 func (r *run) refit(now time.Time) bool {
@@ -180,13 +172,7 @@ func (r *run) apply(s *stream, update *assemble.Update) error {
 		close(r.grown)
 		r.grown = make(chan struct{})
 	}
-	r.reached = max(r.reached, update.Reached)
+	r.reached.Store(max(r.reached.Load(), update.Reached))
 	s.Stream = tree.Stream{Heard: time.Now(), Sent: max(s.Sent, sent), Alive: true}
 	return nil
-}
-
-func (r *run) reachedHead() model.Seq {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.reached
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,15 +38,7 @@ func (e *streamError) Error() string { return e.name + ": " + e.message }
 // These errors have close codes of their own.
 const invalidMessage, messageTooLarge = "InvalidMessage", "MessageTooLarge"
 
-func (e *streamError) closeCode() ws.StatusCode {
-	switch e.name {
-	case invalidMessage:
-		return ws.StatusInvalidFramePayloadData
-	case messageTooLarge:
-		return ws.StatusMessageTooBig
-	}
-	return ws.StatusPolicyViolation
-}
+var closeCodes = map[string]ws.StatusCode{invalidMessage: ws.StatusInvalidFramePayloadData, messageTooLarge: ws.StatusMessageTooBig}
 
 func tooSlow(format string, args ...any) error {
 	return &streamError{"ConsumerTooSlow", fmt.Sprintf(format, args...)}
@@ -143,7 +136,7 @@ func (c *Consumer) dismiss(stream, shift context.Context, cause error) (reason s
 	switch {
 	case errors.As(cause, &named) || errors.As(context.Cause(stream), &named):
 		_ = c.notify(event.Error, named.name, named.message)
-		_ = c.socket.SendClose(named.closeCode(), named.name)
+		_ = c.socket.SendClose(cmp.Or(closeCodes[named.name], ws.StatusPolicyViolation), named.name)
 		return named.name
 	case shift.Err() != nil:
 		_ = c.socket.SendClose(ws.StatusGoingAway, context.Cause(shift).Error())

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // clockError is how far ahead of ours a consumer's clock may be.
@@ -28,10 +29,7 @@ func (c *Consumer) start(ctx context.Context, bounds control.Bounds) error {
 				c.hub.Log.Warn("a consumer keeps coming back with a cursor that is refused", "address", c.address, "client", c.userAgent, "error", err)
 			})
 		}
-		select {
-		case <-time.After(time.Duration(min(repeats, maxRepeatDelays)) * c.hub.RepeatDelay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, time.Duration(min(repeats, maxRepeatDelays))*c.hub.RepeatDelay)
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/sig"
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -18,16 +17,10 @@ const settlingIn = time.Hour
 
 // Answer is what a host said of an account. Only an active one has a head, and
 // Commit is zero if the host gave the rev alone.
-type Answer struct {
-	Status model.Status
-	Rev    tid.TID
-	Commit cid.CID
-}
+type Answer model.Listed
 
 // Listed is the answer as it is stored for an account that has no head.
-func (a Answer) Listed() model.Listed {
-	return model.Listed{Rev: a.Rev, Commit: a.Commit, Status: a.Status}
-}
+func (a Answer) Listed() model.Listed { return model.Listed(a) }
 
 // ReachedBy reports whether an export's head is the one named or a later one,
 // as far as can be told.
