@@ -65,7 +65,8 @@ func TestDashboardExplainsAHostWhoseEveryEventIsRefused(t *testing.T) {
 	p := openDashboard(t, r.Node)
 	p.awaitExplanation(r.host.Name, "not coming through", "were all refused", "taken down")
 	p.screenshot("host")
-	p.awaitExplanation(did, "not coming through", "were all refused")
+	p.awaitExplanation(did, "Nothing holds the account back", "were all refused")
+	require.NotContains(t, p.text("#explanation[open]"), "not coming through")
 	r.signUp(t, "newcomer")
 	p.awaitExplanation(r.host.Name, "connected and up to date")
 }

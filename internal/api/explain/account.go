@@ -64,10 +64,12 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{stopped, "Its host says that the account is " + cmp.Or(a.HostStatus.Reason, "inactive") + ".", "Its commits flow again once the host announces that it is active."}
 	case a.Rewound:
 		return verdict{stopped, "Its host has gone back to a rev that is not above the last one relayed.", "The account is resynced at its first commit with a higher rev."}
-	case e.refusesAll():
+	case e.refusesAll() && e.Host.Report.LastRefusal.DID == a.DID:
 		return e.judgeRefusals()
 	case host.grade == delayed:
 		return verdict{delayed, "The account waits for its host. " + host.state, host.next}
+	case e.refusesAll(): // other accounts' refusals keep out no valid event of this one
+		return verdict{flowing, "Nothing holds the account back. " + e.judgeRefusals().state, host.next}
 	case a.Head.Rev == 0:
 		return verdict{flowing, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
 	}

@@ -53,7 +53,10 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 			w.View = &model.View{SyncCopies: 1, Nodes: []model.Node{{Roles: model.AllRoles, Full: true}}}
 		}},
 		{false, "could not be read: broken frame", func(w *world) { w.Host.Report.LastRefusal = model.Refusal{At: now, Reason: "broken frame"} }},
-		{false, "last 5 events of pds.example.com were all refused: too old", func(w *world) {
+		{false, "were all refused: too old", func(w *world) {
+			w.Host.Report.RefusedInARow, w.Host.Report.LastRefusal = 5, model.Refusal{DID: w.DID, Reason: "too old"}
+		}},
+		{true, "Nothing holds the account back. The last 5 events of pds.example.com were all refused: too old", func(w *world) {
 			w.Host.Report.RefusedInARow, w.Host.Report.LastRefusal = 5, model.Refusal{DID: "did:plc:b", Reason: "too old"}
 		}},
 		{false, "hosts restore " + name, func(w *world) { w.TakenDown, w.WithHost = true, true }},
