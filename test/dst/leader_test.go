@@ -180,7 +180,7 @@ func (q *sequencer) assignHosts() {
 }
 
 func (q *sequencer) placeCopies() {
-	short, _ := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Stores) < model.Copies })
+	short := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Stores) < model.Copies })
 	for _, e := range short {
 		q.propose(state.Command{Place: []state.Placement{{Extent: e.ID, Stores: q.chooseStores(e.Stores, nil)}}}, nil)
 	}
@@ -188,7 +188,7 @@ func (q *sequencer) placeCopies() {
 
 // moveCopy places a sealed extent on other stores, which leaves unplaced copies on the old ones.
 func (q *sequencer) moveCopy() bool {
-	whole, _ := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Whole) == model.Copies })
+	whole := q.machine.Extents(func(e *model.Extent) bool { return e.Sealed && len(e.Whole) == model.Copies })
 	if len(whole) == 0 || !q.serves() {
 		return false
 	}

@@ -214,7 +214,7 @@ func (w *world) unfinished() string {
 			return fmt.Sprintf("a healthy node has no work: %+v", n)
 		}
 	}
-	extents, _ := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.Length > 0 })
+	extents := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.Length > 0 })
 	for _, e := range extents {
 		if len(e.Whole) < model.Copies || slices.ContainsFunc(e.Whole, func(id model.NodeID) bool {
 			s := w.serverOf(id)

@@ -30,7 +30,7 @@ func TestPlanning(t *testing.T) {
 			return r.id
 		}, sabotage{hostsStay: true}, "its hosts are read again"},
 		{"a store dies", func(w *world) model.NodeID {
-			extents, _ := w.leader().sequencer.machine.Extents(func(e *model.Extent) bool { return e.Sealed })
+			extents := w.leader().sequencer.machine.Extents(func(e *model.Extent) bool { return e.Sealed })
 			s := w.serverOf(pick(w, extents[0].Stores))
 			s.restartDelay = forever
 			s.crash()
@@ -101,6 +101,6 @@ func (w *world) copiesAvoid(id model.ExtentID, gone model.NodeID) bool {
 	if leader == nil {
 		return false
 	}
-	found, _ := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.ID == id })
+	found := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.ID == id })
 	return len(slices.DeleteFunc(slices.Clone(found[0].Whole), func(store model.NodeID) bool { return store == gone })) >= model.Copies
 }

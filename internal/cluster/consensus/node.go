@@ -102,7 +102,7 @@ func Open(config Config) (*Node, error) {
 // fails. Once it has returned, the machine is no longer in use.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	n.links = newLinks(ctx, n)
+	n.links = &links{ctx: ctx, node: n, open: map[route]*peerStream{}}
 	messageStream(rpc.Control).Handle(n.net, n.receiveMessages)
 	messageStream(rpc.Live).Handle(n.net, n.receiveMessages)
 	snapshotStream.Handle(n.net, n.receiveSnapshot)
@@ -111,8 +111,12 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.performTasks(ctx) })
 	group.Go(func() error { return n.syncMachine(ctx) })
 	err := group.Wait()
-	n.abandon()
-	n.links.wait()
+	// End all that waits for the loop.
+	n.followTerm(0)
+	n.events.Close()
+	n.proposals.Close()
+	close(n.stopped)
+	n.links.running.Wait()
 	n.snapshots.wait()
 	return errors.Join(err, n.replica.Log.Close())
 }
@@ -165,14 +169,6 @@ func (n *Node) publishStatus() {
 	if old.Waiting != "" && status.Waiting == "" {
 		n.log.Info("the sequencer has recovered")
 	}
-}
-
-// abandon ends all that waits for the loop.
-func (n *Node) abandon() {
-	n.followTerm(0)
-	n.events.Close()
-	n.proposals.Close()
-	close(n.stopped)
 }
 
 // await waits for a result, and prefers it to the news that the node has stopped.

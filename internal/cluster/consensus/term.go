@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -87,10 +88,7 @@ func (t *Term) Barrier(ctx context.Context) error {
 	result := make(chan error, 1)
 	t.node.events.Put(func() { t.node.core.Barrier(t.number, func(err error) { result <- err }) })
 	outcome, err := await(ctx, t.node, result)
-	if err != nil {
-		return err
-	}
-	return outcome
+	return cmp.Or(err, outcome)
 }
 
 // Reconfigure takes one step toward a group of exactly these voters, if there is

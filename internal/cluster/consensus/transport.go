@@ -122,12 +122,6 @@ type peerStream struct {
 	release context.CancelFunc
 }
 
-func newLinks(ctx context.Context, n *Node) *links {
-	return &links{ctx: ctx, node: n, open: map[route]*peerStream{}}
-}
-
-func (ls *links) wait() { ls.running.Wait() }
-
 func (ls *links) send(e core.Envelope) {
 	r := route{e.To.Addr, laneOf(e)}
 	l := ls.open[r]

@@ -120,13 +120,11 @@ func (c *Client) toLeader(ctx context.Context) (string, context.Context, context
 			stop := context.AfterFunc(l.leading, cancel)
 			return l.addr, attempt, func() { stop(); cancel() }, nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			if l != nil {
-				return "", nil, nil, ctx.Err()
+		if _, err := wait.Receive(ctx, changed); err != nil {
+			if l == nil {
+				err = errors.Join(err, errors.New("the cluster has no leader"))
 			}
-			return "", nil, nil, errors.Join(ctx.Err(), errors.New("the cluster has no leader"))
+			return "", nil, nil, err
 		}
 	}
 }

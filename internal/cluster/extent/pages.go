@@ -6,23 +6,13 @@ import (
 	"fmt"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
 // ReadPaged returns a range of the file that an extent holds in pages.
 func (r *Reader) ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error) {
 	return ReadPages(offset, length, func(offset, limit uint32) ([]byte, error) {
-		return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit})
+		return r.Records(ctx, stores, id, offset, limit)
 	})
-}
-
-// records returns at least one sound record. What follows damage is asked for again.
-func (r *Reader) records(ctx context.Context, stores []model.NodeID, request ReadRequest) (sound []byte, err error) {
-	err = r.fetch(ctx, stores, request, rpc.Bulk, func(reply ReadReply) bool {
-		sound, _ = SoundPrefix(request.Extent, request.Offset, reply.Records)
-		return len(sound) > 0
-	})
-	return sound, err
 }
 
 // ReadPages returns a range of a file in pages, given a source of whole and sound records.

@@ -35,10 +35,6 @@ type ranking struct {
 	usual   time.Duration // moving average of live reads
 }
 
-func newRanking(self string) *ranking {
-	return &ranking{self: self, busy: map[model.NodeID]int{}, shunned: map[model.NodeID]time.Time{}}
-}
-
 // order returns the direct routes to those of stores that are members, best first.
 func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) (routes []route) {
 	for _, i := range rand.Perm(len(stores)) {

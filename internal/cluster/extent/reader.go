@@ -32,7 +32,8 @@ type Reader struct {
 
 // NewReader returns a reader. Share it, since it learns which stores are slow.
 func NewReader(net *rpc.Network, cluster Cluster) *Reader {
-	r := &Reader{net: net, cluster: cluster, ranking: newRanking(net.Addr())}
+	r := &Reader{net: net, cluster: cluster}
+	r.ranking = &ranking{self: net.Addr(), busy: map[model.NodeID]int{}, shunned: map[model.NodeID]time.Time{}}
 	r.forwardReads()
 	return r
 }
@@ -95,7 +96,13 @@ func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model
 		request := ReadRequest{Extent: run[0].Extent, Offset: run[0].Offset, Limit: run[len(run)-1].End() - run[0].Offset, Cover: cover}
 		n := 0
 		err := r.fetch(ctx, stores, request, lane, func(reply ReadReply) bool {
-			n = unpack(reply, run, into)
+			for ; n < len(run); n++ {
+				payload, ok := reply.next(run[n])
+				if !ok {
+					break
+				}
+				into[n] = payload
+			}
 			return n > 0
 		})
 		if err != nil {
@@ -106,23 +113,15 @@ func (r *Reader) readRun(ctx context.Context, stores []model.NodeID, run []model
 	return nil
 }
 
-// unpack fills in payloads for as long as records match run, and counts them.
-func unpack(reply ReadReply, run []model.Location, into [][]byte) int {
-	for i, at := range run {
-		payload, ok := reply.next(at)
-		if !ok {
-			return i
-		}
-		into[i] = payload
-	}
-	return len(run)
-}
-
 // Records returns sound records with their headers, from the one at offset on:
-// at least one, and otherwise at most limit bytes. It serves re-replication, which knows
-// no locations.
-func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error) {
-	return r.records(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit})
+// at least one, and otherwise at most limit bytes. It serves those who know
+// no locations. What follows damage is asked for again.
+func (r *Reader) Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) (sound []byte, err error) {
+	err = r.fetch(ctx, stores, ReadRequest{Extent: id, Offset: offset, Limit: limit}, rpc.Bulk, func(reply ReadReply) bool {
+		sound, _ = SoundPrefix(id, offset, reply.Records)
+		return len(sound) > 0
+	})
+	return sound, err
 }
 
 type answer struct {

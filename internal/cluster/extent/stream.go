@@ -72,13 +72,8 @@ func (w *Writer) converse(ctx context.Context, l *storeStream) error {
 }
 
 func (l *storeStream) transmit(ctx context.Context, pipe *rpc.Pipe[AppendRequest, Synced]) {
-	for {
-		select {
-		case <-l.outbox.Ready:
-		case <-ctx.Done():
-			return
-		}
-		for _, request := range l.outbox.Take() {
+	for requests := l.outbox.Wait(ctx); requests != nil; requests = l.outbox.Wait(ctx) {
+		for _, request := range requests {
 			if pipe.Send(request) != nil {
 				return // Recv tells why
 			}

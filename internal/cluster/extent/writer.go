@@ -56,12 +56,10 @@ type Pending struct {
 // Wait returns the payload's location once View.SyncCopies stores have synced
 // it. It fails if ctx ends or the writer stops first.
 func (p *Pending) Wait(ctx context.Context) (model.Location, error) {
-	select {
-	case <-p.done:
-		return p.at, p.err
-	case <-ctx.Done():
-		return model.Location{}, ctx.Err()
+	if _, err := wait.Receive(ctx, p.done); err != nil {
+		return model.Location{}, err
 	}
+	return p.at, p.err
 }
 
 func (p *Pending) resolve(at model.Location, err error) {

@@ -102,24 +102,23 @@ func (v *View) Node(id NodeID) (Node, bool) {
 }
 
 // Taking counts the nodes that take work of a role.
-func (v *View) Taking(role Roles) (count int) {
-	for _, n := range v.Nodes {
-		if n.Takes(role) {
-			count++
-		}
-	}
-	return count
+func (v *View) Taking(role Roles) int {
+	return Count(v.Nodes, func(n Node) bool { return n.Takes(role) })
 }
 
 // LacksStores reports that too few stores are up and have room for any event to be saved.
 func (v *View) LacksStores() bool {
-	usable := 0
-	for _, n := range v.Nodes {
-		if n.Takes(Store) && !n.Full {
-			usable++
+	return Count(v.Nodes, func(n Node) bool { return n.Takes(Store) && !n.Full }) < v.SyncCopies
+}
+
+// Count is how many of some nodes, or of their copies, match.
+func Count[T any](items []T, match func(T) bool) (n int) {
+	for _, item := range items {
+		if match(item) {
+			n++
 		}
 	}
-	return usable < v.SyncCopies
+	return n
 }
 
 // Workspace is what a store of some capacity keeps from new events, so that it can rewrite when it is full.

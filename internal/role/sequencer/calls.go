@@ -24,7 +24,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.Lookup, (*leadership).lookup)
 	serve(s, control.Dispute, (*leadership).dispute)
 
-	serve(s, control.Accounts, current((*leadership).accounts))
+	serve(s, control.Accounts, current(query(func(dids *[]string) ([]model.Account, error) { return s.state.Accounts(*dids) })))
 	serve(s, control.Marked, query(s.state.Marked))
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
@@ -35,10 +35,10 @@ func (s *Service) handleCalls() {
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
 	s.handleTaskCalls()
-	serve(s, control.ReadOrder, (*leadership).readCheckedOrder)
+	serve(s, control.ReadOrder, (*leadership).readOrder)
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
 
-	serve(s, control.Admissible, (*leadership).admissible)
+	serve(s, control.Admissible, query(func(name *string) (control.None, error) { return control.None{}, s.state.Admissible(*name) }))
 	serve(s, control.CrawlHosts, (*leadership).crawl)
 	serve(s, control.ImportSettings, (*leadership).importSettings)
 	serve(s, control.TakeDownHost, (*leadership).takeDownHost)
@@ -46,7 +46,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.ListHosts, current((*leadership).listHosts))
 	serve(s, control.ListAccounts, current(query(s.state.ListAccounts)))
 	serve(s, control.ListTakedowns, current(query(s.state.Takedowns)))
-	serve(s, control.GetPolicy, current((*leadership).policy))
+	serve(s, control.GetPolicy, current(query(func(*control.None) (control.Policy, error) { return s.state.Policy(), nil })))
 	serve(s, control.GetStatus, (*leadership).status)
 	serve(s, control.Drain, (*leadership).drain)
 	serve(s, control.Remove, (*leadership).remove)
@@ -84,11 +84,6 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 			return reply, nil
 		}
 	}
-}
-
-func (o *leadership) accounts(_ context.Context, dids *[]string) (*[]model.Account, error) {
-	accounts, err := o.state.Accounts(*dids)
-	return &accounts, err
 }
 
 // releasePause lets parked commits out at about 1,500 a second.

@@ -60,14 +60,6 @@ func (o *leadership) listHosts(_ context.Context, q *control.HostQuery) (*contro
 	return page, nil
 }
 
-func (o *leadership) policy(context.Context, *control.None) (*control.Policy, error) {
-	return new(o.state.Policy()), nil
-}
-
-func (o *leadership) admissible(_ context.Context, name *string) (*control.None, error) {
-	return &control.None{}, o.state.Admissible(*name)
-}
-
 func (o *leadership) crawl(ctx context.Context, c *control.Crawl) (*control.Crawled, error) {
 	result, err := o.commit(ctx, &state.Command{Crawl: c})
 	if result == nil || (err != nil && len(c.Names) == 1) {

@@ -11,7 +11,12 @@ type metrics struct {
 }
 
 func newMetrics(s *Service) *metrics {
-	s.Metrics.MustRegister(collector{s})
+	claims := prometheus.NewDesc("driftwood_sequencer_claims_total", "Claims applied by this replica, by verdict.", []string{"verdict"}, nil)
+	s.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for verdict, n := range s.state.Verdicts() {
+			out <- prometheus.MustNewConstMetric(claims, prometheus.CounterValue, float64(n), string(verdict))
+		}
+	}))
 	factory := promauto.With(s.Metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftwood_sequencer_leading", Help: "1 while this node leads."}, func() float64 {
 		if s.leadership.Load() == nil {
@@ -25,17 +30,5 @@ func newMetrics(s *Service) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
 		}),
 		lookups: factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_directory_lookups_total", Help: "DIDs looked up."}),
-	}
-}
-
-var claimsDesc = prometheus.NewDesc("driftwood_sequencer_claims_total", "Claims applied by this replica, by verdict.", []string{"verdict"}, nil)
-
-type collector struct{ *Service }
-
-func (collector) Describe(out chan<- *prometheus.Desc) { out <- claimsDesc }
-
-func (s collector) Collect(out chan<- prometheus.Metric) {
-	for verdict, n := range s.state.Verdicts() {
-		out <- prometheus.MustNewConstMetric(claimsDesc, prometheus.CounterValue, float64(n), string(verdict))
 	}
 }

@@ -22,13 +22,18 @@ const (
 	chunkTimeout = 10 * time.Second
 )
 
+// readOrder keeps a hole in the order from passing for a jump.
 func (o *leadership) readOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
 	if r.Wait > 0 && o.state.Summary().Bounds.Head <= r.After {
 		waiting, cancel := context.WithTimeout(ctx, r.Wait)
 		_ = o.await(waiting, func(s *state.Summary) bool { return s.Bounds.Head > r.After }) // an empty reply says that it timed out
 		cancel()
 	}
-	return o.upkeep.ReadOrder(ctx, r)
+	reply, err := o.upkeep.ReadOrder(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return reply, reply.Check(r.After)
 }
 
 // ReadOrder answers control.ReadOrder, without waiting for new events.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -33,15 +34,7 @@ func (o *leadership) awaitRoom(ctx context.Context) error {
 }
 
 func (o *leadership) mostVotersHaveRoom() bool {
-	lead := 0
-	for _, n := range o.state.Summary().View.Nodes {
-		switch {
-		case !n.Voter:
-		case o.contacts.Vitals(n.ID).Short:
-			lead--
-		default:
-			lead++
-		}
-	}
-	return lead >= 0
+	nodes := o.state.Summary().View.Nodes
+	short := model.Count(nodes, func(n model.Node) bool { return n.Voter && o.contacts.Vitals(n.ID).Short })
+	return 2*short <= model.Count(nodes, func(n model.Node) bool { return n.Voter })
 }

@@ -4,7 +4,8 @@ import (
 	"context"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -41,28 +42,13 @@ func (o *leadership) rollCall() (disksAreCurrent bool) {
 	defer cancel()
 	voters, members := o.raft.Status().Voters, max(len(o.state.Summary().View.Nodes), len(o.Founders))
 	for {
-		heard, sure := 0, 0
 		contacts, _ := o.contacts.All(time.Now())
-		for _, voter := range voters {
-			if c, ok := contacts[voter.ID]; ok {
-				heard++
-				if !c.Vitals.MayBeOld {
-					sure++
-				}
-			}
-		}
+		isHeard := func(voter consensus.Member) bool { return contacts[voter.ID].Node.ID == voter.ID }
+		heard := model.Count(voters, isHeard)
+		sure := model.Count(voters, func(voter consensus.Member) bool { return isHeard(voter) && !contacts[voter.ID].Vitals.MayBeOld })
 		disksAreCurrent = sure > len(voters)/2
 		if (disksAreCurrent || heard == len(voters)) && len(contacts) > members/2 || !wait.Sleep(ctx, rollCallPoll) {
 			return disksAreCurrent
 		}
 	}
-}
-
-// readCheckedOrder keeps a hole in the order from passing for a jump.
-func (o *leadership) readCheckedOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
-	reply, err := o.readOrder(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	return reply, reply.Check(r.After)
 }

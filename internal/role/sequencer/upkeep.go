@@ -87,16 +87,11 @@ func (s *Service) handleTaskCalls() {
 	serve(s, control.NextArchiving, ofUpkeep((*Upkeep).NextArchiving))
 	serve(s, control.FinishTask, ofUpkeep((*Upkeep).FinishTask))
 	serve(s, control.OfferOrphans, current(ofUpkeep((*Upkeep).OfferOrphans)))
-	serve(s, control.Garbage, current(func(o *leadership, _ context.Context, objects *[]model.Segment) (*[]model.Segment, error) {
-		return new(o.state.Garbage(*objects)), nil
-	}))
+	serve(s, control.Garbage, current(query(func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })))
 	serve(s, control.FilesKnown, ofUpkeep((*Upkeep).FilesKnown))
 	serve(s, control.GiveUp, ofUpkeep((*Upkeep).giveUp))
 	serve(s, control.Redact, (*leadership).redact)
-	serve(s, control.ListRedactions, func(o *leadership, _ context.Context, after *uint64) (*[]model.Redaction, error) {
-		page, err := o.state.Redactions(*after)
-		return &page, err
-	})
+	serve(s, control.ListRedactions, query(func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) }))
 }
 
 // admit notes why a store's last task failed, and reports whether it may have another.

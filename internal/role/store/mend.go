@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // menders is how many copies are mended at once, so that fetching overlaps syncing.
@@ -23,10 +24,7 @@ func (s *Store) mendCopies(ctx context.Context) {
 			complaints.Do(func() { s.log.Warn("cannot complete a copy yet", "error", err) })
 		}
 		if idle != nil {
-			select {
-			case <-idle:
-			case <-ctx.Done():
-			}
+			_, _ = wait.Receive(ctx, idle)
 		}
 	}
 }

@@ -16,11 +16,7 @@ func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*
 		s.metrics.read.WithLabelValues("live").Add(float64(length))
 		return (&extent.ReadReply{Count: len(payloads), Payloads: payloads}).Narrow(request)
 	}
-	reply, err := s.read(request, disk.Cached, "live")
-	if err != nil {
-		return nil, err
-	}
-	return reply.Narrow(request)
+	return s.read(request, disk.Cached, "live")
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
@@ -33,11 +29,7 @@ func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) 
 		return nil, err
 	}
 	defer turns.Release(1)
-	reply, err := s.read(request, disk.Once, "bulk")
-	if err != nil {
-		return nil, err
-	}
-	return reply.Narrow(request)
+	return s.read(request, disk.Once, "bulk")
 }
 
 func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane string) (*extent.ReadReply, error) {
@@ -49,5 +41,5 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 		return nil, err
 	}
 	s.metrics.read.WithLabelValues(lane).Add(float64(len(records)))
-	return &extent.ReadReply{Records: records}, nil
+	return (&extent.ReadReply{Records: records}).Narrow(request)
 }

@@ -44,9 +44,6 @@ type Config struct {
 	FS        vfs.FS                // nil for the real one
 }
 
-// Usage is how much room a store takes and has.
-type Usage = disk.Usage
-
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
 	self                      model.NodeID
@@ -130,7 +127,7 @@ func (s *Store) Keep(id model.ExtentID, file []byte, urgent bool) error {
 }
 
 // Usage returns the present figures.
-func (s *Store) Usage() Usage { return s.disk.Usage() }
+func (s *Store) Usage() disk.Usage { return s.disk.Usage() }
 
 func (s *Store) watchSpace(ctx context.Context) {
 	wasFull := false

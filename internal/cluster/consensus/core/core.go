@@ -119,7 +119,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    raftLogger(config.Log),
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug)},
 	})
 	if err != nil {
 		return nil, err
@@ -251,7 +251,7 @@ func (c *Core) Applied(task Task) {
 			p.Done(nil)
 		}
 	}
-	c.openLeadership(last)
+	c.leadership.open = c.leadership.open || last.Term == c.leadership.term && !c.leadership.closed
 	c.releaseBarriers()
 	c.compaction.unsynced += sizeOf(task.Entries)
 	c.considerSync()
@@ -275,9 +275,4 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-// raftLogger puts raft's running commentary at debug level.
-func raftLogger(log *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(log.Handler(), slog.LevelDebug)}
 }

@@ -61,10 +61,6 @@ func (c *Core) followLeadership() {
 	}
 }
 
-func (c *Core) openLeadership(applied Position) {
-	c.leadership.open = c.leadership.open || applied.Term == c.leadership.term && !c.leadership.closed
-}
-
 func (o *leadership) close() {
 	for _, p := range o.proposals {
 		p.Done(ErrTermOver)
@@ -121,13 +117,6 @@ func (c *Core) Barrier(term uint64, done func(error)) {
 
 func (c *Core) askQuorum() {
 	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.leadership.term), c.leadership.serial))
-}
-
-// confirmAlone asks again for barriers that wait for a voter who has just left.
-func (c *Core) confirmAlone() {
-	if len(c.leadership.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
-		c.askQuorum()
-	}
 }
 
 func (c *Core) confirmBarriers(reads []raft.ReadState) {

@@ -36,15 +36,8 @@ func without(members []Member, id model.NodeID) []Member {
 	return slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.ID == id })
 }
 
-func with(members []Member, m Member) []Member { return slices.Concat(members, []Member{m}) }
-
-func count(members []Member, holds func(model.NodeID) bool) (n int) {
-	for _, m := range members {
-		if holds(m.ID) {
-			n++
-		}
-	}
-	return n
+func count(members []Member, holds func(model.NodeID) bool) int {
+	return model.Count(members, func(m Member) bool { return holds(m.ID) })
 }
 
 func isQuorum(voters []Member, holds func(model.NodeID) bool) bool {

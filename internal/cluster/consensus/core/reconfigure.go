@@ -70,7 +70,7 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 		return next, true
 	}
 	for _, learner := range m.Learners {
-		if voters := with(m.Voters, learner); c.caughtUp(learner.ID) && isQuorum(voters, c.healthy) {
+		if voters := append(slices.Clip(m.Voters), learner); c.caughtUp(learner.ID) && isQuorum(voters, c.healthy) {
 			next.Voters, next.Learners = voters, without(m.Learners, learner.ID)
 			return next, true
 		}
@@ -108,7 +108,9 @@ func (c *Core) adopt(next Membership) {
 		c.raft.ApplyConfChange(change)
 	}
 	c.membership, c.leadership.inherited = next, c.raft.BasicStatus().GetCommit()
-	c.confirmAlone()
+	if len(c.leadership.barriers) > 0 && c.membership.soleVoter(c.Self.ID) {
+		c.askQuorum() // again, for barriers that wait for a voter who has just left
+	}
 }
 
 // readdress covers those that are to leave as well: until they have, others must find them.

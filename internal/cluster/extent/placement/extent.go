@@ -41,11 +41,11 @@ type replica struct {
 func (e *extent) rollSize() uint32 { return cmp.Or(e.Limit, RollSize) }
 
 func (e *extent) holders(end uint32) int {
-	return count(e.copies, func(c *replica) bool { return c.synced >= end })
+	return model.Count(e.copies, func(c *replica) bool { return c.synced >= end })
 }
 
 func (e *extent) possibleHolders(end uint32) int {
-	return count(e.copies, func(c *replica) bool { return c.synced >= end || !c.dropped })
+	return model.Count(e.copies, func(c *replica) bool { return c.synced >= end || !c.dropped })
 }
 
 // chargeLaggards notes who has yet to sync a record that is confirmed.
@@ -55,16 +55,6 @@ func (e *extent) chargeLaggards(end, length uint32, now time.Time) {
 			c.peer.owe(debt{c, end, length, now})
 		}
 	}
-}
-
-func count[E any](list []E, matches func(E) bool) int {
-	n := 0
-	for _, element := range list {
-		if matches(element) {
-			n++
-		}
-	}
-	return n
 }
 
 // supply keeps an extent ready ahead of need.
@@ -89,7 +79,7 @@ func (m *Machine[T]) IssueFailed(now time.Time) { m.supply.asking, m.supply.answ
 
 // strength is how many good stores e's next record would reach.
 func (m *Machine[T]) strength(e *extent, good []model.NodeID) int {
-	return count(m.reachable(e), func(p *peer) bool { return slices.Contains(good, p.id) })
+	return model.Count(m.reachable(e), func(p *peer) bool { return slices.Contains(good, p.id) })
 }
 
 // flawed reports whether e has a bad store, or fewer stores than it could have.

@@ -160,7 +160,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 			stalled, timedOut = append(stalled, c.peer.id), timedOut || !node.Down
 		}
 	}
-	if len(stalled) == 0 || count(m.goodStores(), func(id model.NodeID) bool { return !slices.Contains(stalled, id) }) < m.view.SyncCopies {
+	if len(stalled) == 0 || model.Count(m.goodStores(), func(id model.NodeID) bool { return !slices.Contains(stalled, id) }) < m.view.SyncCopies {
 		return
 	}
 	for _, id := range stalled {

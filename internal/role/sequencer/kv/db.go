@@ -111,14 +111,11 @@ func (d *DB) Close() error {
 	return d.db.Close()
 }
 
-// Frozen reads the store as it was at one moment.
-type Frozen struct{ Reader }
-
-// Freeze captures the store.
-func (d *DB) Freeze() Frozen { return Frozen{Reader{d.db.NewSnapshot()}} }
-
-// Close releases what was captured.
-func (f Frozen) Close() error { return f.source.Close() }
+// Freeze captures the store as it is now, until release is called.
+func (d *DB) Freeze() (_ Reader, release func() error) {
+	frozen := d.db.NewSnapshot()
+	return Reader{frozen}, frozen.Close
+}
 
 // Reader reads keys. The slices that it passes on are valid only during the call.
 type Reader struct{ source pebble.Reader }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -30,14 +29,6 @@ type Image struct{ iter *pebble.Iterator }
 func (d *DB) Image() (*Image, error) {
 	iter, err := d.db.NewIter(nil)
 	return &Image{iter}, err
-}
-
-// Get calls use with the key's value, if it has one.
-func (im *Image) Get(key []byte, use func(value []byte) error) error {
-	if !im.iter.SeekGE(key) || !bytes.Equal(im.iter.Key(), key) {
-		return im.iter.Error()
-	}
-	return use(im.iter.Value())
 }
 
 // WriteTo streams the image.

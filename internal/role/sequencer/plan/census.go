@@ -38,10 +38,10 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 		if now < e.ReportsDue {
 			copies = holders
 		}
-		if e.Sealed && len(holders) > 0 && count(copies, isUp) < min(stores, model.Copies) {
+		if e.Sealed && len(holders) > 0 && model.Count(copies, isUp) < min(stores, model.Copies) {
 			census.UnderReplicated++
 		}
-		if e.Length > 0 && count(holders, isUp) == 0 {
+		if e.Length > 0 && model.Count(holders, isUp) == 0 {
 			census.Unavailable++
 		}
 	}
@@ -55,7 +55,7 @@ func Indispensable(view *model.View, leaving model.Node) string {
 		if role == model.Store {
 			need = view.SyncCopies
 		}
-		left := count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Takes(role) })
+		left := model.Count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Takes(role) })
 		if leaving.Roles.Has(role) && left < need {
 			return fmt.Sprintf("the cluster would have %d working %s nodes, and needs %d", left, role, need)
 		}

@@ -51,7 +51,7 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 		return nil
 	}
 	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
-	liked := count(ids, func(id model.NodeID) bool { return cost[id] < shunned })
+	liked := model.Count(ids, func(id model.NodeID) bool { return cost[id] < shunned })
 	return ids[:min(model.Copies, max(liked, s.View.SyncCopies, 1))]
 }
 
@@ -132,7 +132,7 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 		}
 		want := append(good, poor...)
 		want = want[:min(len(want), model.Copies)]
-		if count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
+		if model.Count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
 			// Any of the old stores may have one of the synced copies of some record.
 			want = (&model.Extent{Whole: want, Stores: e.Stores}).Holders()
 		}
@@ -153,7 +153,7 @@ func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool,
 	}
 	for _, e := range extents {
 		doubtful := func(id model.NodeID) bool { return !checked(id, e.ID) || !serves(id) || !slices.Contains(e.Whole, id) }
-		scarce := count(e.Whole, serves) < max(view.SyncCopies, 1)
+		scarce := model.Count(e.Whole, serves) < max(view.SyncCopies, 1)
 		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
 			keep = append(keep, e.ID)
 		}
@@ -165,5 +165,5 @@ func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool,
 }
 
 func sameSet(a, b []model.NodeID) bool {
-	return len(a) == len(b) && count(a, func(id model.NodeID) bool { return slices.Contains(b, id) }) == len(a)
+	return len(a) == len(b) && model.Count(a, func(id model.NodeID) bool { return slices.Contains(b, id) }) == len(a)
 }

@@ -102,8 +102,8 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 		r := j.records[n.ID]
 		return r != nil && n.Degraded == "" && r.cause != "" && r.Debt >= DownAfter
 	}
-	room := len(nodes)/2 - count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" })
-	crowded := room < count(nodes, overdue)
+	room := len(nodes)/2 - model.Count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" })
+	crowded := room < model.Count(nodes, overdue)
 	for i, n := range nodes {
 		switch r := j.records[n.ID]; {
 		case overdue(n) && room > 0:
@@ -120,7 +120,7 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 // relieve takes from the demoted nodes each role that the cluster can do without them.
 func relieve(nodes []model.Node, syncCopies int) {
 	for role := model.Ingest; role <= model.Edge; role <<= 1 {
-		able := count(nodes, func(n model.Node) bool {
+		able := model.Count(nodes, func(n model.Node) bool {
 			return n.Degraded == "" && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter)
 		})
 		if able == 0 || role == model.Store && able < syncCopies {

@@ -4,6 +4,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,17 +22,18 @@ const (
 // Nodes returns the nodes whose entry in the view is missing or wrong. A member
 // with no contact has been silent for unheard.
 func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Duration, voters []model.NodeID, judge *Judge) (changed []model.Node) {
-	if !anyHeard(contacts) {
+	all := slices.Collect(maps.Values(contacts))
+	if !slices.ContainsFunc(all, Contact.alive) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	usual := usualSkew(contacts)
+	usual := usualSkew(all)
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
 			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, usual != nil && (c.Skew-*usual).Abs() > maxSkew
-		} else if heard || unheard > DownAfter || addressTaken(contacts, old.Addr) {
+		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
 		}
 		n.Voter = slices.Contains(voters, n.ID)
@@ -62,32 +64,14 @@ func (c Contact) MayBeGone() bool {
 	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter
 }
 
-func anyHeard(contacts map[model.NodeID]Contact) bool {
-	for _, c := range contacts {
-		if c.alive() {
-			return true
-		}
-	}
-	return false
-}
-
-func addressTaken(contacts map[model.NodeID]Contact, addr string) bool {
-	for _, c := range contacts {
-		if c.Node.Addr == addr {
-			return true
-		}
-	}
-	return false
-}
-
 // usualSkew is the median clock, or nil if there are too few to say whose is wrong.
-func usualSkew(contacts map[model.NodeID]Contact) *time.Duration {
+func usualSkew(contacts []Contact) *time.Duration {
+	if len(contacts) < 3 {
+		return nil
+	}
 	var skews []time.Duration
 	for _, c := range contacts {
 		skews = append(skews, c.Skew)
-	}
-	if len(skews) < 3 {
-		return nil
 	}
 	slices.Sort(skews)
 	return &skews[len(skews)/2]
@@ -123,17 +107,8 @@ func Voters(view *model.View, lost map[model.NodeID]bool) []model.Node {
 	}
 	// Five candidates of which one is lost are a cluster of three with a new spare,
 	// or a cluster of five that waits for one.
-	if sitting := count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && lost[candidates[4].ID] {
+	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && lost[candidates[4].ID] {
 		seats = 3
 	}
 	return candidates[:seats]
-}
-
-func count[T any](items []T, match func(T) bool) (n int) {
-	for _, item := range items {
-		if match(item) {
-			n++
-		}
-	}
-	return n
 }

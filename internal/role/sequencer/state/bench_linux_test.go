@@ -105,9 +105,7 @@ func (p *population) produce(w workload, claims int, entries chan<- consensus.En
 }
 
 func (p *population) query(c *Command) error {
-	var dids []string
-	c.eachDID(func(did string) { dids = append(dids, did) })
-	_, err := p.Accounts(dids)
+	_, err := p.Accounts(c.appendDIDs(nil))
 	return err
 }
 

@@ -6,9 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-
-	"driftwood.example/driftwood/internal/role/sequencer/kv"
-	"driftwood.example/driftwood/internal/system/memory"
 )
 
 const (
@@ -19,10 +16,6 @@ const (
 	// readersPerCore is above 1, because a cold read waits for the disk.
 	readersPerCore = 8
 )
-
-func newAccountCache() (*kv.Cache, error) {
-	return kv.NewCache(int(memory.Shares().Accounts), placeOf)
-}
 
 // readAccounts reads from the cache, and the rest from the store. It adds those to
 // the cache, since ingest asks for an account just before it claims for it.
@@ -104,7 +97,7 @@ func (m *Machine) prefetch(commands []*Command) error {
 	var dids []string
 	for _, c := range commands {
 		if c != nil {
-			c.eachDID(func(did string) { dids = append(dids, did) })
+			dids = c.appendDIDs(dids)
 		}
 	}
 	slices.Sort(dids)

@@ -31,13 +31,7 @@ type listing struct {
 }
 
 func (a listing) compare(b listing) int {
-	switch {
-	case a.list != b.list:
-		return cmp.Compare(a.list, b.list)
-	case a.rank != b.rank:
-		return cmp.Compare(a.rank, b.rank)
-	}
-	return cmp.Compare(a.id, b.id)
+	return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
 }
 
 // filing is an extent as the catalog has it. It is never modified.
@@ -78,8 +72,12 @@ type Catalog struct {
 }
 
 func (c Catalog) walk(s extentList, from, through uint64) iter.Seq[*model.Extent] {
+	return c.between(listing{s, from, 0}, listing{s, through, math.MaxUint64})
+}
+
+func (c Catalog) between(first, last listing) iter.Seq[*model.Extent] {
 	return func(yield func(*model.Extent) bool) {
-		for _, f := range c.tree.Ascend(btreemap.GE(listing{s, from, 0}), btreemap.LE(listing{s, through, math.MaxUint64})) {
+		for _, f := range c.tree.Ascend(btreemap.GE(first), btreemap.LE(last)) {
 			if !yield(&f.Extent) {
 				return
 			}
@@ -102,15 +100,7 @@ func (c Catalog) SealedSince(version uint64) iter.Seq[*model.Extent] {
 
 // All yields every extent, in no useful order.
 func (c Catalog) All() iter.Seq[*model.Extent] {
-	return func(yield func(*model.Extent) bool) {
-		for _, part := range []iter.Seq[*model.Extent]{c.Open(), c.SealedSince(0)} {
-			for e := range part {
-				if !yield(e) {
-					return
-				}
-			}
-		}
-	}
+	return c.between(listing{openList, 0, 0}, listing{sealedList, math.MaxUint64, math.MaxUint64})
 }
 
 // cataloguer keeps the newest catalog. Its tree is copied on write, so older ones stay as they were.

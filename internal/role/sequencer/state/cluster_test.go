@@ -25,7 +25,7 @@ func TestNodeThatIsDownLosesItsSessionAndItsExtentIsSealed(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1))
 	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles, Down: true}}})
 	require.ErrorIs(t, r.do(Command{Batch: r.batch(r.commit(alice, 1, 2))}).Err, control.ErrSessionOver)
-	extents, _ := r.Extents(func(e *model.Extent) bool { return e.Sealed })
+	extents := r.Extents(func(e *model.Extent) bool { return e.Sealed })
 	require.Equal(t, []model.Extent{{ID: 1, Stores: []model.NodeID{node}, Sealed: true, Length: 100, ReportsDue: reportTime}}, extents)
 }
 

@@ -189,35 +189,31 @@ func (m *Machine) execute(c *Command) (r Result) {
 	return r
 }
 
-// eachDID names the accounts that the command will read, so that they can be fetched ahead.
-func (c *Command) eachDID(visit func(string)) {
-	visitAll := func(dids []string) {
-		for _, did := range dids {
-			visit(did)
-		}
-	}
+// appendDIDs adds the accounts that the command will read, so that they can be fetched ahead.
+func (c *Command) appendDIDs(dids []string) []string {
 	switch {
 	case c.Batch != nil:
 		for i := range c.Batch.Claims {
-			visit(c.Batch.Claims[i].DID)
+			dids = append(dids, c.Batch.Claims[i].DID)
 		}
 	case c.Identities != nil:
 		for i := range c.Identities.Changes {
-			visit(c.Identities.Changes[i].DID)
+			dids = append(dids, c.Identities.Changes[i].DID)
 		}
 	case c.Redact != nil:
-		visitAll(c.Redact.DIDs)
+		dids = append(dids, c.Redact.DIDs...)
 	case c.Listing != nil:
 		for i := range c.Listing.Accounts {
-			visit(c.Listing.Accounts[i].DID)
+			dids = append(dids, c.Listing.Accounts[i].DID)
 		}
 	case c.Suspect != nil:
-		visitAll(c.Suspect.DIDs)
+		dids = append(dids, c.Suspect.DIDs...)
 	case c.TakeDown != nil:
-		visitAll(c.TakeDown.DIDs)
+		dids = append(dids, c.TakeDown.DIDs...)
 	case c.Import != nil:
-		visitAll(c.Import.Takedowns)
+		dids = append(dids, c.Import.Takedowns...)
 	case c.Hosts != nil:
-		visitAll(c.Hosts.Release)
+		dids = append(dids, c.Hosts.Release...)
 	}
+	return dids
 }

@@ -161,11 +161,10 @@ func (m *Machine) Unsettled() (waiting, parked []*model.Extent) {
 	return slices.AppendSeq(slices.Collect(catalog.Open()), catalog.walk(expiryList, through+1, math.MaxUint64)), parked
 }
 
-// Extents lists the extents that match, by id, and the next id to be issued. It looks at every one.
-func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model.ExtentID) {
+// Extents lists the extents that match, by id. It looks at every one.
+func (m *Machine) Extents(match func(*model.Extent) bool) []model.Extent {
 	var matched []*model.Extent
-	catalog := m.Catalog()
-	for e := range catalog.All() {
+	for e := range m.Catalog().All() {
 		if match(e) {
 			matched = append(matched, e)
 		}
@@ -175,7 +174,7 @@ func (m *Machine) Extents(match func(*model.Extent) bool) ([]model.Extent, model
 	for _, e := range matched {
 		extents = append(extents, *e)
 	}
-	return extents, catalog.Issued
+	return extents
 }
 
 // Extent finds one that has not expired.

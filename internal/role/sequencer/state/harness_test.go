@@ -225,7 +225,7 @@ func (r *rig) moderate(action control.Action, subject string, undo bool) {
 }
 
 func (r *rig) extentIDs() (ids []model.ExtentID) {
-	extents, _ := r.Extents(func(*model.Extent) bool { return true })
+	extents := r.Extents(func(*model.Extent) bool { return true })
 	for _, e := range extents {
 		ids = append(ids, e.ID)
 	}

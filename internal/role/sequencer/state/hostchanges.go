@@ -20,10 +20,6 @@ type nodeChanges struct {
 	changed map[*hostRow]uint64
 }
 
-func newHostChanges(applied uint64) hostChanges {
-	return hostChanges{from: applied, version: applied, byNode: map[model.NodeID]*nodeChanges{}}
-}
-
 func (n *hostChanges) add(h *hostRow, index uint64) {
 	changes := n.byNode[h.Node]
 	if changes == nil {

@@ -122,8 +122,7 @@ func (m *Machine) release(dids []string) {
 
 // Held pages through a host's held accounts.
 func (m *Machine) Held(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(heldTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
-	return page.Accounts, err
+	return m.ofHost(heldTable, r)
 }
 
 // TakeArrivals counts, since the last call, the accounts that each host brought with an event.

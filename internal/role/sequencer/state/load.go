@@ -48,7 +48,7 @@ func (m *Machine) load() error {
 		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
 		return true
 	})
-	m.changes = newHostChanges(m.totals.Applied)
+	m.changes = hostChanges{from: m.totals.Applied, version: m.totals.Applied, byNode: map[model.NodeID]*nodeChanges{}}
 	m.fileAll()
 	m.publish()
 	return err

@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // Machine implements consensus.Machine. Its queries are safe for concurrent use.
@@ -60,7 +61,7 @@ type Machine struct {
 
 // Open opens or creates the state in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
-	cache, err := newAccountCache()
+	cache, err := kv.NewCache(int(memory.Shares().Accounts), placeOf)
 	if err != nil {
 		return nil, err
 	}
@@ -172,18 +173,16 @@ func (s snapshot) Index() uint64 { return s.index }
 
 // Snapshot captures the state.
 func (m *Machine) Snapshot() (consensus.Snapshot, error) {
-	if err := m.flush(); err != nil {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.endWrite(); err != nil {
 		return nil, err
 	}
 	image, err := m.db.Image()
 	if err != nil {
 		return nil, err
 	}
-	var t totals
-	if err := image.Get(totalsTable.key(), into(&t)); err != nil {
-		return nil, errors.Join(err, image.Close())
-	}
-	return snapshot{image, t.Applied}, nil
+	return snapshot{image, m.totals.Applied}, nil
 }
 
 // Restore replaces the state with a snapshot's.

@@ -33,12 +33,7 @@ func (m *Machine) setNodes(nodes []model.Node) {
 }
 
 func (m *Machine) possibleSyncCopies() int {
-	stores := 0
-	for _, n := range m.nodes {
-		if n.Roles.Has(model.Store) {
-			stores++
-		}
-	}
+	stores := model.Count(slices.Collect(maps.Values(m.nodes)), func(n *nodeRow) bool { return n.Roles.Has(model.Store) })
 	return min(max(stores, 1), maxSyncCopies)
 }
 

@@ -51,13 +51,16 @@ func (m *Machine) ListAccounts(page *control.Page) (reply control.AccountPage, e
 
 // Marked pages through a host's marked accounts.
 func (m *Machine) Marked(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(markTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
-	return page.Accounts, err
+	return m.ofHost(markTable, r)
 }
 
 // Hosted pages through all the accounts that a host has spoken for.
 func (m *Machine) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
-	page, err := m.indexed(homeTable.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	return m.ofHost(homeTable, r)
+}
+
+func (m *Machine) ofHost(index table, r *control.AccountsOfHost) ([]model.Account, error) {
+	page, err := m.indexed(index.byHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
 	return page.Accounts, err
 }
 

@@ -27,13 +27,13 @@ func (m *Machine) Order(after model.Seq, limit int) (bounds control.Bounds, reco
 			return bounds, RecordsAfter(tail, after, limit), nil, nil
 		}
 		// The store is behind at worst, and is read without the lock.
-		stored := m.db.Freeze()
+		stored, release := m.db.Freeze()
 		m.mu.RUnlock()
-		records, chunk, err = storedOrder(stored.Reader, after, limit)
+		records, chunk, err = storedOrder(stored, after, limit)
 		if n := len(records); n > 0 && inTail(records[n-1].Last()) {
 			records = append(records, RecordsAfter(tail, records[n-1].Last(), limit-n)...)
 		}
-		if err = errors.Join(err, stored.Close()); err != nil || flushed || len(records) > 0 || chunk != nil {
+		if err = errors.Join(err, release()); err != nil || flushed || len(records) > 0 || chunk != nil {
 			return bounds, records, chunk, err
 		}
 		if err := m.flush(); err != nil {

@@ -146,8 +146,7 @@ func (m *Machine) stalled(d *Draft, e *extentRow) bool {
 }
 
 func (m *Machine) enough(stores []model.NodeID) bool {
-	away := func(id model.NodeID) bool { return !m.serves(id) }
-	return len(slices.DeleteFunc(slices.Clone(stores), away)) >= max(m.totals.SyncCopies, 1)
+	return model.Count(stores, m.serves) >= max(m.totals.SyncCopies, 1)
 }
 
 // copied reports that a draft is as safe as a batch must be. Before Version3 it waits for every store that could have it.

@@ -53,16 +53,15 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	if task.Sweep != nil {
 		return task
 	}
-	for _, after := range []model.Seq{a.handedOut, 0} {
-		s.EachSegment(after, func(segment *model.Segment) bool {
-			if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
-				task.Upload, a.handedOut = new(*segment), segment.Last
-			}
-			return task.Upload == nil
-		})
-		if task.Upload != nil {
-			break
+	choose := func(segment *model.Segment) bool {
+		if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
+			task.Upload, a.handedOut = new(*segment), segment.Last
 		}
+		return task.Upload == nil
+	}
+	s.EachSegment(a.handedOut, choose)
+	if task.Upload == nil {
+		s.EachSegment(0, choose)
 	}
 	return task
 }

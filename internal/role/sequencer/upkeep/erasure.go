@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -90,11 +91,8 @@ func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *mode
 
 // Searched takes what a search for the first so many redactions found.
 func (e *Erasure) Searched(redactions uint64, matches map[model.ExtentID]bool) {
-	if redactions == 0 || redactions != e.target.Made {
-		return
-	}
-	for id, match := range matches {
-		e.matches[id] = match
+	if redactions != 0 && redactions == e.target.Made {
+		maps.Copy(e.matches, matches)
 	}
 }
 

@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,17 +12,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
-
-// archivingStep touches no object until the prefix is known to be this cluster's.
-func (r *Rewriter) archivingStep() step {
-	next := r.step(control.NextArchiving)
-	return func(ctx context.Context, request *control.TaskRequest) (bool, error) {
-		// Without an id it gets no task, but shows that it uploads nothing.
-		access := r.Archive.Access()
-		request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
-		return next(ctx, request)
-	}
-}
 
 func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.NodeID) error {
 	file, err := r.Source.ReadSegment(ctx, s, stores, 0, s.Size)

@@ -6,6 +6,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -57,21 +58,23 @@ type Rewriter struct {
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
-	workers.Go(func() { r.work(ctx, "rewriting", r.step(control.NextRewrite)) })
-	workers.Go(func() { r.work(ctx, "erasing", r.step(control.NextErasure)) })
-	workers.Go(func() { r.work(ctx, "archiving", r.archivingStep()) })
+	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
+	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
+	workers.Go(func() { r.work(ctx, "archiving", control.NextArchiving) })
 	workers.Wait()
 	return nil
 }
 
-// step is Do for one kind of task.
-type step func(context.Context, *control.TaskRequest) (busy bool, err error)
-
-func (r *Rewriter) work(ctx context.Context, name string, next step) {
+func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[control.TaskRequest, control.Task]) {
 	request := control.TaskRequest{Node: r.Self, FrameBytes: r.FrameBytes, Archives: r.Archive != nil}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for pause := idlePause; wait.Sleep(ctx, pause); {
-		busy, err := next(ctx, new(request))
+		if next == control.NextArchiving {
+			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
+			access := r.Archive.Access()
+			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
+		}
+		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
 		request.Problem, request.Lost = "", lost.SeqRange
 		switch {
@@ -84,10 +87,6 @@ func (r *Rewriter) work(ctx context.Context, name string, next step) {
 			pause = idlePause
 		}
 	}
-}
-
-func (r *Rewriter) step(next rpc.Method[control.TaskRequest, control.Task]) step {
-	return func(ctx context.Context, request *control.TaskRequest) (bool, error) { return r.Do(ctx, next, request) }
 }
 
 // Do asks for one task and does it. It reports whether there was one.
