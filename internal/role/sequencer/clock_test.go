@@ -13,7 +13,7 @@ import (
 func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
 	r := newRig(t, Config{})
 	// A node that is known to have a bad clock is given no host, but keeps one that nobody else can take.
-	r.eventually(func() bool { return call(r, control.GetHost, oldHost).Host.Node != 0 })
+	r.eventually(func() bool { return call(r, control.GetHost, oldHost).Node != 0 })
 	truth := func() time.Time { return time.Now().AddDate(-1, 0, 0) }
 	beat := func() {
 		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
