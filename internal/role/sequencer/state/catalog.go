@@ -31,7 +31,13 @@ type listing struct {
 }
 
 func (a listing) compare(b listing) int {
-	return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
+	switch {
+	case a.list != b.list:
+		return cmp.Compare(a.list, b.list)
+	case a.rank != b.rank:
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return cmp.Compare(a.id, b.id)
 }
 
 // filing is an extent as the catalog has it. It is never modified.
