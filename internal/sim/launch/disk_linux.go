@@ -30,8 +30,10 @@ func (d *disk) watch(start func() (*Child, error)) (*Child, error) {
 	var child *Child
 	started := make(chan error)
 	go func() {
-		// The filter stays on this thread, which ends with the goroutine, and on what the thread starts.
+		// The filter stays on this thread, and on what the thread starts.
 		runtime.LockOSThread()
+		// If the thread ended, so would any other child that it had started before it was locked.
+		defer func() { select {} }()
 		listener, err := filterSyncs()
 		if err != nil {
 			started <- fmt.Errorf("the fault slow_disk needs seccomp: %w", err)
