@@ -233,6 +233,7 @@ func TestStalledConsumersHoldNoBlocks(t *testing.T) {
 
 func heapInUse() int64 {
 	runtime.GC()
+	runtime.GC() // pools keep their idle buffers through one collection
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
