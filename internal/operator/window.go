@@ -42,7 +42,7 @@ func windowSummary(w wire.Window) [][]string {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
 	}
 	if w.Lost.Last > 0 {
-		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost`")))
+		rows = append(rows, row("Lost", fmt.Sprint("events among ", w.Lost, " are on no store: put their files back, or run `driftwood cluster skip-lost --yes`")))
 	}
 	for _, problem := range w.Problems {
 		rows = append(rows, row("Problem", problem))
