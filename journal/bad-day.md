@@ -1,0 +1,29 @@
+# The bad day, with one load control
+
+All runs have 30,000 hosts under TLS, 6,000 commits/s, 260 live consumers and 40 laggards, a bucket and the default `--directory-outage`. All eight nodes read hosts, store and serve. With the floods, frames average 6.4 KB.
+The [earlier runs](soak-and-bad-day.md) lost commits and stopped the feed. None of these did: every violation was of latency.
+
+## What the rehearsals found
+
+They ran on one machine of 32 cores, the first two at two fifths of the size.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| After the directory's outage consumers fell minutes behind, and stayed there | Once most were 30 s behind, none counted as live. The budget then had no signal, and let a flood's backlog in at 44 MB/s a node | Every reading consumer counts towards the median |
+| Healthy hosts stayed 5 s late for 40 s beside a flood | A frame of 1 MB overdrew the budget for everyone, so it was shared by turns and not by bytes: 16 KB/s of 1 MB/s in the model | The overdraft is the host's own |
+| A node with a lossy link was demoted three times in 30 s | Idle, it passed the same test that it had failed under load, and busy peers made that test easier | A demoted node must match its peers |
+| Consumers of deflated frames fell 10 s behind in a flood, with no fault | The flood took the budget up to where the median consumer was 90 ms late: about 24 MB/s. The dearest form has a twentieth of the consumers, so no percentile saw it | One host gets 750 MB/s of fan-out at most. The worst 10 s of the faults went from 45 s to 1.2 s, with three more cores for the simulator too |
+| A part of the simulator was killed at random | The thread that had started it ended, after it had watched a slow disk | That thread stays |
+
+The scenario changed in two ways. The greedy hosts send 50 frames of 1 MB a second, where they were set to 1,000: that overran their own replay window, which makes any run invalid.
+And the directory's outage is timed as a total outage is, since the feed now waits for it.
+
+## What is left
+
+**The slowest tenth slips in every drain, and is slow to return.** The budget follows the median, as it was meant to, and a drain runs the edges' cores full. Consumers of deflated frames need half a core each, since hardly any other on their edge shares the form.
+They are still behind when the hosts have caught up and the limit applies again. Whether the edge or the simulator's inflating held them back was not separated.
+
+**Eight edges compress everything eight times.** That is a third of the relay's CPU in the mixed crowd. The layout that uses all eight links therefore runs out of cores. The next step is to send each compressed form down the tree, or to give each form to two or three edges.
+
+**The network is not what made whole feeds fall behind.** With no relay, eight machines of 4 cores sent 4.4 GB/s over plain TCP, 450 to 700 MB/s to each of eight readers. At 1.2 GB/s, streams paced like the crowd's, 33 MB/s among them, were at most 178 ms late (one run of 15 s each).
+The crowd takes about 2 GB/s. But in the overloaded relay the network's tunnels took about a core of each four, and the relay got 2.2.
