@@ -31,20 +31,20 @@ func TestAFloodDelaysOnlyItself(t *testing.T) {
 		size         int
 		relay, links float64
 		repeats      bool
+		consumers    int
 		cause        model.Throttle
 	}{
-		"28 KB on a slow disk":   {28_000, 60, 1000, false, model.ThrottleBusy},
-		"1 MB on a slow disk":    {megabyte, 60, 1000, false, model.ThrottleBusy},
-		"28 KB on narrow links":  {28_000, 400, 20, false, model.ThrottleConsumers},
-		"1 MB on narrow links":   {megabyte, 400, 30, false, model.ThrottleConsumers},
-		"repeats on a slow core": {100_000, 60, 20, true, model.ThrottleBusy},
+		"28 KB on a slow disk":   {28_000, 60, 1000, false, 1, model.ThrottleBusy},
+		"1 MB on a slow disk":    {megabyte, 60, 1000, false, 1, model.ThrottleBusy},
+		"28 KB under a crowd":    {28_000, 60, 1000, false, 300, model.ThrottleConsumers},
+		"1 MB under a crowd":     {megabyte, 60, 1000, false, 300, model.ThrottleConsumers},
+		"28 KB on narrow links":  {28_000, 400, 20, false, 300, model.ThrottleConsumers},
+		"1 MB on narrow links":   {megabyte, 400, 30, false, 300, model.ThrottleConsumers},
+		"repeats on a slow core": {100_000, 60, 20, true, 300, model.ThrottleBusy},
 	} {
 		t.Run(name, func(t *testing.T) {
 			seeded(t, func(w *world, healthy []*host) {
-				w.relay, w.links, w.consumers = c.relay*megabyte, c.links*megabyte, 300
-				if c.cause == model.ThrottleBusy {
-					w.consumers = 1 // or the flood would be stopped before it filled the relay
-				}
+				w.relay, w.links, w.consumers = c.relay*megabyte, c.links*megabyte, c.consumers
 				w.run(3 * time.Second)
 				flood := w.add(1, 300*megabyte/float64(c.size), c.size)
 				flood[0].repeats = c.repeats
