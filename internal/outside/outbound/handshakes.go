@@ -10,8 +10,8 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// newDials lets one at a time queue for the cores.
-var newDials = semaphore.NewWeighted(1)
+// newDials lets a few at a time queue for the cores. On a busy node a turn comes only every few milliseconds.
+var newDials = semaphore.NewWeighted(16)
 
 // admitDial waits behind the handshakes that are ready to go on. So those begun first end
 // first, and a lost node's thousands of hosts are dialled as fast as the cores allow.

@@ -15,8 +15,11 @@ import (
 type Class uint8
 
 const (
-	// Live is what a new event waits for.
+	// Live brings a sequenced event to the consumers at the head. It never waits, or they would fall behind
+	// while more was read. There are few such jobs, since consumers share them.
 	Live Class = iota
+	// Verify checks a new event.
+	Verify
 	// Dial is a handshake with a host.
 	Dial
 	// Upkeep frees room and repairs: rewriting, imports and exports.
@@ -27,7 +30,7 @@ const (
 )
 
 // weights divide the time among the classes that wait, so that none starves.
-var weights = [classes]time.Duration{Live: 32, Dial: 16, Upkeep: 4, Replay: 1}
+var weights = [classes]time.Duration{Live: 32, Verify: 32, Dial: 16, Upkeep: 4, Replay: 1}
 
 var process = &gate{cores: machine.Cores()}
 
@@ -92,7 +95,7 @@ func (g *gate) enter(class Class) Slot {
 
 // hasRoom keeps one core for what new events wait for, and for all that takes no slot, such as system calls.
 func (g *gate) hasRoom(class Class) bool {
-	return g.total < g.cores && (class <= Dial || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
+	return class == Live || g.total < g.cores && (class <= Dial || g.busy[Upkeep]+g.busy[Replay] < max(1, g.cores-1))
 }
 
 func (g *gate) admit(class Class) {
@@ -105,11 +108,11 @@ func (g *gate) admit(class Class) {
 	}
 }
 
-// leave reports whether every core was taken.
+// leave reports whether the job should give way, since every core was taken.
 func (g *gate) leave(class Class, took time.Duration) (full bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	full = g.total == g.cores
+	full = class != Live && g.total >= g.cores
 	g.busy[class]--
 	g.total--
 	g.used[class] += took / weights[class]

@@ -29,8 +29,8 @@ func crowd(turns int, jobs map[Class]time.Duration) (got [classes]time.Duration)
 }
 
 func TestTimeIsSharedByWeightWhateverTheJobsLength(t *testing.T) {
-	got := crowd(100_000, map[Class]time.Duration{Live: 100 * time.Microsecond, Upkeep: 3 * time.Millisecond, Replay: time.Millisecond})
-	require.InEpsilon(t, 32, float64(got[Live])/float64(got[Replay]), 0.05)
+	got := crowd(100_000, map[Class]time.Duration{Verify: 100 * time.Microsecond, Upkeep: 3 * time.Millisecond, Replay: time.Millisecond})
+	require.InEpsilon(t, 32, float64(got[Verify])/float64(got[Replay]), 0.05)
 	require.InEpsilon(t, 4, float64(got[Upkeep])/float64(got[Replay]), 0.05)
 }
 
@@ -40,8 +40,9 @@ func TestOneCoreIsKeptForLiveWork(t *testing.T) {
 	g.enter(Upkeep)
 	require.False(t, g.hasRoom(Upkeep))
 	require.True(t, g.hasRoom(Dial))
-	g.enter(Live)
-	require.False(t, g.hasRoom(Live))
+	g.enter(Verify)
+	require.False(t, g.hasRoom(Verify))
+	require.True(t, g.hasRoom(Live))
 }
 
 func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
@@ -51,7 +52,7 @@ func TestEveryJobRunsAndNoMoreAtOnceThanThereAreCores(t *testing.T) {
 	var jobs sync.WaitGroup
 	for i := range 400 {
 		jobs.Go(func() {
-			defer g.enter(Class(i) % classes).Leave()
+			defer g.enter(Verify + Class(i)%(classes-Verify)).Leave()
 			if running.Add(1) > 2 {
 				crowded.Store(true)
 			}
