@@ -91,6 +91,9 @@ func TestDashboardManagesHosts(t *testing.T) {
 		p.act(inExplanation(step.action), step.fields...)
 		p.await("#notice", step.outcome)
 		require.Contains(t, r.Do(t, "explain", name), step.explained)
+		if step.action == "removeHost" {
+			name = "localhost:1" // a mistyped one; the end of a ban has the relay try a host that accounts name
+		}
 	}
 	p.act("main [data-action=banDomain]", "subject", "*.Example.com")
 	p.await("#bans", "example.com")
