@@ -10,6 +10,8 @@ const (
 
 	// Probes go to other people's servers, so they are rare.
 	probeEvery, busyProbeEvery = 5 * time.Second, time.Second
+	// A node that has had no frame can probe only the directory, whose outage must not count against it afterwards.
+	retryEvery = 300 * time.Millisecond
 	// freshFor is how long a success shows that a peer which fails is alone in that.
 	freshFor   = time.Second
 	usualLooks = 16
@@ -41,7 +43,7 @@ func (r *Reach) Look(now time.Time, frames int64) (probe bool) {
 		r.Reached(now)
 	case r.quiet.IsZero():
 		r.quiet = now
-	case now.Sub(r.probed) >= r.gap:
+	case now.Sub(r.probed) >= r.gap, r.usual == 0 && !r.unreached.IsZero() && now.Sub(r.probed) >= retryEvery:
 		r.probed, r.gap = now, probeEvery
 		if r.unreached.IsZero() {
 			r.unreached = now

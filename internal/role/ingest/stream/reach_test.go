@@ -35,3 +35,15 @@ func TestReachTimesSilenceOnlyWhileProbesFail(t *testing.T) {
 	look(1, 1, false)
 	require.Less(t, reach.Wait(now), time.Millisecond, "a frame overrules the probes")
 }
+
+func TestANodeWithNoHostSoonSeesThatTheDirectoryIsBack(t *testing.T) {
+	var reach Reach
+	start := time.Unix(1000, 0)
+	back, now := start.Add(2*time.Second), start
+	for ; now.Sub(back) <= retryEvery; now = now.Add(LookInterval) {
+		if reach.Look(now, 0) && !now.Before(back) {
+			reach.Reached(now)
+		}
+	}
+	require.Less(t, reach.Wait(now), time.Millisecond)
+}
