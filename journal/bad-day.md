@@ -18,6 +18,14 @@ They ran on one machine of 32 cores, the first two at two fifths of the size.
 The scenario changed in two ways. The greedy hosts send 50 frames of 1 MB a second, where they were set to 1,000: that overran their own replay window, which makes any run invalid.
 And the directory's outage is timed as a total outage is, since the feed now waits for it.
 
+## Whole runs
+
+| Where | Commit | Accounts | Outcome |
+|---|---|---|---|
+| One machine, 21 cores for the relay | 9e01e6e | 1.5 M | At most 1.2 s through the bad link, laggards, floods, two lost disks and the bucket's outage. **Failed** after both drains: 10 to 80 s for consumers of deflated frames |
+| Eight machines of 4 cores | 656d3a0 | 15 M | **Failed.** Consumers of the whole feed were 2.7 s late before any fault and minutes late later, and four got `ConsumerTooSlow`. Up to the directory's outage the first consumer's p99 was mostly under 1 s, and 5 s at worst. Two machines were away at once, and the power was cut late |
+| Eight of 8 cores, with no replacements | 86358af | 1.5 M | **Failed.** Up to the directory's outage the first consumer's p99 was at most 1.4 s, and the median at most 280 ms. Some consumers of the whole feed got half its rate from the first second, with cores to spare. That was not traced |
+
 ## What is left
 
 **The slowest tenth slips in every drain, and is slow to return.** The budget follows the median, as it was meant to, and a drain runs the edges' cores full. Consumers of deflated frames need half a core each, since hardly any other on their edge shares the form.
@@ -25,5 +33,5 @@ They are still behind when the hosts have caught up and the limit applies again.
 
 **Eight edges compress everything eight times.** That is a third of the relay's CPU in the mixed crowd. The layout that uses all eight links therefore runs out of cores. The next step is to send each compressed form down the tree, or to give each form to two or three edges.
 
-**The network is not what made whole feeds fall behind.** With no relay, eight machines of 4 cores sent 4.4 GB/s over plain TCP, 450 to 700 MB/s to each of eight readers. At 1.2 GB/s, streams paced like the crowd's, 33 MB/s among them, were at most 178 ms late (one run of 15 s each).
+**The network's total is not what made whole feeds fall behind.** A slow link between two given machines may be. With no relay, eight machines of 4 cores sent 4.4 GB/s over plain TCP, 450 to 700 MB/s to each of eight readers. At 1.2 GB/s, streams paced like the crowd's, 33 MB/s among them, were at most 178 ms late (one run of 15 s each).
 The crowd takes about 2 GB/s. But in the overloaded relay the network's tunnels took about a core of each four, and the relay got 2.2.

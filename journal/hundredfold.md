@@ -5,6 +5,7 @@
 | At about | Limit | Why | What would lift it |
 |---|---|---|---|
 | 1.5 times | Edges' links, under consumers of the whole feed | One small VM sent about 400 MB/s, and thirty such consumers take four of them. That is also what limits a drain today | More edges, or consumers that take records, at a twenty-fifth of the bytes |
+| 1.5 times | Edges' cores | Each edge compresses each form itself, which is a third of the CPU when eight serve a [mixed crowd](bad-day.md) | Compressing once, and sending the forms down the tree |
 | 2 to 5 times | A whole-feed connection | One link of a small VM carried 50 to 150 MB/s, which is 10,000 to 30,000 events/s | Shards, which exist. At 100 times, 32 or more |
 | 7 times | The host table | It is in every voter's memory, is scanned for placement, and takes no more than 200,000 hosts from strangers | Placement by groups of hosts |
 | 15 to 30 times | **One sequencer** | A leader with 4 cores was 49 to 63% busy at 100,000 commits/s, so it fills at under 200,000, in one order, and 15 M accounts already take 2.7 to 3.9 GB of memory on a voter. At 1.5 billion most reads would go to disk | See below |
