@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/members"
 )
 
 const (
@@ -213,7 +214,7 @@ func (in *ingest) accepted(r state.Result) bool {
 	switch {
 	case errors.Is(r.Err, control.ErrSessionOver):
 		in.reader.restart()
-	case errors.Is(r.Err, state.ErrBatchOrder):
+	case errors.Is(r.Err, members.ErrBatchOrder):
 		in.world.oracle.tally["batch out of order"]++
 	default:
 		must(r.Err)

@@ -121,5 +121,10 @@ func Count[T any](items []T, match func(T) bool) (n int) {
 	return n
 }
 
+// Without returns a new list that lacks an item.
+func Without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
+}
+
 // Workspace is what a store of some capacity keeps from new events, so that it can rewrite when it is full.
 func Workspace(capacity int64) int64 { return min(1<<30, capacity/8) }

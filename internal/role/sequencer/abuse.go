@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
 
@@ -82,7 +83,7 @@ func (o *leadership) reviewHosts() func() error {
 			refusal := o.reports.get(h.ID).LastRefusal
 			if refusal.At.After(h.Refused.At) && now.Sub(h.Refused.At) > refusalInterval && len(changes.Refused) < control.MaxPage {
 				refusal.At = refusal.At.UTC().Round(0)
-				changes.Refused = append(changes.Refused, state.HostRefused{Host: h.ID, Refusal: refusal})
+				changes.Refused = append(changes.Refused, hosts.HostRefused{Host: h.ID, Refusal: refusal})
 			}
 		}
 		for _, h := range full[:min(len(full), namedHosts)] {

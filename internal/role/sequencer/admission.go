@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/system/backoff"
 	"driftwood.example/driftwood/internal/system/files"
 )
@@ -20,7 +21,7 @@ const (
 	expireInterval = time.Minute
 	describeTime   = 8 * time.Second
 	// keptCandidates is how many wait for another try, and candidateLife for how long.
-	keptCandidates = state.MaxCandidates / 10
+	keptCandidates = hosts.MaxCandidates / 10
 	candidateLife  = 7 * 24 * time.Hour
 	// deadHostLife is how long a host with no account and no event may go without a connection.
 	deadHostLife = 24 * time.Hour
@@ -69,7 +70,7 @@ func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, e
 	for i, h := range candidates {
 		try := a.tries[h.Name]
 		switch {
-		case h.Accounts == 0, now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= state.MaxCandidates/2:
+		case h.Accounts == 0, now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= hosts.MaxCandidates/2:
 			expired = append(expired, h)
 		case !try.running && !now.Before(try.next) && len(a.running) < cap(a.running):
 			a.running <- struct{}{}

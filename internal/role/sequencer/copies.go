@@ -19,8 +19,7 @@ func (u *Upkeep) PlaceCopies() (removed []model.NodeID, err error) {
 	if !u.copies.Due(stores, catalog) {
 		return nil, nil
 	}
-	extents := u.State.Extents(func(*model.Extent) bool { return true })
-	forget, placements := stores.Copies(extents)
+	forget, placements := stores.Copies(u.State.Extents(func(*model.Extent) bool { return true }))
 	for i, id := range forget {
 		if _, err := u.Commit(&state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
 			return forget[:i], err

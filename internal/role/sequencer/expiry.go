@@ -57,8 +57,12 @@ func (u *Upkeep) Unpark() error {
 		return nil
 	}
 	_, parked := u.State.Unsettled()
-	extents, revs, err := u.State.Overstayed(u.Stores().Excess(parked))
-	if err != nil || len(extents) == 0 {
+	extents := u.State.Overstayed(u.Stores().Excess(parked))
+	if len(extents) == 0 {
+		return nil
+	}
+	revs, err := u.State.ParkedIn(extents)
+	if err != nil {
 		return err
 	}
 	accounts, err := u.State.Accounts(slices.Sorted(maps.Keys(revs)))

@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 const (
@@ -66,7 +67,7 @@ func (u *Upkeep) order(ctx context.Context, after model.Seq, limit int) (control
 	bounds, records, chunk, err := u.State.Order(after, limit)
 	if chunk != nil {
 		records, err = u.ReadChunk(ctx, chunk.Location)
-		records = state.RecordsAfter(records, after, limit)
+		records = storage.RecordsAfter(records, after, limit)
 	}
 	if now := u.State.Summary().Bounds; err != nil && after < now.Rewritten { // the chunk has just been released
 		return now, nil, nil

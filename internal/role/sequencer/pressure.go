@@ -15,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 )
 
 const (
@@ -112,7 +113,7 @@ func (o *leadership) recordDiskUse() error {
 		h.DiskUse = h.DiskUse.Later(now, lifetimes)
 		if report := o.reports.get(h.ID); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
-			changes.Stored = append(changes.Stored, state.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
+			changes.Stored = append(changes.Stored, hosts.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
 		}
 		if charge := h.DiskUse.Charge(lifetimes); len(largest) < namedHosts || charge > largest[namedHosts-1].charge {
 			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 )
 
 var deactivated = model.Status{Inactive: true, Reason: "deactivated"}
@@ -64,7 +65,7 @@ var faults = []fault{
 
 	{"late commit", loud, (*world).sendLate}, // it counts as lost if the stream or the feed stalls meanwhile
 	{"gap", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 1+w.rand.IntN(3)) }},
-	{"gap in a burst", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 3*state.ReleaseStep) }},
+	{"gap in a burst", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 3*accounts.ReleaseStep) }},
 	{"invalid frame", loud, func(_ *world, a *account) {
 		c := a.home.write(a)
 		c.invalid = true

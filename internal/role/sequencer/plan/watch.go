@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 // NewStores describes the stores. A node is lost once it has been down for patience, or another has its address.
@@ -37,7 +38,7 @@ type CopyWatch struct {
 }
 
 // Due reports whether there is work. It goes on doing so until Done.
-func (w *CopyWatch) Due(stores Stores, catalog state.Catalog) bool {
+func (w *CopyWatch) Due(stores Stores, catalog catalog.Catalog) bool {
 	var changed []model.Extent
 	if stores.View == w.placed.View && maps.Equal(stores.Lost, w.placed.Lost) {
 		for e := range catalog.SealedSince(w.version) {
@@ -54,7 +55,7 @@ func (w *CopyWatch) Due(stores Stores, catalog state.Catalog) bool {
 }
 
 // Done says that the work for which Due was asked is in the log.
-func (w *CopyWatch) Done(stores Stores, catalog state.Catalog) {
+func (w *CopyWatch) Done(stores Stores, catalog catalog.Catalog) {
 	w.placed, w.version = stores, catalog.Version
 }
 

@@ -49,7 +49,7 @@ func BenchmarkMachine(b *testing.B) {
 
 func (p *population) measure(b *testing.B, w workload) {
 	var opening time.Duration
-	<-p.preloading.done
+	p.preloading.Wait()
 	size := p.readAll(b)
 	if w.cold {
 		opening = p.restartCold(b)
@@ -60,7 +60,7 @@ func (p *population) measure(b *testing.B, w workload) {
 	entries := make(chan consensus.Entry, w.group)
 	var tasks errgroup.Group
 	began, preloaded := time.Now(), make(chan time.Duration, 1)
-	go func(done <-chan struct{}) { <-done; preloaded <- time.Since(began) }(p.preloading.done)
+	go func(m *Machine) { m.preloading.Wait(); preloaded <- time.Since(began) }(p.Machine)
 	tasks.Go(func() error { return p.produce(w, b.N, entries) })
 	p.applyAll(b, w, entries)
 	require.NoError(b, tasks.Wait())

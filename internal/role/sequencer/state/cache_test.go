@@ -20,9 +20,11 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
-var plcDigits = base32.NewEncoding(plcAlphabet)
+var plcDigits = base32.NewEncoding("234567abcdefghijklmnopqrstuvwxyz")
 
 func plcDIDs(n int) (dids []string) {
 	for i := range n {
@@ -47,9 +49,9 @@ func TestPreloadFillsTheCacheAndHidesNoWrite(t *testing.T) {
 		r.submit(r.commit(did, 1, 2))
 		revs[did] = 2
 	}
-	<-r.preloading.done
+	r.preloading.Wait()
 	for _, did := range dids {
-		_, cached := r.cache.Get(nil, accountTable.byName(did))
+		_, cached := r.ledger.Cache.Get(nil, ledger.Accounts.ByName(did))
 		require.True(t, cached, did)
 		require.Equal(t, head(max(1, revs[did])), r.get(did).Head)
 	}
@@ -60,7 +62,7 @@ func TestUnflushedRowsAreSeenEvenIfTheCacheCannotHoldThem(t *testing.T) {
 	r.resolve(did, hostA, key1)
 	r.submit(r.commit(did, 0, 1))
 	r.submit(r.commit(did, 1, 2))
-	require.NotNil(t, r.write, "nothing has been flushed")
+	require.NotNil(t, r.ledger.Write, "nothing has been flushed")
 	require.Equal(t, head(2), r.get(did).Head)
 	page, err := r.ListAccounts(&control.Page{Limit: 10})
 	require.NoError(t, err)
@@ -72,10 +74,10 @@ func TestUnflushedRowsAreSeenEvenIfTheCacheCannotHoldThem(t *testing.T) {
 func TestATinyCacheGivesNoOldRowToRacingReaders(t *testing.T) {
 	const rounds = 60
 	r, dids := newRig(t), plcDIDs(40)
-	r.preloading.end()
-	require.NoError(t, r.cache.Close())
+	r.endPreload()
+	require.NoError(t, r.ledger.Cache.Close())
 	var err error
-	r.cache, err = kv.NewCache(1, placeOf)
+	r.ledger.Cache, err = kv.NewCache(1, accounts.PlaceOf)
 	require.NoError(t, err)
 	for _, did := range dids {
 		r.resolve(did, hostA, key1)
@@ -91,7 +93,7 @@ func TestATinyCacheGivesNoOldRowToRacingReaders(t *testing.T) {
 		}
 		return err
 	}
-	preload := func() error { return r.preloadPart(t.Context(), plcPrefix) }
+	preload := func() error { r.accounts.Preload(t.Context()); return nil }
 	var racers errgroup.Group
 	ctx, stop := context.WithCancel(t.Context())
 	defer func() { stop(); require.NoError(t, racers.Wait()) }()

@@ -12,6 +12,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 type extentsByID = map[model.ExtentID]model.Extent
@@ -24,10 +25,10 @@ func listed(extents iter.Seq[*model.Extent]) extentsByID {
 	return all
 }
 
-func (r *rig) rows(match func(*extentRow) bool) extentsByID {
+func (r *rig) rows(match func(*storage.Row) bool) extentsByID {
 	all := extentsByID{}
-	for id, e := range r.extents {
-		if match(e) {
+	for id := range r.ledger.Totals.LastExtent + 1 {
+		if e := r.storage.Row(id); e != nil && match(e) {
 			all[id] = e.Extent
 		}
 	}
@@ -52,18 +53,22 @@ func (r *rig) changeExtentsAtRandom(t *rapid.T, stores []model.NodeID) {
 		store = max(store, node+1) // the writer stays
 		r.must(Command{SetNodes: []model.Node{{ID: store}}})
 		r.must(Command{RemoveNode: &RemoveNode{ID: store}})
-		require.Empty(t, r.rows(func(e *extentRow) bool { return e.HeldBy(store) }))
+		require.Empty(t, r.rows(func(e *storage.Row) bool { return e.HeldBy(store) }))
 	case 7:
-		r.must(Command{Tick: &Tick{Elapsed: time.Second, Trim: min(r.totals.Trimmed+1, r.totals.Head)}})
-		require.Empty(t, r.rows(func(e *extentRow) bool {
-			r.dropSurplus(e)
-			return e.unfiled || (e.Sealed && e.LastSeq <= r.totals.Trimmed)
+		r.must(Command{Tick: &Tick{Elapsed: time.Second, Trim: min(r.ledger.Totals.Trimmed+1, r.ledger.Totals.Head)}})
+		require.Empty(t, r.rows(func(e *storage.Row) bool {
+			doubtful := func(id model.NodeID) bool {
+				n := r.members.Node(id)
+				return !slices.Contains(e.Whole, id) || n != nil && !n.Serves()
+			}
+			surplus := len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, doubtful)
+			return surplus || (e.Sealed && e.LastSeq <= r.ledger.Totals.Trimmed)
 		}), "the tick left work undone")
 	case 8:
 		require.NoError(t, r.flush())
-		before := r.rows(func(*extentRow) bool { return true })
+		before := r.rows(func(*storage.Row) bool { return true })
 		require.NoError(t, r.load())
-		require.Equal(t, before, r.rows(func(*extentRow) bool { return true }))
+		require.Equal(t, before, r.rows(func(*storage.Row) bool { return true }))
 	}
 }
 
@@ -72,39 +77,21 @@ func TestCatalogsListWhatTheRowsHeldAtTheirTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t)
 		for range 80 {
-			old, oldRows := r.Catalog(), r.rows(func(*extentRow) bool { return true })
+			old, oldRows := r.Catalog(), r.rows(func(*storage.Row) bool { return true })
 			r.changeExtentsAtRandom(t, stores)
 			require.Equal(t, oldRows, listed(old.All()))
 
 			catalog := r.Catalog()
-			require.Equal(t, r.totals.LastExtent+1, catalog.Issued)
-			require.Equal(t, r.rows(func(e *extentRow) bool { return !e.Sealed }), listed(catalog.Open()))
+			require.Equal(t, r.ledger.Totals.LastExtent+1, catalog.Issued)
+			require.Equal(t, r.rows(func(e *storage.Row) bool { return !e.Sealed }), listed(catalog.Open()))
 			for _, store := range stores {
-				require.Equal(t, r.rows(func(e *extentRow) bool { return e.HeldBy(store) }), listed(catalog.HeldBy(store)))
+				require.Equal(t, r.rows(func(e *storage.Row) bool { return e.HeldBy(store) }), listed(catalog.HeldBy(store)))
 			}
-			maps.DeleteFunc(oldRows, func(id model.ExtentID, _ model.Extent) bool { return r.extents[id] == nil })
+			maps.DeleteFunc(oldRows, func(id model.ExtentID, _ model.Extent) bool { return r.storage.Row(id) == nil })
 			maps.Copy(oldRows, listed(catalog.SealedSince(old.Version)))
 			maps.Copy(oldRows, listed(catalog.Open()))
-			require.Equal(t, r.rows(func(*extentRow) bool { return true }), oldRows)
+			require.Equal(t, r.rows(func(*storage.Row) bool { return true }), oldRows)
 			require.Empty(t, slices.Collect(catalog.SealedSince(catalog.Version)))
 		}
 	})
-}
-
-func TestOrderIsWholeWhereverItsRecordsAre(t *testing.T) {
-	for name, forget := range map[string]int{"in the store and the tail": 2, "in neither until a flush": 3} {
-		r := newRig(t)
-		for n := range 4 {
-			r.submit(r.claim(model.ClaimIdentity, alice))
-			if n == 1 {
-				require.NoError(t, r.flush())
-			}
-		}
-		r.tail = r.tail[forget:]
-		events := r.feed()
-		if forget > 2 {
-			events = append(events, r.feed()...)
-		}
-		require.Len(t, events, 4, name)
-	}
 }

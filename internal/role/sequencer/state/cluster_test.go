@@ -8,12 +8,13 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/members"
 )
 
 func TestBatchesApplyOnceAndInOrder(t *testing.T) {
 	r := newRig(t)
 	first, second := r.batch(r.claim(model.ClaimIdentity, alice)), r.batch(r.claim(model.ClaimIdentity, bob))
-	require.ErrorIs(t, r.do(Command{Batch: second}).Err, ErrBatchOrder)
+	require.ErrorIs(t, r.do(Command{Batch: second}).Err, members.ErrBatchOrder)
 	for _, b := range []*model.Batch{first, first, second, first} {
 		require.Equal(t, b.Number, r.must(Command{Batch: b}).Receipt.Number)
 	}

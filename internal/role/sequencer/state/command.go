@@ -1,11 +1,17 @@
 package state
 
 import (
-	"errors"
+	"fmt"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/members"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // Command is one entry of the log. Exactly one of its actions is set.
@@ -59,134 +65,34 @@ type Result struct {
 	More    bool // the command has more to do, and is to be given again
 }
 
-// ErrBatchOrder means that a batch came before the one that precedes it.
-var ErrBatchOrder = errors.New("batch out of order")
+// The parts define what their own commands hold.
+type (
+	Identities     = accounts.Identities
+	IdentityChange = accounts.IdentityChange
+	HostTakedown   = accounts.HostTakedown
+	Assignment     = hosts.Assignment
+	OpenExtent     = members.OpenExtent
+	RemoveNode     = members.RemoveNode
+	Placement      = storage.Placement
+	SegmentChange  = storage.SegmentChange
+	Tick           = storage.Tick
+	Chunk          = storage.Chunk
+	Draft          = ledger.Draft
+	Import         = ledger.Import
+)
 
-// OpenExtent issues an extent to a session or, with Session 0, to the leader for order records.
-type OpenExtent struct {
-	Node    model.NodeID
-	Session model.Session
-	Stores  []model.NodeID
+// HostChanges are the leader's upkeep of the host table.
+type HostChanges struct {
+	Stored  []hosts.HostStored  `cbor:",omitempty"`
+	Expire  []HostExpiry        `cbor:",omitempty"`
+	Refused []hosts.HostRefused `cbor:",omitempty"`
+	Release []string            `cbor:",omitempty"` // held accounts
 }
 
-// Identities installs what the directory said, and moves its change feed's cursor if one is given.
-type Identities struct {
-	Changes []IdentityChange
-	Cursor  string
-	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
-	Import *Import `cbor:",omitempty"`
-}
-
-// IdentityChange is ignored for an unknown DID unless Create is set.
-type IdentityChange struct {
-	_        struct{} `cbor:",toarray"`
-	DID      string
-	Identity model.Identity
-	Create   bool
-	FromFeed bool // it comes from the change feed
-}
-
-// Placement says where a sealed extent's copies belong.
-type Placement struct {
-	Extent model.ExtentID
-	Stores []model.NodeID
-}
-
-// Assignment gives a host to a node.
-type Assignment struct {
-	_    struct{} `cbor:",toarray"`
-	Host model.HostID
-	Node model.NodeID
-}
-
-// RemoveNode drops a member. Unless ForGood is set, it may join again.
-type RemoveNode struct {
-	ID      model.NodeID
-	ForGood bool
-}
-
-// Tick advances log time, trims the log through a seq, and expires extents.
-type Tick struct {
-	Elapsed   time.Duration
-	Retention time.Duration
-	Trim      model.Seq
-	// TrimMicros is just above the time of the last op that is trimmed. It is 0 in Version1.
-	TrimMicros int64 `cbor:",omitempty"`
-	// LetGo names extents that only parked commits need, and whose room is wanted. It needs Version3.
-	LetGo []model.ExtentID `cbor:",omitempty"`
-	// SealIdle seals the extents that their writers cannot go on with. It needs Version3.
-	SealIdle bool `cbor:",omitempty"`
-}
-
-// Chunk is a run of order records that a leader before Version3 moved to the stores. Sealing one
-// closes the extents that were opened for it, which is all that the zero value does.
-type Chunk struct {
-	Last      model.Seq
-	Time      time.Duration // of its last record
-	EndMicros int64         `cbor:",omitempty"` // just above the time of its last op; 0 in Version1
-	Location  model.Location
-}
-
-func (m *Machine) execute(c *Command) (r Result) {
-	m.at = c.At
-	switch {
-	case c.Batch != nil:
-		r.Receipt, r.Err = m.applyBatch(c.Batch)
-	case c.BeginSession != nil:
-		r.Session, r.Err = m.beginSession(*c.BeginSession)
-	case c.OpenExtent != nil:
-		r.Extent, r.Err = m.openExtent(c.OpenExtent)
-	case c.Identities != nil:
-		m.installIdentities(c.Identities)
-	case c.Suspect != nil:
-		m.suspect(c.Suspect)
-	case c.Conclude != nil:
-		r.Account, r.More = m.conclude(c.Conclude)
-	case c.Compared != nil:
-		m.noteCompared(c.Compared)
-	case c.Listing != nil:
-		m.noteListed(c.Listing)
-	case c.Copies != nil:
-		m.noteCopies(c.Copies)
-	case c.Place != nil:
-		m.place(c.Place)
-	case c.Assign != nil:
-		m.assign(c.Assign)
-	case c.SetNodes != nil:
-		m.setNodes(c.SetNodes)
-	case c.RemoveNode != nil:
-		m.removeNode(c.RemoveNode)
-	case c.Disband:
-		m.disband()
-	case c.Tick != nil:
-		m.tick(c.Tick)
-		m.trimJumps()
-	case c.SealOrder != nil:
-		r.Err = m.sealOrder(c.SealOrder)
-	case c.FirstSeq != 0:
-		m.jump(c.FirstSeq)
-	case c.Upgrade != 0:
-		m.upgrade(c.Upgrade, c.Jumps, c.Gaps)
-	case c.Segment != nil:
-		r.Segment, r.Err = m.changeSegment(c.Segment)
-	case c.Redact != nil:
-		m.redact(*c.Redact)
-	case c.Erased != 0:
-		m.totals.Redactions.Erased = max(m.totals.Redactions.Erased, c.Erased)
-	case c.Formed:
-		m.totals.Formed = true
-	case c.Crawl != nil:
-		r.Added, r.Err = m.crawl(c.Crawl)
-	case c.Import != nil:
-		r.Added = m.importSettings(c.Import)
-	case c.TakeDown != nil:
-		r.Added = m.takeDownWithHost(c.TakeDown)
-	case c.Hosts != nil:
-		m.changeHosts(c.Hosts)
-	case c.Moderate != nil:
-		r.Err = m.moderate(c.Moderate)
-	}
-	return r
+// HostExpiry forgets a host that has never sent an event. A candidate first loses the accounts named.
+type HostExpiry struct {
+	Name string
+	DIDs []string `cbor:",omitempty"`
 }
 
 // appendDIDs adds the accounts that the command will read, so that they can be fetched ahead.
@@ -216,4 +122,28 @@ func (c *Command) appendDIDs(dids []string) []string {
 		dids = append(dids, c.Hosts.Release...)
 	}
 	return dids
+}
+
+// Encode returns the command's log entry. Its first byte is the version that a
+// program needs to get past it, so an upgrade stops every program that is too old.
+func (c *Command) Encode() []byte {
+	return append([]byte{byte(max(c.Upgrade, model.Version1))}, codec.Marshal(c)...)
+}
+
+func decodeCommand(entry []byte) (*Command, error) {
+	if err := checkFormat(model.ClusterVersion(entry[0])); err != nil {
+		return nil, err
+	}
+	c := new(Command)
+	if err := codec.UnmarshalStrict(entry[1:], c); err != nil {
+		return nil, fmt.Errorf("the sequencer's log holds a command that this program cannot apply: run the same driftwood as the leader: %w", err)
+	}
+	return c, nil
+}
+
+func checkFormat(version model.ClusterVersion) error {
+	if version > model.NewestVersion {
+		return fmt.Errorf("the sequencer's data has format %d, and this program reads up to %d: run a newer driftwood", version, model.NewestVersion)
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 )
 
 func (r *rig) sinceless(since, rev tid.TID) model.Claim {
@@ -97,14 +98,14 @@ func TestListedAccountsAreShownAndChangeNoRule(t *testing.T) {
 func TestAResyncReleasesParkedCommitsInStepsAndLaterOnesQueueBehindThem(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
-	const last = 3 + ReleaseStep + 5
+	const last = 3 + accounts.ReleaseStep + 5
 	for rev := tid.TID(3); rev <= last; rev++ {
 		r.submit(r.commit(alice, rev-1, rev))
 	}
 	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
 	first := r.must(Command{Conclude: finding})
 	require.True(t, first.More)
-	require.Equal(t, head(2+ReleaseStep), first.Account.Head)
+	require.Equal(t, head(2+accounts.ReleaseStep), first.Account.Head)
 
 	r.submit(r.commit(alice, last, last+1))
 	second := r.must(Command{Conclude: finding})

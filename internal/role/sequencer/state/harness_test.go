@@ -17,12 +17,17 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 const (
 	alice, bob   = "did:plc:alice", "did:plc:bob"
 	hostA, hostB = model.HostID(1), model.HostID(2)
 	node         = model.NodeID(7)
+
+	// Logs are replayed by these times, so they must not change.
+	changePeriod, reportTime, confirmTime = time.Minute, 5 * time.Second, 2 * time.Minute
+	parkTime, parkGrace                   = time.Hour, 5 * time.Second
 )
 
 var (
@@ -41,7 +46,7 @@ type rig struct {
 	extent  model.ExtentID
 	offset  uint32
 	hostSeq int64
-	labels  map[spot]string
+	labels  map[storage.Spot]string
 	read    model.Seq
 	now     time.Time // if not start
 }
@@ -60,7 +65,7 @@ type cleanupT interface {
 func newRig(t cleanupT) *rig { return newRigAt(t, model.NewestVersion) }
 
 func newRigAt(t cleanupT, version model.ClusterVersion) *rig {
-	r := &rig{Machine: openMachine(t, vfs.NewMem()), t: t, labels: map[spot]string{}}
+	r := &rig{Machine: openMachine(t, vfs.NewMem()), t: t, labels: map[storage.Spot]string{}}
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	r.must(Command{Upgrade: version})
 	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles}}})
@@ -138,7 +143,7 @@ func label(c model.Claim) string {
 
 func (r *rig) batch(claims ...model.Claim) *model.Batch {
 	r.batches++
-	at := spot{Location: model.Location{Extent: r.extent, Offset: r.offset, Length: 100}}
+	at := storage.Spot{Location: model.Location{Extent: r.extent, Offset: r.offset, Length: 100}}
 	r.offset += 100
 	for _, c := range claims {
 		if c.Kind != model.ClaimRefusal {
@@ -160,7 +165,7 @@ func (r *rig) feed() (events []string) {
 	for _, record := range records {
 		require.Equal(r.t, r.read+1, record.First)
 		for i := range record.Count {
-			switch stored := r.labels[spot{Location: record.Location, Index: record.Skip + i}]; {
+			switch stored := r.labels[storage.Spot{Location: record.Location, Index: record.Skip + i}]; {
 			case record.Inline != nil:
 				events = append(events, r.ownLabel(record.Inline))
 			case record.Since == model.AsSync:

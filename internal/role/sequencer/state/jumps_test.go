@@ -101,7 +101,7 @@ func TestAfterAJumpAResyncWaitsForTheStoresToConfirmParkedCommits(t *testing.T) 
 		if confirmed {
 			r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
 		} else {
-			r.now = r.at.Add(confirmTime)
+			r.now = r.ledger.At.Add(confirmTime)
 		}
 		r.read = r.Summary().Bounds.Head
 		r.resync(r.get(alice), 4)

@@ -1,5 +1,5 @@
-// Package state is the sequencer's replicated state machine: accounts, hosts,
-// nodes, extents, segments and the order log. Claims get their verdicts and seqs in claims.go.
+// Package state is the sequencer's replicated state machine. It hands each command to its
+// parts: accounts, hosts, members and storage. They share a ledger, which makes one write of their changes.
 //
 // It is deterministic. The same entries give the same state however they are
 // grouped, and it reads no clock and no network. An event's seq, its account's
@@ -7,6 +7,7 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,50 +19,54 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/members"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 	"driftwood.example/driftwood/internal/system/memory"
+)
+
+// One write gathers many entries, so that a row which each of them changes is
+// stored once. It ends at either limit, or when something needs the store itself.
+const (
+	// maxUnflushedAccounts keeps the pause for a flush to a few milliseconds.
+	maxUnflushedAccounts = 2048
+	maxUnflushedBytes    = 1 << 20 // of entries
+)
+
+type (
+	accountQueries = accounts.Queries
+	hostQueries    = hosts.Queries
+	storageQueries = storage.Queries
 )
 
 // Machine implements consensus.Machine. Its queries are safe for concurrent use.
 type Machine struct {
-	db        *kv.DB
-	cache     *kv.Cache
-	readers   chan struct{} // bounds the reads of accounts from the store, each of which can hold a thread
-	unflushed unflushed
-	catalog   cataloguer
-	summary   atomic.Pointer[Summary]
+	accountQueries
+	hostQueries
+	storageQueries
+	summary atomic.Pointer[Summary]
 
-	mu       sync.RWMutex
-	totals   totals
-	policy   policy
-	nodes    map[model.NodeID]*nodeRow
-	extents  map[model.ExtentID]*extentRow
-	hosts    []*hostRow      // by ID - 1
-	segments []model.Segment // by seq
-	census   hostCensus
-	byName   map[string]*hostRow
-	changes  hostChanges
-	tail     []model.OrderRecord // the newest records, for live readers
-	verdicts map[model.Verdict]uint64
-	arrivals map[model.HostID]int64
-
-	write      *kv.Write // nil if the store is up to date
+	ledger     *ledger.Ledger
+	accounts   *accounts.Machine
+	hosts      *hosts.Machine
+	members    *members.Machine
+	storage    *storage.Machine
 	writeBytes int
-	dirty      dirtyRows
-	failure    error // the first read or write that failed; it stops the node
 
-	// The rest belongs to the goroutine that applies.
-	opened     map[string]*account // by the current Apply
-	preloading preloading
-	at         time.Time // of the command being applied
-	growing    model.OrderRecord
+	preloading  sync.WaitGroup
+	stopPreload context.CancelFunc
 }
 
 // Open opens or creates the state in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
-	cache, err := kv.NewCache(int(memory.Shares().Accounts), placeOf)
+	cache, err := kv.NewCache(int(memory.Shares().Accounts), accounts.PlaceOf)
 	if err != nil {
 		return nil, err
 	}
@@ -69,27 +74,67 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	if err != nil {
 		return nil, errors.Join(err, cache.Close())
 	}
-	m := &Machine{db: db, cache: cache, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0)), verdicts: map[model.Verdict]uint64{}}
-	m.arrivals = map[model.HostID]int64{}
-	m.unflushed.rows, m.unflushed.changes = map[string][]byte{}, map[string][]byte{}
-	m.dirty = dirtyRows{
-		settings: map[*hostRow]bool{}, progress: map[*hostRow]bool{},
-		extents: map[model.ExtentID]bool{}, nodes: map[model.NodeID]bool{},
-	}
+	m := &Machine{stopPreload: func() {}}
+	m.ledger = &ledger.Ledger{DB: db, Cache: cache, Flush: m.flush}
+	m.hosts, m.hostQueries = hosts.New(m.ledger)
+	m.storage, m.storageQueries = storage.New(m.ledger)
+	m.members = members.New(m.ledger, m.storage)
+	m.storage.Node = m.members.Node
+	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() (time.Duration, Import) {
+		s := m.Summary()
+		return s.Now, s.Import
+	})
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())
 	}
 	return m, nil
 }
 
+// load reads the tables that are kept in memory. Accounts and order records
+// are not waited for, so it takes no longer with 15 M accounts than with none.
+func (m *Machine) load() error {
+	l := m.ledger
+	l.Mu.Lock()
+	defer l.Mu.Unlock()
+	var version model.ClusterVersion
+	if err := l.DB.Get(ledger.VersionRow.Key(), ledger.Into(&version)); err != nil {
+		return err
+	}
+	if err := checkFormat(version); err != nil {
+		return err
+	}
+	m.endPreload()
+	if err := l.Cache.Reset(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	m.stopPreload = stop
+	m.preloading.Go(func() { m.accounts.Preload(ctx) })
+	l.Totals, l.Policy = ledger.Totals{}, ledger.Policy{}
+	err := errors.Join(
+		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
+		l.DB.Get(ledger.PolicyRow.Key(), ledger.Into(&l.Policy)),
+		m.members.Load(), m.storage.Load(), m.hosts.Load(),
+	)
+	if err == nil {
+		m.publish()
+	}
+	return err
+}
+
+func (m *Machine) endPreload() {
+	m.stopPreload()
+	m.preloading.Wait()
+}
+
 // Close makes the state durable and releases it.
 func (m *Machine) Close() error {
-	m.preloading.end()
-	return errors.Join(m.flush(), m.db.Close(), m.cache.Close())
+	m.endPreload()
+	return errors.Join(m.flush(), m.ledger.DB.Close(), m.ledger.Cache.Close())
 }
 
 // Short reports whether the disk is down to its reserve.
-func (m *Machine) Short() bool { return m.db.Short() }
+func (m *Machine) Short() bool { return m.ledger.DB.Short() }
 
 // Applied is the index of the last entry applied.
 func (m *Machine) Applied() uint64 { return m.Summary().Applied }
@@ -103,35 +148,41 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	if err := m.prefetch(commands); err != nil {
+	var dids []string
+	for _, c := range commands {
+		if c != nil {
+			dids = c.appendDIDs(dids)
+		}
+	}
+	if err := m.accounts.Prefetch(dids); err != nil {
 		return err
 	}
 
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.failure != nil { // a query's flush has failed, and released the write
-		return m.failure
+	m.ledger.Mu.Lock()
+	defer m.ledger.Mu.Unlock()
+	if m.ledger.Failure != nil { // a query's flush has failed, and released the write
+		return m.ledger.Failure
 	}
-	if m.write == nil {
-		m.write = m.db.Begin()
+	if m.ledger.Write == nil {
+		m.ledger.Write = m.ledger.DB.Begin()
 	}
-	if m.totals.Applied == 0 {
+	if m.ledger.Totals.Applied == 0 {
 		m.storeFormat()
 	}
 	for i, c := range commands {
-		m.totals.Applied, m.writeBytes = entries[i].Index, m.writeBytes+len(entries[i].Data)
+		m.ledger.Totals.Applied, m.writeBytes = entries[i].Index, m.writeBytes+len(entries[i].Data)
 		if c != nil {
 			c.Result = m.execute(c)
-			m.endRecord()
+			m.storage.EndRecord()
 		}
 	}
-	if m.failure != nil {
-		return m.failure
+	if m.ledger.Failure != nil {
+		return m.ledger.Failure
 	}
-	m.shareAccounts()
-	m.fileChanges()
+	unflushed := m.accounts.Share()
+	m.storage.FileChanges()
 	m.publish()
-	if len(m.unflushed.rows) >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
+	if unflushed >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {
 		return m.endWrite()
 	}
 	return nil
@@ -139,7 +190,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 
 func decodeAll(entries []consensus.Entry) ([]*Command, error) {
 	commands := make([]*Command, len(entries))
-	return commands, inParallel(len(entries), 4, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
+	return commands, ledger.InParallel(len(entries), 4, runtime.GOMAXPROCS(0), func(from, to int) (err error) {
 		for i := from; i < to && err == nil; i++ {
 			if local, ok := entries[i].Local.(*Command); ok {
 				commands[i] = local
@@ -151,17 +202,36 @@ func decodeAll(entries []consensus.Entry) ([]*Command, error) {
 	})
 }
 
-// check keeps the rules free of error paths: after a failed read the write is thrown away.
-func (m *Machine) check(err error) {
-	if m.failure == nil {
-		m.failure = err
+func (m *Machine) flush() error {
+	m.ledger.Mu.Lock()
+	defer m.ledger.Mu.Unlock()
+	return m.endWrite()
+}
+
+func (m *Machine) endWrite() error {
+	l := m.ledger
+	if l.Write == nil || l.Failure != nil {
+		return l.Failure
 	}
+	m.accounts.Store()
+	m.hosts.Store()
+	m.members.Store()
+	m.storage.Store()
+	l.Write.Blind.Set(ledger.TotalsRow.Key(), codec.Marshal(&l.Totals))
+	if l.PolicyChanged {
+		l.Write.Blind.Set(ledger.PolicyRow.Key(), codec.Marshal(&l.Policy))
+	}
+	if l.Failure = l.Write.Commit(); l.Failure == nil {
+		l.Write, l.PolicyChanged, m.writeBytes = nil, false, 0
+		m.accounts.Committed()
+	}
+	return l.Failure
 }
 
 // Sync makes the state durable up to the index that it returns.
 func (m *Machine) Sync() (uint64, error) {
 	applied := m.Applied()
-	return applied, errors.Join(m.flush(), m.db.Sync())
+	return applied, errors.Join(m.flush(), m.ledger.DB.Sync())
 }
 
 type snapshot struct {
@@ -173,16 +243,16 @@ func (s snapshot) Index() uint64 { return s.index }
 
 // Snapshot captures the state.
 func (m *Machine) Snapshot() (consensus.Snapshot, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.ledger.Mu.Lock()
+	defer m.ledger.Mu.Unlock()
 	if err := m.endWrite(); err != nil {
 		return nil, err
 	}
-	image, err := m.db.Image()
+	image, err := m.ledger.DB.Image()
 	if err != nil {
 		return nil, err
 	}
-	return snapshot{image, m.totals.Applied}, nil
+	return snapshot{image, m.ledger.Totals.Applied}, nil
 }
 
 // Restore replaces the state with a snapshot's.
@@ -190,8 +260,18 @@ func (m *Machine) Restore(r io.Reader) error {
 	if err := m.flush(); err != nil {
 		return err
 	}
-	if err := m.db.Restore(r); err != nil {
+	if err := m.ledger.DB.Restore(r); err != nil {
 		return err
 	}
 	return m.load()
+}
+
+// Assignments tells a node what has changed among its hosts.
+func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.AssignmentsReply, error) {
+	m.ledger.Mu.RLock()
+	defer m.ledger.Mu.RUnlock()
+	if m.members.InSession(r.Node, r.Session) == nil {
+		return nil, control.ErrSessionOver
+	}
+	return m.hosts.Assignments(r), nil
 }

@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 func TestMain(m *testing.M) {
@@ -80,7 +81,7 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 			at = rev
 		}
 		require.Equal(t, at, r.get(alice).Head.Rev)
-		require.EqualValues(t, r.get(alice).Parked, r.extents[1].Pins)
+		require.EqualValues(t, r.get(alice).Parked, r.storage.Row(1).Pins)
 	})
 }
 
@@ -129,8 +130,8 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	m := openMachine(t, disk)
 	require.ErrorContains(t, m.Apply([]consensus.Entry{{Index: 1, Data: []byte{byte(model.NewestVersion + 1)}}}), "run a newer driftwood")
-	w := m.db.Begin()
-	w.Blind.Set(versionTable.key(), codec.Marshal(model.NewestVersion+1))
+	w := m.ledger.DB.Begin()
+	w.Blind.Set(ledger.VersionRow.Key(), codec.Marshal(model.NewestVersion+1))
 	require.NoError(t, w.Commit())
 	require.NoError(t, m.Close())
 	_, err := Open(disk, "state", slog.New(slog.DiscardHandler))

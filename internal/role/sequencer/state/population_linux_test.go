@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -51,26 +50,19 @@ func newPopulation(b *testing.B, accounts int) *population {
 	p.session = p.must(Command{BeginSession: new(node)}).Session
 	p.nextExtent()
 
-	rest := image(b, p.Machine)
-	from, to := io.Pipe()
-	go func() { to.CloseWithError(p.writeImage(to, rest)) }()
-	require.NoError(b, p.Restore(from))
-	return p
-}
-
-// writeImage puts the accounts before the other tables, where they sort.
-func (p *population) writeImage(to io.Writer, rest []byte) error {
-	w := bufio.NewWriterSize(to, 1<<20)
-	for i := range p.commits {
-		c := p.claimOf(i)
-		seen := sighting{Host: c.Host, Epoch: 1, Seq: 500_000_000}
-		a := account{Identity: model.Identity{Host: hostName(c.Host), Key: c.Key}, Resolved: start.Unix(), Home: c.Host, Head: c.Head, LastCommit: seen}
-		for _, field := range [][]byte{accountTable.byName(c.DID), a.appendTo(nil)} {
-			_, _ = w.Write(append(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(field))), field...)) // Flush reports it
+	for first := 0; first < accounts; first += control.MaxPage {
+		batch, known := p.nextBatch(0, 0), new(Identities)
+		for i := first; i < min(first+control.MaxPage, accounts); i++ {
+			c := p.claimOf(i)
+			batch.Claims = append(batch.Claims, c)
+			known.Changes = append(known.Changes, IdentityChange{DID: c.DID, Identity: model.Identity{Host: hostName(c.Host), Key: c.Key}, Create: true})
 		}
+		p.apply(Command{At: start, Identities: known})
+		require.Empty(b, p.apply(Command{At: start, Batch: batch}).Receipt.Refused)
 	}
-	_, _ = w.Write(rest)
-	return w.Flush()
+	_, err := p.Sync()
+	require.NoError(b, err)
+	return p
 }
 
 func hostName(id model.HostID) string { return fmt.Sprintf("host%05d.us-east.host.example.net", id) }

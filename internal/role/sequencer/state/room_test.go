@@ -28,7 +28,8 @@ func TestParkedCommitsKeepAnExtentForAnHourUnlessItsRoomIsWanted(t *testing.T) {
 	older, newer := r.parkInOwnExtent(3), r.parkInOwnExtent(4)
 	after := func(elapsed time.Duration, wanted ...model.ExtentID) []any {
 		r.must(Command{Tick: &Tick{Elapsed: elapsed, Retention: threeDays}})
-		extents, revs, err := r.Overstayed(wanted)
+		extents := r.Overstayed(wanted)
+		revs, err := r.ParkedIn(extents)
 		require.NoError(t, err)
 		return []any{extents, revs[alice]}
 	}
@@ -62,7 +63,7 @@ func TestAnIdleExtentIsSealedAndItsWriterGoesOnInTheSpare(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
 	r.nextExtent()
-	open := func() []model.ExtentID { return r.nodes[node].Open }
+	open := func() []model.ExtentID { return r.members.InSession(node, r.session).Open }
 	r.must(Command{Tick: &Tick{Elapsed: time.Second, SealIdle: true}})
 	require.Equal(t, []model.ExtentID{1, 2}, open())
 	r.must(Command{Tick: &Tick{Elapsed: time.Second, SealIdle: true, Trim: 1}})

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -38,22 +36,19 @@ type Summary struct {
 func (m *Machine) Summary() *Summary { return m.summary.Load() }
 
 func (m *Machine) publish() {
-	t, old := &m.totals, m.Summary()
+	t, old := &m.ledger.Totals, m.Summary()
 	s := &Summary{
-		Applied: t.Applied, Now: t.Now, Bounds: m.bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
-		Removed: m.policy.Removed, hostsVersion: m.changes.version, Unassigned: m.changes.unassigned(),
+		Applied: t.Applied, Now: t.Now, Bounds: m.ledger.Bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
+		Removed:         m.ledger.Policy.Removed,
 		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
 		Outdated: make(chan struct{}),
 	}
+	s.hostsVersion, s.Unassigned = m.hosts.Versions()
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View
 	} else {
-		s.View = &model.View{Version: t.ViewVersion, SyncCopies: t.SyncCopies, ClusterVersion: m.clusterVersion(), BannedConsumers: m.policy.BannedConsumers}
-		for _, n := range m.nodes {
-			s.View.Nodes = append(s.View.Nodes, n.Node)
-		}
-		slices.SortFunc(s.View.Nodes, func(a, b model.Node) int { return cmp.Compare(a.ID, b.ID) })
+		s.View = &model.View{Version: t.ViewVersion, Nodes: m.members.All(), SyncCopies: t.SyncCopies, ClusterVersion: m.ledger.ClusterVersion(), BannedConsumers: m.ledger.Policy.BannedConsumers}
 	}
 	if old != nil && old.View == s.View && old.hostsVersion == s.hostsVersion {
 		s.HostsOutdated = old.HostsOutdated
@@ -68,17 +63,6 @@ func (m *Machine) publish() {
 	if old.HostsOutdated != s.HostsOutdated {
 		close(old.HostsOutdated)
 	}
-}
-
-func (m *Machine) bounds() control.Bounds {
-	return control.Bounds{Trimmed: m.totals.Trimmed, Head: m.totals.Head, Jumps: m.totals.Jumps, Unrecorded: m.totals.UpgradedAfter, Untimed: m.totals.Untimed, TrimmedMicros: m.totals.TrimmedMicros, Rewritten: m.totals.Rewritten, Redactions: m.totals.Redactions}
-}
-
-// Verdicts counts the claims that this process has applied.
-func (m *Machine) Verdicts() map[model.Verdict]uint64 {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return maps.Clone(m.verdicts)
 }
 
 // WasRemoved reports whether an operator has removed the node for good.

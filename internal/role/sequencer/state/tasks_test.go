@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 const benchNodes, benchStores, benchHosts = 150, 30, 30_000
@@ -43,7 +44,7 @@ func newLargeRig(b *testing.B, extents int) *rig {
 	for id, extents := range whole {
 		r.apply(Command{Copies: &control.StoreReport{Node: id, Whole: extents}})
 	}
-	r.labels = map[spot]string{}
+	r.labels = map[storage.Spot]string{}
 	require.NoError(b, r.flush())
 	return r
 }
@@ -62,9 +63,9 @@ func (r *rig) longestLock(task func()) time.Duration {
 		done := make(chan struct{}, 1)
 		go func() { task(); done <- struct{}{} }()
 		for free := time.Now(); len(done) == 0; {
-			if r.mu.TryLock() {
+			if r.ledger.Mu.TryLock() {
 				free = time.Now()
-				r.mu.Unlock()
+				r.ledger.Mu.Unlock()
 			}
 			waits[i] = max(waits[i], time.Since(free))
 		}
@@ -111,7 +112,7 @@ func (r *rig) tasks() []task {
 		{"all-extents", func() { r.Extents(func(*model.Extent) bool { return true }) }},
 		{"changed-extents", func() { c := r.Catalog(); _ = slices.Collect(c.SealedSince(c.Version - 10)) }},
 		{"place-1000", func() { r.apply(Command{Place: placements}) }},
-		{"file-at-start", func() { r.fileAll() }},
+		{"load-at-start", func() { _, _ = r.flush(), r.storage.Load() }},
 		{"order-to-seal", func() { _, _, _, _ = r.Order(0, 32768) }},
 		{"order-page", func() { _, _, _, _ = r.Order(0, 4096) }},
 		{"each-host", func() { r.Hosts(0)(func(model.Host) bool { return true }) }},

@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
 // MaxDrafts bounds the room that is wasted while the oldest draft cannot be finished.
@@ -17,7 +18,7 @@ const MaxDrafts = 128
 // State is what the decisions rest on. A *state.Machine is one.
 type State interface {
 	Summary() *state.Summary
-	Catalog() state.Catalog
+	Catalog() catalog.Catalog
 	EachSegment(after model.Seq, visit func(*model.Segment) bool)
 }
 

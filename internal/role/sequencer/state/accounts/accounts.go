@@ -1,0 +1,170 @@
+package accounts
+
+import (
+	"strings"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// maxTrouble bounds a note, which can quote a host.
+const maxTrouble = 200
+
+// open is an account that the current write may change, after a call to change.
+type open struct {
+	*account
+	did string
+}
+
+func (m *Machine) change(a open) open {
+	m.dirty[a.did] = a.account
+	return a
+}
+
+func (m *Machine) setHead(a open, head model.Head) {
+	m.change(a)
+	a.Head, a.Rewound, a.Refused, a.OwesSync, a.Listed = head, false, false, false, model.Listed{}
+	if a.ParkedRev <= head.Rev {
+		a.ParkedRev = 0
+	}
+}
+
+func (m *Machine) note(a open, trouble string) {
+	m.change(a)
+	a.Trouble, a.TroubleAt = strings.ToValidUTF8(trouble[:min(len(trouble), maxTrouble)], ""), m.At.Unix()
+}
+
+// mark asks for the account to be checked against its host.
+func (m *Machine) mark(a open, trouble string) {
+	m.note(a, trouble)
+	switch {
+	case a.Home == 0:
+		return
+	case a.TakenDown || a.Held:
+		a.Missed = true
+		return
+	case a.Mark == 0:
+		m.Write.Blind.Set(ledger.Marks.ByHost(a.Home, a.did), nil)
+		m.hosts.CountMarked(m.hosts.ByID(a.Home), +1)
+	}
+	m.Totals.LastMark++
+	a.Mark = m.Totals.LastMark
+}
+
+func (m *Machine) unmark(a open) {
+	if a.Mark != 0 {
+		m.Write.Blind.Delete(ledger.Marks.ByHost(a.Home, a.did))
+		m.hosts.CountMarked(m.hosts.ByID(a.Home), -1)
+		m.change(a).Mark = 0
+	}
+}
+
+// moveHome counts the account under another host, or under none. What the old
+// host sent and we have not relayed is dropped.
+func (m *Machine) moveHome(a open, h *hosts.Row) {
+	old := m.hosts.ByID(a.Home)
+	defer m.recount(a)
+	if old == h {
+		return
+	}
+	if old != nil {
+		m.dropParked(a)
+		m.unmark(a)
+		m.setHeld(a, false)
+		if !a.Uncounted {
+			m.hosts.CountAccounts(old, -1)
+		}
+		m.Write.Blind.Delete(ledger.Homes.ByHost(old.ID, a.did))
+	}
+	m.change(a).Home, a.Uncounted = 0, false
+	if h != nil {
+		a.Home = h.ID
+		m.setHeld(a, h.Full() && !a.relayed() && m.Upgraded())
+		m.hosts.CountAccounts(h, +1)
+		m.Write.Blind.Set(ledger.Homes.ByHost(h.ID, a.did), nil)
+	}
+}
+
+// followMove crawls the account's new host, and checks that nothing was lost on the way.
+func (m *Machine) followMove(a open) {
+	var h *hosts.Row
+	if a.Identity.Exists() {
+		h = m.hosts.Discover(a.Identity.Host)
+	}
+	owed := a.Mark != 0 || a.Missed && m.Upgraded()
+	m.moveHome(a, h)
+	a.Rewound = false
+	if a.relayed() {
+		m.announce(a)
+	}
+	switch {
+	case h == nil:
+		a.Missed = a.Missed || owed && m.Upgraded()
+	case a.hasHead() || a.HostStatus.Inactive || a.OwesSync || owed:
+		m.mark(a, model.MovedTo+h.Name)
+	}
+}
+
+// announce tells consumers of a status that no host's event has told them.
+func (m *Machine) announce(a open) {
+	if status := a.status(); status != a.Announced {
+		m.setAnnounced(a, status)
+		a.StatusSeq = m.storage.SequenceOwn(model.Payload(nil).Append(event.NewAccount(a.did, !status.Inactive, status.Reason), m.At))
+	}
+	m.resume(a)
+}
+
+// resume catches an account up if it is active again.
+func (m *Machine) resume(a open) {
+	if a.status().Inactive {
+		return
+	}
+	m.releaseParked(a)
+	if a.Missed {
+		m.change(a).Missed = false
+		m.mark(a, "active again, and commits may have been missed")
+	}
+}
+
+func (m *Machine) NoteListed(listing *control.Listing) {
+	h := m.hosts.ByID(listing.Host)
+	for _, entry := range listing.Accounts {
+		a := m.account(entry.DID)
+		m.recount(a)
+		if h == nil || a.Identity.Host != h.Name || a.hasHead() {
+			continue
+		}
+		m.change(a).Listed = entry.Listed
+		if entry.Listed.Rev != 0 || a.relayed() || a.Mark != 0 {
+			m.moveHome(a, h)
+		} else {
+			m.moveHome(a, nil)
+		}
+	}
+}
+
+func (m *Machine) setHostStatus(a open, status model.Status) {
+	m.change(a).HostStatus = status
+	// Lists do not show an inactive account's head, so it is checked when it returns.
+	a.Missed = a.Missed || status.Inactive && a.hasHead() && m.Upgraded()
+	m.recount(a)
+}
+
+func (a *account) deletedAtHome() bool { return a.Home != 0 && a.HostStatus == model.Deleted }
+
+// recount leaves a deleted account out of its host's count, and puts it back if it returns.
+func (m *Machine) recount(a open) {
+	deleted := a.deletedAtHome() && m.Upgraded() || a.Home != 0 && a.HostStatus.Gone() && m.Reached(model.Version3)
+	if deleted == a.Uncounted {
+		return
+	}
+	m.change(a).Uncounted = deleted
+	if deleted {
+		m.hosts.CountAccounts(m.hosts.ByID(a.Home), -1)
+	} else {
+		m.hosts.CountAccounts(m.hosts.ByID(a.Home), +1)
+	}
+}

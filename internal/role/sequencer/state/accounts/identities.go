@@ -1,0 +1,131 @@
+package accounts
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// imported, as account.Resolved, marks an identity that only the import has stated. While
+// the import runs it may be years old, so nobody is shown it.
+const imported = 1
+
+// Identities installs what the directory said, and moves its change feed's cursor if one is given.
+type Identities struct {
+	Changes []IdentityChange
+	Cursor  string
+	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
+	Import *ledger.Import `cbor:",omitempty"`
+}
+
+// IdentityChange is ignored for an unknown DID unless Create is set.
+type IdentityChange struct {
+	_        struct{} `cbor:",toarray"`
+	DID      string
+	Identity model.Identity
+	Create   bool
+	FromFeed bool // it comes from the change feed
+}
+
+func (m *Machine) InstallIdentities(ids *Identities) {
+	resolved := m.At.Unix()
+	if ids.Cursor != "" {
+		m.Totals.DirectoryCursor = ids.Cursor
+	}
+	if ids.Import != nil {
+		resolved = imported
+		if *ids.Import != (ledger.Import{}) {
+			m.Totals.Import = *ids.Import
+		}
+	}
+	for i := range ids.Changes {
+		change := &ids.Changes[i]
+		if change.FromFeed {
+			m.noteChange(change)
+		}
+		a := m.account(change.DID)
+		// A mirror keeps tombstones too, so that the import does not undo one.
+		create := change.Create && (change.Identity.Exists() || change.FromFeed && m.Upgraded())
+		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
+			continue
+		}
+		// An operation that leaves host and key alone has changed something else, such as the handle.
+		changed := change.FromFeed || change.Identity != a.Identity
+		m.setIdentity(a, change.Identity, resolved, changed)
+	}
+}
+
+func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, changed bool) {
+	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
+	m.change(a)
+	a.Identity, a.Resolved = identity, resolved
+	a.OwesIdentity = a.OwesIdentity || changed && a.relayed() && m.Reached(model.Version3)
+	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.Upgraded()) {
+		m.followMove(a)
+	}
+	if changed && a.OwesIdentity && a.Mark == 0 {
+		m.mark(a, "its identity has changed")
+	}
+	if a.TakenDown {
+		m.announce(a)
+	}
+	if m.Upgraded() && !a.status().Inactive {
+		m.releaseParked(a)
+	}
+}
+
+// date gives an imported identity the time of the import's end, and hides it until then.
+func date(a *model.Account, i ledger.Import) {
+	if a.Resolved.Unix() != imported {
+		return
+	}
+	a.Resolved = unixOrZero(i.Done)
+	if i.Done == 0 {
+		a.Identity = model.Identity{}
+	}
+}
+
+// What the change feed says of any DID, known or not, is kept for the period of log
+// time in which it came and for the next. That outlasts a cache in front of the
+// directory. No rule reads these rows, so a replica that lacks some does not diverge.
+const changePeriod = time.Minute
+
+func periodOf(now time.Duration) uint64 { return uint64(now / changePeriod) }
+
+func changeKey(period uint64, did string) []byte {
+	return append(ledger.Changes.ByNumber(period), did...)
+}
+
+func (m *Machine) noteChange(change *IdentityChange) {
+	key, row := changeKey(periodOf(m.Totals.Now), change.DID), codec.Marshal(&change.Identity)
+	m.Write.Blind.Set(key, row)
+	m.unflushed.Lock()
+	defer m.unflushed.Unlock()
+	m.unflushed.changes[string(key)] = row
+}
+
+func (m *Machine) ExpireChanges(before time.Duration) {
+	if period := periodOf(m.Totals.Now); period > periodOf(before) {
+		m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(period-1))
+	}
+}
+
+// RecentChange returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
+func (q Queries) RecentChange(did string) (identity *model.Identity, err error) {
+	now, _ := q.m.published()
+	period := periodOf(now)
+	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
+		key := changeKey(period-age, did)
+		q.m.unflushed.RLock()
+		row := q.m.unflushed.changes[string(key)]
+		q.m.unflushed.RUnlock()
+		if row != nil {
+			err = codec.Unmarshal(row, &identity)
+		} else {
+			err = q.m.DB.Get(key, ledger.Into(&identity))
+		}
+	}
+	return identity, err
+}

@@ -1,0 +1,130 @@
+package accounts
+
+import (
+	"maps"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Queries read accounts without the ledger's lock, so they hold up Apply for a flush at most. They are safe for concurrent use.
+type Queries struct{ m *Machine }
+
+// Accounts returns accounts in the order asked. An unknown one has only its DID.
+func (q Queries) Accounts(dids []string) ([]model.Account, error) {
+	_, progress := q.m.published()
+	stored, err := q.m.readAccounts(dids)
+	accounts := make([]model.Account, len(stored))
+	for i := range stored {
+		accounts[i] = stored[i].export(dids[i])
+		accounts[i].Miscounted = stored[i].deletedAtHome() && !stored[i].Uncounted
+		date(&accounts[i], progress)
+	}
+	return accounts, err
+}
+
+// maxSkipped bounds the work for one page when most accounts have no commit yet.
+const maxSkipped = 20_000
+
+// ListAccounts pages through the accounts that have a head, of their own or as their host lists it, by DID.
+func (q Queries) ListAccounts(page *control.Page) (reply control.AccountPage, err error) {
+	if err := q.m.Flush(); err != nil {
+		return reply, err
+	}
+	skipped := 0
+	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(page.After), func(did, value []byte) (bool, error) {
+		var a account
+		if err := a.decode(value); err != nil {
+			return false, err
+		}
+		if a.hasHead() || a.Listed.Rev != 0 {
+			reply.Accounts = append(reply.Accounts, a.export(string(did)))
+		} else {
+			skipped++
+		}
+		if len(reply.Accounts) >= control.PageLimit(page.Limit) || skipped >= maxSkipped {
+			reply.Next = string(did)
+		}
+		return reply.Next == "", nil
+	})
+	return reply, err
+}
+
+// Marked pages through a host's marked accounts.
+func (q Queries) Marked(r *control.AccountsOfHost) ([]model.Account, error) {
+	return q.ofHost(ledger.Marks, r)
+}
+
+// Hosted pages through all the accounts that a host has spoken for.
+func (q Queries) Hosted(r *control.AccountsOfHost) ([]model.Account, error) {
+	return q.ofHost(ledger.Homes, r)
+}
+
+func (q Queries) ofHost(index ledger.Table, r *control.AccountsOfHost) ([]model.Account, error) {
+	page, err := q.indexed(index.ByHost(r.Host, ""), &control.Page{After: r.After, Limit: r.Limit})
+	return page.Accounts, err
+}
+
+// Takedowns pages through the accounts that are taken down.
+func (q Queries) Takedowns(page *control.Page) (control.AccountPage, error) {
+	return q.indexed(ledger.Takedowns.Key(), page)
+}
+
+// indexed reads a page of the accounts whose DIDs follow prefix in an index.
+func (q Queries) indexed(prefix []byte, page *control.Page) (reply control.AccountPage, err error) {
+	if err := q.m.Flush(); err != nil {
+		return reply, err
+	}
+	var dids []string
+	err = q.m.DB.Scan(prefix, justAfter(page.After), func(did, _ []byte) (bool, error) {
+		dids = append(dids, string(did))
+		if len(dids) >= control.PageLimit(page.Limit) {
+			reply.Next = string(did)
+		}
+		return reply.Next == "", nil
+	})
+	if err == nil {
+		reply.Accounts, err = q.Accounts(dids)
+	}
+	return reply, err
+}
+
+func justAfter(key string) []byte { return append([]byte(key), 0) }
+
+// Held pages through a host's held accounts.
+func (q Queries) Held(r *control.AccountsOfHost) ([]model.Account, error) {
+	return q.ofHost(ledger.Held, r)
+}
+
+// TakeArrivals counts, since the last call, the accounts that each host brought with an event.
+func (q Queries) TakeArrivals() (arrivals map[model.HostID]int64) {
+	q.m.Mu.Lock()
+	defer q.m.Mu.Unlock()
+	arrivals, q.m.arrivals = q.m.arrivals, map[model.HostID]int64{}
+	return arrivals
+}
+
+// Verdicts counts the claims that this process has applied.
+func (q Queries) Verdicts() map[model.Verdict]uint64 {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return maps.Clone(q.m.verdicts)
+}
+
+// ParkedIn returns each account's highest rev among the commits that are parked in some extents, given in rising order.
+func (q Queries) ParkedIn(extents []model.ExtentID) (revs map[string]tid.TID, err error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	revs = map[string]tid.TID{}
+	err = ledger.EachRow(q.m.DB.Reader, ledger.Parked.Key(), nil, func(_ []byte, p *parkedCommit) bool {
+		if _, found := slices.BinarySearch(extents, p.At.Location.Extent); found {
+			revs[p.Claim.DID] = max(revs[p.Claim.DID], p.Claim.Head.Rev)
+		}
+		return true
+	})
+	return revs, err
+}

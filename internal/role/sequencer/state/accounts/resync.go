@@ -1,0 +1,103 @@
+package accounts
+
+import (
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func (m *Machine) Suspect(s *control.Suspicion) {
+	h := m.hosts.ByID(s.Host)
+	for _, did := range s.DIDs {
+		if a := m.account(did); h != nil && a.Identity.Host == h.Name {
+			m.moveHome(a, h)
+			m.mark(a, s.Reason)
+		}
+	}
+}
+
+// Conclude reports whether parked commits are left that the same finding would release.
+func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more bool) {
+	a, basis := m.account(f.Basis.DID), &f.Basis
+	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
+		return a.export(a.did), false
+	}
+	m.payIdentity(a)
+	sameMark := a.Mark != 0 && a.Mark == basis.Mark
+	switch {
+	case f.Kind == model.Resynced && m.Reached(model.Version3):
+		more = m.resync(a, f, sameMark)
+	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
+		m.unmark(a)
+		a.Rewound, a.Refused = false, a.Refused && !a.hasHead()
+		// An inactive account's head cannot be compared, so that waits for its return.
+		// One with no head may be inactive too, since that is not announced.
+		a.Missed = a.HostStatus.Inactive || !a.hasHead() && m.Upgraded()
+		if !a.HostStatus.Inactive {
+			m.dropParked(a)
+		}
+	case f.Kind == model.StatusDiffers && a.StatusSeq == basis.StatusSeq:
+		m.setHostStatus(a, f.Status)
+		m.announce(a)
+	case f.Kind == model.HostRewound && sameMark && a.Head == basis.Head:
+		m.unmark(a)
+		m.dropParked(a)
+		a.Rewound = true
+	case f.Kind == model.Resynced && a.Head == basis.Head && f.Head.Rev > a.Head.Rev && !a.HostStatus.Inactive:
+		m.storage.SequenceOwn(f.Frame)
+		m.setHead(a, f.Head)
+		more = m.releaseAfterResync(a, sameMark)
+	case f.Kind == model.Resynced && m.Upgraded() && a.Head.Rev >= f.Head.Rev && a.Parked > 0 && !a.HostStatus.Inactive:
+		more = m.releaseAfterResync(a, sameMark)
+	}
+	return a.export(a.did), more
+}
+
+// resync takes an account to a verified head. Each parked commit up to there goes out, as a #sync if it
+// does not chain. It reports whether it has stopped short, so as not to hold up live events.
+func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more bool) {
+	if a.HostStatus.Inactive {
+		return false
+	}
+	unconfirmed := false
+	due := func(p *parkedCommit) bool {
+		unconfirmed = m.storage.AwaitsStores() && m.storage.Row(p.At.Location.Extent).Unconfirmed()
+		return !unconfirmed && (p.Claim.Head.Rev <= f.Head.Rev || p.place <= a.Head.Rev || m.chains(a, &p.Claim))
+	}
+	for range ReleaseStep {
+		// With nothing parked, a head that has moved shows that the stream may yet bring the rest.
+		stuck := a.Head == f.Basis.Head || a.Parked > 0
+		switch p := m.takeParked(a, due); {
+		case unconfirmed:
+			return false
+		case p != nil:
+			if chains := m.chains(a, &p.Claim); m.releasable(a.account, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
+				a.OwesSync = a.OwesSync || !chains
+				m.accept(a, &p.Claim, p.At)
+			}
+		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head):
+			m.storage.SequenceOwn(f.Frame)
+			m.setHead(a, f.Head)
+			a.Unheard = 0
+		default:
+			reached := a.Head == f.Head || a.Head != f.Basis.Head && a.Head.Rev >= f.Head.Rev
+			if reached && sameMark && a.ParkedRev == 0 && !a.OwesSync {
+				m.unmark(a)
+			}
+			return false
+		}
+	}
+	return true
+}
+
+// releaseAfterResync serves the versions before Version3.
+func (m *Machine) releaseAfterResync(a open, sameMark bool) (more bool) {
+	limit := model.MaxParked
+	if m.Upgraded() {
+		limit = ReleaseStep
+	}
+	more = m.releaseSome(a, limit)
+	if sameMark && a.ParkedRev == 0 {
+		m.unmark(a)
+	}
+	return more
+}

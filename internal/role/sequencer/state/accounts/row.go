@@ -1,0 +1,129 @@
+package accounts
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// account is the stored form of model.Account.
+type account struct {
+	Identity model.Identity
+	Resolved int64 // Unix seconds
+	// Home is the host that counts the account, and under which it is marked;
+	// 0 until that host has spoken for it.
+	Home   model.HostID
+	Head   model.Head
+	Listed model.Listed
+	// Unheard is a recent rev from before its chain began: a refused commit's, and later the since of its first.
+	Unheard tid.TID
+	// LastCommit and LastNotice are the host's newest events of each sort.
+	LastCommit, LastNotice sighting
+	HostStatus             model.Status
+	Announced              model.Status // what consumers were last told
+	StatusSeq              model.Seq
+	TakenDown              bool
+	Rewound                bool
+	Missed                 bool // commits may have gone by while it was inactive
+	Refused                bool // its host's last commit was
+	Uncounted              bool // it is deleted, and left out of Home's count
+	Held                   bool // it turned up while Home had its limit of accounts
+	OwesSync               bool // consumers may lack something, so its chain goes on with a #sync
+	OwesIdentity           bool // its identity has changed since its last #identity
+	WithHost               bool // it was taken down with its whole host
+	Mark                   uint64
+	Parked                 uint32
+	ParkedRev              tid.TID
+	ParkedFrom             tid.TID // no parked commit has a lower since
+	Trouble                string
+	TroubleAt              int64 // Unix seconds
+}
+
+// sighting places an event in a host's stream.
+type sighting struct {
+	Host  model.HostID
+	Epoch uint32
+	Seq   int64
+	Time  int64
+}
+
+func (a *account) hasHead() bool { return !a.Head.Commit.IsZero() }
+
+// relayed reports whether consumers have heard of the account.
+func (a *account) relayed() bool { return a.hasHead() || a.StatusSeq != 0 || a.LastNotice.Host != 0 }
+
+// status is what consumers should have been told. A rewind is not announced:
+// it ends in a #sync.
+func (a *account) status() model.Status {
+	return (&model.Account{Identity: a.Identity, HostStatus: a.HostStatus, TakenDown: a.TakenDown}).Status()
+}
+
+func (a *account) export(did string) model.Account {
+	return model.Account{
+		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
+		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
+		OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
+		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
+	}
+}
+
+func unixOrZero(seconds int64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
+}
+
+// The rows that change with every event are packed. The others are CBOR.
+
+func (a *account) appendTo(dst []byte) []byte {
+	p := codec.Packing(dst)
+	a.pack(&p)
+	return p.Packed()
+}
+
+func (a *account) decode(value []byte) error {
+	p := codec.Unpacking(value)
+	a.pack(&p)
+	return p.End()
+}
+
+func (a *account) pack(p *codec.Packer) {
+	p.Text(&a.Identity.Host)
+	p.Fixed(a.Identity.Key[:])
+	codec.Number(p, &a.Resolved)
+	codec.Number(p, new(int64)) // a place that no release has used
+	codec.Number(p, &a.Home)
+	a.Head.Pack(p)
+	a.LastCommit.pack(p)
+	a.LastNotice.pack(p)
+	a.HostStatus.Pack(p)
+	a.Announced.Pack(p)
+	codec.Number(p, &a.StatusSeq)
+	listed, unheard := a.Listed.Rev != 0, a.Unheard != 0
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard)
+	if unheard {
+		codec.Number(p, &a.Unheard)
+	}
+	if listed {
+		codec.Number(p, &a.Listed.Rev)
+		p.Fixed(a.Listed.Commit[:])
+		a.Listed.Status.Pack(p)
+	}
+	codec.Number(p, &a.Mark)
+	codec.Number(p, &a.Parked)
+	codec.Number(p, &a.ParkedRev)
+	codec.Number(p, &a.ParkedFrom)
+	p.Text(&a.Trouble)
+	codec.Number(p, &a.TroubleAt)
+}
+
+func (s *sighting) pack(p *codec.Packer) {
+	codec.Number(p, &s.Host)
+	codec.Number(p, &s.Epoch)
+	codec.Number(p, &s.Seq)
+	codec.Number(p, &s.Time)
+}

@@ -1,0 +1,59 @@
+package accounts
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// fill sets every field, so that one which a pack method leaves out shows up.
+func fill(v reflect.Value, random *rand.Rand) {
+	switch {
+	case v.Kind() == reflect.Struct:
+		for _, field := range v.Fields() {
+			fill(field, random)
+		}
+	case v.Kind() == reflect.Array || v.Kind() == reflect.Slice:
+		for i := range v.Len() {
+			fill(v.Index(i), random)
+		}
+	case v.Kind() == reflect.String:
+		v.SetString(strconv.Itoa(random.Int()))
+	case v.Kind() == reflect.Bool:
+		v.SetBool(random.IntN(2) == 0)
+	case v.CanInt():
+		v.SetInt(int64(random.Uint64()))
+	default:
+		v.SetUint(random.Uint64())
+	}
+}
+
+func TestPackingKeepsEveryFieldAndNoticesWrongLengths(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for n := range 20 {
+		var a, decoded account
+		fill(reflect.ValueOf(&a).Elem(), random)
+		row := a.appendTo(nil)
+		require.NoError(t, decoded.decode(row))
+		require.Equal(t, a, decoded)
+		require.Error(t, decoded.decode(append(row, 0)))
+		for length := range row {
+			require.Error(t, decoded.decode(row[:length]))
+		}
+
+		var sent, received model.Batch
+		if n > 0 {
+			sent.Claims = make(model.Claims, n)
+		}
+		fill(reflect.ValueOf(&sent).Elem(), random)
+		require.NoError(t, codec.Unmarshal(codec.Marshal(&sent), &received))
+		require.Equal(t, sent, received)
+	}
+	require.Error(t, new(model.Claims).UnmarshalBinary([]byte{0xff, 0xff, 0xff, 0xff, 0x7f}), "a count beyond the data")
+}

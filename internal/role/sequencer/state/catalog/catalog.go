@@ -1,0 +1,153 @@
+// Package catalog lists the extents in the orders in which the sequencer asks for them.
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// extentList is one order in which extents are listed.
+type extentList uint8
+
+const (
+	openList    extentList = iota // those that are not sealed
+	sealedList                    // the rest, by the version of their last change
+	expiryList                    // the sealed ones that hold no segment, by their last seq
+	surplusList                   // those with more whole copies than they should have
+	storeList                     // by each store that holds them
+)
+
+type listing struct {
+	list extentList
+	rank uint64
+	id   model.ExtentID
+}
+
+func (a listing) compare(b listing) int {
+	switch {
+	case a.list != b.list:
+		return cmp.Compare(a.list, b.list)
+	case a.rank != b.rank:
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return cmp.Compare(a.id, b.id)
+}
+
+// Filing is an extent as the catalog has it. It is never modified once it is filed.
+type Filing struct {
+	model.Extent
+	LastSeq model.Seq
+	Segment bool
+	version uint64
+}
+
+func (f *Filing) listings(all []listing) []listing {
+	if f == nil {
+		return all
+	}
+	if f.Sealed {
+		all = append(all, listing{sealedList, f.version, f.ID})
+	} else {
+		all = append(all, listing{openList, 0, f.ID})
+	}
+	if f.Sealed && !f.Segment {
+		all = append(all, listing{expiryList, uint64(f.LastSeq), f.ID})
+	}
+	if len(f.Whole) > len(f.Stores) {
+		all = append(all, listing{surplusList, 0, f.ID})
+	}
+	for _, store := range f.Holders() {
+		all = append(all, listing{storeList, uint64(store), f.ID})
+	}
+	return all
+}
+
+// Catalog is the extents as of one entry. A walk costs only as much as it finds, and
+// never holds up Apply. The extents must not be modified.
+type Catalog struct {
+	Issued  model.ExtentID // the next id to be issued
+	Version uint64         // rises with each change; it means nothing to another process
+	tree    *btreemap.BTreeMap[listing, *Filing]
+}
+
+func (c Catalog) walk(s extentList, from, through uint64) iter.Seq[*model.Extent] {
+	return c.between(listing{s, from, 0}, listing{s, through, math.MaxUint64})
+}
+
+func (c Catalog) between(first, last listing) iter.Seq[*model.Extent] {
+	return func(yield func(*model.Extent) bool) {
+		for _, f := range c.tree.Ascend(btreemap.GE(first), btreemap.LE(last)) {
+			if !yield(&f.Extent) {
+				return
+			}
+		}
+	}
+}
+
+// Open yields the extents that are not sealed, by id.
+func (c Catalog) Open() iter.Seq[*model.Extent] { return c.walk(openList, 0, 0) }
+
+// HeldBy yields the extents of which a store has a copy or should have one, by id.
+func (c Catalog) HeldBy(store model.NodeID) iter.Seq[*model.Extent] {
+	return c.walk(storeList, uint64(store), uint64(store))
+}
+
+// SealedSince yields the sealed extents that have changed after a version.
+func (c Catalog) SealedSince(version uint64) iter.Seq[*model.Extent] {
+	return c.walk(sealedList, version+1, math.MaxUint64)
+}
+
+// All yields every extent, in no useful order.
+func (c Catalog) All() iter.Seq[*model.Extent] {
+	return c.between(listing{openList, 0, 0}, listing{sealedList, math.MaxUint64, math.MaxUint64})
+}
+
+// Expiring yields the sealed extents that hold no segment, by their last seq, if that is in a range.
+func (c Catalog) Expiring(from, through model.Seq) iter.Seq[*model.Extent] {
+	return c.walk(expiryList, uint64(from), uint64(through))
+}
+
+// Surplus yields the extents with more whole copies than they should have.
+func (c Catalog) Surplus() iter.Seq[*model.Extent] { return c.walk(surplusList, 0, 0) }
+
+// Unrewritten counts the extents up to an id that hold events as ingest wrote them, or order records.
+func (c Catalog) Unrewritten(through model.ExtentID) int {
+	extents := slices.AppendSeq(slices.Collect(c.Open()), c.Expiring(0, math.MaxInt64))
+	return model.Count(extents, func(e *model.Extent) bool { return e.ID <= through && e.Length > 0 })
+}
+
+// Clone returns a catalog that later changes leave as it is. It counts as a change for locking.
+func (c Catalog) Clone() Catalog {
+	c.tree = c.tree.Clone()
+	return c
+}
+
+// Clear empties the catalog, and readies the zero value.
+func (c *Catalog) Clear() {
+	const degree = 32
+	c.tree = btreemap.New[listing, *Filing](degree, listing.compare)
+}
+
+// File replaces an extent's filing. Old is nil for a new extent, and next for one that is deleted.
+func (c *Catalog) File(old, next *Filing) {
+	c.Version++
+	if next != nil {
+		next.version = c.Version
+	}
+	var buffers [2][8]listing
+	current := next.listings(buffers[1][:0])
+	for _, l := range old.listings(buffers[0][:0]) {
+		if !slices.Contains(current, l) {
+			c.tree.Delete(l)
+		}
+	}
+	for _, l := range current {
+		c.tree.ReplaceOrInsert(l, next)
+	}
+}

@@ -1,0 +1,149 @@
+package state
+
+import (
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+func (m *Machine) execute(c *Command) (r Result) {
+	m.ledger.At = c.At
+	switch {
+	case c.Batch != nil:
+		isNext, err := m.members.TakeBatch(c.Batch)
+		if r.Receipt.Number, r.Err = c.Batch.Number, err; isNext {
+			r.Receipt.Refused = m.accounts.Judge(c.Batch)
+		}
+	case c.BeginSession != nil:
+		r.Session, r.Err = m.members.BeginSession(*c.BeginSession)
+	case c.OpenExtent != nil:
+		r.Extent, r.Err = m.members.OpenExtent(c.OpenExtent)
+	case c.Identities != nil:
+		m.accounts.InstallIdentities(c.Identities)
+	case c.Suspect != nil:
+		m.accounts.Suspect(c.Suspect)
+	case c.Conclude != nil:
+		r.Account, r.More = m.accounts.Conclude(c.Conclude)
+	case c.Compared != nil:
+		m.hosts.NoteCompared(c.Compared)
+	case c.Listing != nil:
+		m.accounts.NoteListed(c.Listing)
+	case c.Copies != nil:
+		m.storage.NoteCopies(c.Copies)
+	case c.Place != nil:
+		m.storage.Place(c.Place)
+	case c.Assign != nil:
+		m.hosts.Assign(c.Assign)
+	case c.SetNodes != nil:
+		m.members.SetNodes(c.SetNodes)
+	case c.RemoveNode != nil:
+		m.members.Remove(c.RemoveNode)
+	case c.Disband:
+		m.members.Disband()
+	case c.Tick != nil:
+		m.tick(c.Tick)
+	case c.SealOrder != nil:
+		r.Err = m.storage.SealOrder(c.SealOrder)
+	case c.FirstSeq != 0:
+		if m.storage.Jump(c.FirstSeq) && m.ledger.Upgraded() {
+			m.members.EndSessions() // an open one may have gone on in a part of the log that is lost
+			m.storage.DoubtPinned()
+		}
+	case c.Upgrade != 0:
+		m.upgrade(c.Upgrade, c.Jumps, c.Gaps)
+	case c.Segment != nil:
+		r.Segment, r.Err = m.storage.ChangeSegment(c.Segment)
+	case c.Redact != nil:
+		m.storage.Redact(*c.Redact)
+		m.accounts.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
+	case c.Erased != 0:
+		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
+	case c.Formed:
+		m.ledger.Totals.Formed = true
+	case c.Crawl != nil:
+		r.Added, r.Err = m.hosts.Crawl(c.Crawl)
+	case c.Import != nil:
+		r.Added = m.importSettings(c.Import)
+	case c.TakeDown != nil:
+		r.Added = m.accounts.TakeDownWithHost(c.TakeDown)
+	case c.Hosts != nil:
+		m.changeHosts(c.Hosts)
+	case c.Moderate != nil:
+		r.Err = m.moderate(c.Moderate)
+	}
+	return r
+}
+
+func (m *Machine) tick(t *Tick) {
+	m.ledger.Totals.Now += t.Elapsed
+	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
+	m.storage.Trim(t)
+	if t.SealIdle {
+		m.members.SealIdle()
+	}
+	m.storage.TendExtents(t)
+}
+
+func (m *Machine) changeHosts(changes *HostChanges) {
+	m.hosts.Note(changes.Stored, changes.Refused)
+	m.accounts.Release(changes.Release)
+	for _, expiry := range changes.Expire {
+		if h := m.hosts.Named(expiry.Name); h != nil {
+			m.accounts.Evict(h, expiry.DIDs)
+			m.hosts.Expire(h)
+		}
+	}
+}
+
+func (m *Machine) moderate(mod *control.Moderation) error {
+	if mod.Action >= control.RemoveHost && !m.ledger.Upgraded() { // those date from Version2
+		return nil
+	}
+	switch mod.Action {
+	case control.TakeDownAccount:
+		m.accounts.TakeDown(mod.Subject, !mod.Undo)
+	case control.CloseCrawl:
+		m.ledger.Policy.CrawlClosed, m.ledger.PolicyChanged = !mod.Undo, true
+	case control.BanDomain:
+		m.hosts.BanDomain(mod.Subject, !mod.Undo)
+	case control.BanHost, control.LimitHost:
+		return m.hosts.Moderate(mod)
+	case control.RemoveHost:
+		return m.hosts.RemoveForOperator(mod.Subject)
+	case control.LimitDomain:
+		return m.hosts.LimitDomain(mod)
+	case control.DropBacklog:
+		return m.hosts.DropBacklog(mod.Subject)
+	case control.BanConsumer:
+		return m.members.BanConsumer(mod.Subject, !mod.Undo)
+	}
+	return nil
+}
+
+// importSettings returns how many new hosts will be read.
+func (m *Machine) importSettings(c *control.Import) (added int) {
+	for _, domain := range c.BannedDomains {
+		m.hosts.BanDomain(domain, true)
+	}
+	for _, did := range c.Takedowns {
+		m.accounts.TakeDown(did, true)
+	}
+	return m.hosts.Import(c.Hosts)
+}
+
+func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
+	if to <= m.ledger.ClusterVersion() {
+		return
+	}
+	if !m.ledger.Upgraded() {
+		m.storage.DateUntimed(gaps, m.members.All())
+		m.ledger.Totals.Jumps, m.ledger.Totals.UpgradedAfter = jumps, m.ledger.Totals.Head
+	}
+	m.ledger.Totals.ClusterVersion, m.ledger.Totals.ViewVersion = to, m.ledger.Totals.Applied
+	m.storeFormat()
+}
+
+func (m *Machine) storeFormat() {
+	m.ledger.Write.Blind.Set(ledger.VersionRow.Key(), codec.Marshal(m.ledger.ClusterVersion()))
+}

@@ -1,0 +1,260 @@
+// Package hosts is the part of the sequencer's state that holds the hosts: which are
+// admitted, who reads each and how far, and their bans and limits.
+package hosts
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/hostname"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+const (
+	// MaxOpenHosts is the size of the host table beyond which only an operator adds to it.
+	MaxOpenHosts = 200_000
+	loadHalfLife = 30 * time.Second
+)
+
+// Machine holds the hosts. Its caller holds the ledger's lock.
+type Machine struct {
+	*ledger.Ledger
+	hosts   []*Row // by ID - 1
+	byName  map[string]*Row
+	census  hostCensus
+	changes hostChanges
+	dirty   struct{ settings, progress map[*Row]bool }
+}
+
+// Row is a host. Other packages only read it.
+type Row struct {
+	hostSettings
+	hostProgress
+	inherited model.Limits // follows from the policy
+}
+
+// hostSettings change seldom, and the host's ingest node is told when they do.
+type hostSettings struct {
+	ID           model.HostID
+	Name         string
+	Added        time.Time
+	Node         model.NodeID
+	Assignment   uint32
+	Compared     uint32
+	Swept        bool `cbor:",omitempty"`
+	Crawls       uint32
+	Banned       bool
+	DomainBanned bool
+	// AddedByBan is set if the host was unknown when it was banned.
+	AddedByBan bool `cbor:",omitempty"`
+	Limits     model.Limits
+	Admission  admission     `cbor:",omitempty"`
+	DiskUse    model.DiskUse `cbor:",omitzero"`
+	Held       int64         `cbor:",omitempty"`
+	Refused    model.Refusal `cbor:",omitzero"`
+}
+
+// hostProgress changes with the host's events.
+type hostProgress struct {
+	_        struct{} `cbor:",toarray"`
+	Position model.StreamPosition
+	Claimed  model.StreamPosition
+	Accounts int64
+	Marked   int64
+	Parked   int64
+	Load     uint64
+	LoadAt   time.Duration
+}
+
+// New returns a machine that is to be loaded.
+func New(l *ledger.Ledger) (*Machine, Queries) {
+	m := &Machine{Ledger: l}
+	m.dirty.settings, m.dirty.progress = map[*Row]bool{}, map[*Row]bool{}
+	return m, Queries{m}
+}
+
+// Load reads the hosts from the store.
+func (m *Machine) Load() error {
+	m.hosts, m.byName, m.census = nil, map[string]*Row{}, hostCensus{}
+	m.changes = hostChanges{from: m.Totals.Applied, version: m.Totals.Applied, byNode: map[model.NodeID]*nodeChanges{}}
+	err := ledger.EachRow(m.DB.Reader, ledger.Hosts.Key(), nil, func(_ []byte, s *hostSettings) bool {
+		m.indexHost(&Row{hostSettings: *s})
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return ledger.EachRow(m.DB.Reader, ledger.HostProgress.Key(), nil, func(id []byte, p *hostProgress) bool {
+		m.hosts[binary.BigEndian.Uint64(id)-1].hostProgress = *p
+		return true
+	})
+}
+
+// Store adds the changed rows to the write.
+func (m *Machine) Store() {
+	for h := range m.dirty.settings {
+		m.Write.Blind.Set(ledger.Hosts.ByNumber(uint64(h.ID)), codec.Marshal(&h.hostSettings))
+	}
+	for h := range m.dirty.progress {
+		m.Write.Blind.Set(ledger.HostProgress.ByNumber(uint64(h.ID)), codec.Marshal(&h.hostProgress))
+	}
+	clear(m.dirty.settings)
+	clear(m.dirty.progress)
+}
+
+// Named finds a row, also of a host that is not admitted.
+func (m *Machine) Named(name string) *Row { return m.byName[name] }
+
+func (m *Machine) ByID(id model.HostID) *Row {
+	if id == 0 || int(id) > len(m.hosts) {
+		return nil
+	}
+	return m.hosts[id-1]
+}
+
+func (m *Machine) indexHost(h *Row) {
+	m.hosts = append(m.hosts, h)
+	m.inheritLimits(h)
+	m.census.add(h, +1)
+	if h.Admission != vacant {
+		m.byName[h.Name] = h
+	}
+}
+
+func (m *Machine) changeHost(h *Row) {
+	m.dirty.settings[h] = true
+	m.changes.add(h, m.Totals.Applied)
+}
+
+func (h *Row) banned() bool { return h.Banned || h.DomainBanned }
+
+func (m *Machine) domainBanned(name string) bool {
+	return slices.ContainsFunc(m.Policy.BannedDomains, func(domain string) bool { return hostname.Under(name, domain) })
+}
+
+func (m *Machine) Advance(h *Row, to model.StreamPosition) {
+	if to.Epoch > h.Position.Epoch {
+		m.changeHost(h)
+	}
+	if to.Epoch > h.Position.Epoch || (to.Epoch == h.Position.Epoch && to.Cursor >= h.Position.Cursor) {
+		h.Position, m.dirty.progress[h] = to, true
+	}
+}
+
+func (m *Machine) NoteClaimed(h *Row, c *model.Claim) {
+	if at := (model.StreamPosition{Epoch: c.Epoch, Cursor: c.HostSeq}); at.Epoch >= h.Claimed.Epoch && !h.Claimed.Covers(at) {
+		h.Claimed, m.dirty.progress[h] = at, true
+	}
+}
+
+func (m *Machine) NoteCompared(c *control.Comparison) {
+	if h := m.ByID(c.Host); h != nil && (c.Epoch > h.Compared || h.Swept != m.Upgraded()) {
+		h.Compared, h.Swept = max(h.Compared, c.Epoch), m.Upgraded()
+		m.changeHost(h)
+	}
+}
+
+func (m *Machine) CountMarked(h *Row, delta int64) {
+	if h.Marked == 0 || h.Marked+delta == 0 {
+		m.changeHost(h)
+	}
+	h.Marked, m.dirty.progress[h] = h.Marked+delta, true
+}
+
+func (m *Machine) CountAccounts(h *Row, delta int64) {
+	h.Accounts, m.dirty.progress[h] = h.Accounts+delta, true
+}
+
+func (m *Machine) CountHeld(h *Row, delta int64) { h.Held, m.dirty.settings[h] = h.Held+delta, true }
+
+func (m *Machine) CountParked(h *Row, delta int64) {
+	h.Parked, m.dirty.progress[h] = h.Parked+delta, true
+}
+
+func (m *Machine) AddLoad(h *Row) {
+	h.Load, h.LoadAt, m.dirty.progress[h] = h.load(m.Totals.Now)+1, m.Totals.Now, true
+}
+
+// load halves every host's count at the same moments, so that they stay comparable.
+func (h *Row) load(now time.Duration) uint64 {
+	return h.Load >> (now/loadHalfLife - h.LoadAt/loadHalfLife)
+}
+
+func (h *Row) export(now time.Duration) model.Host {
+	return model.Host{
+		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.limits(), OwnLimits: h.Limits,
+		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Held: h.Held, Refused: h.Refused,
+	}
+}
+
+// Queries read a machine. They are safe for concurrent use.
+type Queries struct{ m *Machine }
+
+// Host finds a host by name.
+func (q Queries) Host(name string) (model.Host, bool) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	if h := q.m.admittedHost(name); h != nil {
+		return h.export(q.m.Totals.Now), true
+	}
+	return model.Host{}, false
+}
+
+// HostName is empty for a host that is no longer one of this relay's.
+func (q Queries) HostName(id model.HostID) string {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	if h := q.m.ByID(id); h != nil && h.Admission == admitted {
+		return h.Name
+	}
+	return ""
+}
+
+// hostsPerLock keeps a walk over all hosts from holding up Apply.
+const hostsPerLock = 2048
+
+// Hosts yields the hosts with ids above after. The loop's body must be quick, and must not call the machine.
+func (q Queries) Hosts(after model.HostID) iter.Seq[model.Host] { return q.m.hostsOf(admitted, after) }
+
+func (m *Machine) hostsOf(kind admission, after model.HostID) iter.Seq[model.Host] {
+	return func(yield func(model.Host) bool) {
+		for next, more := int(after), true; more; {
+			m.Mu.RLock()
+			for end := next + hostsPerLock; more && next < end; next++ {
+				more = next < len(m.hosts) && (m.hosts[next].Admission != kind || yield(m.hosts[next].export(m.Totals.Now)))
+			}
+			m.Mu.RUnlock()
+		}
+	}
+}
+
+// Admissible tells why anyone's request to crawl a host would be refused.
+func (q Queries) Admissible(name string) error {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return q.m.admissible(name, false)
+}
+
+// Policy returns the operator's standing decisions.
+func (q Queries) Policy() control.Policy {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return control.Policy{CrawlClosed: q.m.Policy.CrawlClosed, BannedDomains: q.m.Policy.BannedDomains, Limits: q.m.Policy.Limits, BannedConsumers: q.m.Policy.BannedConsumers}
+}
+
+// Candidates returns the hosts that await admission.
+func (q Queries) Candidates() []model.Host {
+	q.m.Mu.RLock()
+	none := q.m.census.count[candidate] == 0
+	q.m.Mu.RUnlock()
+	if none {
+		return nil
+	}
+	return slices.Collect(q.m.hostsOf(candidate, 0))
+}

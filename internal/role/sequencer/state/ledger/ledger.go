@@ -1,0 +1,194 @@
+// Package ledger is what the parts of the sequencer's state share: the keys of their tables,
+// the two rows that all of them change, and the write in progress.
+package ledger
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+)
+
+// Ledger is shared by the parts of one state.
+type Ledger struct {
+	DB    *kv.DB
+	Cache *kv.Cache // of accounts
+	// Flush brings the store up to date, for those who read it directly. It takes Mu.
+	Flush func() error
+
+	// Mu guards the rest, and all that the parts keep in memory.
+	Mu            sync.RWMutex
+	Totals        Totals
+	Policy        Policy
+	PolicyChanged bool
+	Write         *kv.Write // nil if the store is up to date
+	Failure       error     // the first read or write that failed; it stops the node
+	At            time.Time // of the command being applied
+}
+
+// Check keeps the rules free of error paths: after a failed read the write is thrown away.
+func (l *Ledger) Check(err error) {
+	if l.Failure == nil {
+		l.Failure = err
+	}
+}
+
+// ClusterVersion is also the format of the keys and the rows.
+func (l *Ledger) ClusterVersion() model.ClusterVersion {
+	return max(l.Totals.ClusterVersion, model.Version1)
+}
+
+// Reached reports whether the entry being applied comes after the move to a version.
+// Entries before it must have the effect that they have in the older program.
+func (l *Ledger) Reached(version model.ClusterVersion) bool { return l.ClusterVersion() >= version }
+
+// Upgraded reports whether the entry being applied comes after the move to Version2.
+// Entries before it must have the effect that they have in a Version1 program.
+func (l *Ledger) Upgraded() bool { return l.ClusterVersion() >= model.Version2 }
+
+func (l *Ledger) Bounds() control.Bounds {
+	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Unrecorded: l.Totals.UpgradedAfter, Untimed: l.Totals.Untimed, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
+}
+
+// Totals is the state that changes with nearly every entry.
+type Totals struct {
+	Applied         uint64
+	Now             time.Duration // log time
+	Head, Trimmed   model.Seq
+	SealedThrough   model.Seq // order records up to here are in the stores, rewritten or trimmed
+	LastMark        uint64
+	LastSession     model.Session
+	LastExtent      model.ExtentID
+	OrderExtents    []model.ExtentID // open, for sealing order records
+	DirectoryCursor string
+	Import          Import `cbor:",omitzero"`
+	ViewVersion     uint64
+	SyncCopies      int
+	Formed          bool
+	Rewritten       model.Seq        `cbor:",omitempty"` // the events up to here are in segments, or trimmed
+	Drafts          []Draft          `cbor:",omitempty"` // by seq
+	Archive         uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	Redactions      model.Redactions `cbor:",omitzero"`
+	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
+	RedactedExtents model.ExtentID       `cbor:",omitempty"`
+	RedactedAt      time.Duration        `cbor:",omitempty"`
+	TrimmedMicros   int64                `cbor:",omitempty"`
+	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
+	Untimed         model.Untimed        `cbor:",omitzero"`
+	Jumps           []model.Jump         `cbor:",omitempty"`
+	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
+	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
+}
+
+// Policy is what operators have decided.
+type Policy struct {
+	CrawlClosed     bool
+	BannedDomains   []string // sorted
+	Removed         []model.NodeID
+	Limits          []model.DomainLimits `cbor:",omitempty"` // narrowest first
+	BannedConsumers []netip.Prefix       `cbor:",omitempty"` // sorted
+}
+
+// Draft is a segment that no reader uses yet. One store writes it to an extent, and the
+// others fetch their copies as they would repair one. It is then swapped in.
+type Draft struct {
+	model.Segment
+	Writer   model.NodeID
+	Stores   []model.NodeID
+	Replaces model.ExtentID `cbor:",omitempty"` // a segment of the same seqs; 0 if they are still in extents
+	Begun    time.Duration
+}
+
+// Import is how far the directory's whole feed has been read.
+type Import struct {
+	Cursor string `cbor:",omitempty"`
+	Done   int64  `cbor:",omitempty"` // Unix seconds
+}
+
+// InParallel divides n items into at most so many runs, each of at least grain.
+func InParallel(n, grain, runs int, run func(from, to int) error) error {
+	runs = min(n/grain, runs)
+	if runs <= 1 {
+		return run(0, n)
+	}
+	var group errgroup.Group
+	for i := range runs {
+		group.Go(func() error { return run(n*i/runs, n*(i+1)/runs) })
+	}
+	return group.Wait()
+}
+
+// Table is the first byte of a key. Numbers in keys are big-endian.
+type Table byte
+
+const (
+	Accounts     Table = 'a' // DID: account
+	HostProgress Table = 'c' // host id: hostProgress
+	Extents      Table = 'e' // extent id: Row
+	Changes      Table = 'f' // period, DID: model.Identity
+	TotalsRow    Table = 'g' // totals
+	Hosts        Table = 'h' // host id: hostSettings
+	Homes        Table = 'i' // host id, DID: nothing
+	Held         Table = 'l' // host id, DID: nothing
+	Marks        Table = 'm' // host id, DID: nothing
+	Nodes        Table = 'n' // node id: nodeRow
+	Order        Table = 'o' // last seq: model.OrderRecord
+	Parked       Table = 'p' // DID, 0, since: parkedCommit
+	PolicyRow    Table = 'q' // policy
+	Redactions   Table = 'r' // number: model.Redaction
+	Segments     Table = 'w' // last seq: model.Segment
+	Notices      Table = 'u' // DID: the times of its earlier notices
+	Chunks       Table = 's' // last seq: Chunk
+	Takedowns    Table = 't' // DID: nothing
+	VersionRow   Table = 'v' // model.ClusterVersion
+)
+
+func (t Table) Key() []byte { return []byte{byte(t)} }
+
+func (t Table) ByName(name string) []byte { return append(t.Key(), name...) }
+
+func (t Table) ByNumber(n uint64) []byte { return append(t.Key(), Number(n)...) }
+
+func (t Table) AppendName(dst []byte, name string) []byte {
+	return append(append(dst, byte(t)), name...)
+}
+
+func (t Table) ByHost(host model.HostID, did string) []byte {
+	return append(t.ByNumber(uint64(host)), did...)
+}
+
+func Number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// Into returns a function that decodes a value into row.
+func Into(row any) func([]byte) error {
+	return func(value []byte) error { return codec.Unmarshal(value, row) }
+}
+
+// EachRow decodes rows in key order until visit returns false.
+func EachRow[Row any](r kv.Reader, prefix, from []byte, visit func(rest []byte, row *Row) bool) error {
+	return r.Scan(prefix, from, func(rest, value []byte) (bool, error) {
+		row := new(Row)
+		if err := codec.Unmarshal(value, row); err != nil {
+			return false, err
+		}
+		return visit(rest, row), nil
+	})
+}
+
+func StoreRows[ID ~uint64, Row any](w kv.Changes, t Table, rows map[ID]*Row, dirty map[ID]bool) {
+	for id := range dirty {
+		if row := rows[id]; row != nil {
+			w.Set(t.ByNumber(uint64(id)), codec.Marshal(row))
+		} else {
+			w.Delete(t.ByNumber(uint64(id)))
+		}
+	}
+	clear(dirty)
+}

@@ -1,0 +1,239 @@
+// Package members is the part of the sequencer's state that holds the nodes, and their ingest sessions.
+package members
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+// Machine holds the members. Its caller holds the ledger's lock.
+type Machine struct {
+	*ledger.Ledger
+	storage *storage.Machine
+	nodes   map[model.NodeID]*Row
+	dirty   map[model.NodeID]bool
+}
+
+// Row is a member as it is stored.
+type Row struct {
+	model.Node
+	Session   model.Session // 0 if none is open
+	LastBatch uint64
+	Open      []model.ExtentID
+}
+
+// RemoveNode drops a member. Unless ForGood is set, it may join again.
+type RemoveNode struct {
+	ID      model.NodeID
+	ForGood bool
+}
+
+// New returns a machine that is to be loaded.
+func New(l *ledger.Ledger, s *storage.Machine) *Machine {
+	return &Machine{Ledger: l, storage: s, dirty: map[model.NodeID]bool{}}
+}
+
+// Load reads the members from the store.
+func (m *Machine) Load() error {
+	m.nodes = map[model.NodeID]*Row{}
+	return ledger.EachRow(m.DB.Reader, ledger.Nodes.Key(), nil, func(_ []byte, n *Row) bool { m.nodes[n.ID] = n; return true })
+}
+
+// Store adds the changed rows to the write.
+func (m *Machine) Store() { ledger.StoreRows(m.Write.Blind, ledger.Nodes, m.nodes, m.dirty) }
+
+// Node is nil for one that is no member.
+func (m *Machine) Node(id model.NodeID) *model.Node {
+	if n := m.nodes[id]; n != nil {
+		return &n.Node
+	}
+	return nil
+}
+
+// All returns the members, by id.
+func (m *Machine) All() (all []model.Node) {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		all = append(all, m.nodes[id].Node)
+	}
+	return all
+}
+
+// maxSyncCopies is how many stores sync a batch in a cluster that has that many.
+const maxSyncCopies = 2
+
+func (m *Machine) SetNodes(nodes []model.Node) {
+	for _, node := range nodes {
+		if slices.Contains(m.Policy.Removed, node.ID) {
+			continue
+		}
+		n := m.nodes[node.ID]
+		if n == nil {
+			n = new(Row)
+			m.nodes[node.ID] = n
+		}
+		n.Node, m.dirty[node.ID] = node, true
+		if node.Down {
+			m.endSession(n)
+		}
+	}
+	// Only the removal of a node lowers this.
+	m.Totals.SyncCopies = max(m.Totals.SyncCopies, m.possibleSyncCopies())
+	m.Totals.ViewVersion = m.Totals.Applied
+}
+
+func (m *Machine) possibleSyncCopies() int {
+	stores := model.Count(m.All(), func(n model.Node) bool { return n.Roles.Has(model.Store) })
+	return min(max(stores, 1), maxSyncCopies)
+}
+
+func (m *Machine) Remove(r *RemoveNode) {
+	n := m.nodes[r.ID]
+	if n == nil {
+		return
+	}
+	m.endSession(n)
+	delete(m.nodes, r.ID)
+	m.Totals.ViewVersion = m.Totals.Applied
+	if r.ForGood {
+		m.Policy.Removed, m.PolicyChanged = append(slices.Clip(m.Policy.Removed), r.ID), true
+		m.Totals.SyncCopies = m.possibleSyncCopies()
+	}
+	m.storage.ForgetStore(r.ID)
+}
+
+// Disband forgets every member, and so all that a restored state believes of where files are. The
+// stores that return say what they have, and an extent that none has is left without a store.
+func (m *Machine) Disband() {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		m.Remove(&RemoveNode{ID: id})
+	}
+	m.Totals.SyncCopies = m.possibleSyncCopies()
+}
+
+// BanConsumer changes the view, which is how every edge hears of it.
+func (m *Machine) BanConsumer(addresses string, banned bool) error {
+	prefix, err := netip.ParsePrefix(addresses)
+	if err != nil {
+		return err
+	}
+	bans := model.Without(m.Policy.BannedConsumers, prefix)
+	switch {
+	case banned && len(bans) >= control.MaxConsumerBans:
+		return fmt.Errorf("%w: at most %d addresses or ranges can be banned", control.ErrUnsafe, control.MaxConsumerBans)
+	case banned:
+		bans = append(bans, prefix)
+		slices.SortFunc(bans, netip.Prefix.Compare)
+	case len(bans) == len(m.Policy.BannedConsumers):
+		return fmt.Errorf("a ban on %s: %w", addresses, control.ErrNotFound)
+	}
+	m.Policy.BannedConsumers, m.PolicyChanged, m.Totals.ViewVersion = bans, true, m.Totals.Applied
+	return nil
+}
+
+// idleTime is ample for a writer to submit what it has stored.
+const idleTime = 2 * time.Second
+
+// ErrBatchOrder means that a batch came before the one that precedes it.
+var ErrBatchOrder = errors.New("batch out of order")
+
+// OpenExtent issues an extent to a session or, with Session 0, to the leader for order records.
+type OpenExtent struct {
+	Node    model.NodeID
+	Session model.Session
+	Stores  []model.NodeID
+}
+
+func (m *Machine) BeginSession(id model.NodeID) (model.Session, error) {
+	n := m.nodes[id]
+	if n == nil {
+		return 0, fmt.Errorf("node %s: %w", id, control.ErrNotFound)
+	}
+	m.endSession(n)
+	m.Totals.LastSession++
+	n.Session = m.Totals.LastSession
+	return n.Session, nil
+}
+
+func (m *Machine) endSession(n *Row) {
+	m.storage.SealBelow(n.Open, m.Totals.LastExtent+1)
+	n.Session, n.LastBatch, n.Open, m.dirty[n.ID] = 0, 0, nil, true
+}
+
+// InSession returns the node if that is its open session.
+func (m *Machine) InSession(id model.NodeID, session model.Session) *Row {
+	if n := m.nodes[id]; n != nil && n.Session == session && session != 0 {
+		return n
+	}
+	return nil
+}
+
+// EndSessions ends every node's.
+func (m *Machine) EndSessions() {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		m.endSession(m.nodes[id])
+	}
+}
+
+// TakeBatch moves a session on, and reports whether the batch is its next.
+func (m *Machine) TakeBatch(b *model.Batch) (isNext bool, err error) {
+	n := m.InSession(b.Node, b.Session)
+	switch {
+	case n == nil:
+		return false, control.ErrSessionOver
+	case b.Number <= n.LastBatch:
+		return false, nil
+	case b.Number != n.LastBatch+1:
+		return false, ErrBatchOrder
+	case b.Location.Length > 0 && !slices.Contains(n.Open, b.Location.Extent):
+		m.endSession(n)
+		return false, control.ErrSessionOver
+	}
+	n.LastBatch = b.Number
+	m.dirty[n.ID] = true
+	n.Open = m.storage.SealBelow(n.Open, b.Location.Extent)
+	if b.Location.Length > 0 {
+		m.storage.Extend(b.Location)
+	}
+	return true, nil
+}
+
+func (m *Machine) OpenExtent(o *OpenExtent) (model.Extent, error) {
+	owned := &m.Totals.OrderExtents
+	if o.Session != 0 {
+		n := m.InSession(o.Node, o.Session)
+		if n == nil {
+			return model.Extent{}, control.ErrSessionOver
+		}
+		owned, m.dirty[n.ID] = &n.Open, true
+	}
+	e := m.storage.Issue(o.Stores)
+	*owned = append(*owned, e.ID)
+	return e.Extent, nil
+}
+
+// SealIdle does for writers that find no room what their next batch would do. Each keeps its last two
+// extents if it has claimed nothing in them, since to claim in a sealed one ends its session.
+func (m *Machine) SealIdle() {
+	for _, n := range m.nodes {
+		var limit model.ExtentID
+		for i, id := range n.Open {
+			e := m.storage.Row(id)
+			if e.Length > 0 && m.Totals.Now-e.Used < idleTime {
+				break
+			}
+			if e.Length > 0 || i < len(n.Open)-2 {
+				limit, m.dirty[n.ID] = id+1, true
+			}
+		}
+		n.Open = m.storage.SealBelow(n.Open, limit)
+	}
+}

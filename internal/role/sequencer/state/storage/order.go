@@ -1,0 +1,213 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+const tailRecords = 8192
+
+// Spot is where an event's bytes are.
+type Spot struct {
+	Location model.Location
+	Index    uint32
+	Width    uint8 `cbor:",omitempty"` // the microseconds that it takes; 0 if its ops were not counted
+}
+
+// Tick advances log time, trims the log through a seq, and expires extents.
+type Tick struct {
+	Elapsed   time.Duration
+	Retention time.Duration
+	Trim      model.Seq
+	// TrimMicros is just above the time of the last op that is trimmed. It is 0 in Version1.
+	TrimMicros int64 `cbor:",omitempty"`
+	// LetGo names extents that only parked commits need, and whose room is wanted. It needs Version3.
+	LetGo []model.ExtentID `cbor:",omitempty"`
+	// SealIdle seals the extents that their writers cannot go on with. It needs Version3.
+	SealIdle bool `cbor:",omitempty"`
+}
+
+// Chunk is a run of order records that a leader before Version3 moved to the stores. Sealing one
+// closes the extents that were opened for it, which is all that the zero value does.
+type Chunk struct {
+	Last      model.Seq
+	Time      time.Duration // of its last record
+	EndMicros int64         `cbor:",omitempty"` // just above the time of its last op; 0 in Version1
+	Location  model.Location
+}
+
+// Sequence gives the next seq to a stored event.
+func (m *Machine) Sequence(at Spot) model.Seq {
+	m.Totals.Head++
+	e := m.extents[at.Location.Extent]
+	e.LastSeq, e.Used = m.Totals.Head, m.Totals.Now
+	m.changeExtent(e)
+	if r := &m.growing; r.Count > 0 && r.Location == at.Location && r.Skip+r.Count == at.Index {
+		r.Count++
+	} else {
+		m.startRecord(model.OrderRecord{Skip: at.Index, Location: at.Location})
+	}
+	m.date(cmp.Or(at.Width, event.MaxOps))
+	return m.Totals.Head
+}
+
+// SequenceWithSince gives the next seq to a stored commit that lacks its since. It gets a record of its own.
+func (m *Machine) SequenceWithSince(at Spot, since tid.TID) {
+	m.EndRecord()
+	m.Sequence(at)
+	m.growing.Since = since
+	m.EndRecord()
+}
+
+// SequenceOwn gives the next seq to an event that the relay wrote itself.
+func (m *Machine) SequenceOwn(own model.Payload) model.Seq {
+	m.Totals.Head++
+	m.startRecord(model.OrderRecord{Inline: own})
+	m.date(1)
+	return m.Totals.Head
+}
+
+func (m *Machine) startRecord(r model.OrderRecord) {
+	m.EndRecord()
+	r.First, r.Count, r.Time = m.Totals.Head, 1, m.Totals.Now
+	m.growing = r
+}
+
+// date gives the newest event its time: the leader's, unless that would not rise.
+func (m *Machine) date(width uint8) {
+	if !m.Upgraded() {
+		return
+	}
+	t, r := &m.Totals, &m.growing
+	if r.Count == 1 {
+		t.NextMicros = max(t.NextMicros, m.At.UnixMicro(), 1)
+		r.Micros = t.NextMicros
+	}
+	if width > 1 {
+		r.Widths = append(append(r.Widths, bytes.Repeat([]byte{1}, int(r.Count)-1-len(r.Widths))...), width)
+	}
+	t.NextMicros += int64(width)
+}
+
+// DateUntimed fixes the times of the events that were sequenced before the upgrade.
+func (m *Machine) DateUntimed(gaps []model.Jump, nodes []model.Node) {
+	t := &m.Totals
+	if t.Head > t.Trimmed {
+		var retention time.Duration
+		for _, n := range nodes {
+			retention = max(retention, n.Retention)
+		}
+		t.NextMicros = m.At.UnixMicro()
+		t.Untimed = model.Untimed{Last: t.Head, End: t.NextMicros, Gaps: gaps}
+		t.Untimed.Spacing = max(min(t.Now, retention).Microseconds()/max(t.Untimed.CountFrom(t.Trimmed+1), 1), event.MaxOps)
+	}
+	if t.Trimmed > 0 {
+		t.TrimmedMicros = cmp.Or(t.Untimed.EndMicros(t.Trimmed), m.At.UnixMicro())
+	}
+}
+
+// EndRecord stores the record that has been growing. None outlives its command.
+func (m *Machine) EndRecord() {
+	if m.growing.Count == 0 {
+		return
+	}
+	m.Write.Blind.Set(ledger.Order.ByNumber(uint64(m.growing.Last())), codec.Marshal(&m.growing))
+	if len(m.tail) >= tailRecords {
+		m.tail = slices.Clone(m.tail[tailRecords/2:])
+	}
+	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
+}
+
+// dropRecords deletes the order records through a seq, which ends one of them.
+func (m *Machine) dropRecords(through model.Seq) {
+	if from := m.Totals.SealedThrough; through > from {
+		m.Write.Blind.DeleteRange(ledger.Order.ByNumber(uint64(from+1)), ledger.Order.ByNumber(uint64(through+1)))
+		m.Totals.SealedThrough = through
+	}
+}
+
+// SealOrder swaps order records for a durable copy in the stores. Only a leader before Version3 asks for that.
+func (m *Machine) SealOrder(chunk *Chunk) error {
+	defer func() { m.Totals.OrderExtents = m.SealBelow(m.Totals.OrderExtents, m.Totals.LastExtent+1) }()
+	if chunk.Last == 0 {
+		return nil
+	}
+	if !slices.Contains(m.Totals.OrderExtents, chunk.Location.Extent) || chunk.Last <= m.Totals.SealedThrough {
+		return errors.New("the order records were sealed or trimmed meanwhile")
+	}
+	m.Extend(chunk.Location).LastSeq = chunk.Last
+	m.Write.Visible.Set(ledger.Chunks.ByNumber(uint64(chunk.Last)), codec.Marshal(chunk))
+	m.dropRecords(chunk.Last)
+	return nil
+}
+
+// Trim drops the events that a tick has expired, and the drafts that have stalled.
+func (m *Machine) Trim(t *Tick) {
+	if t.Trim > m.Totals.Trimmed {
+		m.dropOrder(t.Trim)
+		m.Totals.Trimmed, m.Totals.TrimmedMicros = t.Trim, max(m.Totals.TrimmedMicros, t.TrimMicros)
+		m.trimSegments()
+	}
+	m.tendDrafts()
+	m.trimJumps()
+}
+
+// dropOrder deletes the order records through a seq, in the state and in chunks.
+func (m *Machine) dropOrder(through model.Seq) {
+	from := max(m.Totals.Trimmed, m.Totals.Rewritten)
+	m.Check(ledger.EachRow(m.Write.Reader, ledger.Chunks.Key(), ledger.Number(uint64(from)), func(_ []byte, chunk *Chunk) bool {
+		if chunk.Last <= through {
+			m.Write.Visible.Delete(ledger.Chunks.ByNumber(uint64(chunk.Last)))
+		}
+		return chunk.Last < through
+	}))
+	m.dropRecords(through)
+}
+
+// The list of jumps is replaced, never edited, because summaries hand it out.
+// No rule reads it, so it may differ between voters until an upgrade brings the leader's.
+
+// Jump makes the next seq at least next.
+func (m *Machine) Jump(next model.Seq) (jumped bool) {
+	t := &m.Totals
+	// Stores may have extents that a state from a backup has yet to issue.
+	t.LastExtent = max(t.LastExtent, model.ExtentID(next))
+	if next <= t.Head+1 {
+		return false
+	}
+	jump := model.Jump{After: t.Head, Next: next}
+	if m.Upgraded() {
+		jump.FromMicros, jump.UntilMicros = t.NextMicros, m.At.UnixMicro()
+	}
+	// Two jumps in a row stay two, since nodes and consumers have seen the head between them.
+	t.Head, t.Jumps = next-1, append(slices.Clip(t.Jumps), jump)
+	if excess := len(t.Jumps) - model.MaxJumps; excess > 0 && m.Reached(model.Version3) {
+		t.UpgradedAfter, t.Jumps = max(t.UpgradedAfter, t.Jumps[excess-1].Next-1), t.Jumps[excess:]
+	}
+	return true
+}
+
+// trimJumps forgets the jumps whose cursors have expired anyway.
+func (m *Machine) trimJumps() {
+	for t := &m.Totals; len(t.Jumps) > 0 && t.Jumps[0].Next <= t.Trimmed; {
+		t.Jumps = t.Jumps[1:]
+	}
+}
+
+// Redact covers the accounts' events so far.
+func (m *Machine) Redact(r model.Redaction) {
+	t := &m.Totals
+	t.Redactions.Made, t.Redactions.Through = t.Redactions.Made+1, t.Head
+	t.RedactedExtents, t.RedactedAt = t.LastExtent, t.Now
+	r.Number, r.At, r.Through = t.Redactions.Made, m.At, t.Head
+	m.Write.Blind.Set(ledger.Redactions.ByNumber(r.Number), codec.Marshal(&r))
+}

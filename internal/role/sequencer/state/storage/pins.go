@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Parked commits keep an extent that the window no longer needs for parkTime. If its
+// room is wanted they keep it only for parkGrace, in which a gap may close by itself.
+const parkTime, parkGrace = time.Hour, 5 * time.Second
+
+// pinGrace is how long parked commits keep an extent that may hold redacted
+// events. After that their accounts are resynced instead.
+const pinGrace = time.Minute
+
+// confirmTime is how long after a jump the stores have to show that. A resync then goes on without the commits.
+const confirmTime = 2 * time.Minute
+
+// Pin counts the parked commits in an extent.
+func (m *Machine) Pin(id model.ExtentID, delta int) {
+	if e := m.extents[id]; e != nil {
+		e.Pins += delta
+		m.changeExtent(e)
+	}
+}
+
+// DoubtPinned has the stores show again that they hold the parked commits. A lost part of
+// the log may have deleted them, and one that is released without its bytes stops the feed.
+func (m *Machine) DoubtPinned() {
+	for _, e := range m.extents {
+		if e.Pins > 0 {
+			e.Stores, e.Whole, e.Doubted, e.ReportsDue = e.Holders(), nil, true, m.Totals.Now+reportTime
+			m.changeExtent(e)
+		}
+	}
+}
+
+func (e *Row) Unconfirmed() bool { return e != nil && e.Doubted && len(e.Whole) == 0 }
+
+func (m *Machine) AwaitsStores() bool {
+	jumps := m.Totals.Jumps
+	return len(jumps) > 0 && m.At.Sub(time.UnixMicro(jumps[len(jumps)-1].UntilMicros)) < confirmTime
+}
+
+// overridesPins reports whether an extent must go for a redaction's sake.
+func (m *Machine) overridesPins(e *Row, retention time.Duration) bool {
+	return e.ID <= m.Totals.RedactedExtents && m.Totals.Now-m.Totals.RedactedAt >= min(pinGrace, retention)
+}
+
+// Overstayed returns, in rising order, the extents that may be kept no longer for their parked commits, given those whose room is wanted.
+func (q Queries) Overstayed(wanted []model.ExtentID) (extents []model.ExtentID) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for spent := range q.m.snapshot().Expiring(0, q.m.spentThrough()) {
+		e := q.m.extents[spent.ID]
+		idle := q.m.Totals.Now - e.Used
+		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID) || q.m.overridesPins(e, pinGrace/2)
+		if e.Pins > 0 && due && (!e.Unconfirmed() || !q.m.AwaitsStores()) {
+			extents = append(extents, e.ID)
+		}
+	}
+	slices.Sort(extents)
+	return extents
+}

@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/kv"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Order returns up to limit records, from the one that holds the first seq above
+// after. If those have been moved to the stores it returns their chunk instead.
+// Below Bounds.Trimmed or Bounds.Rewritten it returns neither.
+func (q Queries) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
+	for {
+		q.m.Mu.RLock()
+		bounds, tail, flushed := q.m.Bounds(), q.m.tail, q.m.Write == nil
+		inTail := func(after model.Seq) bool { return len(tail) > 0 && after >= tail[0].First-1 }
+		switch {
+		case after < max(bounds.Trimmed, bounds.Rewritten) || after >= bounds.Head:
+			q.m.Mu.RUnlock()
+			return bounds, nil, nil, nil
+		case inTail(after):
+			q.m.Mu.RUnlock()
+			return bounds, RecordsAfter(tail, after, limit), nil, nil
+		}
+		// The store is behind at worst, and is read without the lock.
+		stored, release := q.m.DB.Freeze()
+		q.m.Mu.RUnlock()
+		records, chunk, err = storedOrder(stored, after, limit)
+		if n := len(records); n > 0 && inTail(records[n-1].Last()) {
+			records = append(records, RecordsAfter(tail, records[n-1].Last(), limit-n)...)
+		}
+		if err = errors.Join(err, release()); err != nil || flushed || len(records) > 0 || chunk != nil {
+			return bounds, records, chunk, err
+		}
+		if err := q.m.Flush(); err != nil {
+			return bounds, nil, nil, err
+		}
+	}
+}
+
+// Gaps finds where the seq has jumped among the kept events, which the first release did not
+// record. The stores may not be up yet, so in a chunk it finds only the middle of a long jump.
+func (q Queries) Gaps() (gaps []model.Jump, err error) {
+	const page, chunkEvents = 4096, 1 << 24 // far more than a chunk has
+	skip := func(after, next model.Seq) {
+		if next > after+1 {
+			gaps = append(gaps, model.Jump{After: after, Next: next})
+		}
+	}
+	for after := model.Seq(0); ; {
+		bounds, records, chunk, err := q.Order(after, page)
+		switch {
+		case err != nil:
+			return nil, err
+		case chunk != nil:
+			skip(after+chunkEvents, chunk.Last-chunkEvents)
+			after = chunk.Last
+		case after < bounds.Trimmed:
+			after = bounds.Trimmed
+		case len(records) == 0:
+			skip(after, bounds.Head+1)
+			return gaps, nil
+		}
+		for i := range records {
+			skip(after, records[i].First)
+			after = records[i].Last()
+		}
+		if len(records) > 0 && after >= bounds.Head {
+			return gaps, nil
+		}
+	}
+}
+
+func storedOrder(r kv.Reader, after model.Seq, limit int) (records []model.OrderRecord, chunk *Chunk, err error) {
+	var t ledger.Totals
+	switch err = r.Get(ledger.TotalsRow.Key(), ledger.Into(&t)); {
+	case err != nil:
+	case after < t.SealedThrough:
+		err = ledger.EachRow(r, ledger.Chunks.Key(), ledger.Number(uint64(after+1)), func(_ []byte, c *Chunk) bool {
+			chunk = c
+			return false
+		})
+	default:
+		err = ledger.EachRow(r, ledger.Order.Key(), ledger.Number(uint64(after+1)), func(_ []byte, record *model.OrderRecord) bool {
+			records = append(records, *record)
+			return len(records) < limit
+		})
+	}
+	return records, chunk, err
+}
+
+// RecordsAfter returns up to limit of the records, from the one that holds the first seq above after.
+func RecordsAfter(records []model.OrderRecord, after model.Seq, limit int) []model.OrderRecord {
+	records = records[sort.Search(len(records), func(i int) bool { return records[i].Last() > after }):]
+	return slices.Clip(records[:min(limit, len(records))])
+}
+
+// Redactions returns the next few after a number.
+func (q Queries) Redactions(after uint64) (page []model.Redaction, err error) {
+	const pageAccounts = 20_000
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	accounts := 0
+	err = ledger.EachRow(q.m.DB.Reader, ledger.Redactions.Key(), ledger.Number(after+1), func(_ []byte, r *model.Redaction) bool {
+		page, accounts = append(page, *r), accounts+len(r.DIDs)
+		return accounts < pageAccounts
+	})
+	return page, err
+}

@@ -1,0 +1,231 @@
+package storage
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+const (
+	// writeLimit is how long a draft may take to be written and copied.
+	writeLimit = 5 * time.Minute
+	// copyTime is ample for the other stores to fetch a draft.
+	copyTime = time.Minute
+)
+
+// SegmentChange is a step in a segment's life. Exactly one of its actions is set.
+type SegmentChange struct {
+	Begin   *ledger.Draft  `cbor:",omitempty"`
+	Written *model.Segment `cbor:",omitempty"`
+	Abandon model.ExtentID `cbor:",omitempty"`
+	// SkipLost does nothing, but the logs of Version2 hold it.
+	SkipLost bool `cbor:",omitempty"`
+	// Archive alone names the archive. With Uploaded, it is where that segment now is.
+	Archive  uint64         `cbor:",omitempty"`
+	Uploaded *model.Segment `cbor:",omitempty"`
+}
+
+// The list of drafts is replaced, never edited, because summaries hand it out.
+
+func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
+	defer m.tendDrafts()
+	switch {
+	case c.Begin != nil:
+		return m.beginDraft(*c.Begin), nil
+	case c.Written != nil:
+		return model.Segment{}, m.noteWritten(c.Written)
+	case c.Abandon != 0:
+		m.abandonDraft(c.Abandon)
+		return model.Segment{}, nil
+	case c.SkipLost:
+		return model.Segment{}, nil
+	case c.Uploaded != nil:
+		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive)
+	}
+	return model.Segment{}, m.useArchive(c.Archive)
+}
+
+func (m *Machine) beginDraft(d ledger.Draft) model.Segment {
+	e := m.Issue(d.Stores)
+	e.Segment = true
+	d.ID, d.Redactions, d.Begun = e.ID, m.Totals.Redactions.Made, m.Totals.Now
+	drafts := append(slices.Clone(m.Totals.Drafts), d)
+	sort.SliceStable(drafts, func(i, j int) bool { return drafts[i].After < drafts[j].After })
+	m.Totals.Drafts = drafts
+	return d.Segment
+}
+
+func (m *Machine) noteWritten(s *model.Segment) error {
+	i := slices.IndexFunc(m.Totals.Drafts, func(d ledger.Draft) bool { return d.ID == s.ID })
+	if i < 0 {
+		return control.ErrTaskOver
+	}
+	if e := m.extents[s.ID]; !e.Sealed {
+		m.Totals.Drafts = slices.Clone(m.Totals.Drafts)
+		m.Totals.Drafts[i].Contents = s.Contents
+		e.Sealed, e.Length, e.ReportsDue = true, model.PagedLength(s.Size), m.Totals.Now+copyTime
+		e.Whole = []model.NodeID{m.Totals.Drafts[i].Writer}
+		m.changeExtent(e)
+	}
+	return nil
+}
+
+func (m *Machine) abandonDraft(id model.ExtentID) {
+	if m.removeDraft(id) {
+		m.deleteExtent(id)
+	}
+}
+
+func (m *Machine) removeDraft(id model.ExtentID) (found bool) {
+	before := m.Totals.Drafts
+	m.Totals.Drafts = slices.DeleteFunc(slices.Clone(before), func(d ledger.Draft) bool { return d.ID == id })
+	return len(m.Totals.Drafts) < len(before)
+}
+
+// tendDrafts swaps in the drafts that are safe and next in turn, and gives up those that never will be.
+func (m *Machine) tendDrafts() {
+	for _, d := range m.Totals.Drafts {
+		e, rewritten := m.extents[d.ID], max(m.Totals.Rewritten, m.Totals.Trimmed)
+		old := m.segmentEndingAt(d.Last)
+		wanted := (d.Replaces == 0 && d.Last > rewritten) || (old != nil && old.ID == d.Replaces)
+		switch {
+		case !wanted || m.stalled(&d, e):
+			m.abandonDraft(d.ID)
+		case !m.copied(e):
+		case old != nil:
+			m.removeDraft(d.ID)
+			m.dropSegmentExtent(old)
+			*old = d.Segment
+			m.storeSegment(old)
+		case d.After <= rewritten:
+			m.removeDraft(d.ID)
+			m.dropOrder(d.Last)
+			d.After = max(d.After, m.Totals.Rewritten)
+			m.segments, m.Totals.Rewritten = append(m.segments, d.Segment), d.Last
+			m.storeSegment(&d.Segment)
+		}
+	}
+}
+
+func (m *Machine) serves(id model.NodeID) bool {
+	n := m.Node(id)
+	return n != nil && n.Serves()
+}
+
+func (m *Machine) takes(id model.NodeID) bool {
+	n := m.Node(id)
+	return n != nil && n.Takes(model.Store)
+}
+
+// stalled reports that a draft is quicker begun again than waited for.
+func (m *Machine) stalled(d *ledger.Draft, e *Row) bool {
+	sources, late := e.Whole, m.Totals.Now-d.Begun > writeLimit
+	if !e.Sealed {
+		sources = []model.NodeID{d.Writer}
+	}
+	if !m.Reached(model.Version3) {
+		return !slices.ContainsFunc(sources, m.serves) || late && !e.Sealed
+	}
+	return !m.copied(e) && (late || !slices.ContainsFunc(sources, m.takes) || !m.enough(e.Holders()))
+}
+
+func (m *Machine) enough(stores []model.NodeID) bool {
+	return model.Count(stores, m.serves) >= max(m.Totals.SyncCopies, 1)
+}
+
+// copied reports that a draft is as safe as a batch must be. Before Version3 it waits for every store that could have it.
+func (m *Machine) copied(e *Row) bool {
+	awaited := func(id model.NodeID) bool { return m.serves(id) && !m.Node(id).Full && !slices.Contains(e.Whole, id) }
+	return m.enough(e.Whole) && (m.Reached(model.Version3) || !slices.ContainsFunc(e.Stores, awaited))
+}
+
+func (m *Machine) useArchive(id uint64) error {
+	if id != m.Totals.Archive && slices.ContainsFunc(m.segments, func(s model.Segment) bool { return s.Archived }) {
+		return control.ErrOtherArchive
+	}
+	m.Totals.Archive = id
+	return nil
+}
+
+func (m *Machine) noteUploaded(uploaded *model.Segment, archive uint64) error {
+	s := m.segmentEndingAt(uploaded.Last)
+	switch {
+	case s == nil || s.ID != uploaded.ID:
+		return control.ErrTaskOver
+	case archive != m.Totals.Archive:
+		return control.ErrOtherArchive
+	}
+	m.dropSegmentExtent(s)
+	s.Archived = true
+	m.storeSegment(s)
+	return nil
+}
+
+func (m *Machine) storeSegment(s *model.Segment) {
+	m.Write.Blind.Set(ledger.Segments.ByNumber(uint64(s.Last)), codec.Marshal(s))
+}
+
+func (m *Machine) dropSegmentExtent(s *model.Segment) {
+	if !s.Archived {
+		m.deleteExtent(s.ID)
+	}
+}
+
+func (m *Machine) trimSegments() {
+	for len(m.segments) > 0 && m.segments[0].Last <= m.Totals.Trimmed {
+		m.dropSegmentExtent(&m.segments[0])
+		m.Write.Blind.Delete(ledger.Segments.ByNumber(uint64(m.segments[0].Last)))
+		m.segments = m.segments[1:]
+	}
+}
+
+func (m *Machine) segmentsAbove(after model.Seq) []model.Segment {
+	return m.segments[sort.Search(len(m.segments), func(i int) bool { return m.segments[i].Last > after }):]
+}
+
+func (m *Machine) segmentEndingAt(last model.Seq) *model.Segment {
+	if rest := m.segmentsAbove(last - 1); len(rest) > 0 && rest[0].Last == last {
+		return &rest[0]
+	}
+	return nil
+}
+
+// Segments returns up to limit segments, from the one that holds the first seq above after, and the bounds that go with them.
+func (q Queries) Segments(after model.Seq, limit int) (control.Bounds, []model.Segment) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	rest := q.m.segmentsAbove(after)
+	return q.m.Bounds(), slices.Clone(rest[:min(limit, len(rest))])
+}
+
+// EachSegment visits the segments with events above after, until visit returns false. It does not hold up Apply.
+func (q Queries) EachSegment(after model.Seq, visit func(*model.Segment) bool) {
+	const segmentsPerLock = 256
+	page := make([]model.Segment, segmentsPerLock)
+	for len(page) == segmentsPerLock {
+		q.m.Mu.RLock()
+		page = page[:copy(page, q.m.segmentsAbove(after))]
+		q.m.Mu.RUnlock()
+		for i := range page {
+			after = page[i].Last
+			if !visit(&page[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Garbage returns those of an archive's objects that no segment uses, or ever will.
+func (q Queries) Garbage(objects []model.Segment) []model.Segment {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(objects), func(object model.Segment) bool {
+		s := q.m.segmentEndingAt(object.Last)
+		return object.ID > q.m.Totals.LastExtent || (s != nil && s.ID == object.ID)
+	})
+}

@@ -1,0 +1,107 @@
+// Package storage is the part of the sequencer's state that says where events are: it gives
+// them their seqs and times, and follows them through extents and segments until they expire.
+package storage
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Machine holds the extents, the order records and the segments. Its caller holds the ledger's lock.
+type Machine struct {
+	*ledger.Ledger
+	// Node finds a member, or gives nil.
+	Node func(model.NodeID) *model.Node
+
+	extents  map[model.ExtentID]*Row
+	dirty    map[model.ExtentID]bool
+	unfiled  []*Row
+	segments []model.Segment     // by seq
+	tail     []model.OrderRecord // the newest records, for live readers
+	growing  model.OrderRecord
+
+	catalogMu sync.Mutex
+	catalog   catalog.Catalog
+}
+
+// Queries read a machine. They are safe for concurrent use.
+type Queries struct{ m *Machine }
+
+// Row is an extent as it is stored.
+type Row struct {
+	model.Extent
+	Doubted bool          `cbor:",omitempty"` // it held parked commits when the seq jumped
+	LastSeq model.Seq     // the newest event stored in it, or described by it
+	Used    time.Duration // log time of its newest use
+	Pins    int           // parked commits stored in it
+	Segment bool          `cbor:",omitempty"` // it holds a segment or a draft, and goes only with that
+
+	filed   *catalog.Filing // nil until the catalog has it
+	unfiled bool            // it has changed since
+}
+
+// New returns a machine that is to be given Node, and loaded.
+func New(l *ledger.Ledger) (*Machine, Queries) {
+	m := &Machine{Ledger: l, dirty: map[model.ExtentID]bool{}}
+	return m, Queries{m}
+}
+
+// Load reads the extents and the segments from the store.
+func (m *Machine) Load() error {
+	m.extents, m.unfiled, m.segments, m.tail = map[model.ExtentID]*Row{}, nil, nil, nil
+	m.catalogMu.Lock()
+	defer m.catalogMu.Unlock()
+	m.catalog.Clear()
+	m.catalog.Issued = m.Totals.LastExtent + 1
+	return errors.Join(
+		ledger.EachRow(m.DB.Reader, ledger.Extents.Key(), nil, func(_ []byte, e *Row) bool { m.extents[e.ID] = e; m.file(e); return true }),
+		ledger.EachRow(m.DB.Reader, ledger.Segments.Key(), nil, func(_ []byte, s *model.Segment) bool { m.segments = append(m.segments, *s); return true }),
+	)
+}
+
+// Store adds the changed extents to the write.
+func (m *Machine) Store() { ledger.StoreRows(m.Write.Blind, ledger.Extents, m.extents, m.dirty) }
+
+// Row is nil for an extent that is gone. The caller must not modify it.
+func (m *Machine) Row(id model.ExtentID) *Row { return m.extents[id] }
+
+// changeExtent must be called whenever an extent's row changes, or is deleted.
+func (m *Machine) changeExtent(e *Row) {
+	if !e.unfiled {
+		e.unfiled, m.dirty[e.ID] = true, true
+		m.unfiled = append(m.unfiled, e)
+	}
+}
+
+// FileChanges brings the catalog up to date.
+func (m *Machine) FileChanges() {
+	m.catalogMu.Lock()
+	defer m.catalogMu.Unlock()
+	for _, e := range m.unfiled {
+		m.file(e)
+	}
+	m.catalog.Issued, m.unfiled = m.Totals.LastExtent+1, nil
+}
+
+func (m *Machine) file(e *Row) {
+	old := e.filed
+	e.filed, e.unfiled = nil, false
+	if m.extents[e.ID] != nil {
+		e.filed = &catalog.Filing{Extent: e.Extent, LastSeq: e.LastSeq, Segment: e.Segment}
+	}
+	m.catalog.File(old, e.filed)
+}
+
+func (m *Machine) snapshot() catalog.Catalog {
+	m.catalogMu.Lock()
+	defer m.catalogMu.Unlock()
+	return m.catalog.Clone()
+}
+
+// Catalog returns the newest catalog.
+func (q Queries) Catalog() catalog.Catalog { return q.m.snapshot() }
