@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,9 +114,11 @@ func TestNoCursorSuffersFromTheJumpOfARestart(t *testing.T) {
 	w := newWorld(t)
 	n := w.startRelay(1)[0]
 	before := w.flow(n)
+	started := time.Now()
 	restart(t, n)
 	history := w.flow(n)
-	require.Greater(t, history[len(before)].Seq, before.Last().Seq+1)
+	requireSeqOfAStart(t, history[len(before)].Seq, before.Last().Seq+1, started)
+	require.Equal(t, 1, jumps(history))
 	for read := 1; read < len(history); read++ {
 		requireResumes(t, n, history, read)
 	}

@@ -51,7 +51,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			restart(t, n)
 			n.Do(t, "accounts", "redact", culprit.DID, "--yes")
 			awaitWindow(t, n, settled)
-			redacted := requireRedacted(t, n, lost, culprit.DID)[:len(saved)]
+			redacted := requireRedacted(t, n, lost, culprit.DID, 3)[:len(saved)]
 			require.True(t, held(future) && !held(secret))
 
 			n.Stop(t)

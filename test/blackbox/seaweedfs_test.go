@@ -28,7 +28,7 @@ func TestArchiveInSeaweedFS(t *testing.T) {
 	harness.RequireReplay(t, history, nodes...)
 
 	require.Contains(t, nodes[1].Do(t, "accounts", "redact", culprit.DID, "--yes"), "erased")
-	requireRedacted(t, nodes[2], history, culprit.DID)
+	requireRedacted(t, nodes[2], history, culprit.DID, 1)
 
 	for _, n := range nodes {
 		n.Env = append(n.Env, "DRIFTWOOD_RETENTION=1s")

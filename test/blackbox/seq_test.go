@@ -3,11 +3,14 @@ package blackbox
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
 )
+
+var seqEpoch = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 	t.Parallel()
@@ -19,12 +22,36 @@ func TestFirstSeqOnlyEverRaisesTheSeq(t *testing.T) {
 
 	for _, first := range []int64{5e9, 7e14} {
 		n.Stop(t)
+		started := time.Now()
 		n.Start(t, "--first-seq", fmt.Sprint(first))
 		before := history
 		history = w.flow(n)
 		require.Equal(t, before, history[:len(before)])
-		require.GreaterOrEqual(t, history[len(before)].Seq, max(first, before.Last().Seq+1))
+		requireSeqOfAStart(t, history[len(before)].Seq, max(first, before.Last().Seq+1), started)
+		require.Zero(t, jumps(history[len(before):]))
 	}
+}
+
+// requireSeqOfAStart checks the first seq after a start: the microseconds since 2026, and the fewest strides that take it to least.
+func requireSeqOfAStart(t *testing.T, seq, least int64, started time.Time) {
+	t.Helper()
+	epoch := seqEpoch.UnixMicro()
+	want, slack := started.UnixMicro()-epoch, time.Since(started).Microseconds()
+	for want < least {
+		want += epoch / 16
+	}
+	require.GreaterOrEqual(t, seq, want)
+	require.LessOrEqual(t, seq, want+slack)
+}
+
+// jumps counts the events whose seq is not the next.
+func jumps(history harness.History) (count int) {
+	for i := 1; i < len(history); i++ {
+		if history[i].Seq != history[i-1].Seq+1 {
+			count++
+		}
+	}
+	return count
 }
 
 func TestOnlyAPredecessorsCursorMayContinueAcrossAJump(t *testing.T) {

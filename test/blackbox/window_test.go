@@ -144,7 +144,7 @@ func TestSegmentsReplayTheSameAndRedactionErases(t *testing.T) {
 	_, err := nodes[0].Try(t, "accounts", "redact", culprit.DID)
 	require.ErrorContains(t, err, "--yes")
 	nodes[0].Do(t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
-	after := requireRedacted(t, nodes[2], before, culprit.DID)
+	after := requireRedacted(t, nodes[2], before, culprit.DID, 1)
 	harness.RequireReplay(t, after, nodes...)
 
 	restart(t, nodes...)
@@ -156,10 +156,12 @@ func TestSegmentsReplayTheSameAndRedactionErases(t *testing.T) {
 }
 
 // requireRedacted returns a replay in which an account's events, and no others, have become notices of its takedown.
-func requireRedacted(t *testing.T, n *harness.Node, before harness.History, did string) harness.History {
+// Its seqs jump only at the restarts.
+func requireRedacted(t *testing.T, n *harness.Node, before harness.History, did string, restarts int) harness.History {
 	t.Helper()
 	after := harness.Subscribe(t, n.URL, 0).Await(t, "the replay and the takedown", func(h harness.History) bool { return len(h) > len(before) })
 	require.NoError(t, after[len(before)-1:].Check())
+	require.Equal(t, restarts, jumps(after))
 	for i, e := range after {
 		if i < len(before) && before[i].DID != did {
 			require.Equal(t, before[i].Frame, e.Frame)
@@ -199,7 +201,7 @@ func TestArchiveThroughAnOutageAndARedaction(t *testing.T) {
 	require.False(t, bucketHolds(t, server, secret) || storesHold(t, nodes, secret))
 	awaitWindow(t, nodes[0], allArchived)
 	require.True(t, bucketHolds(t, server, innocent))
-	requireRedacted(t, nodes[0], history, culprit.DID)
+	requireRedacted(t, nodes[0], history, culprit.DID, 1)
 }
 
 func TestLostEventsStopRewritingUntilTheyAreGivenUp(t *testing.T) {
