@@ -25,6 +25,8 @@ type account struct {
 	head      record.Head
 	faults    []record.Fault
 	cutoffs   []record.Cutoff
+	// announced counts the relay's own #identity events.
+	announced int
 }
 
 // sortKey orders commits by rev, and the other events by the millisecond of their time field.
@@ -254,7 +256,8 @@ func (h *history) judgeIdentity(a *account, cutoff record.Cutoff) {
 	}
 }
 
-// judgeNotice judges an #identity or #account. A relay may send its own, but only for an account that had some trouble.
+// judgeNotice judges an #identity or #account. A relay may send its own, but only for an account that had some trouble,
+// and only one #identity for each change.
 func (h *history) judgeNotice(a *account, d *delivery) {
 	same := func(e *record.Event) bool {
 		return e.Kind == d.Kind && (d.Kind == record.Identity || e.Active == d.Active)
@@ -270,7 +273,11 @@ func (h *history) judgeNotice(a *account, d *delivery) {
 			return
 		}
 	}
-	if (d.Kind != record.Identity || len(a.cutoffs) == 0) && !slices.ContainsFunc(a.faults, mayChangeStatus) && h.hosts[a.head.Host].Healthy() {
+	if changes := len(a.cutoffs); d.Kind == record.Identity && changes > 0 {
+		if a.announced++; a.announced > changes {
+			h.blame(Duplicate, a, "seq %d is the relay's own #identity number %d, after %d changes", d.Seq, a.announced, changes)
+		}
+	} else if !slices.ContainsFunc(a.faults, mayChangeStatus) && h.hosts[a.head.Host].Healthy() {
 		h.blame(Chain, a, "no host sent the #identity or #account at seq %d", d.Seq)
 	}
 }

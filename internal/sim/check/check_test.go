@@ -250,6 +250,33 @@ func TestAChangeOfIdentityMustBeAnnouncedBeforeItsFirstCommit(t *testing.T) {
 	}
 }
 
+func TestTheRelayAnnouncesEachChangeOfIdentityOnlyOnce(t *testing.T) {
+	const last = 10
+	w := newWorld(t)
+	w.ledger.Faults = []record.Fault{{Kind: "migrate/unannounced"}}
+	w.ledger.Cutoffs = []record.Cutoff{{Through: w.feed[last].rev, At: start + (last+0.5)*1e6}}
+	w.announceAfter(w.feed[last].rev)
+	w.announceAfter(w.feed[last+5].rev)
+	rules, _ := w.judge()
+	assert.Equal(t, []check.Rule{check.Duplicate}, rules)
+}
+
+func TestCaughtUpHostsAreJudgedByTheirWorstTenSeconds(t *testing.T) {
+	w := newWorld(t)
+	w.scenario.Expect.CaughtUpP99 = 2 * time.Second
+	w.outages = []consumer.Span{{From: start - 2e6, To: start - 1e6}}
+	w.ledger.Hosts = append(w.ledger.Hosts, record.Host{Index: 1, Name: "localhost:2"}, record.Host{Index: 2, Name: "localhost:3"})
+	w.bystander(1, -1.5, 39.5) // the drain lasts until then
+	for i := range 200 {
+		w.bystander(2, 0.01*float64(i), 0.01*float64(i+1))
+	}
+	w.bystander(2, 30.5, 33.5)
+	slices.SortStableFunc(w.feed, byArrival)
+	rules, m := w.judge()
+	assert.Equal(t, []check.Rule{check.Timely}, rules)
+	assertLatency(t, 3*time.Second, m.Drains[0].MeanwhileP99)
+}
+
 func TestAnOutageIsMeasuredAsADrain(t *testing.T) {
 	w := newWorld(t)
 	w.outages = []consumer.Span{{From: start + 9.5e6, To: start + 19.2e6}}

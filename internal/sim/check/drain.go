@@ -29,7 +29,7 @@ type Drain struct {
 	// Rate is in commits a second from the first event to the last. SteadyRate leaves out the first and last tenth of them.
 	Rate       float64 `json:"per_s"`
 	SteadyRate float64 `json:"steady_per_s"`
-	// MeanwhileP99 is the latency of hosts that had caught up while others had not.
+	// MeanwhileP99 is that of the worst 10 s, for hosts that had caught up while others had not.
 	MeanwhileP99 Latency `json:"caught_up_hosts_p99_ms"`
 	// The lag is that of all live consumers behind the first, during a drain that follows an outage.
 	LagP50 Latency `json:"consumer_lag_p50_ms"`
@@ -110,13 +110,14 @@ func (h *history) measureDrain(start, end int64) Drain {
 	}
 	d.FirstEvent, d.CaughtUp = since(arrivals[0]), since(last)
 	d.Rate, d.SteadyRate = rateOf(arrivals), rateOf(arrivals[d.Commits/10:d.Commits-d.Commits/10])
-	meanwhile := newHistogram()
+	meanwhile := recorder{series: make(series, (last-start)/1e6+1)}
 	for _, e := range timely {
 		if due := h.scheduled(e.source); due < last {
-			addLatencies(meanwhile, e.arrived-due, 1)
+			meanwhile.add(int32((due-start)/1e6), e.arrived-due)
 		}
 	}
-	d.MeanwhileP99 = percentile(meanwhile, 99)
+	meanwhile.release()
+	d.MeanwhileP99 = meanwhile.series.summary().WorstP99
 	return d
 }
 

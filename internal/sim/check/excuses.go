@@ -73,7 +73,7 @@ func (h *history) cutOff(a *account, e *record.Event) bool {
 		at := c.At - h.HostClocks[e.Host]
 		wasDown := slices.ContainsFunc(h.Outages, func(o consumer.Span) bool { return o.From-inFlight <= due && at < o.To+inFlight })
 		return revs{c.After, c.Through}.hold(e.Rev) &&
-			(wasDown || c.Blind || !c.Erased && (at-due < inFlight || h.progress().wasBehind(e.Host, consumer.Span{From: due, To: at})))
+			(wasDown || c.Blind || !c.Erased && (at-due < inFlight || h.wasBehind(e.Host, consumer.Span{From: due, To: at})))
 	})
 }
 

@@ -82,7 +82,7 @@ func (m *meter) timeFanOut(live []*consumer.Record) []Straggler {
 	for i := range m.drains {
 		d := &m.drains[i]
 		if d.untimed.To > m.Start {
-			lag := m.lag[min(int32(d.At), m.second(d.untimed.To)) : m.second(d.untimed.To)+1].merged()
+			lag := m.lag[min(max(0, int32(d.At)), m.second(d.untimed.To)) : m.second(d.untimed.To)+1].merged()
 			d.LagP50, d.LagP99, d.LagMax = percentile(lag, 50), percentile(lag, 99), percentile(lag, 100)
 		}
 	}

@@ -20,7 +20,7 @@ func (h *history) judgeLimits(m Measures) {
 			h.findings.Add(Bounds, "not every host was connected within %v of the start at %.0f s", limit, d.At)
 		}
 		if limit := expect.CaughtUpP99; limit > 0 && (d.MeanwhileP99 == 0 || time.Duration(d.MeanwhileP99) > limit) {
-			h.findings.Add(Timely, "hosts that had caught up had no p99 within %v during the drain at %.0f s", limit, d.At)
+			h.findings.Add(Timely, "hosts that had caught up had no worst-10s p99 within %v during the drain at %.0f s", limit, d.At)
 		}
 	}
 	if expect.KnownIdentities {

@@ -23,6 +23,10 @@ func (w *world) bystander(host uint32, due, arrives float64) *record.Event {
 	return &w.ledger.Events[len(w.ledger.Events)-1]
 }
 
+func byArrival(a, b event) int {
+	return cmp.Compare(cmp.Or(a.arrives, int64(a.rev>>10)), cmp.Or(b.arrives, int64(b.rev>>10)))
+}
+
 // The account commits at second 10, and moves at second 15.5. The relay knows of no outage.
 func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 	const missing, own, other = 10, 0, 1
@@ -55,6 +59,20 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 			then(w)
 		}
 	}
+	// subscribed takes the start, end and cursor of each of the host's subscriptions, in seconds. Zero is no end.
+	subscribed := func(all ...[3]float64) func(*world) {
+		return func(w *world) {
+			w.disturbed = true
+			for _, s := range all {
+				noted := record.Subscription{From: start + int64(s[0]*1e6), Cursor: start + int64(s[2]*1e6)}
+				if s[1] != 0 {
+					noted.To = start + int64(s[1]*1e6)
+				}
+				w.ledger.Hosts[own].Subscriptions = append(w.ledger.Hosts[own].Subscriptions, noted)
+			}
+		}
+	}
+	redialled := subscribed([3]float64{1, 9.5, 0}, [3]float64{30, 0, 9})
 	nothing, lost := func(*world) {}, []check.Rule{check.Lost}
 	unexcused := []check.Rule{check.Lost, check.Resync}
 	for name, c := range map[string]struct {
@@ -69,6 +87,15 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 		"a first #sync passes over them":               {func(w *world) { w.feed = w.feed[15:]; w.feed[0].kind = "#sync" }, behind, lost},
 		"a late #sync passes over them":                {passOver(13, 20, startAfter), behind, lost},
 		"its host's backlog was unread":                {withSync, func(w *world) { w.bystander(own, 9.9, 16).Untimed = true }, nil},
+		"its host had no subscriber":                   {withSync, redialled, nil},
+		"its subscriber hung, and was replaced":        {withSync, subscribed([3]float64{1, 0, 0}, [3]float64{14, 0, 9}), nil},
+		"the next was killed too":                      {withSync, subscribed([3]float64{1, 9.5, 0}, [3]float64{11, 11.2, 9}, [3]float64{16, 0, 9}), nil},
+		"a new subscriber came in time":                {withSync, subscribed([3]float64{1, 9.5, 0}, [3]float64{13, 0, 9}), unexcused},
+		"its subscriber stayed long":                   {withSync, subscribed([3]float64{1, 21, 0}, [3]float64{22, 0, 9}), unexcused},
+		"the relay had passed over it":                 {withSync, subscribed([3]float64{1, 12, 0}, [3]float64{16, 0, 10.001}), unexcused},
+		"no fault explains the new subscriber":         {withSync, func(w *world) { redialled(w); w.disturbed = false }, unexcused},
+		"another subscriber read its host on":          {withSync, func(w *world) { redialled(w); w.bystander(own, 11, 11.1) }, unexcused},
+		"it was unread, and no #sync tells":            {startAfter, redialled, lost},
 		"the record is silent":                         {withSync, nothing, unexcused},
 		"the relay caught up in time":                  {withSync, func(w *world) { crowd(w, 9.9); w.ledger.Cutoffs[0].At = start + 16.1e6 }, unexcused},
 		"the relay fell behind later":                  {withSync, func(w *world) { crowd(w, 10.1) }, unexcused},
@@ -95,9 +122,7 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 			w.ledger.Cutoffs = []record.Cutoff{{Through: through, At: start + 15.5e6}}
 			c.feed(w)
 			c.evidence(w)
-			slices.SortStableFunc(w.feed, func(a, b event) int {
-				return cmp.Compare(cmp.Or(a.arrives, int64(a.rev>>10)), cmp.Or(b.arrives, int64(b.rev>>10)))
-			})
+			slices.SortStableFunc(w.feed, byArrival)
 			w.announceAfter(through)
 			rules, _ := w.judge()
 			assert.ElementsMatch(t, c.want, rules)

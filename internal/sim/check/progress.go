@@ -11,6 +11,9 @@ import (
 const (
 	// lookupTime is how much longer than its host's others an event may take, in microseconds.
 	lookupTime = 500_000
+	// replacedWithin is how long a host may keep the subscription of a failed node. It is well below the half minute for which
+	// a healthy node holds an event that it has read and doubts.
+	replacedWithin = 10_000_000
 	// A relay that is behind on one node delays at least one in so many events, and more than a straggler or two.
 	leastShare, leastDelayed = 20, 3
 )
@@ -43,13 +46,36 @@ func (h *history) progressOf(accounts []*account) *progress {
 }
 
 // wasBehind reports whether the record shows that an event of a host could not have been sequenced between its due time
-// and a later moment. Nothing that the host sent after it may have come through by then. And another event, due no
-// later, must have waited that long too, so that silence shows nothing: one of the same host, or one of a crowd.
-func (p *progress) wasBehind(host uint32, wait consumer.Span) bool {
+// and a later moment. Nothing that the host sent after it may have come through by then. And since silence shows
+// nothing, either another event, due no later, waited that long too (one of the same host, or one of a crowd), or the
+// host itself saw that it had no reader.
+func (h *history) wasBehind(host uint32, wait consumer.Span) bool {
+	p := h.progress()
 	waitedToo := func(other consumer.Span) bool { return other.From <= wait.From && other.To >= wait.To }
 	passed := func(other consumer.Span) bool { return other.From > wait.From && other.To < wait.To-lookupTime }
 	own := p.byHost[host]
-	return !slices.ContainsFunc(own, passed) && (slices.ContainsFunc(own, waitedToo) || slices.ContainsFunc(p.late, waitedToo) && p.crowdWaited(wait))
+	return !slices.ContainsFunc(own, passed) &&
+		(slices.ContainsFunc(own, waitedToo) || slices.ContainsFunc(p.late, waitedToo) && p.crowdWaited(wait) || h.wasUnread(host, wait))
+}
+
+// wasUnread goes by a host's subscriptions, in a run with faults. Each that could have brought the event in time soon
+// ended or was replaced, as that of a failed node is, and the first that came too late asked for the event again.
+func (h *history) wasUnread(host uint32, wait consumer.Span) bool {
+	all, clock := h.hosts[host].Subscriptions, h.HostClocks[host]
+	due, tooLate := wait.From+clock, wait.To+clock-inFlight
+	for i, s := range all {
+		if s.From > tooLate {
+			return h.Disturbed && s.Cursor < due
+		}
+		end := cmp.Or(s.To, never)
+		if i+1 < len(all) {
+			end = min(end, all[i+1].From)
+		}
+		if end-max(s.From, due) > replacedWithin {
+			return false
+		}
+	}
+	return false
 }
 
 // crowdWaited looks at the events that were due in the first second of a wait.

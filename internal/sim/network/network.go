@@ -52,6 +52,7 @@ type Network struct {
 	parts    []address
 
 	frames            *spool.Spool
+	ownWindows        []*spool.Spool
 	store             *accounts.Store
 	directory         *plc.Directory
 	stage             *trouble.Stage
@@ -93,6 +94,20 @@ func Start(ctx context.Context, s *scenario.Scenario, opts Options) (*Network, e
 	return n, nil
 }
 
+func (n *Network) openOwnWindows(plan *layout.Plan) error {
+	for _, strike := range plan.Strikes {
+		if host := n.store.Hosts[strike.Host]; host != nil && strike.Window > 0 && strike.Target == layout.WholeHost {
+			window, err := spool.Open(n.opts.Dir, int64(strike.Window), 0)
+			if err != nil {
+				return err
+			}
+			n.ownWindows = append(n.ownWindows, window)
+			host.UseOwnWindow(window)
+		}
+	}
+	return nil
+}
+
 func (n *Network) build(ctx context.Context) error {
 	plan, err := layout.NewPlan(n.scenario, len(n.parts), trouble.Target)
 	if err != nil {
@@ -115,6 +130,9 @@ func (n *Network) build(ctx context.Context) error {
 		names[i] = host.String()
 	}
 	n.store = accounts.NewStore(n.scenario, plan, names, n.opts.Part, n.frames)
+	if err := n.openOwnWindows(plan); err != nil {
+		return err
+	}
 	n.shape, n.directoryTroubled = n.store.Shape(), plan.DirectoryTroubled()
 	if n.opts.Part == 0 {
 		n.directory = plc.New(n.store.Shared.Ring, plan.Accounts(), plc.Habits{
@@ -222,5 +240,9 @@ func (n *Network) shutDown() error {
 		_ = l.Close()
 	}
 	n.serving.Wait()
-	return n.frames.Close()
+	errs := []error{n.frames.Close()}
+	for _, window := range n.ownWindows {
+		errs = append(errs, window.Close())
+	}
+	return errors.Join(errs...)
 }

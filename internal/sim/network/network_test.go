@@ -171,6 +171,18 @@ func TestHostAnswersAgreeWithItsStream(t *testing.T) {
 	assert.Contains(t, string(body), "RepoNotFound")
 }
 
+func TestAGreedyHostOverrunsOnlyItsOwnWindow(t *testing.T) {
+	t.Parallel()
+	n := start(t, `
+network: {hosts: 2, accounts: 5, repo_records: 5, replay_memory: 16MiB, replay_disk: 0}
+load: {backlog: 4, other_events: 0, rate: 0, duration: 100ms}
+misbehaviour: [{kind: greed, variant: repeats, rate: 1000, for: 50ms, window: 16MiB}]`, network.Options{})
+	require.NoError(t, n.Run(t.Context(), time.Now()))
+	assert.Equal(t, uint64(2), subscribe(t, n.Hosts()[0], 1).next(t).Seq)
+	assert.Equal(t, "OutdatedCursor", subscribe(t, n.Hosts()[1], 1).next(t).Name)
+	assert.Zero(t, n.Stats().Outdated)
+}
+
 func TestCursors(t *testing.T) {
 	t.Parallel()
 	n := start(t, `

@@ -107,6 +107,16 @@ type Host struct {
 	Fault string
 	// FirstConnected and LastConnected are when a subscriber came, in Unix microseconds, and zero if none did.
 	FirstConnected, LastConnected int64
+	// Subscriptions are in order of time. They are kept for the hosts of accounts that misbehave.
+	Subscriptions []Subscription
+}
+
+// Subscription is one connection to a host's stream that gave a cursor. Its times are Unix microseconds.
+type Subscription struct {
+	// To is zero while it lasts.
+	From, To int64
+	// Cursor is when the event at its cursor was put on the stream, and zero if that has expired.
+	Cursor int64
 }
 
 // Small reports whether the host has ten accounts or fewer.

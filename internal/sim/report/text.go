@@ -41,7 +41,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		if d.AllConnected >= 0 {
 			connected = fmt.Sprintf("%.2f s", d.AllConnected)
 		}
-		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, orDash(d.MeanwhileP99))
+		line("backlog at %.0f s: first event %.2f s, all hosts connected %s, caught up %.2f s, caught-up hosts' worst-10s p99 %v", d.At, d.FirstEvent, connected, d.CaughtUp, orDash(d.MeanwhileP99))
 		line("drain: %d commits, %.0f commits/s overall, %.0f commits/s steady", d.Commits, d.Rate, d.SteadyRate)
 		if d.LagMax > 0 && len(r.Stragglers) > 1 {
 			line("consumers behind the first meanwhile: p50 %v, p99 %v, max %v", d.LagP50, d.LagP99, d.LagMax)

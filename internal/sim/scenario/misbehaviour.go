@@ -29,6 +29,8 @@ type Misbehaviour struct {
 	Records int `yaml:"records"`
 	// Size is the size of a huge repository, or of a greedy host's records.
 	Size Bytes `yaml:"size"`
+	// Window gives each greedy host a replay window of its own, in memory, which it is free to overrun.
+	Window Bytes `yaml:"window"`
 }
 
 // Variants lists every kind of misbehaviour with its variants.
@@ -62,7 +64,11 @@ func (m Misbehaviour) validate(s *Scenario) error {
 	if m.Variant != "" && !slices.Contains(variants, m.Variant) {
 		return fmt.Errorf("unknown variant %q; the variants are %s", m.Variant, strings.Join(variants, ", "))
 	}
+	if m.Window != 0 && m.Kind != "greed" {
+		return errors.New("window is only for the kind greed")
+	}
 	return errors.Join(
+		within("window", m.Window, 0, 64<<30),
 		within("count", m.Count, 0, s.Network.Accounts),
 		within("at", m.At, 0, s.Load.Length()),
 		within("over", m.Over, 0, max(0, s.Load.Length()-m.At)),

@@ -234,6 +234,10 @@ func (s *Store) Ledger() *record.Ledger {
 		shard.mu.Unlock()
 	}
 	ledger.Events = slices.Concat(events...)
+	struck := map[uint32]bool{}
+	for _, strike := range s.Plan.Strikes {
+		struck[strike.Host], struck[strike.Peer] = true, true
+	}
 	for i, host := range s.Hosts {
 		if host == nil {
 			continue
@@ -241,6 +245,9 @@ func (s *Store) Ledger() *record.Ledger {
 		index := uint32(i)
 		entry := record.Host{Index: index, Name: s.Names[i], Accounts: s.Plan.Size(index), Fault: s.Plan.HostFault(index)}
 		_, entry.FirstConnected, entry.LastConnected = host.Connections()
+		if struck[index] {
+			entry.Subscriptions = host.Subscriptions()
+		}
 		ledger.Hosts = append(ledger.Hosts, entry)
 		if first := s.Plan.First(index); s.Plan.IsWeb(first) {
 			ledger.WebAccounts[s.did(first)] = first

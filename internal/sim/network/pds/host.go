@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/network/repo"
 	"driftwood.example/driftwood/internal/sim/network/socket"
 	"driftwood.example/driftwood/internal/sim/network/spool"
+	"driftwood.example/driftwood/internal/sim/record"
 )
 
 // Account is a snapshot of an account on one host.
@@ -70,6 +71,7 @@ type Host struct {
 	index  uint32
 	name   string
 	shared *Shared
+	spool  *spool.Spool
 	deaf   atomic.Bool
 
 	mu   sync.Mutex
@@ -86,12 +88,17 @@ type Host struct {
 	// fate is shared by the streams opened since the last interruption.
 	fate                          *socket.Step
 	firstConnected, lastConnected int64
+	subscriptions                 []record.Subscription
 }
 
 // NewHost returns a healthy host with no events.
 func NewHost(index uint32, name string, shared *Shared) *Host {
-	return &Host{index: index, name: name, shared: shared, firstSeq: 1, fate: new(socket.Step), modeChanged: make(chan struct{})}
+	return &Host{index: index, name: name, shared: shared, spool: shared.Spool, firstSeq: 1, fate: new(socket.Step), modeChanged: make(chan struct{})}
 }
+
+// UseOwnWindow must come before the host's first event. What it sends then pushes out no other host's frames, and
+// the loss of its own is no fault of the run.
+func (h *Host) UseOwnWindow(frames *spool.Spool) { h.spool = frames }
 
 // SetMode changes how the host answers. Any mode but Healthy also ends or silences its open streams.
 func (h *Host) SetMode(mode Mode) {

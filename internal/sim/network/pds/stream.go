@@ -2,6 +2,7 @@ package pds
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -9,17 +10,18 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/internal/sim/network/socket"
+	"driftwood.example/driftwood/internal/sim/record"
 )
 
-// stored is where an event's frame lies in the spool.
+// stored is where an event's frame lies in the spool, and since when.
 type stored struct {
-	position      int64
+	position, at  int64
 	length, seqAt int32
 }
 
 // Append gives the event the host's next seq and sends it.
 func (h *Host) Append(f frame.Frame) {
-	event := stored{h.shared.Spool.Append(f.Bytes), int32(len(f.Bytes)), int32(f.SeqAt)}
+	event := stored{h.spool.Append(f.Bytes), time.Now().UnixMicro(), int32(len(f.Bytes)), int32(f.SeqAt)}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.expire()
@@ -28,7 +30,7 @@ func (h *Host) Append(f frame.Frame) {
 }
 
 func (h *Host) expire() {
-	for len(h.events) > 0 && !h.shared.Spool.Holds(h.events[0].position) {
+	for len(h.events) > 0 && !h.spool.Holds(h.events[0].position) {
 		h.events = h.events[1:]
 		h.firstSeq++
 		h.expiredBelow = h.firstSeq
@@ -86,6 +88,7 @@ func (h *Host) subscribeRepos(w http.ResponseWriter, r *http.Request) {
 	s := &subscriber{host: h, next: h.nextSeq(), fate: h.fate}
 	if text != "" {
 		s.seek(cursor)
+		defer h.noteSubscription(cursor)()
 	}
 	wake := h.wakers.Add()
 	h.lastConnected = time.Now().UnixMicro()
@@ -102,6 +105,30 @@ func (h *Host) subscribeRepos(w http.ResponseWriter, r *http.Request) {
 	delete(h.wakers, wake)
 }
 
+// noteSubscription needs the lock. The function that it returns takes it.
+func (h *Host) noteSubscription(cursor uint64) (ended func()) {
+	noted, index := record.Subscription{From: time.Now().UnixMicro()}, len(h.subscriptions)
+	switch {
+	case cursor >= h.nextSeq():
+		noted.Cursor = noted.From
+	case cursor >= h.firstSeq:
+		noted.Cursor = h.events[cursor-h.firstSeq].at
+	}
+	h.subscriptions = append(h.subscriptions, noted)
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.subscriptions[index].To = time.Now().UnixMicro()
+	}
+}
+
+// Subscriptions returns all that gave a cursor.
+func (h *Host) Subscriptions() []record.Subscription {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.subscriptions)
+}
+
 func (s *subscriber) seek(cursor uint64) {
 	h := s.host
 	h.expire()
@@ -110,7 +137,7 @@ func (s *subscriber) seek(cursor uint64) {
 		s.greeting, s.refused = frame.Error("FutureCursor"), true
 	case cursor+1 < h.expiredBelow:
 		// A subscriber that only asks for its own last event again has missed nothing.
-		if cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow {
+		if h.spool == h.shared.Spool && (cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow) {
 			h.shared.Outdated.Add(1)
 		}
 		fallthrough
@@ -137,7 +164,7 @@ func (s *subscriber) fill(batch *socket.Batch) socket.Step {
 	}
 	events, step := s.pending()
 	for _, event := range events {
-		bytes, err := s.host.shared.Spool.Read(batch.Scratch, event.position, int(event.length))
+		bytes, err := s.host.spool.Read(batch.Scratch, event.position, int(event.length))
 		if err != nil {
 			batch.Add(ws.OpBinary, frame.Error("ConsumerTooSlow"))
 			return socket.End
