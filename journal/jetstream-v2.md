@@ -25,5 +25,28 @@ The Go client reconnects for ever after an error frame, and stops only at a 400 
 
 ## What was run
 
-The module proxy refused the Go client, npm had no `@bsky/jetstream`, and conda-forge had no `atproto`, so none of the three was run. `@atproto/ws-client` with their rule for resuming reads through a failover, and gets what Jetstream gave for the sample.
+In the tests, `@atproto/ws-client` with the clients' rule for resuming reads through a failover, and gets what Jetstream gave for the sample.
 Once, 418 messages of all four kinds from the reference PDS were checked against Jetstream's lexicon with `@atproto/lexicon`, and all were valid.
+
+The Go client at 9a30def was built from its repository, and run against fc6871e: three nodes on loopback, 400 commits/s for 30 s from the simulator, with odd records, resyncs and changes of status.
+Five clients read one node through a TCP balancer: with the defaults, without zstd, from an old cursor, with `kinds` and one collection, and with a prefix of collections. That node was killed halfway.
+
+| Killed | Messages, unfiltered | Compared with the whole feed of a survivor |
+|---|---|---|
+| The leader | 12,777 | The same operations and notices in the same order, each once, but for 9 records with a float |
+| A follower | 12,769 | The same |
+
+The operations that a `#sync` carries were only checked for repeats. The client went on without a dictionary, and stopped with our own words at `WithAfterSeq` and at an expired cursor.
+Where a record is not UTF-8, the CBOR that it rebuilds does not match the CID.
+
+Python's `atproto` was not run: it imports `libipld`, which neither conda-forge nor Debian had. npm had no `@bsky/jetstream`.
+
+## Records with a float
+
+The Go client refuses the number, yields an error that names the collection and key, and goes on.
+
+| Option | Outcome |
+|---|---|
+| Leave the operation out, as Jetstream's server does | A silent gap |
+| Send `{}` with a note | The client drops the note, so its caller takes an empty record for the true one. Other clients lose a record that they can read |
+| Send the number | Kept. It is the only one of the three that tells the caller |
