@@ -118,7 +118,7 @@ func relief(host string, cause model.Throttle) string {
 	case model.ThrottleRate:
 		return " To lift the limit, run `driftwood hosts limit " + host + " --rate 0`."
 	case model.ThrottleQuota, model.ThrottleRoom:
-		return " Add room or stores, or lower --retention. `driftwood hosts list` shows what each host has stored."
+		return " Add room or stores, or lower --retention. A host may fill a fifth of the free room in a burst, and `driftwood hosts list` shows what each has stored."
 	}
 	return ""
 }
