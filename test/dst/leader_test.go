@@ -7,9 +7,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	sequencers "driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 const taskInterval, beatInterval = 100 * ms, 100 * ms
@@ -36,7 +36,7 @@ func (q *sequencer) resume() {
 	if term == 0 || term == q.resuming {
 		return
 	}
-	q.resuming, q.storePlans = term, new(sequencers.StorePlans)
+	q.resuming, q.storePlans = term, new(upkeep.StorePlans)
 	voters, sure := q.Core.Status().Voters, 0
 	for _, m := range voters {
 		if s := q.world.serverOf(m.ID); s != nil && !s.mayBeOld {

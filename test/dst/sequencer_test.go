@@ -10,9 +10,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
-	sequencers "driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/volume"
 )
 
@@ -31,7 +31,7 @@ type sequencer struct {
 
 	// resuming is the last term that it led, and resumed the last in which it served.
 	resuming, resumed uint64
-	storePlans        *sequencers.StorePlans
+	storePlans        *upkeep.StorePlans
 	gate              *gate
 	planner           *planner // nil unless the run is planned
 

@@ -7,6 +7,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+// Spent is the seq up to which no event is read from an extent.
+func (b *Bounds) Spent() model.Seq { return max(b.Trimmed, b.Rewritten) }
+
 // Stranding returns the jump that a cursor lies in, if it does.
 func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
 	i := slices.IndexFunc(b.Jumps, func(j model.Jump) bool { return j.Strands(cursor) })

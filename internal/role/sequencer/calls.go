@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -105,5 +106,28 @@ func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Acc
 }
 
 func (o *leadership) confirmBounds(context.Context, *control.None) (*control.Bounds, error) {
-	return new(o.upkeep.offered(o.state.Summary().Bounds)), nil
+	return new(o.upkeep.Offered(o.state.Summary().Bounds)), nil
+}
+
+// ofUpkeep answers a call with a method of the leader's Upkeep.
+func ofUpkeep[Q, A any](method func(*upkeep.Leader, context.Context, *Q) (*A, error)) func(*leadership, context.Context, *Q) (*A, error) {
+	return func(o *leadership, ctx context.Context, request *Q) (*A, error) {
+		return method(o.upkeep, ctx, request)
+	}
+}
+
+func (s *Service) handleTaskCalls() {
+	serve(s, control.OpenExtent, ofUpkeep((*upkeep.Leader).OpenExtent))
+	// The store deletes what the plan leaves out, so a deposed leader must not answer.
+	serve(s, control.PlanStore, current(ofUpkeep((*upkeep.Leader).PlanStore)))
+	serve(s, control.NextRewrite, ofUpkeep((*upkeep.Leader).NextRewrite))
+	serve(s, control.NextErasure, ofUpkeep((*upkeep.Leader).NextErasure))
+	serve(s, control.NextArchiving, ofUpkeep((*upkeep.Leader).NextArchiving))
+	serve(s, control.FinishTask, ofUpkeep((*upkeep.Leader).FinishTask))
+	serve(s, control.OfferOrphans, current(ofUpkeep((*upkeep.Leader).OfferOrphans)))
+	serve(s, control.Garbage, current(query(func(objects *[]model.Segment) ([]model.Segment, error) { return s.state.Garbage(*objects), nil })))
+	serve(s, control.FilesKnown, ofUpkeep((*upkeep.Leader).FilesKnown))
+	serve(s, control.GiveUp, ofUpkeep((*upkeep.Leader).GiveUp))
+	serve(s, control.Redact, (*leadership).redact)
+	serve(s, control.ListRedactions, query(func(after *uint64) ([]model.Redaction, error) { return s.state.Redactions(*after) }))
 }

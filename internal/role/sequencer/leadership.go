@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -23,7 +24,7 @@ type leadership struct {
 	term       *consensus.Term
 	identities *identities
 	fence      *gate
-	upkeep     *Upkeep
+	upkeep     *upkeep.Leader
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
@@ -48,7 +49,13 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	if o.prepare() != nil {
 		return
 	}
-	o.identities, o.upkeep = newIdentities(o), newUpkeep(o)
+	o.identities = newIdentities(o)
+	o.upkeep = &upkeep.Leader{
+		Commit:   func(c *state.Command) (*state.Result, error) { return o.commit(ctx, c) },
+		Conclude: func(f *model.Finding) error { _, err := o.conclude(ctx, f); return err },
+		State:    o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
+		ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
+	}
 	o.fence = newGate(o)
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	_ = o.watchArchive()    // likewise

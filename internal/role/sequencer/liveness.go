@@ -18,25 +18,11 @@ const verdictTime = 20 * time.Millisecond
 
 const knockInterval = 100 * time.Millisecond
 
-// judge is a plan.Judge that is safe for concurrent use.
-type judge struct {
-	mu   sync.Mutex
-	plan plan.Judge
-}
-
-func (j *judge) standings() map[model.NodeID]plan.Standing {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.plan.Standings()
-}
-
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
 	for wait.Sleep(ctx, watchInterval) {
 		contacts, _ := s.contacts.All(time.Now())
-		s.judge.mu.Lock()
-		s.judge.plan.Observe(time.Now(), s.state.Summary().View, contacts)
-		s.judge.mu.Unlock()
+		s.judge.Observe(time.Now(), s.state.Summary().View, contacts)
 	}
 	return nil
 }
@@ -87,9 +73,7 @@ func (o *leadership) changedNodes(view *model.View) []model.Node {
 		voters = append(voters, v.ID)
 	}
 	contacts, unheard := o.contacts.All(time.Now())
-	o.judge.mu.Lock()
-	defer o.judge.mu.Unlock()
-	return plan.Nodes(view, contacts, unheard, voters, &o.judge.plan)
+	return plan.Nodes(view, contacts, unheard, voters, &o.judge)
 }
 
 func (o *leadership) stepDown(after time.Duration) {

@@ -38,13 +38,13 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
-		Bounds: o.upkeep.offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
+		Bounds: o.upkeep.Offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.BeforeJumps(summary.Bounds.Head) > summary.Bounds.Trimmed {
-		status.Kept = summary.Now - time.Duration(o.upkeep.oldest.Load())
+		status.Kept = summary.Now - o.upkeep.Oldest()
 	}
-	status.Window = o.windowStatus(summary)
+	status.Window = o.upkeep.Status()
 	if recent := o.traffic.Load(); recent != nil {
 		status.Leaders, status.LiveRate = recent.leaders, recent.rate
 	}

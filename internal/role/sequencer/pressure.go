@@ -81,7 +81,7 @@ func (o *leadership) stay() time.Duration {
 	if summary.Archive == 0 {
 		return o.retention()
 	}
-	stay := 2 * o.upkeep.rewriteAfter()
+	stay := 2 * o.upkeep.Span()
 	o.state.EachSegment(0, func(s *model.Segment) bool {
 		if !s.Archived {
 			stay = max(stay, summary.Now-s.FirstTime)

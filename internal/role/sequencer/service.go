@@ -73,7 +73,7 @@ type Service struct {
 	state      *state.Machine
 	raft       *consensus.Node
 	contacts   *plan.Heartbeats
-	judge      judge
+	judge      plan.Judge
 	metrics    *metrics
 	short      atomic.Bool
 	leadership atomic.Pointer[leadership]

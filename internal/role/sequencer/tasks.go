@@ -7,6 +7,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 const (
@@ -30,7 +31,7 @@ func (o *leadership) moveHosts() func() error {
 		})
 	}
 	return func() error {
-		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.standings()}
+		cluster := plan.Cluster{Summary: o.state.Summary(), Standings: o.judge.Standings()}
 		cluster.Contacts, cluster.Unheard = o.contacts.All(time.Now())
 		moves := mover.Next(time.Now(), cluster, hosts)
 		if len(moves) == 0 {
@@ -68,7 +69,7 @@ func (o *leadership) keepTime() func() error {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
 		// A record made during a longer gap would look older than it is.
-		_, err := o.commit(o.ctx, &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, maxTick), Retention: o.retention()}})
+		_, err := o.commit(o.ctx, &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.retention()}})
 		return err
 	}
 }
@@ -82,4 +83,18 @@ func (o *leadership) retention() time.Duration {
 		}
 	}
 	return retention
+}
+
+func (o *leadership) placeCopies() error {
+	removed, err := o.upkeep.PlaceCopies()
+	for _, id := range removed {
+		o.contacts.Forget(id)
+	}
+	return err
+}
+
+// watchArchive keeps what heartbeat replies say of the archive.
+func (o *leadership) watchArchive() error {
+	o.archive.Store(new(o.upkeep.ArchiveStatus()))
+	return nil
 }

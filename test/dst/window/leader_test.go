@@ -13,9 +13,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 const span = 2 * time.Second
@@ -25,7 +25,7 @@ var quiet = slog.New(slog.DiscardHandler)
 // leader runs the real upkeep on a state that applies each command at once, in place of Raft.
 type leader struct {
 	*state.Machine
-	upkeep *sequencer.Upkeep
+	upkeep *upkeep.Leader
 	world  *world
 	disk   vfs.FS
 	client *control.Client
@@ -54,9 +54,9 @@ func (l *leader) open() {
 	var err error
 	l.Machine, err = state.Open(l.disk, "state", quiet)
 	require.NoError(l.world.t, err)
-	l.upkeep = &sequencer.Upkeep{
+	l.upkeep = &upkeep.Leader{
 		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Log: quiet,
-		Readers: func() (all model.ArchiveStatus) { return all },
+		Vitals: func(model.NodeID) (none control.Vitals) { return none },
 		Conclude: func(f *model.Finding) error {
 			l.concluding.Lock()
 			defer l.concluding.Unlock()
@@ -104,7 +104,7 @@ func handle[Q, A any](net *rpc.Network, method rpc.Method[Q, A], answer func(*Q)
 }
 
 // serve answers with whichever upkeep is the present leader's.
-func serve[Q, A any](l *leader, net *rpc.Network, method rpc.Method[Q, A], answer func(*sequencer.Upkeep, context.Context, *Q) (*A, error)) {
+func serve[Q, A any](l *leader, net *rpc.Network, method rpc.Method[Q, A], answer func(*upkeep.Leader, context.Context, *Q) (*A, error)) {
 	method.Handle(net, func(ctx context.Context, request *Q) (*A, error) { return answer(l.upkeep, ctx, request) })
 }
 
@@ -113,14 +113,14 @@ func (l *leader) listen() {
 	handle(net, control.Beat, func(*control.Heartbeat) (control.HeartbeatReply, error) {
 		return control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}, nil
 	})
-	serve(l, net, control.ReadOrder, (*sequencer.Upkeep).ReadOrder)
+	serve(l, net, control.ReadOrder, (*upkeep.Leader).ReadOrder)
 	handle(net, control.ListRedactions, func(after *uint64) ([]model.Redaction, error) { return l.Redactions(*after) })
 	handle(net, control.Garbage, func(objects *[]model.Segment) ([]model.Segment, error) { return l.Garbage(*objects), nil })
-	serve(l, net, control.OfferOrphans, (*sequencer.Upkeep).OfferOrphans)
-	serve(l, net, control.PlanStore, (*sequencer.Upkeep).PlanStore)
-	handle(net, control.NextRewrite, l.given((*sequencer.Upkeep).NextRewrite))
-	handle(net, control.NextErasure, l.given((*sequencer.Upkeep).NextErasure))
-	handle(net, control.NextArchiving, l.given((*sequencer.Upkeep).NextArchiving))
+	serve(l, net, control.OfferOrphans, (*upkeep.Leader).OfferOrphans)
+	serve(l, net, control.PlanStore, (*upkeep.Leader).PlanStore)
+	handle(net, control.NextRewrite, l.given((*upkeep.Leader).NextRewrite))
+	handle(net, control.NextErasure, l.given((*upkeep.Leader).NextErasure))
+	handle(net, control.NextArchiving, l.given((*upkeep.Leader).NextArchiving))
 	handle(net, control.FinishTask, l.finish)
 	l.client = control.NewClient(net, []string{net.Addr()}, func() control.Heartbeat { return control.Heartbeat{} })
 	var beating sync.WaitGroup
@@ -128,7 +128,7 @@ func (l *leader) listen() {
 	l.world.t.Cleanup(beating.Wait)
 }
 
-func (l *leader) given(next func(*sequencer.Upkeep, context.Context, *control.TaskRequest) (*control.Task, error)) func(*control.TaskRequest) (control.Task, error) {
+func (l *leader) given(next func(*upkeep.Leader, context.Context, *control.TaskRequest) (*control.Task, error)) func(*control.TaskRequest) (control.Task, error) {
 	return func(r *control.TaskRequest) (control.Task, error) {
 		given, err := next(l.upkeep, l.world.t.Context(), r)
 		require.NoError(l.world.t, err)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -21,8 +22,10 @@ const (
 var rests = backoff.Doubling{First: 5 * time.Second, Most: 5 * time.Minute}
 
 // Judge demotes the nodes whose probes are outliers, and gives each node its weight. Every sequencer
-// keeps one, so that a new leader knows at once who lags. The view holds the verdicts. The zero value is ready for use.
+// keeps one, so that a new leader knows at once who lags. The view holds the verdicts. The zero value is ready,
+// and safe for concurrent use.
 type Judge struct {
+	mu      sync.Mutex
 	records map[model.NodeID]*record
 	at      time.Time
 }
@@ -48,8 +51,10 @@ func (r *record) rest() time.Duration { return rests.After(r.setbacks) }
 
 // Observe takes the newest heartbeats. Call it many times a second.
 func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact) {
-	elapsed, known := min(now.Sub(j.at), longestStep), j.records
 	late := findLate(view, contacts, j.Standings())
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	elapsed, known := min(now.Sub(j.at), longestStep), j.records
 	j.at, j.records = now, make(map[model.NodeID]*record, len(view.Nodes))
 	for _, n := range view.Nodes {
 		r := known[n.ID]
@@ -87,6 +92,8 @@ func (r *record) follow(now time.Time, n model.Node) {
 
 // Standings returns those of all members.
 func (j *Judge) Standings() map[model.NodeID]Standing {
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	standings := make(map[model.NodeID]Standing, len(j.records))
 	for id, r := range j.records {
 		standings[id] = r.Standing
@@ -97,6 +104,8 @@ func (j *Judge) Standings() map[model.NodeID]Standing {
 // Apply returns the nodes with new verdicts. The demoted stay a minority, since if most nodes
 // lag there are no peers to lag behind. So a node that only rests makes way for one that is late.
 func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	nodes = slices.Clone(nodes)
 	overdue := func(n model.Node) bool {
 		r := j.records[n.ID]

@@ -314,6 +314,6 @@ func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(3, time.Second)
 	c.run(500 * ms)
-	c.judge, c.follower = c.follower, Judge{}
+	c.judge, c.follower = Judge{records: c.follower.records, at: c.follower.at}, Judge{}
 	c.until(t, 300*ms, 3)
 }

@@ -1,10 +1,14 @@
 package upkeep
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 const (
@@ -99,15 +103,72 @@ func (a *Archiving) Swept(sweep *control.Sweep) {
 	}
 }
 
-// Listed reports whether a sweep has been through the whole archive, if there is one.
-func (a *Archiving) Listed() bool { return !a.inUse || a.lastFull > 0 || a.unfinished }
+// listed reports whether a sweep has been through the whole archive, if there is one.
+func (a *Archiving) listed() bool { return !a.inUse || a.lastFull > 0 || a.unfinished }
 
-// Kept says why deleted segments stay in the bucket as old versions, or "".
-func (a *Archiving) Kept() string { return a.kept }
+// NextArchiving answers control.NextArchiving.
+func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
+	if !l.admit(r, archiving) {
+		return &control.Task{}, nil
+	}
+	if r.Archive != 0 && r.Archive != l.State.Summary().Archive {
+		if _, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Archive: r.Archive}}); err != nil {
+			return nil, err
+		}
+	}
+	l.mu.Lock()
+	task := l.archiving.Next(l.State, r, l.Span(), l.Now())
+	l.mu.Unlock()
+	if task.Upload != nil {
+		if l.ArchiveStatus().Held {
+			return &control.Task{}, nil
+		}
+		task.Stores = l.storesOf(*task.Upload)
+	}
+	return &task, nil
+}
 
-// wantFullSweep asks for a sweep that begins after this call, and returns the test of whether one has ended.
-func (a *Archiving) wantFullSweep() (done func() bool) {
-	after := a.sweeps
-	a.fullAfter = after
-	return func() bool { return a.lastFull > after }
+func anyArchived(s State) (found bool) {
+	s.EachSegment(0, func(segment *model.Segment) bool {
+		found = segment.Archived
+		return !found && s.Summary().Archive != 0
+	})
+	return found
+}
+
+// ArchiveStatus compares what the nodes find at their --archive with the cluster's.
+//
+// The first segment leaves the stores only when all of them can read it, those that are down too.
+// From then on a node that cannot is unhealthy, and to wait for it would only fill the stores.
+func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
+	summary := l.State.Summary()
+	if anyArchived(l.State) {
+		status.InUse = summary.Archive
+	}
+	given, lacking := false, ""
+	for _, n := range summary.View.Nodes {
+		found := l.Vitals(n.ID).Archive
+		switch given = given || found != (model.ArchiveAccess{}); {
+		case !n.Roles.ReadsWindow():
+		case found.ID != 0 && found.ID == summary.Archive:
+			status.Readable = status.Readable || !n.Down
+		case lacking == "" || found.Problem != "":
+			lacking = fmt.Sprintf("%s cannot read the archive: %s", n.Addr, found.Fault())
+		}
+	}
+	switch {
+	case status.InUse == 0 && given && lacking != "":
+		status.Held, status.Warning = true, "segments stay on the stores, because "+lacking
+	case status.InUse != 0 && !status.Readable:
+		status.Warning = "old events cannot be replayed, because " + lacking
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range summary.View.Nodes {
+		if problem := l.problems[problemKey{n.ID, archiving}]; problem != "" && !n.Down {
+			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
+		}
+	}
+	status.Warning = cmp.Or(status.Warning, l.archiving.kept)
+	return status
 }

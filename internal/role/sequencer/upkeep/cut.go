@@ -1,9 +1,9 @@
-// Package upkeep decides what the stores do next for the retention window: which
-// events become a segment, what is archived, and how redacted events are erased.
-// It does no I/O and reads no clock.
 package upkeep
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -35,7 +35,7 @@ func Unwritten(drafts []state.Draft, writer model.NodeID, replacing bool) (ids [
 // Urgent reports whether a draft frees room as soon as it and a few small ones are copied. Only those
 // may take a store's workspace, or later ones would leave none for the draft that they wait for.
 func Urgent(s *state.Summary, d *state.Draft, workspace int64) bool {
-	written, slack := max(s.Bounds.Rewritten, s.Bounds.Trimmed), workspace/16
+	written, slack := s.Bounds.Spent(), workspace/16
 	for _, ahead := range s.Drafts {
 		if ahead.Replaces == 0 && ahead.Size > 0 && ahead.After <= written && ahead.After < d.After {
 			written, slack = ahead.Last, slack-int64(ahead.Size)
@@ -66,7 +66,7 @@ type Cut struct {
 // will span less than so much log time, and end once its payloads fill the room.
 func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
 	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed}
-	after := max(s.Bounds.Rewritten, s.Bounds.Trimmed)
+	after := s.Bounds.Spent()
 	for _, d := range s.Drafts {
 		if d.After > after {
 			c.until = d.After
@@ -108,4 +108,62 @@ func (c *Cut) AddOrphan(orphan *model.Segment) {
 		s.Last, s.EndMicros = min(orphan.Last, c.until), orphan.EndMicros
 		s.FirstTime, s.LastTime = min(orphan.FirstTime, c.now), min(orphan.LastTime, c.now)
 	}
+}
+
+const defaultRewriteAfter = 30 * time.Second
+
+// Span is also the most log time that a segment spans, by which its events outlive the retention.
+func (l *Leader) Span() time.Duration {
+	return min(cmp.Or(l.RewriteAfter, defaultRewriteAfter), max(l.Retention()/10, time.Second))
+}
+
+// NextRewrite answers control.NextRewrite.
+func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*control.Task, error) {
+	l.drafting.Lock()
+	defer l.drafting.Unlock()
+	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, false)...); err != nil || !l.admit(r, rewriting) {
+		return &control.Task{}, err
+	}
+	cut := NewCut(l.State.Summary(), l.Span(), l.Stores().SegmentBytes(r.FrameBytes))
+	cut.Hurry = l.hurry.Load()
+	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
+		_, records, err := l.order(ctx, cut.Segment.Last, limit)
+		if err != nil {
+			// The order records of an orphan's events may be gone as well.
+			orphan, _ := l.orphans.Find(l.State, cut.Segment.Last)
+			if orphan == nil {
+				return nil, err
+			}
+			cut.AddOrphan(orphan)
+		}
+		more = cut.Add(records)
+	}
+	if cut.Segment.Last == cut.Segment.After {
+		return &control.Task{}, nil
+	}
+	return l.begin(state.Draft{Segment: cut.Segment, Writer: r.Node})
+}
+
+func (l *Leader) abandon(drafts ...model.ExtentID) error {
+	for _, id := range drafts {
+		if _, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Abandon: id}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Leader) begin(d state.Draft) (*control.Task, error) {
+	stores := l.Stores()
+	urgent := Urgent(l.State.Summary(), &d, stores.Workspace)
+	if d.Stores = stores.NewSegment(d.Writer, urgent); !slices.Contains(d.Stores, d.Writer) {
+		return &control.Task{}, nil
+	}
+	result, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Begin: &d}})
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &control.Task{Write: &result.Segment, Skip: l.skip, Urgent: urgent}, nil
 }

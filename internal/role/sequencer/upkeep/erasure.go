@@ -1,11 +1,13 @@
 package upkeep
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -29,22 +31,8 @@ type Erasure struct {
 
 	// These are set once the state refers to none of the bytes.
 	afterPlan, afterRequest uint64
-	swept                   func() bool                       // nil until no upload of them can be under way
+	sweepAfter              *uint64                           // the last sweep that does not count; nil until no upload of them can be under way
 	undeleted               map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
-}
-
-// Target is what the pass under way erases.
-func (e *Erasure) Target() model.Redactions { return e.target }
-
-// Waiting says what that pass waits for, or "".
-func (e *Erasure) Waiting() string { return e.waiting }
-
-// Obstacle says why a pass that has done all else cannot end until an operator acts, or "".
-func (e *Erasure) Obstacle(archiving *Archiving) string {
-	if e.swept == nil || e.waiting == "" {
-		return ""
-	}
-	return archiving.kept
 }
 
 // eachSuspect visits the segments above after that may hold redacted events.
@@ -150,7 +138,7 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	switch {
 	case unsearched+matching > 0:
 		return fmt.Sprintf("%d segments to search, %d to write again", unsearched, matching)
-	case extents > 0 || max(summary.Bounds.Rewritten, summary.Bounds.Trimmed) < summary.Bounds.BeforeJumps(e.target.Through) || slices.ContainsFunc(summary.Drafts, older):
+	case extents > 0 || summary.Bounds.Spent() < summary.Bounds.BeforeJumps(e.target.Through) || slices.ContainsFunc(summary.Drafts, older):
 		return fmt.Sprintf("waiting for the newest events to be rewritten, and %d extents to be released", extents)
 	}
 	return ""
@@ -166,16 +154,57 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 			return "waiting for the store " + n.Addr + " to end its upload"
 		}
 	}
-	if e.swept == nil {
-		e.swept = archiving.wantFullSweep()
+	if e.sweepAfter == nil {
+		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps
 	}
-	inUse := archiving.inUse
-	s.EachSegment(0, func(segment *model.Segment) bool {
-		inUse = inUse || segment.Archived
-		return !inUse
-	})
-	if inUse && !e.swept() {
+	if (archiving.inUse || anyArchived(s)) && archiving.lastFull <= *e.sweepAfter {
 		return "waiting for old objects to be deleted from the archive"
+	}
+	return ""
+}
+
+// NextErasure answers control.NextErasure.
+func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
+	l.drafting.Lock()
+	defer l.drafting.Unlock()
+	if err := l.abandon(Unwritten(l.State.Summary().Drafts, r.Node, true)...); err != nil || !l.admit(r, "erase") {
+		return &control.Task{}, err
+	}
+	if outdated := l.orphans.Outdated(l.State); outdated != nil {
+		return l.begin(Replacement(outdated, r.Node))
+	}
+	l.mu.Lock()
+	replace, search := l.erasure.Next(l.State, r.Node, l.Now())
+	target := l.erasure.target
+	l.mu.Unlock()
+	if replace == nil {
+		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil
+	}
+	return l.begin(Replacement(replace, r.Node))
+}
+
+// WatchErasure records when the bytes of redacted events have left every disk.
+func (l *Leader) WatchErasure() error {
+	l.mu.Lock()
+	erased := l.erasure.Step(l.State, &l.archiving, l.plans.sent.Load())
+	l.mu.Unlock()
+	if erased == 0 || l.unerasedEdge(erased) != "" {
+		return nil
+	}
+	_, err := l.Commit(&state.Command{Erased: erased})
+	if err == nil {
+		l.Log.Info("redacted events have left every store and the archive", "redactions", erased)
+	}
+	return err
+}
+
+// unerasedEdge says which edge may still have renderings of what the first so many redactions cover, or "".
+func (l *Leader) unerasedEdge(redactions uint64) string {
+	for _, n := range l.State.Summary().View.Nodes {
+		// An edge of Version2 keeps none.
+		if n.Roles.Has(model.Edge) && l.Vitals(n.ID).Version != model.Version2 && l.Vitals(n.ID).EdgeErased < redactions {
+			return "waiting for the edge " + n.Addr + " to erase its renderings"
+		}
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -115,4 +116,23 @@ func (o *Orphans) Outdated(s State) *model.Segment {
 		}
 	}
 	return nil
+}
+
+// OfferOrphans answers control.OfferOrphans.
+func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
+	return new(l.orphans.Offer(l.State, offered)), nil
+}
+
+// readOrphan returns nil unless the first event above after is to be read from an orphan.
+func (l *Leader) readOrphan(after model.Seq) *control.OrderReply {
+	orphan, stores := l.orphans.Find(l.State, after)
+	if orphan == nil {
+		return nil
+	}
+	bounds := l.State.Summary().Bounds
+	if after < bounds.Trimmed {
+		return nil
+	}
+	bounds.Redactions.Erased = 0 // it may have been written by a state that knew of none
+	return &control.OrderReply{Bounds: bounds, Segment: orphan, Stores: map[model.ExtentID][]model.NodeID{orphan.ID: stores}}
 }

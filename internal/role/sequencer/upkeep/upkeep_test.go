@@ -91,5 +91,5 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 	}
 	require.Len(t, replacements, 2)
 	require.Zero(t, erasure.Step(w, &archiving, 0))
-	require.Equal(t, "1 segments to search, 2 to write again", erasure.Waiting())
+	require.Equal(t, "1 segments to search, 2 to write again", erasure.waiting)
 }

@@ -163,7 +163,7 @@ func (m *Machine) Trim(t *Tick) {
 
 // dropOrder deletes the order records through a seq, in the state and in chunks.
 func (m *Machine) dropOrder(through model.Seq) {
-	from := max(m.Totals.Trimmed, m.Totals.Rewritten)
+	from := m.spentThrough()
 	m.Check(ledger.EachRow(m.Write.Reader, ledger.Chunks.Key(), ledger.Number(uint64(from)), func(_ []byte, chunk *Chunk) bool {
 		if chunk.Last <= through {
 			m.Write.Visible.Delete(ledger.Chunks.ByNumber(uint64(chunk.Last)))

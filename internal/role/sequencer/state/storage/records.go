@@ -20,7 +20,7 @@ func (q Queries) Order(after model.Seq, limit int) (bounds control.Bounds, recor
 		bounds, tail, flushed := q.m.Bounds(), q.m.tail, q.m.Write == nil
 		inTail := func(after model.Seq) bool { return len(tail) > 0 && after >= tail[0].First-1 }
 		switch {
-		case after < max(bounds.Trimmed, bounds.Rewritten) || after >= bounds.Head:
+		case after < bounds.Spent() || after >= bounds.Head:
 			q.m.Mu.RUnlock()
 			return bounds, nil, nil, nil
 		case inTail(after):

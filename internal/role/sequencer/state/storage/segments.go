@@ -90,7 +90,7 @@ func (m *Machine) removeDraft(id model.ExtentID) (found bool) {
 // tendDrafts swaps in the drafts that are safe and next in turn, and gives up those that never will be.
 func (m *Machine) tendDrafts() {
 	for _, d := range m.Totals.Drafts {
-		e, rewritten := m.extents[d.ID], max(m.Totals.Rewritten, m.Totals.Trimmed)
+		e, rewritten := m.extents[d.ID], m.spentThrough()
 		old := m.segmentEndingAt(d.Last)
 		wanted := (d.Replaces == 0 && d.Last > rewritten) || (old != nil && old.ID == d.Replaces)
 		switch {

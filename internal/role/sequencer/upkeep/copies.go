@@ -1,7 +1,9 @@
-package sequencer
+package upkeep
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +14,83 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
+
+const maxPlacements = 1000 // in one entry
+
+// PlaceCopies finds stores for the extents that lack some. It returns the nodes that it has removed, as replaced and empty.
+func (l *Leader) PlaceCopies() (removed []model.NodeID, err error) {
+	stores, catalog := l.Stores(), l.State.Catalog()
+	if !l.copies.Due(stores, catalog) {
+		return nil, nil
+	}
+	forget, placements := stores.Copies(l.State.Extents(func(*model.Extent) bool { return true }))
+	for i, id := range forget {
+		if _, err := l.Commit(&state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
+			return forget[:i], err
+		}
+	}
+	if err = l.place(placements); err == nil {
+		l.copies.Done(stores, catalog)
+	}
+	return forget, err
+}
+
+func (l *Leader) place(placements []state.Placement) error {
+	for some := range slices.Chunk(placements, maxPlacements) {
+		if _, err := l.Commit(&state.Command{Place: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenExtent answers control.OpenExtent.
+func (l *Leader) OpenExtent(_ context.Context, r *control.ExtentRequest) (*model.Extent, error) {
+	stores := l.Stores()
+	chosen := l.writers.Choose(stores, r.Node, r.Avoid)
+	if chosen == nil {
+		return nil, control.ErrNoStores
+	}
+	result, err := l.Commit(&state.Command{OpenExtent: &state.OpenExtent{Node: r.Node, Session: r.Session, Stores: chosen}})
+	if err != nil {
+		return nil, err
+	}
+	result.Extent.Limit = stores.ExtentBytes()
+	return &result.Extent, nil
+}
+
+// PlanStore answers control.PlanStore.
+func (l *Leader) PlanStore(_ context.Context, r *control.StoreReport) (*control.StorePlan, error) {
+	if len(r.Whole)+len(r.Lost) > 0 {
+		if _, err := l.Commit(&state.Command{Copies: &control.StoreReport{Node: r.Node, Whole: r.Whole, Lost: r.Lost}}); err != nil {
+			return nil, err
+		}
+	}
+	summary := l.State.Summary()
+	if _, member := summary.View.Node(r.Node); !member {
+		return nil, fmt.Errorf("node %s: %w", r.Node, control.ErrNotFound)
+	}
+	l.noteDropped(r)
+	next, takenBack := l.plans.Answer(l.State, r)
+	workspace := l.Stores().Workspace
+	for _, d := range summary.Drafts {
+		if Urgent(summary, &d, workspace) {
+			next.Urgent = append(next.Urgent, d.ID)
+		}
+	}
+	return next, l.place(takenBack)
+}
+
+// noteDropped tells the erasure which dropped extents a store still has.
+func (l *Leader) noteDropped(r *control.StoreReport) {
+	dropped := slices.DeleteFunc(slices.Clone(r.Unplaced), func(id model.ExtentID) bool {
+		_, live := l.State.Extent(id)
+		return live
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.erasure.Reported(r.Node, l.plans.had(r).number, dropped)
+}
 
 // StorePlans remembers each store's last plan, to know which reports have been compared with it.
 type StorePlans struct {

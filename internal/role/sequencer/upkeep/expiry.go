@@ -1,4 +1,4 @@
-package sequencer
+package upkeep
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-// maxTick is the most by which a record's time can fall short of the truth.
-const maxTick = 2 * tickInterval
+// MaxTick is the most by which a record's time can fall short of the truth.
+const MaxTick = 2 * time.Second
 
 // parallelUnparks lets accounts share their round trips to the directory.
 const parallelUnparks = 64
@@ -31,20 +31,20 @@ type logPoint struct {
 }
 
 // Free gives up all that the window does not need, and needs no room on any store to do so. Call it every second.
-func (u *Upkeep) Free() error {
-	summary, stores := u.State.Summary(), u.Stores()
-	waiting, _ := u.State.Unsettled()
-	u.hurry.Store(len(stores.Excess(waiting)) > 0)
-	through, err := u.expire(summary)
-	tick := &state.Tick{Retention: u.Retention(), Trim: through.seq, TrimMicros: through.micros}
+func (l *Leader) Free() error {
+	summary, stores := l.State.Summary(), l.Stores()
+	waiting, _ := l.State.Unsettled()
+	l.hurry.Store(len(stores.Excess(waiting)) > 0)
+	through, err := l.expire(summary)
+	tick := &state.Tick{Retention: l.Retention(), Trim: through.seq, TrimMicros: through.micros}
 	view := summary.View
 	tick.SealIdle = view.Reached(model.Version3) && view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
 	if tick.Trim > summary.Bounds.Trimmed || tick.SealIdle {
-		_, failed := u.Commit(&state.Command{Tick: tick})
+		_, failed := l.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
 	}
 	if summary.Sealing {
-		_, failed := u.Commit(&state.Command{SealOrder: &state.Chunk{}})
+		_, failed := l.Commit(&state.Command{SealOrder: &state.Chunk{}})
 		err = errors.Join(err, failed)
 	}
 	return err
@@ -52,20 +52,20 @@ func (u *Upkeep) Free() error {
 
 // Unpark frees the extents that parked commits have kept for too long. Each account that can be relayed
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
-func (u *Upkeep) Unpark() error {
-	if !u.State.Summary().View.Reached(model.Version3) {
+func (l *Leader) Unpark() error {
+	if !l.State.Summary().View.Reached(model.Version3) {
 		return nil
 	}
-	_, parked := u.State.Unsettled()
-	extents := u.State.Overstayed(u.Stores().Excess(parked))
+	_, parked := l.State.Unsettled()
+	extents := l.State.Overstayed(l.Stores().Excess(parked))
 	if len(extents) == 0 {
 		return nil
 	}
-	revs, err := u.State.ParkedIn(extents)
+	revs, err := l.State.ParkedIn(extents)
 	if err != nil {
 		return err
 	}
-	accounts, err := u.State.Accounts(slices.Sorted(maps.Keys(revs)))
+	accounts, err := l.State.Accounts(slices.Sorted(maps.Keys(revs)))
 	if err != nil {
 		return err
 	}
@@ -74,47 +74,47 @@ func (u *Upkeep) Unpark() error {
 	for _, a := range accounts {
 		a.Mark = 0 // the mark stays, since its host has not been asked
 		resyncs.Go(func() error {
-			return u.Conclude(&model.Finding{Kind: model.Resynced, Basis: a, Head: model.Head{Rev: revs[a.DID]}})
+			return l.Conclude(&model.Finding{Kind: model.Resynced, Basis: a, Head: model.Head{Rev: revs[a.DID]}})
 		})
 	}
 	err = resyncs.Wait()
-	_, failed := u.Commit(&state.Command{Tick: &state.Tick{Retention: u.Retention(), LetGo: extents}})
+	_, failed := l.Commit(&state.Command{Tick: &state.Tick{Retention: l.Retention(), LetGo: extents}})
 	return errors.Join(err, failed)
 }
 
 // expire notes which events are older than the retention, and returns those whose grace is over too.
-func (u *Upkeep) expire(summary *state.Summary) (logPoint, error) {
-	retention, bounds := u.Retention(), &summary.Bounds
-	cutoff := summary.Now - retention - maxTick
-	through, err := u.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Untimed)
+func (l *Leader) expire(summary *state.Summary) (logPoint, error) {
+	retention, bounds := l.Retention(), &summary.Bounds
+	cutoff := summary.Now - retention - MaxTick
+	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Untimed)
 	if err != nil {
 		return through, err
 	}
 	expired := through
-	if last := u.expired.Load(); last != nil && last.seq > through.seq {
+	if last := l.expired.Load(); last != nil && last.seq > through.seq {
 		expired = *last
 	}
-	expired, err = u.expiredThrough(expired, cutoff, bounds.Untimed)
-	u.expired.Store(&expired)
+	expired, err = l.expiredThrough(expired, cutoff, bounds.Untimed)
+	l.expired.Store(&expired)
 	return through, err
 }
 
 // expiredThrough reads no store, so nothing that is lost can stop it.
-func (u *Upkeep) expiredThrough(through logPoint, cutoff time.Duration, untimed model.Untimed) (logPoint, error) {
+func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed model.Untimed) (logPoint, error) {
 	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
 		// A segment or a chunk expires whole.
-		if _, segments := u.State.Segments(through.seq, 1); len(segments) > 0 {
+		if _, segments := l.State.Segments(through.seq, 1); len(segments) > 0 {
 			if segments[0].LastTime > cutoff {
-				u.oldest.Store(int64(segments[0].FirstTime))
+				l.oldest.Store(int64(segments[0].FirstTime))
 				return through, nil
 			}
 			through = logPoint{segments[0].Last, segments[0].EndMicros}
 			continue
 		}
-		_, records, chunk, err := u.State.Order(through.seq, limit)
+		_, records, chunk, err := l.State.Order(through.seq, limit)
 		switch {
 		case chunk != nil && chunk.Time > cutoff:
-			u.oldest.Store(int64(chunk.Time))
+			l.oldest.Store(int64(chunk.Time))
 			return through, nil
 		case chunk != nil:
 			through = logPoint{chunk.Last, cmp.Or(chunk.EndMicros, untimed.EndMicros(chunk.Last))}
@@ -123,7 +123,7 @@ func (u *Upkeep) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 		}
 		for _, r := range records {
 			if r.Time > cutoff {
-				u.oldest.Store(int64(r.Time))
+				l.oldest.Store(int64(r.Time))
 				return through, nil
 			}
 			through = logPoint{r.Last(), r.EndMicros(untimed)}
@@ -131,10 +131,13 @@ func (u *Upkeep) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 	}
 }
 
-// offered returns the bounds within which a new stream may start.
-func (u *Upkeep) offered(held control.Bounds) control.Bounds {
-	if expired := u.expired.Load(); expired != nil && expired.seq > held.Trimmed {
-		held.Trimmed, held.TrimmedMicros = min(expired.seq, held.Head), expired.micros
+// Offered returns the bounds within which a new stream may start.
+func (l *Leader) Offered(kept control.Bounds) control.Bounds {
+	if expired := l.expired.Load(); expired != nil && expired.seq > kept.Trimmed {
+		kept.Trimmed, kept.TrimmedMicros = min(expired.seq, kept.Head), expired.micros
 	}
-	return held
+	return kept
 }
+
+// Oldest is the log time of the oldest event.
+func (l *Leader) Oldest() time.Duration { return time.Duration(l.oldest.Load()) }

@@ -1,0 +1,208 @@
+// Package upkeep is the leader's care of the retention window: where copies go, which events become a
+// segment, what is archived or expires, and how redacted events are erased. It does no I/O and reads no clock.
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+// Leader does that for one term: it places extents, hands tasks to the stores and frees
+// room. The drafts are in the state, and the rest is found again by each leader. It has no clock
+// or goroutine of its own, so that a simulation can run it. It is safe for concurrent use.
+type Leader struct {
+	State *state.Machine
+	// Commit returns once a command is applied, or the term is over.
+	Commit func(*state.Command) (*state.Result, error)
+	// Conclude is Commit for a finding, with the checks that one needs.
+	Conclude  func(*model.Finding) error
+	Stores    func() plan.Stores
+	Vitals    func(model.NodeID) control.Vitals
+	Retention func() time.Duration
+	Now       func() time.Time
+	// ReadChunk reads order records that a leader before Version3 moved to the stores.
+	ReadChunk    func(context.Context, model.Location) ([]model.OrderRecord, error)
+	RewriteAfter time.Duration // 0 for the default
+	Log          *slog.Logger
+
+	writers plan.Writers
+	plans   StorePlans
+	copies  plan.CopyWatch
+	orphans Orphans
+	hurry   atomic.Bool
+	oldest  atomic.Int64             // the log time of the oldest event
+	expired atomic.Pointer[logPoint] // after the last event that is older than the retention
+
+	drafting sync.Mutex // held from the choice of a draft to its commit
+
+	mu         sync.Mutex
+	erasure    Erasure
+	archiving  Archiving
+	problems   map[problemKey]string
+	lost, skip model.SeqRange // as a store last found it, and as an operator gave it up
+}
+
+const rewriting, archiving = "rewrite", "archive"
+
+type problemKey struct {
+	node model.NodeID
+	work string
+}
+
+// admit notes why a store's last task failed, and reports whether it may have another.
+func (l *Leader) admit(r *control.TaskRequest, work string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.problems == nil {
+		l.problems = map[problemKey]string{}
+	}
+	l.problems[problemKey{r.Node, work}] = r.Problem
+	if first := l.stoppedAt(); r.Lost.Last > 0 && (first.Last == 0 || r.Lost.After <= first.After) {
+		l.lost = r.Lost
+	}
+	_, member := l.State.Summary().View.Node(r.Node)
+	return member
+}
+
+func (l *Leader) storesOf(segments ...model.Segment) map[model.ExtentID][]model.NodeID {
+	stores := map[model.ExtentID][]model.NodeID{}
+	for _, s := range segments {
+		if !s.Archived {
+			stores[s.ID] = l.State.StoresOf(s.ID)
+		}
+	}
+	return stores
+}
+
+// FinishTask answers control.FinishTask.
+func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
+	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
+		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
+		_, err := l.Commit(&state.Command{Segment: change})
+		return &control.None{}, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.erasure.Searched(outcome.Redactions, outcome.Searched)
+	l.archiving.Swept(outcome.Swept)
+	return &control.None{}, nil
+}
+
+// Status describes the window.
+func (l *Leader) Status() (status control.WindowStatus) {
+	summary, warning := l.State.Summary(), l.ArchiveStatus().Warning
+	l.State.EachSegment(0, func(s *model.Segment) bool {
+		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
+		if s.Archived {
+			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
+		}
+		return true
+	})
+	switch _, records, chunk, _ := l.State.Order(summary.Bounds.Spent(), 1); {
+	case chunk != nil:
+		status.Waiting = summary.Now - chunk.Time
+	case len(records) > 0:
+		status.Waiting = max(summary.Now-records[0].Time, 0)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, problem := range l.problems {
+		if n, member := summary.View.Node(key.node); member && !n.Down && problem != "" {
+			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
+		}
+	}
+	if warning != "" && len(status.Problems) == 0 {
+		status.Problems = []string{warning}
+	}
+	slices.Sort(status.Problems)
+	status.Lost = l.stoppedAt()
+	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
+		status.Unerasable = l.archiving.kept
+	}
+	status.Erasing = cmp.Or(l.erasure.waiting, l.unerasedEdge(l.erasure.target.Made))
+	return status
+}
+
+// FilesKnown answers control.FilesKnown.
+func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.plans.settled(l.State.Summary().View) || !l.archiving.listed() {
+		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
+	}
+	return &control.None{}, nil
+}
+
+// stoppedAt is the loss that keeps the log from being rewritten, if one does. The caller holds mu.
+func (l *Leader) stoppedAt() model.SeqRange {
+	bounds := l.State.Summary().Bounds
+	if l.lost.After < bounds.Spent() || l.skip.Includes(l.lost) {
+		return model.SeqRange{}
+	}
+	return l.lost
+}
+
+// GiveUp holds for this leader only, and a store skips only what it finds lost again.
+func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost := l.stoppedAt()
+	if lost.Last == 0 {
+		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
+	}
+	l.skip = lost
+	return &lost, nil
+}
+
+const maxOrderPage = 4096
+
+// ReadOrder answers control.ReadOrder, without waiting for new events.
+func (l *Leader) ReadOrder(ctx context.Context, r *control.OrderRequest) (*control.OrderReply, error) {
+	bounds, records, err := l.order(ctx, r.After, min(cmp.Or(max(r.Limit, 0), maxOrderPage), maxOrderPage))
+	before := r.After // only a record shows a jump of Version1
+	if len(records) > 0 {
+		before = max(before, records[0].First-1)
+	}
+	if reply := l.readOrphan(before); reply != nil {
+		return reply, nil
+	}
+	reply := &control.OrderReply{Bounds: bounds, Records: records, Stores: map[model.ExtentID][]model.NodeID{}}
+	if err == nil && r.After >= bounds.Trimmed && r.After < bounds.Rewritten {
+		var segments []model.Segment
+		reply.Bounds, segments = l.State.Segments(r.After, 1)
+		if r.After >= reply.Bounds.Trimmed {
+			reply.Segment, reply.Stores = &segments[0], l.storesOf(segments...)
+		}
+	}
+	for i := range records {
+		if id := records[i].Location.Extent; id != 0 && reply.Stores[id] == nil {
+			reply.Stores[id] = l.State.StoresOf(id)
+		}
+	}
+	return reply, err
+}
+
+func (l *Leader) order(ctx context.Context, after model.Seq, limit int) (control.Bounds, []model.OrderRecord, error) {
+	bounds, records, chunk, err := l.State.Order(after, limit)
+	if chunk != nil {
+		records, err = l.ReadChunk(ctx, chunk.Location)
+		records = storage.RecordsAfter(records, after, limit)
+	}
+	if now := l.State.Summary().Bounds; err != nil && after < now.Rewritten { // the chunk has just been released
+		return now, nil, nil
+	}
+	return bounds, records, err
+}
