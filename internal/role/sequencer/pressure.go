@@ -82,12 +82,11 @@ func (o *leadership) stay() time.Duration {
 		return o.retention()
 	}
 	stay := 2 * o.upkeep.Span()
-	o.state.EachSegment(0, func(s *model.Segment) bool {
+	for s := range o.state.SegmentsAbove(0) {
 		if !s.Archived {
-			stay = max(stay, summary.Now-s.FirstTime)
+			return min(max(stay, summary.Now-s.FirstTime), o.retention())
 		}
-		return s.Archived
-	})
+	}
 	return min(stay, o.retention())
 }
 

@@ -57,15 +57,13 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	if task.Sweep != nil {
 		return task
 	}
-	choose := func(segment *model.Segment) bool {
-		if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
-			task.Upload, a.handedOut = new(*segment), segment.Last
+	for _, after := range []model.Seq{a.handedOut, 0} {
+		for segment := range s.SegmentsAbove(after) {
+			if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
+				a.handedOut = segment.Last
+				return control.Task{Upload: new(segment)}
+			}
 		}
-		return task.Upload == nil
-	}
-	s.EachSegment(a.handedOut, choose)
-	if task.Upload == nil {
-		s.EachSegment(0, choose)
 	}
 	return task
 }
@@ -128,12 +126,13 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 	return &task, nil
 }
 
-func anyArchived(s State) (found bool) {
-	s.EachSegment(0, func(segment *model.Segment) bool {
-		found = segment.Archived
-		return !found && s.Summary().Archive != 0
-	})
-	return found
+func anyArchived(s State) bool {
+	for segment := range s.SegmentsAbove(0) {
+		if segment.Archived || s.Summary().Archive == 0 {
+			return segment.Archived
+		}
+	}
+	return false
 }
 
 // ArchiveStatus compares what the nodes find at their --archive with the cluster's.

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const MaxDrafts = 128
 type State interface {
 	Summary() *state.Summary
 	Catalog() catalog.Catalog
-	EachSegment(after model.Seq, visit func(*model.Segment) bool)
+	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
 }
 
 // Unwritten returns the drafts that a store was last given and did not write.

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -35,46 +36,50 @@ type Erasure struct {
 	undeleted               map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
 }
 
-// eachSuspect visits the segments above after that may hold redacted events.
-func (e *Erasure) eachSuspect(s State, after model.Seq, visit func(segment *model.Segment, searched bool) bool) {
-	clean := after <= e.cleanThrough
-	s.EachSegment(max(after, e.cleanThrough), func(segment *model.Segment) bool {
-		matches, searched := e.matches[segment.ID]
-		switch {
-		case segment.After >= e.target.Through:
-			return false
-		case segment.Redactions < e.target.Made && (matches || !searched):
-			clean = false
-			return visit(segment, searched)
-		case clean:
-			e.cleanThrough = segment.Last
-			delete(e.matches, segment.ID)
+// suspects yields the segments above after that may hold redacted events, and whether each was searched.
+func (e *Erasure) suspects(s State, after model.Seq) iter.Seq2[model.Segment, bool] {
+	return func(yield func(model.Segment, bool) bool) {
+		clean := after <= e.cleanThrough
+		for segment := range s.SegmentsAbove(max(after, e.cleanThrough)) {
+			switch matches, searched := e.matches[segment.ID]; {
+			case segment.After >= e.target.Through:
+				return
+			case segment.Redactions < e.target.Made && (matches || !searched):
+				if clean = false; !yield(segment, searched) {
+					return
+				}
+			case clean:
+				e.cleanThrough = segment.Last
+				delete(e.matches, segment.ID)
+			}
 		}
-		return true
-	})
+	}
 }
 
 // Next returns a segment for a store to write again, or else some to search.
 func (e *Erasure) Next(s State, node model.NodeID, now time.Time) (replace *model.Segment, search []model.Segment) {
 	summary := s.Summary()
 	e.leases.release(node, summary.View, now)
-	choose := func(segment *model.Segment, searched bool) bool {
-		switch {
-		case !searched && e.leases.take(segment.ID, node, now):
-			search, e.handedOut = append(search, *segment), segment.Last
-		case !searched || replacing(summary.Drafts, segment.ID):
-		case len(search) > 0:
-			return false
-		case len(summary.Drafts) < 2*MaxDrafts:
-			replace, e.handedOut = new(*segment), segment.Last
+	for _, after := range []model.Seq{e.handedOut, 0} {
+		for segment, searched := range e.suspects(s, after) {
+			switch {
+			case len(search) == searchSegments:
+				return nil, search
+			case !searched && e.leases.take(segment.ID, node, now):
+				search, e.handedOut = append(search, segment), segment.Last
+			case !searched || replacing(summary.Drafts, segment.ID):
+			case len(search) > 0:
+				return nil, search
+			case len(summary.Drafts) < 2*MaxDrafts:
+				e.handedOut = segment.Last
+				return new(segment), nil
+			}
 		}
-		return replace == nil && len(search) < searchSegments
+		if len(search) > 0 {
+			break
+		}
 	}
-	e.eachSuspect(s, e.handedOut, choose)
-	if replace == nil && len(search) == 0 {
-		e.eachSuspect(s, 0, choose)
-	}
-	return replace, search
+	return nil, search
 }
 
 // Searched takes what a search for the first so many redactions found.
@@ -125,14 +130,13 @@ func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased u
 
 func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	unsearched, matching := 0, 0
-	e.eachSuspect(s, 0, func(_ *model.Segment, searched bool) bool {
+	for _, searched := range e.suspects(s, 0) {
 		if searched {
 			matching++
 		} else {
 			unsearched++
 		}
-		return true
-	})
+	}
 	older := func(d state.Draft) bool { return d.Redactions < e.target.Made && d.After < e.target.Through }
 	extents := s.Catalog().Unrewritten(e.extents)
 	switch {

@@ -104,13 +104,12 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 // Status describes the window.
 func (l *Leader) Status() (status control.WindowStatus) {
 	summary, warning := l.State.Summary(), l.ArchiveStatus().Warning
-	l.State.EachSegment(0, func(s *model.Segment) bool {
+	for s := range l.State.SegmentsAbove(0) {
 		status.Segments, status.Events, status.Bytes = status.Segments+1, status.Events+int64(s.Events), status.Bytes+int64(s.Size)
 		if s.Archived {
 			status.Archived, status.ArchivedBytes = status.Archived+1, status.ArchivedBytes+int64(s.Size)
 		}
-		return true
-	})
+	}
 	switch _, records, chunk, _ := l.State.Order(summary.Bounds.Spent(), 1); {
 	case chunk != nil:
 		status.Waiting = summary.Now - chunk.Time

@@ -49,17 +49,16 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 }
 
 // olderSegment returns the first segment that overlaps a run, is older, and is not being replaced.
-func olderSegment(s State, run *model.Segment, drafts []state.Draft) (older *model.Segment) {
-	s.EachSegment(run.After, func(segment *model.Segment) bool {
+func olderSegment(s State, run *model.Segment, drafts []state.Draft) *model.Segment {
+	for segment := range s.SegmentsAbove(run.After) {
 		if segment.After >= run.Last {
-			return false
+			break
 		}
 		if segment.ID < run.ID && !replacing(drafts, segment.ID) {
-			older = new(*segment)
+			return new(segment)
 		}
-		return older == nil
-	})
-	return older
+	}
+	return nil
 }
 
 func replacing(drafts []state.Draft, id model.ExtentID) bool {
@@ -91,12 +90,12 @@ func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores 
 			}
 		}
 	}
-	s.EachSegment(after, func(segment *model.Segment) bool {
+	for segment := range s.SegmentsAbove(after) {
 		if newest != nil && segment.ID >= newest.ID {
-			newest, stores = nil, nil
+			return nil, nil
 		}
-		return false
-	})
+		break
+	}
 	return newest, stores
 }
 

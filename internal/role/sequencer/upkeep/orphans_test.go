@@ -1,6 +1,8 @@
 package upkeep
 
 import (
+	"iter"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,12 +20,8 @@ type restoredState struct {
 
 func (s *restoredState) Summary() *state.Summary { return &s.summary }
 
-func (s *restoredState) EachSegment(after model.Seq, visit func(*model.Segment) bool) {
-	for _, segment := range s.segments {
-		if segment.Last > after && !visit(&segment) {
-			return
-		}
-	}
+func (s *restoredState) SegmentsAbove(after model.Seq) iter.Seq[model.Segment] {
+	return slices.Values(slices.DeleteFunc(slices.Clone(s.segments), func(s model.Segment) bool { return s.Last <= after }))
 }
 
 func TestOrphansServeOnlyTheStatesOwnSeqsAndAreKeptUntilThoseAreRewritten(t *testing.T) {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -203,18 +204,15 @@ func (q Queries) Segments(after model.Seq, limit int) (control.Bounds, []model.S
 	return q.m.Bounds(), slices.Clone(rest[:min(limit, len(rest))])
 }
 
-// EachSegment visits the segments with events above after, until visit returns false. It does not hold up Apply.
-func (q Queries) EachSegment(after model.Seq, visit func(*model.Segment) bool) {
+// SegmentsAbove yields the segments with events above after. It does not hold up Apply.
+func (q Queries) SegmentsAbove(after model.Seq) iter.Seq[model.Segment] {
 	const segmentsPerLock = 256
-	page := make([]model.Segment, segmentsPerLock)
-	for len(page) == segmentsPerLock {
-		q.m.Mu.RLock()
-		page = page[:copy(page, q.m.segmentsAbove(after))]
-		q.m.Mu.RUnlock()
-		for i := range page {
-			after = page[i].Last
-			if !visit(&page[i]) {
-				return
+	return func(yield func(model.Segment) bool) {
+		for _, page := q.Segments(after, 1); len(page) > 0; _, page = q.Segments(page[len(page)-1].Last, segmentsPerLock) {
+			for _, s := range page {
+				if !yield(s) {
+					return
+				}
 			}
 		}
 	}
