@@ -77,7 +77,7 @@ func (st *store) fetcher(e model.Extent) disk.Fetch {
 				}
 			}
 		}
-		return nil, extent.ErrNotHeld
+		return nil, extent.ErrNoRecord
 	}
 }
 

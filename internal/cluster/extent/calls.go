@@ -15,8 +15,8 @@ var (
 	ErrFull = rpc.NewError("the store's disk is full")
 	// ErrWrongStore means that another node now has the store's address.
 	ErrWrongStore = rpc.NewError("another store has this address")
-	// ErrNotHeld means that a store has no sound record at the place asked for.
-	ErrNotHeld = rpc.NewError("the store does not hold the record")
+	// ErrNoRecord means that a store has no sound record at the place asked for.
+	ErrNoRecord = rpc.NewError("the store does not hold the record")
 	// ErrGone means that every store that should have a record has said that it has not, or has been written off.
 	ErrGone = errors.New("it is gone")
 )

@@ -90,7 +90,7 @@ func (r *ranking) patience(lane rpc.Lane, size uint32) time.Duration {
 
 func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 	switch {
-	case errors.Is(a.err, ErrNotHeld): // quick, and normal for the last of three copies
+	case errors.Is(a.err, ErrNoRecord): // quick, and normal for the last of three copies
 	case a.err != nil:
 		r.shun(a.store.ID, now)
 	default:

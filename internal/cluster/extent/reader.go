@@ -164,7 +164,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			}
 			if a.via == "" { // the store's own answer is the one to report
 				failures = append(failures, fmt.Errorf("store %s: %w", a.store.ID, a.err))
-				if errors.Is(a.err, ErrNotHeld) || errors.Is(a.err, ErrWrongStore) || a.store.Down && a.store.Draining {
+				if errors.Is(a.err, ErrNoRecord) || errors.Is(a.err, ErrWrongStore) || a.store.Down && a.store.Draining {
 					mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store.ID })
 				}
 			}

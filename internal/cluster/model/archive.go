@@ -27,8 +27,8 @@ type ArchiveStatus struct {
 	InUse uint64 `cbor:",omitempty"`
 	// Readable is set while some node can read it.
 	Readable bool `cbor:",omitempty"`
-	// Held keeps all segments on the stores.
-	Held    bool   `cbor:",omitempty"`
+	// Paused keeps all segments on the stores.
+	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`
 }
 

@@ -23,7 +23,7 @@ func (u DiskUse) Later(now time.Time, lifetimes Lifetimes) DiskUse {
 }
 
 // Charge is what counts against the host's share: its recent bytes, and as many again as it writes in
-// that time on average. So a flood that lasts is held below the hosts that have always been as fast.
+// that time on average. So a flood that lasts is kept below the hosts that have always been as fast.
 func (u DiskUse) Charge(lifetimes Lifetimes) int64 {
 	if lifetimes.Kept <= 0 {
 		return u.Recent

@@ -27,8 +27,8 @@ type Extent struct {
 	Limit uint32 `cbor:",omitempty"`
 }
 
-// HeldBy reports whether a store has a copy, or should have one.
-func (e *Extent) HeldBy(store NodeID) bool {
+// PlacedOn reports whether a store has a copy, or should have one.
+func (e *Extent) PlacedOn(store NodeID) bool {
 	return slices.Contains(e.Stores, store) || slices.Contains(e.Whole, store)
 }
 

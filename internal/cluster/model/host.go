@@ -85,8 +85,8 @@ type HostReport struct {
 	Connected   bool
 	Since       time.Time // when Connected last changed
 	LastEvent   time.Time
-	Behind      bool     // its events arrive late: a backlog is draining
-	Throttle    Throttle `cbor:",omitempty"` // what held it back since the last report
+	Behind      bool     // its events arrive late: it is catching up
+	Throttle    Throttle `cbor:",omitempty"` // what made it wait since the last report
 	Problem     string   // why the last connection failed or ended
 	NextDial    time.Time
 	LastRefusal Refusal

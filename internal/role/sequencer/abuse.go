@@ -63,17 +63,17 @@ func (o *leadership) starved() bool {
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.
 func (o *leadership) reviewHosts() func() error {
-	holding := map[model.HostID]bool{}
+	hasHeld := map[model.HostID]bool{}
 	return func() error {
 		var changes state.HostChanges
 		var releases []control.AccountsOfHost
 		var full []model.Host
-		room, now, wasHolding := int64(control.MaxPage), time.Now(), holding
-		holding = map[model.HostID]bool{}
+		room, now, hadHeld := int64(control.MaxPage), time.Now(), hasHeld
+		hasHeld = map[model.HostID]bool{}
 		for h := range o.state.Hosts(0) {
 			if h.Held > 0 {
-				holding[h.ID] = true
-				if !wasHolding[h.ID] && h.Releasable() == 0 {
+				hasHeld[h.ID] = true
+				if !hadHeld[h.ID] && h.Releasable() == 0 {
 					full = append(full, h)
 				}
 			}

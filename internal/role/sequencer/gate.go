@@ -50,8 +50,8 @@ func (g *gate) update(change func()) {
 	defer g.mu.Unlock()
 	was := g.fence.InOutage()
 	change()
-	if problem, held := g.fence.Problem(); g.fence.InOutage() && !was {
-		g.o.Log.Warn("the directory does not answer", "problem", problem, "feed_held", held)
+	if problem, halted := g.fence.Problem(); g.fence.InOutage() && !was {
+		g.o.Log.Warn("the directory does not answer", "problem", problem, "feed_held", halted)
 	} else if was && !g.fence.InOutage() {
 		g.o.Log.Info("the directory answers again")
 	}

@@ -50,10 +50,10 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 	return deletable
 }
 
-func (s *Store) describe(id model.ExtentID, held disk.Copy) ([]model.Segment, error) {
-	return segment.Runs(id, model.PagedSize(held.Size), func(span segment.Span) ([]byte, error) {
+func (s *Store) describe(id model.ExtentID, ours disk.Copy) ([]model.Segment, error) {
+	return segment.Runs(id, model.PagedSize(ours.Size), func(span segment.Span) ([]byte, error) {
 		return extent.ReadPages(span.Offset, span.Length, func(offset, limit uint32) ([]byte, error) {
-			if offset >= held.Size {
+			if offset >= ours.Size {
 				return nil, segment.ErrCorrupt
 			}
 			return s.disk.Read(id, offset, limit, disk.Once)

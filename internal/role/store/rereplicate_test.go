@@ -120,7 +120,7 @@ func TestDamageWithNoGoodCopyIsReportedAndTheRestIsKept(t *testing.T) {
 	c.nodes[3].stop()
 	c.flipByte(1, records[10].at)
 	_, err := c.read(records[10:11], rpc.Bulk, 1) // a live read would be served from memory
-	require.ErrorIs(t, err, extent.ErrNotHeld)
+	require.ErrorIs(t, err, extent.ErrNoRecord)
 	c.eventually(func() bool { return c.reportedLost(id) })
 	c.requireReadable(slices.Concat(records[:10], records[11:]), 1)
 }

@@ -37,13 +37,13 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 	return f
 }
 
-func (f *Findings) review(self model.NodeID, e model.Extent, held disk.Copy) {
+func (f *Findings) review(self model.NodeID, e model.Extent, ours disk.Copy) {
 	listed := slices.Contains(e.Whole, self)
-	intact := held.Size >= e.Length && !held.Damaged
+	intact := ours.Size >= e.Length && !ours.Damaged
 	switch {
 	case intact && listed: // it was proven before, perhaps by an earlier process
 		f.Scrub = append(f.Scrub, e)
-	case intact && held.Sound >= e.Length:
+	case intact && ours.Sound >= e.Length:
 		f.Report.Whole = append(f.Report.Whole, e.ID)
 	case !listed:
 		f.Mend = append(f.Mend, e)

@@ -191,5 +191,5 @@ func TestReaderRefusesARecordThatIsNotTheOneOrdered(t *testing.T) {
 	wrong[3].at = records[4].at
 	wrong[3].at.Offset = records[4].at.End()
 	_, err = c.read(wrong[3:4], rpc.Live)
-	require.ErrorIs(t, err, extent.ErrNotHeld)
+	require.ErrorIs(t, err, extent.ErrNoRecord)
 }

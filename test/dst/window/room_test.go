@@ -84,7 +84,7 @@ func (w *world) wasted() string {
 	for _, s := range w.stores {
 		var held int64
 		for _, e := range parked {
-			if e.HeldBy(s.id) {
+			if e.PlacedOn(s.id) {
 				held += int64(s.disk.Copies()[e.ID].Size)
 			}
 		}

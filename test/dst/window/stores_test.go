@@ -115,7 +115,7 @@ func (s *store) strike(step string) {
 	switch {
 	case fault == "lost disk" && s.flaw == "" && len(w.stores) > 1 && w.repaired():
 		s.down, s.disk = true, nil
-		for e := range w.leader.Catalog().HeldBy(s.id) {
+		for e := range w.leader.Catalog().PlacedOn(s.id) {
 			w.exposed = append(w.exposed, e.ID)
 		}
 		w.leader.apply(state.Command{RemoveNode: &state.RemoveNode{ID: s.id}})
@@ -232,7 +232,7 @@ func (w *world) records(from []model.NodeID, id model.ExtentID) disk.Fetch {
 				}
 			}
 		}
-		return nil, extent.ErrNotHeld
+		return nil, extent.ErrNoRecord
 	}
 }
 

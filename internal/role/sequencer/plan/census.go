@@ -13,7 +13,7 @@ type Census struct {
 	Bytes                        int64 // of one copy
 	Extents                      int
 	UnderReplicated, Unavailable int
-	Held                         map[model.NodeID]int
+	PerNode                      map[model.NodeID]int
 }
 
 // CountCopies takes a census at a log time. Only copies on stores that serve them count.
@@ -26,13 +26,13 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 		}
 	}
 	isUp := func(id model.NodeID) bool { return up[id] }
-	census := Census{Held: map[model.NodeID]int{}}
+	census := Census{PerNode: map[model.NodeID]int{}}
 	for e := range extents {
 		census.Extents++
 		census.Bytes += int64(e.Length)
 		holders := e.Holders()
 		for _, id := range holders {
-			census.Held[id]++
+			census.PerNode[id]++
 		}
 		copies := e.Whole
 		if now < e.ReportsDue {

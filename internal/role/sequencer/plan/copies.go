@@ -157,7 +157,7 @@ func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool,
 		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
 			keep = append(keep, e.ID)
 		}
-		if scarce && e.Sealed && !e.HeldBy(store) {
+		if scarce && e.Sealed && !e.PlacedOn(store) {
 			placements = append(placements, state.Placement{Extent: e.ID, Stores: append(slices.Clip(e.Stores), store)})
 		}
 	}

@@ -63,7 +63,7 @@ func (w *CopyWatch) Done(stores Stores, catalog catalog.Catalog) {
 // which nothing depends any more, and the new placements of sealed extents.
 func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placements []state.Placement) {
 	for _, n := range s.View.Nodes {
-		if !n.Voter && Superseded(s.View, n) && !slices.ContainsFunc(extents, func(e model.Extent) bool { return e.HeldBy(n.ID) }) {
+		if !n.Voter && Superseded(s.View, n) && !slices.ContainsFunc(extents, func(e model.Extent) bool { return e.PlacedOn(n.ID) }) {
 			forget = append(forget, n.ID)
 		}
 	}

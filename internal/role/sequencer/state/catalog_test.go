@@ -53,7 +53,7 @@ func (r *rig) changeExtentsAtRandom(t *rapid.T, stores []model.NodeID) {
 		store = max(store, node+1) // the writer stays
 		r.must(Command{SetNodes: []model.Node{{ID: store}}})
 		r.must(Command{RemoveNode: &RemoveNode{ID: store}})
-		require.Empty(t, r.rows(func(e *storage.Row) bool { return e.HeldBy(store) }))
+		require.Empty(t, r.rows(func(e *storage.Row) bool { return e.PlacedOn(store) }))
 	case 7:
 		r.must(Command{Tick: &Tick{Elapsed: time.Second, Trim: min(r.ledger.Totals.Trimmed+1, r.ledger.Totals.Head)}})
 		require.Empty(t, r.rows(func(e *storage.Row) bool {
@@ -85,7 +85,7 @@ func TestCatalogsListWhatTheRowsHeldAtTheirTime(t *testing.T) {
 			require.Equal(t, r.ledger.Totals.LastExtent+1, catalog.Issued)
 			require.Equal(t, r.rows(func(e *storage.Row) bool { return !e.Sealed }), listed(catalog.Open()))
 			for _, store := range stores {
-				require.Equal(t, r.rows(func(e *storage.Row) bool { return e.HeldBy(store) }), listed(catalog.HeldBy(store)))
+				require.Equal(t, r.rows(func(e *storage.Row) bool { return e.PlacedOn(store) }), listed(catalog.PlacedOn(store)))
 			}
 			maps.DeleteFunc(oldRows, func(id model.ExtentID, _ model.Extent) bool { return r.storage.Row(id) == nil })
 			maps.Copy(oldRows, listed(catalog.SealedSince(old.Version)))

@@ -107,7 +107,7 @@ func (r *rig) tasks() []task {
 	}
 	return []task{
 		{"tick", func() { r.apply(Command{Tick: &Tick{Elapsed: time.Millisecond}}) }},
-		{"store-plan", func() { _ = slices.Collect(r.Catalog().HeldBy(1)) }},
+		{"store-plan", func() { _ = slices.Collect(r.Catalog().PlacedOn(1)) }},
 		{"open-extents", func() { _ = slices.Collect(r.Catalog().Open()) }},
 		{"all-extents", func() { r.Extents(func(*model.Extent) bool { return true }) }},
 		{"changed-extents", func() { c := r.Catalog(); _ = slices.Collect(c.SealedSince(c.Version - 10)) }},

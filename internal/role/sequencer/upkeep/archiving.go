@@ -118,7 +118,7 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 	task := l.archiving.Next(l.State, r, l.Span(), l.Now())
 	l.mu.Unlock()
 	if task.Upload != nil {
-		if l.ArchiveStatus().Held {
+		if l.ArchiveStatus().Paused {
 			return &control.Task{}, nil
 		}
 		task.Stores = l.storesOf(*task.Upload)
@@ -157,7 +157,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	}
 	switch {
 	case status.InUse == 0 && given && lacking != "":
-		status.Held, status.Warning = true, "segments stay on the stores, because "+lacking
+		status.Paused, status.Warning = true, "segments stay on the stores, because "+lacking
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}

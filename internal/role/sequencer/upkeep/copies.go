@@ -113,7 +113,7 @@ func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*co
 	keep, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
 	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Tag: s.next(r)}
-	for e := range catalog.HeldBy(r.Node) {
+	for e := range catalog.PlacedOn(r.Node) {
 		next.Extents = append(next.Extents, *e)
 	}
 	return next, takenBack

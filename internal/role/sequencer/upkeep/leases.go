@@ -20,9 +20,9 @@ type lease struct {
 
 // release ends the leases of a store that asks for more work, and all that have lapsed.
 func (l leases) release(asking model.NodeID, view *model.View, now time.Time) {
-	maps.DeleteFunc(l, func(_ model.ExtentID, held lease) bool {
-		n, member := view.Node(held.node)
-		return held.node == asking || !member || n.Down || now.After(held.until)
+	maps.DeleteFunc(l, func(_ model.ExtentID, taken lease) bool {
+		n, member := view.Node(taken.node)
+		return taken.node == asking || !member || n.Down || now.After(taken.until)
 	})
 }
 

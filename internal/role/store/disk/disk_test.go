@@ -319,7 +319,7 @@ func FuzzReadServesOnlySoundRecords(f *testing.F) {
 		put(t, files, path, content)
 		records, err := open(t, files, 0).Read(id, offset, limit, disk.Cached)
 		if err != nil {
-			require.ErrorIs(t, err, extent.ErrNotHeld)
+			require.ErrorIs(t, err, extent.ErrNoRecord)
 			return
 		}
 		require.Equal(t, content[offset:][:len(records)], records)

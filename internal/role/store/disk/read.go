@@ -24,7 +24,7 @@ const (
 )
 
 // Read returns whole, sound records from the one at offset on: at least one,
-// and otherwise at most limit bytes. If it has none it returns extent.ErrNotHeld.
+// and otherwise at most limit bytes. If it has none it returns extent.ErrNoRecord.
 // Any damage that it meets shows in Copies.
 func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([]byte, error) {
 	d.mu.Lock()
@@ -35,12 +35,12 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 		size = d.state(e).Size
 	}
 	if offset >= size {
-		return nil, fmt.Errorf("%w: it has %d bytes of extent %d", extent.ErrNotHeld, size, id)
+		return nil, fmt.Errorf("%w: it has %d bytes of extent %d", extent.ErrNoRecord, size, id)
 	}
 	records, err := d.readFile(id, offset, min(limit, extent.ReadSize), size-offset, caching)
 	if isDamage(err) {
 		d.noteDamage(e, offset+uint32(len(records)))
-		err = fmt.Errorf("%w: %w", extent.ErrNotHeld, err)
+		err = fmt.Errorf("%w: %w", extent.ErrNoRecord, err)
 	}
 	if len(records) == 0 {
 		return nil, fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)

@@ -93,8 +93,8 @@ func (c Catalog) between(first, last listing) iter.Seq[*model.Extent] {
 // Open yields the extents that are not sealed, by id.
 func (c Catalog) Open() iter.Seq[*model.Extent] { return c.walk(openList, 0, 0) }
 
-// HeldBy yields the extents of which a store has a copy or should have one, by id.
-func (c Catalog) HeldBy(store model.NodeID) iter.Seq[*model.Extent] {
+// PlacedOn yields the extents of which a store has a copy or should have one, by id.
+func (c Catalog) PlacedOn(store model.NodeID) iter.Seq[*model.Extent] {
 	return c.walk(storeList, uint64(store), uint64(store))
 }
 

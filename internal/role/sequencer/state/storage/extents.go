@@ -90,7 +90,7 @@ func (m *Machine) Place(placements []Placement) {
 // ForgetStore takes a node off every extent.
 func (m *Machine) ForgetStore(id model.NodeID) {
 	m.FileChanges()
-	for filed := range m.snapshot().HeldBy(id) {
+	for filed := range m.snapshot().PlacedOn(id) {
 		e := m.extents[filed.ID]
 		e.Stores, e.Whole = model.Without(e.Stores, id), model.Without(e.Whole, id)
 		m.changeExtent(e)
