@@ -90,6 +90,36 @@ func TestABackupAloneRestoresAllButTheEventsThatAreNotInTheBucket(t *testing.T) 
 	harness.AwaitHealth(t, n)
 }
 
+func TestARestoreWithoutAnyEventsHasOneLoss(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t)
+	n := w.startRelayWith(1, quickRewrite)[0]
+	w.flow(n)
+	awaitWindow(t, n, allRewritten)
+	n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=10m")
+	restart(t, n)
+	w.flow(n)
+	time.Sleep(2 * time.Second) // so that the events in extents are due for two segments
+	saved := w.flow(n)
+	backup := saveBackup(t, n)
+
+	destroy(t, n)
+	n.Env = append(append(n.Env, archiveEnv(server.URL)...), quickRewrite)
+	restoreSteps(t, []*harness.Node{n}, backup)
+	w.post()
+	require.Equal(t, saved.Last().Seq, awaitWindow(t, n, hasLost).Window.Lost.Last)
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	// The first segment has no copy left, and cannot be uploaded.
+	awaitWindow(t, n, func(c wire.Cluster) bool {
+		return allRewritten(c) && c.Window.Archived > 0 && len(c.Window.Problems) == 0
+	})
+	for _, e := range []harness.Event{saved[0], saved[len(saved)/2]} {
+		harness.Subscribe(t, n.URL, e.Seq).AwaitRefusal(t, fmt.Sprint("go on from cursor ", saved.Last().Seq))
+	}
+	harness.Subscribe(t, n.URL, saved.Last().Seq).Await(t, "the later events", func(h harness.History) bool { return len(h) == len(w.authors) })
+}
+
 func TestFoldersThatWereCopiedInTurnUnderLoadRestore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -57,6 +57,7 @@ type Task struct {
 	Urgent bool // Write may take the workspace
 	Search []model.Segment
 	Upload *model.Segment
+	NoCopy bool `cbor:",omitempty"` // of Upload is known, so it is no failure to find it gone
 	Sweep  *Sweep
 	Stores map[model.ExtentID][]model.NodeID
 	// Skip is the seqs that a written segment may lack, if no store has them.
@@ -88,6 +89,8 @@ type Outcome struct {
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
+	// Gone is an upload with NoCopy that is nowhere.
+	Gone model.ExtentID `cbor:",omitempty"`
 	// Searched says of each segment whether it may hold events that the first Redactions cover.
 	Searched   map[model.ExtentID]bool
 	Redactions uint64

@@ -101,6 +101,12 @@ func (v *View) Node(id NodeID) (Node, bool) {
 	return v.Nodes[i], true
 }
 
+// Serves reports whether a node is a member, and the copies on it can be counted on.
+func (v *View) Serves(id NodeID) bool {
+	n, member := v.Node(id)
+	return member && n.Serves()
+}
+
 // Taking counts the nodes that take work of a role.
 func (v *View) Taking(role Roles) int {
 	return Count(v.Nodes, func(n Node) bool { return n.Takes(role) })

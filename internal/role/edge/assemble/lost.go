@@ -34,7 +34,9 @@ func (a *Assembler) Probe(ctx context.Context, after model.Seq) (Plan, error) {
 		} else if unread, ok := errors.AsType[indexError](err); ok {
 			plan.Last = unread.last
 		}
-		switch {
+		switch givenUp, listed := errors.AsType[model.LostError](err); {
+		case listed:
+			lost.Last = givenUp.Last
 		case errors.Is(err, extent.ErrGone):
 			lost.Last = plan.Last
 		case lost.Last > after:
@@ -46,6 +48,15 @@ func (a *Assembler) Probe(ctx context.Context, after model.Seq) (Plan, error) {
 		}
 	}
 	return Plan{}, lost
+}
+
+// Widen extends a loss over any that follow it, so that a reader who goes on from its end meets no other.
+func (a *Assembler) Widen(ctx context.Context, lost model.LostError) error {
+	_, err := a.Probe(ctx, lost.Last)
+	if more, ok := errors.AsType[model.LostError](err); ok {
+		lost.Last = more.Last
+	}
+	return lost
 }
 
 // indexError is a failure to read the index of the segment that ends at last.

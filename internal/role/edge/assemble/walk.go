@@ -23,7 +23,8 @@ const (
 )
 
 // Walk visits those events of a draft that have not expired, with at least its redactions made.
-// It notes the lost ones in the draft. Unless they were given up or lie within skip, it then fails with a range that spans them.
+// It notes the lost ones in the draft. Unless they were given up or lie within skip, it then fails
+// with a range that spans them, and goes on for as far as the last loss does, so that it can be given up at once.
 func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error {
 	var span model.SeqRange
 	for after := draft.After; after < draft.Last; {
@@ -43,20 +44,20 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.S
 		case errors.Is(err, ErrTrimmed):
 			after = max(after, bounds.Trimmed)
 		case isLost:
-			lost.Last = min(lost.Last, draft.Last)
 			if span.Last == 0 {
 				span.After = lost.After
 			}
 			if !lost.GivenUp {
 				span.Last = lost.Last
 			}
+			lost.Last = min(lost.Last, draft.Last)
 			draft.NoteLost(lost.SeqRange)
 			after = lost.Last
 		case err != nil:
 			return err
 		}
 	}
-	if span.Last > 0 && !skip.Includes(span) {
+	if span.Last > 0 && !skip.Includes(model.SeqRange{After: span.After, Last: min(span.Last, draft.Last)}) {
 		return model.LostError{SeqRange: span}
 	}
 	return nil

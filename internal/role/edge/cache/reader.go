@@ -113,7 +113,9 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 		return nil, nil
 	}
 	b, err := s.build(want)
-	if !errors.Is(err, extent.ErrGone) {
+	if lost, ok := errors.AsType[model.LostError](err); ok {
+		return nil, s.config.Assembler.Widen(s.ctx, lost)
+	} else if !errors.Is(err, extent.ErrGone) {
 		return b, err
 	}
 	plan, err := s.config.Assembler.Probe(s.ctx, want.After)

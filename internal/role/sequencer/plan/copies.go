@@ -147,13 +147,11 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 // store that should have the extent is known to, and is given the extent if too few others can serve it.
 // Only a copy that was checked for this purpose counts: Whole may name some that are gone, above all after a restore.
 func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool, store model.NodeID, extents []model.Extent) (keep []model.ExtentID, placements []state.Placement) {
-	serves := func(id model.NodeID) bool {
-		n, member := view.Node(id)
-		return member && n.Serves()
-	}
 	for _, e := range extents {
-		doubtful := func(id model.NodeID) bool { return !checked(id, e.ID) || !serves(id) || !slices.Contains(e.Whole, id) }
-		scarce := model.Count(e.Whole, serves) < max(view.SyncCopies, 1)
+		doubtful := func(id model.NodeID) bool {
+			return !checked(id, e.ID) || !view.Serves(id) || !slices.Contains(e.Whole, id)
+		}
+		scarce := model.Count(e.Whole, view.Serves) < max(view.SyncCopies, 1)
 		if scarce || slices.ContainsFunc(e.Stores, doubtful) {
 			keep = append(keep, e.ID)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -23,7 +24,8 @@ type Archiving struct {
 	leases leases
 	// Uploads go round from the last one handed out, so that one which cannot be done holds up no other.
 	handedOut model.Seq
-	inUse     bool // some store has an archive
+	gone      map[model.ExtentID]bool // these wait until a store has a copy again
+	inUse     bool                    // some store has an archive
 	// A store that has made a request has ended the upload before it.
 	requests    uint64
 	lastRequest map[model.NodeID]uint64
@@ -59,9 +61,15 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	}
 	for _, after := range []model.Seq{a.handedOut, 0} {
 		for segment := range s.SegmentsAbove(after) {
-			if !segment.Archived && a.leases.take(segment.ID, r.Node, now) {
+			if segment.Archived {
+				continue
+			}
+			// One with no copy is still tried, since the archive may have it from before a restore.
+			e, _ := s.Extent(segment.ID)
+			noCopy := !slices.ContainsFunc(e.Whole, summary.View.Serves)
+			if (!noCopy || !a.gone[segment.ID]) && a.leases.take(segment.ID, r.Node, now) {
 				a.handedOut = segment.Last
-				return control.Task{Upload: new(segment)}
+				return control.Task{Upload: new(segment), NoCopy: noCopy}
 			}
 		}
 	}
@@ -99,6 +107,14 @@ func (a *Archiving) Swept(sweep *control.Sweep) {
 	default:
 		a.sweptThrough = max(a.sweptThrough, sweep.Through)
 	}
+}
+
+// Gone takes a segment that a store found nowhere, or 0.
+func (a *Archiving) Gone(id model.ExtentID) {
+	if a.gone == nil {
+		a.gone = map[model.ExtentID]bool{}
+	}
+	a.gone[id] = true
 }
 
 // listed reports whether a sweep has been through the whole archive, if there is one.
@@ -164,7 +180,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, n := range summary.View.Nodes {
-		if problem := l.problems[problemKey{n.ID, archiving}]; problem != "" && !n.Down {
+		if problem := l.problems[problemKey{n.ID, archiving}].Problem; problem != "" && !n.Down {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
 		}
 	}

@@ -20,6 +20,7 @@ const MaxDrafts = 128
 type State interface {
 	Summary() *state.Summary
 	Catalog() catalog.Catalog
+	Extent(model.ExtentID) (model.Extent, bool)
 	SegmentsAbove(after model.Seq) iter.Seq[model.Segment]
 }
 

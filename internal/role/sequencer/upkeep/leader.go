@@ -51,8 +51,8 @@ type Leader struct {
 	mu         sync.Mutex
 	erasure    Erasure
 	archiving  Archiving
-	problems   map[problemKey]string
-	lost, skip model.SeqRange // as a store last found it, and as an operator gave it up
+	problems   map[problemKey]control.TaskRequest // the last ones
+	lost, skip model.SeqRange                     // as a store last found it, and as an operator gave it up
 }
 
 const rewriting, archiving = "rewrite", "archive"
@@ -67,9 +67,9 @@ func (l *Leader) admit(r *control.TaskRequest, work string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.problems == nil {
-		l.problems = map[problemKey]string{}
+		l.problems = map[problemKey]control.TaskRequest{}
 	}
-	l.problems[problemKey{r.Node, work}] = r.Problem
+	l.problems[problemKey{r.Node, work}] = *r
 	if first := l.stoppedAt(); r.Lost.Last > 0 && (first.Last == 0 || r.Lost.After <= first.After) {
 		l.lost = r.Lost
 	}
@@ -98,6 +98,7 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	defer l.mu.Unlock()
 	l.erasure.Searched(outcome.Redactions, outcome.Searched)
 	l.archiving.Swept(outcome.Swept)
+	l.archiving.Gone(outcome.Gone)
 	return &control.None{}, nil
 }
 
@@ -118,9 +119,10 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for key, problem := range l.problems {
-		if n, member := summary.View.Node(key.node); member && !n.Down && problem != "" {
-			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, problem))
+	for key, r := range l.problems {
+		givenUp := r.Lost.Last > 0 && l.skip.Includes(r.Lost)
+		if n, member := summary.View.Node(key.node); member && !n.Down && r.Problem != "" && !givenUp {
+			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}
 	}
 	if warning != "" && len(status.Problems) == 0 {

@@ -93,3 +93,30 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 	require.Zero(t, erasure.Step(w, &archiving, 0))
 	require.Equal(t, "1 segments to search, 2 to write again", erasure.waiting)
 }
+
+func TestASegmentThatIsGoneIsNotUploadedUntilACopyTurnsUp(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.fill(segmentEvents, false)
+	_, segments := w.Segments(0, 1)
+	ids := []model.ExtentID{segments[0].ID}
+	for _, store := range storeIDs {
+		w.apply(state.Command{Copies: &control.StoreReport{Node: store, Lost: ids}})
+	}
+	var archiving Archiving
+	next := func() control.Task {
+		for {
+			task := archiving.Next(w, &control.TaskRequest{Node: 1, Archive: archiveID}, time.Hour, time.Unix(1.8e9, 0))
+			if archiving.Swept(task.Sweep); task.Sweep == nil {
+				return task
+			}
+		}
+	}
+	require.Equal(t, control.Task{Upload: &segments[0], NoCopy: true}, next())
+	require.NotNil(t, next().Upload, "any other failure is tried again")
+	archiving.Gone(ids[0])
+	require.Zero(t, next())
+	w.apply(state.Command{Copies: &control.StoreReport{Node: 2, Whole: ids}})
+	require.Equal(t, control.Task{Upload: &segments[0]}, next())
+}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
@@ -106,6 +107,9 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Searched, err = r.search(ctx, task)
 	case task.Upload != nil:
 		outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
+		if task.NoCopy && errors.Is(err, extent.ErrGone) {
+			outcome.Uploaded, outcome.Gone, err = nil, task.Upload.ID, nil
+		}
 	case task.Sweep != nil:
 		outcome.Swept, err = task.Sweep, r.sweep(ctx, task.Sweep)
 	default:
