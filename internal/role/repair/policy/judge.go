@@ -84,8 +84,8 @@ func Judge(c *Case) Decision {
 	switch {
 	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
 		return overtaken
-	case c.Current.OwesIdentity && c.Evidence < CaughtUp:
-		return waitForStream
+	case c.Current.OwesIdentity && c.Evidence < CaughtUp && c.Current.Parked == 0:
+		return waitForStream // for the host's own #identity, unless commits wait behind it
 	case c.Current.OwesIdentity:
 		return conclude(model.Unannounced)
 	case !SameStatus(c.Current.HostStatus, c.Answer.Status):

@@ -39,16 +39,17 @@ func reaches(n int) tweak { return since(func(a *model.Account) { a.Head = head(
 
 func TestJudge(t *testing.T) {
 	var (
-		movedOn  tweak = func(c *Case) { c.Evidence = MovedOn }
-		caughtUp tweak = func(c *Case) { c.Evidence = CaughtUp }
-		repeated tweak = func(c *Case) { c.Repeated = true }
-		badlySig tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
-		later    tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
-		park           = func(a *model.Account) { a.ParkedRev = head(7).Rev }
-		inactive       = both(func(a *model.Account) { a.HostStatus = deactivated })
-		headless       = both(func(a *model.Account) { a.Head = model.Head{} })
-		moved          = both(func(a *model.Account) { a.Trouble, a.TroubleAt = model.MovedTo+home.Host, epoch })
-		newKey         = func(a *model.Account) { a.Identity.Key = sig.Key{2} }
+		movedOn      tweak = func(c *Case) { c.Evidence = MovedOn }
+		caughtUp     tweak = func(c *Case) { c.Evidence = CaughtUp }
+		repeated     tweak = func(c *Case) { c.Repeated = true }
+		badlySig     tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
+		later        tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
+		park               = func(a *model.Account) { a.ParkedRev = head(7).Rev }
+		inactive           = both(func(a *model.Account) { a.HostStatus = deactivated })
+		headless           = both(func(a *model.Account) { a.Head = model.Head{} })
+		moved              = both(func(a *model.Account) { a.Trouble, a.TroubleAt = model.MovedTo+home.Host, epoch })
+		owesIdentity       = both(func(a *model.Account) { a.OwesIdentity = true })
+		newKey             = func(a *model.Account) { a.Identity.Key = sig.Key{2} }
 
 		inStep, differs, rewound = conclude(model.InStep), conclude(model.StatusDiffers), conclude(model.HostRewound)
 		wait, resync, postponed  = Decision{Action: Wait}, Decision{Action: Resync}, Decision{Action: Postpone}
@@ -86,6 +87,9 @@ func TestJudge(t *testing.T) {
 		"bad export, then a write":         {hostAt(8), []tweak{caughtUp, badlySig}, resync},
 		"bad export, then a new key":       {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
 		"identity changed meanwhile":       {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
+		"the #identity may yet come":       {hostAt(5), []tweak{owesIdentity, movedOn}, wait},
+		"the #identity never came":         {hostAt(5), []tweak{owesIdentity, caughtUp}, conclude(model.Unannounced)},
+		"commits came in its place":        {hostAt(7), []tweak{owesIdentity, since(func(a *model.Account) { a.Parked = 1 })}, conclude(model.Unannounced)},
 		"both inactive":                    {Answer{Status: deactivated}, []tweak{inactive}, inStep},
 		"both inactive, no reason given":   {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
 		"deactivation may be backlog":      {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
