@@ -8,7 +8,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -25,7 +24,7 @@ type comparison struct {
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
 	ours      map[uint64]struct{}
-	differing page
+	differing []entry
 }
 
 // run fails only if the host is forgotten.
@@ -50,24 +49,25 @@ func (c *comparison) awaitCaughtUp() (err error) {
 }
 
 func (c *comparison) comparePage(p *page) bool {
-	var quiet []outbound.Repo
-	for i, repo := range p.repos {
-		a := &p.accounts[i]
+	var quiet []entry
+	for _, e := range p.entries {
 		switch {
-		case policy.Suspect(a, answerOf(repo), c.record):
-			c.differing.repos, c.differing.accounts = append(c.differing.repos, repo), append(c.differing.accounts, *a)
-		case !policy.Unnoted(a, answerOf(repo)):
-		case a.Identity.Host == c.name:
-			quiet, a.Listed = append(quiet, repo), answerOf(repo).Listed()
-		case a.Resolved.IsZero():
+		case policy.Suspect(&e.ours, e.listed, c.record):
+			c.differing = append(c.differing, e)
+		case !policy.Unnoted(&e.ours, e.listed):
+		case c.isHome(&e.ours):
+			quiet = append(quiet, e)
+		case e.ours.Resolved.IsZero():
 			c.startLearning(p.cursor)
 		}
-		if a.Identity.Host == c.name {
-			c.ours[maphash.String(c.seed, repo.DID)] = struct{}{}
+		if c.isHome(&e.ours) {
+			c.ours[maphash.String(c.seed, e.ours.DID)] = struct{}{}
 		}
 	}
-	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing.repos) < control.MaxPage || c.persist(c.markDiffering))
+	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < control.MaxPage || c.persist(c.markDiffering))
 }
+
+func (h *host) isHome(a *model.Account) bool { return a.Identity.Host == h.name }
 
 // markDiffering marks the accounts that differed, unless the stream explains that. On a
 // healthy host most do only because they wrote a moment ago, and then no probe is needed.
@@ -77,7 +77,7 @@ func (c *comparison) markDiffering() error {
 		return nil
 	}
 	for _, await := range []func() error{pause, c.awaitCaughtUp} {
-		if c.reset || len(c.differing.repos) == 0 {
+		if c.reset || len(c.differing) == 0 {
 			break
 		}
 		if err := await(); err != nil {
@@ -87,33 +87,26 @@ func (c *comparison) markDiffering() error {
 			return err
 		}
 	}
-	var dids, strangers []string
-	for i, repo := range c.differing.repos {
-		dids = append(dids, repo.DID)
-		if c.differing.accounts[i].Identity.Host != c.name {
-			strangers = append(strangers, repo.DID)
-		}
-	}
-	_, unanswered := c.lookUpAll(strangers)
+	_, unanswered := c.lookUpAll(didsOf(c.differing, c.isHome))
 	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
 		c.plan(func(s *policy.Sweeps) { s.Unfinished(time.Now()) })
 	}
-	err := c.suspect(dids)
+	err := c.suspect(didsOf(c.differing, nil))
 	if err == nil {
-		c.differing = page{}
+		c.differing = nil
 	}
 	return err
 }
 
 func (c *comparison) dropExplained() error {
-	current, err := c.accountsOf(c.differing.repos)
+	current, err := c.refresh(c.differing)
 	if err != nil {
 		return err
 	}
-	var left page
-	for i, repo := range c.differing.repos {
-		if policy.StillSuspect(&c.differing.accounts[i], &current[i], answerOf(repo), c.record) {
-			left.repos, left.accounts = append(left.repos, repo), append(left.accounts, current[i])
+	var left []entry
+	for i, e := range current {
+		if policy.StillSuspect(&c.differing[i].ours, &e.ours, e.listed, c.record) {
+			left = append(left, e)
 		}
 	}
 	c.differing = left
@@ -127,31 +120,31 @@ func (c *comparison) markUnlisted() error {
 		c.believed()
 	}
 	for request := (control.AccountsOfHost{Host: c.id, Limit: control.MaxPage}); ; {
-		hosted, err := callSparingly(c.host, control.Hosted, &request)
+		accounts, err := callSparingly(c.host, control.Hosted, &request)
 		if err != nil {
 			return err
 		}
-		if err := c.markAbsent(*hosted); err != nil || len(*hosted) < request.Limit {
+		if err := c.markAbsent(*accounts); err != nil || len(*accounts) < request.Limit {
 			return err
 		}
-		request.After = (*hosted)[len(*hosted)-1].DID
+		request.After = (*accounts)[len(*accounts)-1].DID
 	}
 }
 
-func (c *comparison) markAbsent(hosted []model.Account) error {
+func (c *comparison) markAbsent(accounts []model.Account) error {
 	var missing []string
-	var gone, miscounted []outbound.Repo
-	for i := range hosted {
-		a := &hosted[i]
+	var gone, miscounted []entry
+	for i := range accounts {
+		a := &accounts[i]
 		_, listed := c.ours[maphash.String(c.seed, a.DID)]
 		switch {
 		case a.Miscounted:
-			miscounted = append(miscounted, outbound.Repo{DID: a.DID})
+			miscounted = append(miscounted, entry{ours: *a})
 		case listed:
 		case policy.Missing(a):
 			missing = append(missing, a.DID)
 		case a.Listed.Rev != 0 && c.began.Sub(a.Resolved) > time.Second: // or it was unknown when its page was read
-			gone = append(gone, outbound.Repo{DID: a.DID})
+			gone = append(gone, entry{ours: *a})
 		}
 	}
 	if err := c.noteListed(miscounted); err != nil || len(missing)+len(gone) == 0 || !c.believed() {
@@ -173,24 +166,4 @@ func (h *host) suspect(dids []string) (err error) {
 		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: dids, Reason: listDiffers})
 	}
 	return err
-}
-
-func answerOf(repo outbound.Repo) policy.Answer {
-	return policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}
-}
-
-// accountsOf reads a page at a time, however long the host has made its own.
-func (h *host) accountsOf(repos []outbound.Repo) (all []model.Account, err error) {
-	for some := range slices.Chunk(repos, control.MaxPage) {
-		dids := make([]string, len(some))
-		for i, repo := range some {
-			dids[i] = repo.DID
-		}
-		accounts, err := callSparingly(h, control.Accounts, &dids)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, *accounts...)
-	}
-	return all, nil
 }

@@ -129,11 +129,9 @@ func (h *host) job(did string) *job {
 	return h.jobs[did]
 }
 
-func (h *host) historyOf(did string) history {
-	if past, ok := h.histories.Peek(did); ok && past.host == h.id {
-		return past
-	}
-	return history{host: h.id}
+func (h *host) historyOf(did string) policy.History {
+	past, _ := h.histories.Peek(hosted{h.id, did})
+	return past
 }
 
 // start waits for room among the host's jobs. It fails if the node has none to spare.

@@ -33,7 +33,7 @@ type job struct {
 	did string
 	// outliveHost keeps the job going if its host moves to another node.
 	outliveHost func() bool
-	past        history
+	past        policy.History
 	facts       policy.Case
 	fetching    time.Duration
 	lane        *semaphore.Weighted // the slots for exports of its size
@@ -64,7 +64,7 @@ func (j *job) run() {
 		j.log.Debug("an account stays marked", "did", j.did, "host", j.name, "reason", problem)
 	}
 	j.past.End(&j.facts.Basis, problem, j.fetching, time.Now())
-	j.histories.Add(j.did, j.past)
+	j.histories.Add(hosted{j.id, j.did}, j.past)
 }
 
 func (j *job) check(ctx context.Context) error {

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -41,12 +41,7 @@ func (h *host) startLearning(cursor string) {
 func (h *host) learn(cursor string) {
 	spare := spareLookups
 	h.eachPage(cursor, func(p *page) bool {
-		var unknown []outbound.Repo
-		for i, repo := range p.repos {
-			if a := &p.accounts[i]; a.Resolved.IsZero() && policy.Unnoted(a, answerOf(repo)) {
-				unknown = append(unknown, repo)
-			}
-		}
+		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return isResolved(&e.ours) || !policy.Unnoted(&e.ours, e.listed) })
 		for some := range slices.Chunk(unknown, learnedTogether) {
 			if !h.persist(func() error { return h.learnSome(some, &spare) }) || spare < 0 {
 				return false
@@ -56,24 +51,21 @@ func (h *host) learn(cursor string) {
 	})
 }
 
+func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }
+
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(repos []outbound.Repo, spare *int) error {
-	accounts, err := h.accountsOf(repos)
+func (h *host) learnSome(entries []entry, spare *int) error {
+	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
 	}
-	var dids []string
-	for i := range accounts {
-		if accounts[i].Resolved.IsZero() {
-			dids = append(dids, accounts[i].DID)
-		}
-	}
+	dids := didsOf(entries, isResolved)
 	confirmed, _ := h.lookUpAll(dids)
 	*spare += confirmed - (len(dids) - confirmed)
-	if confirmed == 0 && len(dids) == len(repos) {
+	if confirmed == 0 && len(dids) == len(entries) {
 		return nil
 	}
-	return h.noteListed(repos)
+	return h.noteListed(entries)
 }
 
 // lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.
@@ -115,11 +107,11 @@ func (h *host) awaitDirectory() bool {
 	return false
 }
 
-func (h *host) noteListed(repos []outbound.Repo) error {
-	for some := range slices.Chunk(repos, learnedTogether) {
+func (h *host) noteListed(entries []entry) error {
+	for some := range slices.Chunk(entries, learnedTogether) {
 		listing := control.Listing{Host: h.id, Accounts: make([]control.ListedAccount, len(some))}
-		for i, repo := range some {
-			listing.Accounts[i] = control.ListedAccount{DID: repo.DID, Listed: answerOf(repo).Listed()}
+		for i, e := range some {
+			listing.Accounts[i] = control.ListedAccount{DID: e.ours.DID, Listed: e.listed.Listed()}
 		}
 		if _, err := callSparingly(h, control.NoteListed, &listing); err != nil {
 			return err

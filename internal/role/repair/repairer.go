@@ -76,16 +76,16 @@ type Repairer struct {
 	sweepStarts, lookupRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader    *wait.Sparing
-	histories *lru.Cache[string, history]
+	histories *lru.Cache[hosted, policy.History]
 
 	mu    sync.Mutex // taken before a host's
 	hosts map[model.HostID]*host
 }
 
-// history is an account's, with the host at which it was made.
-type history struct {
-	policy.History
+// hosted is an account at one host.
+type hosted struct {
 	host model.HostID
+	did  string
 }
 
 // New returns a Repairer that watches no host yet.
@@ -99,7 +99,7 @@ func New(config Config) *Repairer {
 		leader: wait.NewSparing(),
 		hosts:  map[model.HostID]*host{},
 	}
-	r.histories, _ = lru.New[string, history](histories) // fails only for a size below 1
+	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
 	r.life, r.end = context.WithCancel(context.Background())
 	return r
 }

@@ -47,12 +47,9 @@ func (r *Repairer) Jobs() []Job {
 	}
 	slices.SortFunc(jobs, func(a, b Job) int { return strings.Compare(a.DID, b.DID) })
 	limit := len(jobs) + maxListed
-	for _, did := range slices.Backward(r.histories.Keys()) {
-		if job, ok := r.postponed(did); ok {
+	for _, key := range slices.Backward(r.histories.Keys()) {
+		if job, ok := r.Job(key.host, key.did); ok && job.Stage == Postponed && len(jobs) < limit {
 			jobs = append(jobs, job)
-			if len(jobs) == limit {
-				break
-			}
 		}
 	}
 	return jobs
@@ -60,25 +57,17 @@ func (r *Repairer) Jobs() []Job {
 
 // Job describes the repair of an account at a host, if one is under way or postponed.
 func (r *Repairer) Job(id model.HostID, did string) (Job, bool) {
-	if h := r.host(id); h != nil {
-		if j := h.job(did); j != nil {
-			return j.describe(), true
-		}
+	h := r.host(id)
+	if h == nil {
+		return Job{}, false
 	}
-	return r.postponed(did)
-}
-
-func (r *Repairer) postponed(did string) (Job, bool) {
-	past, _ := r.histories.Peek(did)
+	if j := h.job(did); j != nil {
+		return j.describe(), true
+	}
+	past := h.historyOf(did)
+	job := Job{DID: did, Host: h.name, Stage: Postponed, Attempts: past.Repeats, LastError: past.Problem, NextTry: past.NextTry}
 	// One that is long overdue lost its mark some other way, or its host is down.
-	if past.Problem == "" || time.Since(past.NextTry) > time.Minute {
-		return Job{}, false
-	}
-	h := r.host(past.host)
-	if h == nil || h.job(did) != nil {
-		return Job{}, false
-	}
-	return Job{DID: did, Host: h.name, Stage: Postponed, Attempts: past.Repeats, LastError: past.Problem, NextTry: past.NextTry}, true
+	return job, past.Problem != "" && time.Since(past.NextTry) <= time.Minute
 }
 
 func (j *job) describe() Job {

@@ -84,10 +84,15 @@ func (h *host) persist(step func() error) bool {
 	}
 }
 
-// page is part of a host's list, with what we have of each account.
+// entry is an account as a host lists it, beside what we have of it.
+type entry struct {
+	listed policy.Answer
+	ours   model.Account
+}
+
+// page is part of a host's list.
 type page struct {
-	repos        []outbound.Repo
-	accounts     []model.Account
+	entries      []entry
 	cursor, next string
 }
 
@@ -106,7 +111,7 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 		if cursor == "" {
 			return true
 		}
-		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.repos))*listedPause))
+		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.entries))*listedPause))
 	}
 	return false
 }
@@ -114,20 +119,46 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 // readPage returns nil if the host gives no list.
 func (h *host) readPage(cursor string) (p *page, err error) {
 	p = &page{cursor: cursor}
+	var repos []outbound.Repo
 	err = h.call(h.ctx, func(ctx context.Context) (err error) {
-		p.repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
+		repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
 		return err
 	})
 	if isRefused(err) {
 		h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
 		return nil, nil
 	}
+	for _, repo := range repos {
+		if _, err := syntax.ParseDID(repo.DID); err == nil {
+			p.entries = append(p.entries, entry{policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}, model.Account{DID: repo.DID}})
+		}
+	}
 	if err == nil {
-		p.repos = slices.DeleteFunc(p.repos, func(repo outbound.Repo) bool {
-			_, err := syntax.ParseDID(repo.DID)
-			return err != nil
-		})
-		p.accounts, err = h.accountsOf(p.repos)
+		p.entries, err = h.refresh(p.entries)
 	}
 	return p, err
+}
+
+// refresh returns entries with what we have of them now. It asks for a page at a time, however long the host has made its own.
+func (h *host) refresh(entries []entry) (current []entry, err error) {
+	for some := range slices.Chunk(entries, control.MaxPage) {
+		accounts, err := callSparingly(h, control.Accounts, new(didsOf(some, nil)))
+		if err != nil {
+			return nil, err
+		}
+		for i, ours := range *accounts {
+			current = append(current, entry{some[i].listed, ours})
+		}
+	}
+	return current, nil
+}
+
+// didsOf leaves out the accounts that are to be skipped, if that is set.
+func didsOf(entries []entry, skip func(*model.Account) bool) (dids []string) {
+	for i := range entries {
+		if ours := &entries[i].ours; skip == nil || !skip(ours) {
+			dids = append(dids, ours.DID)
+		}
+	}
+	return dids
 }
