@@ -49,7 +49,7 @@ func (p *Pool) Used() int64 { return p.used.Load() }
 type Holder struct {
 	pool     *Pool
 	evict    func()
-	held     atomic.Int64
+	bytes    atomic.Int64
 	least    atomic.Int64 // held at any moment since the last sweep
 	lastTake atomic.Int64
 	proven   atomic.Bool
@@ -67,7 +67,7 @@ func (h *Holder) Prove() {
 
 // Add records bytes that are in memory already or, if negative, gives them back.
 func (h *Holder) Add(bytes int64) {
-	held, used := h.held.Add(bytes), h.pool.used.Add(bytes)
+	held, used := h.bytes.Add(bytes), h.pool.used.Add(bytes)
 	if held < h.least.Load() {
 		h.least.Store(held)
 	}
@@ -78,7 +78,7 @@ func (h *Holder) Add(bytes int64) {
 
 // TryTake adds bytes if there is room.
 func (h *Holder) TryTake(bytes int64) bool {
-	p, want := h.pool, h.held.Load()+bytes
+	p, want := h.pool, h.bytes.Load()+bytes
 	spare := p.size / 4
 	if h.proven.Load() {
 		spare = min(headroom*want, p.size/8)
@@ -110,7 +110,7 @@ func (p *Pool) Run(ctx context.Context, holders func() []*Holder) error {
 		}
 		watched := holders()
 		for _, h := range watched {
-			h.least.Store(h.held.Load())
+			h.least.Store(h.bytes.Load())
 		}
 		if !wait.Sleep(ctx, sweepInterval) {
 			return ctx.Err()
@@ -130,7 +130,7 @@ func (p *Pool) sweep(holders []*Holder) {
 	var lasting []holding
 	excess := -p.size / 2
 	for _, h := range holders {
-		if bytes := min(h.least.Load(), h.held.Load()); bytes > 0 {
+		if bytes := min(h.least.Load(), h.bytes.Load()); bytes > 0 {
 			weight := bytes
 			if !h.proven.Load() {
 				weight *= doubt

@@ -20,7 +20,7 @@ func newRig(t *testing.T, holdings ...int64) *rig {
 	for i, bytes := range holdings {
 		h := r.NewHolder(func() {
 			r.evicted = append(r.evicted, i)
-			r.holders[i].Add(-r.holders[i].held.Load())
+			r.holders[i].Add(-r.holders[i].bytes.Load())
 		})
 		r.holders = append(r.holders, h)
 		if !h.TryTake(bytes) {

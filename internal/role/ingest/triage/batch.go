@@ -32,7 +32,7 @@ type Batch struct {
 func (b *Batch) Admitted(now time.Time) (mean time.Time, known bool) {
 	var sum, count time.Duration
 	for _, it := range b.Items {
-		if !it.held {
+		if !it.buffered {
 			sum, count = sum+now.Sub(it.Admitted), count+1
 		}
 	}

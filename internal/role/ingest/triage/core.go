@@ -98,7 +98,7 @@ func (c *Core) finish(it *Item) {
 
 // release ends an item's claim on memory.
 func (c *Core) release(it *Item) {
-	if it.held {
+	if it.buffered {
 		it.Source.reader.Hold(-it.Cost)
 	} else {
 		it.Source.reader.Release(it.Cost, it.Extra)

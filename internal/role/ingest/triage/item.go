@@ -36,8 +36,8 @@ type Item struct {
 	line   *line
 	serial uint64
 	stage  stage
-	// held means that Cost is charged to the waiting buffer, and no longer to the Reader.
-	held      bool
+	// buffered means that Cost is charged to the waiting buffer, and no longer to the Reader.
+	buffered  bool
 	rejected  bool  // by the sequencer
 	completed bool  // its host has been asked for the records that it lacks
 	repeated  bool  // its rev has been claimed before

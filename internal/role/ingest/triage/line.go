@@ -25,9 +25,9 @@ type line struct {
 	provenSerial uint64
 	provenKey    sig.Key
 
-	stall  *stall // set while the line has business with the directory
-	listed bool   // it is in its source's stalls
-	held   int    // bytes in the waiting buffer
+	stall    *stall // set while the line has business with the directory
+	listed   bool   // it is in its source's stalls
+	buffered int    // bytes in the waiting buffer
 }
 
 func (c *Core) line(s *Source, did string) *line {
@@ -41,7 +41,7 @@ func (c *Core) line(s *Source, did string) *line {
 
 func (c *Core) join(it *Item, now time.Time) {
 	l := it.line
-	if l.stall != nil && l.unsure() > 0 || len(l.items) > 0 && l.items[len(l.items)-1].held {
+	if l.stall != nil && l.unsure() > 0 || len(l.items) > 0 && l.items[len(l.items)-1].buffered {
 		c.buffer.hold(it)
 	}
 	l.items = append(l.items, it)
@@ -195,7 +195,7 @@ func (c *Core) emit(it *Item, now time.Time) {
 // strip frees the frame of an item that will be refused.
 func (c *Core) strip(it *Item) {
 	it.Frame, it.Event.Blocks, it.Event.Ops = nil, nil, nil
-	if it.held {
+	if it.buffered {
 		c.buffer.charge(it.line, ItemOverhead-it.Cost)
 		it.Cost = ItemOverhead
 	}

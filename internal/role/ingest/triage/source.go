@@ -44,7 +44,7 @@ type Source struct {
 
 	checks fifo[*Item]
 
-	held     int // bytes in the waiting buffer
+	buffered int // bytes in the waiting buffer
 	doubted  int // bytes of events that the known identity speaks against
 	paused   bool
 	stalling bool        // it is in the rota of Tick

@@ -23,7 +23,7 @@ const grace = 2 * time.Second
 type buffer struct {
 	// Beyond size, each host with waiting events gets an equal part of it.
 	size    int
-	waiting int // the sum of every source's held
+	waiting int // the sum of what every source has buffered
 	hosts   int // sources that hold anything
 }
 
@@ -31,15 +31,15 @@ func (b *buffer) hostShare() int    { return min(b.size/4, 32<<20) }
 func (b *buffer) accountShare() int { return b.hostShare() / 4 }
 
 func (b *buffer) hold(it *Item) {
-	if !it.held {
-		it.held = true
+	if !it.buffered {
+		it.buffered = true
 		b.charge(it.line, it.Cost)
 		it.Source.reader.Release(it.Cost, it.Extra)
 	}
 }
 
 func (b *buffer) unhold(it *Item) {
-	if it.held {
+	if it.buffered {
 		it.Source.reader.Hold(it.Cost) // until its receipt
 		b.charge(it.line, -it.Cost)
 	}
@@ -47,14 +47,14 @@ func (b *buffer) unhold(it *Item) {
 
 func (b *buffer) charge(l *line, bytes int) {
 	s := l.source
-	if s.held == 0 {
+	if s.buffered == 0 {
 		b.hosts++
 	}
-	l.held += bytes
-	s.held += bytes
+	l.buffered += bytes
+	s.buffered += bytes
 	b.waiting += bytes
 	s.reader.Hold(bytes)
-	if s.held == 0 {
+	if s.buffered == 0 {
 		b.hosts--
 	}
 	b.regulate(s)
@@ -68,7 +68,7 @@ func (b *buffer) share() int {
 }
 
 func (b *buffer) regulate(s *Source) {
-	if full := s.held > b.share(); full != s.paused {
+	if full := s.buffered > b.share(); full != s.paused {
 		s.paused = full
 		s.reader.Pause(full)
 	}
@@ -94,7 +94,7 @@ func (c *Core) open(l *line, now time.Time) *stall {
 // suspend moves a line's events to the waiting buffer.
 func (c *Core) suspend(l *line, now time.Time) *stall {
 	for _, it := range slices.Backward(l.items) {
-		if it.held {
+		if it.buffered {
 			break
 		}
 		c.buffer.hold(it)
@@ -182,7 +182,7 @@ func (c *Core) shed(l *line, now time.Time) {
 // the account's host is known, and then marks the account.
 func (c *Core) trim(l *line, now time.Time) {
 	outage := !l.stall.unanswered.IsZero() && now.Sub(l.stall.unanswered) >= patience
-	if !outage || !l.source.paused || l.held <= c.buffer.accountShare() {
+	if !outage || !l.source.paused || l.buffered <= c.buffer.accountShare() {
 		return
 	}
 	kept, cut := 0, false

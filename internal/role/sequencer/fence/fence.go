@@ -107,7 +107,7 @@ func (f *Fence) Admits(arrived time.Time) bool {
 }
 
 // Problem says why changes are not being followed, and whether events wait for that.
-func (f *Fence) Problem() (problem string, held bool) {
+func (f *Fence) Problem() (problem string, halted bool) {
 	switch {
 	case f.outage:
 		return cmp.Or(f.feed.Problem, "the directory answers too slowly"), !f.Flowing()
