@@ -24,5 +24,5 @@ misbehaviour:
   - {kind: migrate, count: 1000, at: 1m, over: 55m}
   - {kind: forgery, count: 1000, at: 1m, over: 55m}
 faults: [{kind: rolling_restart, at: 10s, for: 3s}]
-random_faults: {from: 1m, gap: 4s, for: 3s, second: 0.2}
+random_faults: {from: 1m, gap: 3s, for: 3s, second: 0.2}
 expect: {p99: 0s, settle: 5m, replays: 3}
