@@ -55,6 +55,8 @@ type Audience struct {
 	Reading int
 	// Delay is how far the typical one of those is behind.
 	Delay time.Duration
+	// Live ones have fallen back by Tail, but for a tenth of their bytes, and by Starved at worst for want of the edge's time.
+	Tail, Starved time.Duration
 }
 
 // HeartbeatReply is a sequencer's answer to a heartbeat.

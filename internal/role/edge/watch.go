@@ -91,7 +91,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 		w.streams.Shed(behind, before)
 	}
 	w.balanced = now
-	w.vitals.Store(&control.Audience{Reading: reading, Delay: status.Behind + all.Delay()})
+	w.vitals.Store(&control.Audience{Reading: reading, Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, int(w.children.Load()), status, memory, files)
 }

@@ -26,6 +26,9 @@ type Timing struct {
 	busySince time.Time     // zero between writes
 	delay     time.Duration // the worst of this period, beyond the pause between writes
 	slip      Slip
+	// It has not been at the head since left, and has waited so long for its socket meanwhile.
+	left   time.Time
+	waited time.Duration
 	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
 	lag, bestLag time.Duration
 }
@@ -35,13 +38,14 @@ func (t *Timing) AtHead() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.wasLive, t.inHistory, t.owedSince, t.slip = true, false, time.Time{}, 0
+	t.left, t.waited = time.Time{}, 0
 }
 
 // Writing takes when the edge learnt of the first event, or zero for history.
 func (t *Timing) Writing(now, seen time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.busySince, t.inHistory = now, seen.IsZero()
+	t.busySince, t.inHistory, t.left = now, seen.IsZero(), cmp.Or(t.left, now)
 	if !t.inHistory {
 		t.owedSince = seen
 	} else if t.owedSince.IsZero() {
@@ -63,7 +67,7 @@ func (t *Timing) Wrote(now, seen time.Time, pause time.Duration) {
 func (t *Timing) Slipped(waited, passed time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.slip = t.slip.After(waited, passed)
+	t.slip, t.waited = t.slip.After(waited, passed), t.waited+waited
 	return time.Duration(t.slip)
 }
 
@@ -77,12 +81,16 @@ func (t *Timing) Blocked(now time.Time) time.Duration {
 // Census sums up the consumers over one period.
 type Census struct {
 	Live, Late, Laggards, Stalled int
-	delays, liveDelays            []time.Duration // of all that read, and of the live ones
+	// Starved is the most ground that a live consumer has lost while it waited for the edge, and not for its own socket.
+	Starved time.Duration
+
+	delays []time.Duration // of all that read
+	lost   []time.Duration // by the live ones, each as often as its weight
 }
 
-// Count adds a consumer, given its log time and the head's, starts its next period, and reports whether it is falling behind.
+// Count adds a consumer, given the weight of its bytes, its log time and the head's. It starts its next period, and reports whether it is falling behind.
 // One that is near the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
-func (c *Census) Count(t *Timing, at, head time.Duration, now time.Time) (falling bool) {
+func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.Time) (falling bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	near := at > 0 && (head-at).Abs() < notLiveAfter
@@ -109,20 +117,24 @@ func (c *Census) Count(t *Timing, at, head time.Duration, now time.Time) (fallin
 	}
 	c.delays = append(c.delays, delay)
 	if near || recent {
-		c.Live, c.liveDelays = c.Live+1, append(c.liveDelays, delay)
+		lost := min(delay, t.lag-t.bestLag)
+		c.Live, c.lost = c.Live+1, append(c.lost, slices.Repeat([]time.Duration{lost}, weight)...)
 		if late {
 			c.Late++
+		}
+		if blocked := now.Sub(cmp.Or(t.busySince, now)); 2*(t.waited+blocked) < now.Sub(cmp.Or(t.left, now)) {
+			c.Starved = max(c.Starved, lost)
 		}
 	}
 	return (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter
 }
 
-// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far behind count, or a
-// backlog that had buried them all would meet no limit. So do nine tenths of the live ones, for an eighth of their
-// delay, so that no common form of the feed is left behind.
-func (c *Census) Delay() time.Duration {
-	return max(percentile(c.delays, 50), percentile(c.liveDelays, 90)/8)
-}
+// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
+// behind count, or a backlog that had buried them all would meet no limit.
+func (c *Census) Delay() time.Duration { return percentile(c.delays, 50) }
+
+// Tail is the most ground lost by those who take nine tenths of the live bytes.
+func (c *Census) Tail() time.Duration { return percentile(c.lost, 90) }
 
 func percentile(delays []time.Duration, percent int) time.Duration {
 	if len(delays) == 0 {

@@ -13,7 +13,7 @@ func TestAConsumerThatLosesGroundFallsBehindThoughItNeverReachedTheHead(t *testi
 	returned.Writing(start, start)
 	returned.Wrote(start, start, 0)
 	standingAt := func(lag time.Duration) bool {
-		return new(Census).Count(&returned, time.Hour-lag, time.Hour, start.Add(time.Minute))
+		return new(Census).Count(&returned, 1, time.Hour-lag, time.Hour, start.Add(time.Minute))
 	}
 	require.False(t, standingAt(5*time.Second))
 	require.False(t, standingAt(2*time.Second))
@@ -24,7 +24,7 @@ func TestAReplayNearTheHeadIsLiveButIsNotShed(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	var all Census
-	require.False(t, all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, time.Hour, time.Hour, now))
+	require.False(t, all.Count(&Timing{inHistory: true, owedSince: now.Add(-time.Second)}, 1, time.Hour, time.Hour, now))
 	require.Equal(t, []int{1, 1}, []int{all.Live, all.Late})
 }
 
@@ -39,12 +39,59 @@ func TestTheDelayIsTheMedianConsumers(t *testing.T) {
 		time.Millisecond: {prompt(), prompt(), stalled, stalled, replaying},
 		time.Hour:        {prompt(), replaying, replaying},
 		time.Second:      {prompt(), late(), late()},
-		time.Second / 8:  {prompt(), prompt(), prompt(), late(), late()},
 	} {
 		var all Census
 		for _, c := range consumers {
-			all.Count(c, 0, 0, now)
+			all.Count(c, 1, 0, 0, now)
 		}
 		require.Equal(t, want, all.Delay())
+	}
+}
+
+// slipping returns a consumer that left the head three seconds ago, is now one behind, and has waited so long for its socket.
+func slipping(now time.Time, waited time.Duration) *Timing {
+	t := new(Timing)
+	t.AtHead()
+	new(Census).Count(t, 1, time.Hour, time.Hour, now)
+	t.Writing(now.Add(-3*time.Second), now.Add(-3*time.Second))
+	t.Writing(now, now.Add(-time.Second))
+	t.Slipped(waited, 2*time.Second)
+	t.Wrote(now, now.Add(-time.Second), 0)
+	return t
+}
+
+func TestOnlyAConsumerThatWaitsForTheEdgeIsStarved(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	for waited, want := range map[time.Duration]time.Duration{300 * time.Millisecond: time.Second, 2800 * time.Millisecond: 0} {
+		var all Census
+		all.Count(slipping(now, waited), 1, time.Hour-time.Second, time.Hour, now)
+		require.InDelta(t, want, all.Starved, 1)
+	}
+}
+
+func TestAReplayThatGainsHasLostNothing(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	replay := new(Timing)
+	replay.Writing(now.Add(-time.Second), time.Time{})
+	replay.Wrote(now, time.Time{}, 0)
+	var all Census
+	all.Count(replay, 1, time.Hour-20*time.Second, time.Hour, now)
+	all.Count(replay, 1, time.Hour-10*time.Second, time.Hour, now)
+	require.Equal(t, 2, all.Live)
+	require.Zero(t, all.Starved+all.Tail())
+}
+
+func TestTheTailIsWeighedByBytes(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	for weight, want := range map[int]time.Duration{1: 0, 10: time.Second} {
+		var all Census
+		all.Count(slipping(now, 3*time.Second), weight, time.Hour-time.Second, time.Hour, now)
+		for range 30 {
+			all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
+		}
+		require.InDelta(t, want, all.Tail(), 1)
 	}
 }

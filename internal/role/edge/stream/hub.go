@@ -28,6 +28,9 @@ var (
 	errCrowded = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
 )
 
+// framesWeight is about how many times larger a frame is than its records.
+const framesWeight = 10
+
 // Config is what all streams share.
 type Config struct {
 	Control *control.Client
@@ -114,7 +117,11 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, behind
 	h.enforceBans(consumers)
 	for _, c := range consumers {
 		sparse += min(c.options.Load().DIDs(), 1)
-		if all.Count(&c.timing, time.Duration(c.logTime.Load()), head, now) {
+		weight := 1
+		if !c.Form.Records {
+			weight = framesWeight
+		}
+		if all.Count(&c.timing, weight, time.Duration(c.logTime.Load()), head, now) {
 			behind = append(behind, c)
 		}
 	}
