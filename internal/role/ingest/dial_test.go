@@ -81,6 +81,21 @@ func TestDeadHostsAreDialledSlowlyAndDelayNoOthers(t *testing.T) {
 	}
 }
 
+func TestHostsThatMovedAwayDelayNoDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRefusals(1 << 20)
+		t.Cleanup(r.pipeline.readers.Wait)
+		r.assign(t, "dead", 2000, model.Host{})
+		time.Sleep(time.Second)
+		for id := range r.hosts {
+			r.pipeline.dismiss(id + 1)
+		}
+		r.assign(t, "quiet", 1, model.Host{})
+		time.Sleep(time.Second)
+		require.Greater(t, int(r.other.Load()), 3)
+	})
+}
+
 func TestDeadHostsHoldNoSocketWhileTheyWaitToDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRefusals(100)

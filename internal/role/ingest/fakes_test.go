@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluesky-social/indigo/api/atproto"
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/prometheus/client_golang/prometheus"
@@ -234,6 +235,7 @@ type pds struct {
 
 	mu      sync.Mutex
 	frames  [][]byte
+	expired int // frames
 	cursors []int
 	conns   []net.Conn
 }
@@ -274,6 +276,10 @@ func (p *pds) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer p.mu.Unlock()
 	cursor, _ := strconv.Atoi(r.URL.Query().Get("cursor"))
 	p.cursors, p.conns = append(p.cursors, cursor), append(p.conns, conn)
+	if cursor < p.expired {
+		cursor = p.expired
+		_ = wsutil.WriteServerBinary(conn, atptest.Frame("#info", &atproto.SyncSubscribeRepos_Info{Name: "OutdatedCursor"}))
+	}
 	for _, frame := range p.frames[min(cursor, len(p.frames)):] {
 		_ = wsutil.WriteServerBinary(conn, frame) // the relay may have hung up
 	}

@@ -203,6 +203,25 @@ func TestResetStreamIsReadFromItsStart(t *testing.T) {
 	require.EqualValues(t, 1, claims[3].Epoch)
 }
 
+func TestAQuietHostWhoseLastEventHasExpiredCostsOneMoreDialAndIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	p.post(p.account("alice"), 3)
+	p.assign()
+	p.awaitCursor(0, 3)
+	c.ingest.current.Load().paces[stream.Lapsed].first <- struct{}{} // dead hosts fill this line
+
+	p.mu.Lock()
+	p.expired = 3
+	p.mu.Unlock()
+	p.assign()
+	c.await("the relay notes it", func() bool { return c.hosts[0].Position.Digest == 0 && len(p.dials()) == 3 })
+	p.assign()
+	c.await("the next reader dials", func() bool { return len(p.dials()) == 4 })
+	require.Equal(t, []int{0, 2, 3, 3}, p.dials())
+}
+
 func TestLimitDelaysAndDropsNothing(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t).newPDS()

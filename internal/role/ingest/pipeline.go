@@ -25,7 +25,7 @@ type pipeline struct {
 	hosts   sync.Map // *host by model.HostID
 	loop    *loop
 	held    *holding.Pool
-	paces   [stream.Standings]*rate.Limiter
+	paces   [stream.Standings]*pace
 	readers sync.WaitGroup
 }
 
@@ -36,13 +36,22 @@ func newPipeline(in *Ingest) *pipeline {
 	}
 }
 
+// pace is a line of dials. Only the first has reserved its moment, so a host that moves away leaves no wait behind.
+type pace struct {
+	first   chan struct{}
+	limiter *rate.Limiter
+}
+
 // newPaces spaces the dials of each standing apart, so that no host waits for a worse one. Those that may well
 // answer go about as fast as the cores make handshakes, and the dead take a few per cent however many they are.
-func newPaces(cores int) [stream.Standings]*rate.Limiter {
-	pace := func(perCore int) *rate.Limiter { return rate.NewLimiter(rate.Limit(perCore*cores), deadDials*cores) }
-	return [...]*rate.Limiter{
-		stream.Trusted:  rate.NewLimiter(trustedDials, trustedDials/5),
-		stream.Imported: pace(doubtedDials), stream.Failing: pace(doubtedDials), stream.Lapsed: pace(deadDials), stream.Dead: pace(deadDials),
+func newPaces(cores int) [stream.Standings]*pace {
+	of := func(limit, burst int) *pace {
+		return &pace{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(limit), burst)}
+	}
+	doubted, dead := doubtedDials*cores, deadDials*cores
+	return [...]*pace{
+		stream.Trusted:  of(trustedDials, trustedDials/5),
+		stream.Imported: of(doubted, dead), stream.Failing: of(doubted, dead), stream.Lapsed: of(dead, dead), stream.Dead: of(dead, dead),
 	}
 }
 

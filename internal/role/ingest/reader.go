@@ -33,9 +33,9 @@ type reader struct {
 	conn     *outbound.Stream
 	unwatch  func() bool
 	opened   time.Time
-	from     int64     // the cursor when it opened
-	listened time.Time // since when it has waited for the next frame
-	idle     bool      // none has begun
+	from     model.StreamPosition // when it opened
+	listened time.Time            // since when it has waited for the next frame
+	idle     bool                 // none has begun
 
 	// The frame being read.
 	frame   *[]byte
@@ -145,13 +145,13 @@ func (r *reader) connect(ctx context.Context) error {
 		return err
 	}
 	now := time.Now()
-	r.conn, r.opened, r.from = conn, now, r.passed.Cursor
+	r.conn, r.opened = conn, now
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.pipeline.metrics.connected.Inc()
 	r.status.connect(conn, now)
 	r.tracker.Opened(now.Sub(r.added))
 	position := r.tracker.Position()
-	if position == r.passed {
+	if r.from = position; position == r.passed {
 		return nil
 	}
 	r.status.frame(position, model.Traffic{}, false, now)
@@ -167,14 +167,23 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 	r.conn.Close()
 	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
 	r.pipeline.metrics.connected.Dec()
-	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed.Cursor > r.from}, r.status.disconnect(err)
+	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed != r.from}, r.status.disconnect(err)
+}
+
+// awaitTurn is ended by a request to crawl the host.
+func (r *reader) awaitTurn(p *pace) {
+	select {
+	case p.first <- struct{}{}:
+		_ = p.limiter.Wait(r.reading) // the dial fails too
+		<-p.first
+	case <-r.crawled:
+		r.backoff.Forgive()
+	case <-r.reading.Done():
+	}
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
-	if delay := r.pipeline.paces[r.backoff.Standing()].Reserve().Delay(); delay > 0 {
-		r.status.change(func(report *model.HostReport) { report.NextDial = time.Now().Add(delay) })
-		r.sleep(delay)
-	}
+	r.awaitTurn(r.pipeline.paces[r.backoff.Standing()])
 	// A socket is taken only now, since thousands may wait for their turn.
 	if err := r.takeSlot(ctx); err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ func (b *Backoff) Worked() bool { return b.workedEver }
 // Attempt is how one connection went.
 type Attempt struct {
 	Lasted     time.Duration // 0 if it never opened
-	Advanced   bool          // the cursor rose
+	Advanced   bool          // the position changed
 	Evicted    bool          // it was ended for holding too much memory
 	RetryAfter time.Duration // what the host asked for
 }

@@ -43,9 +43,7 @@ type Tracker struct {
 	position model.StreamPosition
 	// newest is the latest time on any event so far, or when tracking began. It
 	// tells a replay from a new event under an old seq.
-	newest time.Time
-	// expired is set once the event at the cursor has left the host's window.
-	expired bool
+	newest  time.Time
 	strikes int // unreadable frames since the cursor last moved
 
 	// The rest describes the present connection.
@@ -68,7 +66,7 @@ func (t *Tracker) Position() model.StreamPosition { return t.position }
 // again, if it can, to see that the stream is still the same one.
 func (t *Tracker) Dial() int64 {
 	t.dialled, t.joined, t.fallen = t.position.Cursor, t.position.Cursor <= 0, time.Time{}
-	if !t.joined && t.position.Digest != 0 && !t.expired {
+	if !t.joined && t.position.Digest != 0 {
 		t.dialled--
 	}
 	return t.dialled
@@ -122,8 +120,8 @@ func (t *Tracker) Unreadable() Action {
 
 func (t *Tracker) outdated() Action {
 	if t.dialled < t.position.Cursor {
-		// Perhaps only the event that we already have is gone, as on any quiet host.
-		t.expired = true
+		// Perhaps only the event that we already have is gone, as on any quiet host. No later reader asks for it either.
+		t.position.Digest = 0
 		return Redial
 	}
 	t.restart()
@@ -164,7 +162,7 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 
 func (t *Tracker) moveTo(ev *event.Event) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
-	t.joined, t.expired, t.strikes, t.fallen, t.unwatched = true, false, 0, time.Time{}, false
+	t.joined, t.strikes, t.fallen, t.unwatched = true, 0, time.Time{}, false
 	if ev.Time.After(t.newest) {
 		t.newest = ev.Time
 	}
@@ -172,7 +170,7 @@ func (t *Tracker) moveTo(ev *event.Event) {
 
 func (t *Tracker) restart() {
 	t.position = model.StreamPosition{Epoch: t.position.Epoch + 1}
-	t.expired, t.strikes, t.unwatched = false, 0, false
+	t.strikes, t.unwatched = 0, false
 }
 
 // digest is stored with the cursor, so its definition never changes. It leaves
