@@ -34,10 +34,14 @@ type release struct {
 	version         int
 }
 
-var first, second = &release{commit: "33520e3", version: 1}, &release{commit: "a2066bc", version: 2}
+var (
+	first  = &release{commit: "33520e3", version: 1}
+	second = &release{commit: "a2066bc", version: 2}
+	third  = &release{commit: "fc6871e", version: 3}
+)
 
 func TestMain(m *testing.M) {
-	for _, r := range []*release{first, second} {
+	for _, r := range []*release{first, second, third} {
 		folder, err := os.MkdirTemp("", "driftwood-release-")
 		if err != nil {
 			panic(err)
@@ -95,7 +99,9 @@ func (w *world) checkFilled(n *harness.Node) error {
 	defer machine.Close()
 	accounts, err := machine.Accounts([]string{w.stuck.DID, w.banned.DID})
 	require.NoError(w.t, err)
-	if machine.Summary().SealedThrough == 0 {
+	bounds, _, chunk, err := machine.Order(machine.Summary().Bounds.Trimmed, 1)
+	require.NoError(w.t, err)
+	if chunk == nil && bounds.Rewritten == 0 {
 		return errors.New("no order records are sealed or rewritten")
 	}
 	if accounts[0].Mark == 0 || accounts[0].Parked != 2 || !accounts[1].TakenDown {

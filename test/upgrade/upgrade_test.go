@@ -15,7 +15,7 @@ import (
 
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
-	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}} {
+	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}, "format 3": {third}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
@@ -155,6 +155,34 @@ func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
 		n.Start(t)
 	}
 	w.flow(all...)
+}
+
+// The third release has this program's version, so a node can go back at any time.
+func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	all := w.startOld(third, 4)
+	w.fill(all[0], sealingAfter)
+	voters, spare := bySeat(t, all)
+	stopLoad := w.load()
+
+	restartAs(t, voters[0], "")
+	for _, program := range []string{"", third.program} {
+		makeLeader(t, voters, program)
+		w.moderate(voters[1], fmt.Sprint("leader", len(program)))
+		w.flow(all...)
+	}
+	restartAs(t, voters[0], third.program)
+	w.flow(all...)
+	for _, n := range all {
+		restartAs(t, n, "")
+		w.flow(all...)
+	}
+	stopLoad()
+	for i := 1; i < len(w.seen); i++ {
+		require.Equal(t, w.seen[i-1].Seq+1, w.seen[i].Seq, "a rolling upgrade makes no jump")
+	}
+	w.requireLivesOn(append(voters, spare)...)
 }
 
 func bySeat(t *testing.T, all []*harness.Node) (voters []*harness.Node, spare *harness.Node) {
