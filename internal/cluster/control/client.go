@@ -98,6 +98,13 @@ func Call[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], req
 	}
 }
 
+// CallOrGiveUp is Call for background work, which fails rather than wait for a leader without end.
+func CallOrGiveUp[Q, A any](ctx context.Context, c *Client, method rpc.Method[Q, A], request *Q) (*A, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return Call(ctx, c, method, request)
+}
+
 // Open opens a stream to the leader, which fails when the leader changes.
 // Cancel ctx to release it.
 func Open[Q, A any](ctx context.Context, c *Client, stream rpc.Stream[Q, A]) (*rpc.Pipe[Q, A], error) {

@@ -132,5 +132,10 @@ func Without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
 }
 
+// SameItems reports whether two lists without repeats differ only in order.
+func SameItems[T comparable](a, b []T) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(item T) bool { return !slices.Contains(b, item) })
+}
+
 // Workspace is what a store of some capacity keeps from new events, so that it can rewrite when it is full.
 func Workspace(capacity int64) int64 { return min(1<<30, capacity/8) }

@@ -19,7 +19,6 @@ type Writer struct {
 	blocks  []Block
 	keys    []byte
 	records [][]byte
-	size    int
 }
 
 // Add appends an event, whose seq is above the last one's. It keeps no reference to the frame.
@@ -42,7 +41,6 @@ func (w *Writer) endBlock() {
 	records, buffer := w.encoder.finishInto(w.Buffer)
 	proofs := buffer[len(w.Buffer):]
 	w.records, w.Buffer = append(w.records, records), buffer
-	w.size += len(records) + len(proofs)
 	w.open.Records.Length, w.open.Proofs.Length = uint32(len(records)), uint32(len(proofs))
 	w.blocks, w.open = append(w.blocks, w.open), Block{}
 }
@@ -63,6 +61,6 @@ func (w *Writer) Finish() []byte {
 	for _, part := range parts {
 		rest = rest[copy(rest, part):]
 	}
-	w.blocks, w.keys, w.records, w.Buffer, w.size = nil, nil, nil, nil, 0
+	w.blocks, w.keys, w.records, w.Buffer = nil, nil, nil, nil
 	return file
 }

@@ -46,6 +46,8 @@ type rig struct {
 	stop    func()
 	batch   model.Batch // the last one
 	hostSeq int64
+
+	sealedThrough model.Seq
 }
 
 // newRig starts with alice known at the old host.

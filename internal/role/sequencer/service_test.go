@@ -32,8 +32,9 @@ func newSealedRig(t *testing.T) *rig {
 
 // sealOrder moves the oldest records to the store, as the released programs did.
 func (r *rig) sealOrder(count int) {
-	records := call(r, control.ReadOrder, control.OrderRequest{After: r.state.Summary().SealedThrough, Limit: count}).Records
+	records := call(r, control.ReadOrder, control.OrderRequest{After: r.sealedThrough, Limit: count}).Records
 	last := records[count-1]
+	r.sealedThrough = last.Last()
 	for sealed := false; !sealed; { // the leader may close the extent first
 		ctx, cancel := context.WithCancel(r.t.Context())
 		writer := extent.NewWriter(r.Net, r.Control, func(context.Context, []model.NodeID) (model.Extent, error) {

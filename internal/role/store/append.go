@@ -42,7 +42,7 @@ func (s *Store) serveAppends(ctx context.Context, pipe *appendPipe) error {
 		}
 	}()
 	if ctx.Err() == nil {
-		s.log.Debug("a writer's stream ended", "error", err)
+		s.Log.Debug("a writer's stream ended", "error", err)
 	}
 	return err
 }
@@ -123,7 +123,7 @@ func (s *Store) sync(file *disk.Appender) (uint32, error) {
 	start := time.Now()
 	end, err := file.Sync()
 	if err != nil {
-		s.log.Error("cannot sync an extent", "extent", file.Extent(), "error", err)
+		s.Log.Error("cannot sync an extent", "extent", file.Extent(), "error", err)
 		return 0, err
 	}
 	s.metrics.syncSeconds.Observe(time.Since(start).Seconds())

@@ -21,7 +21,7 @@ func (s *Store) mendCopies(ctx context.Context) {
 	for ctx.Err() == nil {
 		idle, err := s.MendNext(ctx, time.Now())
 		if err != nil && ctx.Err() == nil {
-			complaints.Do(func() { s.log.Warn("cannot complete a copy yet", "error", err) })
+			complaints.Do(func() { s.Log.Warn("cannot complete a copy yet", "error", err) })
 		}
 		if idle != nil {
 			_, _ = wait.Receive(ctx, idle)
@@ -37,7 +37,7 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 		return idle, nil
 	}
 	// A copy that is not whole may still have the records that all others lack.
-	sources := slices.DeleteFunc(slices.Concat(e.Whole, e.Stores), func(id model.NodeID) bool { return id == s.self })
+	sources := slices.DeleteFunc(slices.Concat(e.Whole, e.Stores), func(id model.NodeID) bool { return id == s.Self })
 	fetch := func(offset, limit uint32) ([]byte, error) {
 		records, err := s.peers.Records(ctx, sources, e.ID, offset, limit)
 		s.metrics.repaired.Add(float64(len(records)))

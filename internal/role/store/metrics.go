@@ -22,7 +22,7 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 	}
 	gauge("stored_bytes", "Bytes in this store's copies.", func() float64 { return float64(s.Usage().Stored) })
 	gauge("disk_free_bytes", "Free bytes on the store's disk.", func() float64 { return float64(s.Usage().DiskFree) })
-	gauge("repair_backlog", "Copies that wait to be checked or fetched.", func() float64 { return float64(s.workQueue.backlog()) })
+	gauge("repair_backlog", "Copies that wait to be checked or fetched.", func() float64 { return float64(len(s.workQueue.newest().Mend)) })
 	gauge("full", "1 while the store refuses records for lack of room.", func() float64 {
 		if s.Usage().Full {
 			return 1

@@ -20,7 +20,7 @@ type orphans map[model.ExtentID][]model.Segment
 func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (deletable []model.ExtentID) {
 	known, copies := s.orphans, s.disk.Copies()
 	s.orphans = orphans{}
-	offer := &control.Orphans{Store: s.self}
+	offer := &control.Orphans{Store: s.Self}
 	for _, id := range released {
 		runs, err := known[id], error(nil)
 		if runs == nil {
@@ -36,9 +36,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 	if len(known)+len(s.orphans) == 0 {
 		return deletable
 	}
-	ctx, cancel := context.WithTimeout(ctx, planTimeout)
-	defer cancel()
-	keep, err := control.Call(ctx, s.control, control.OfferOrphans, offer)
+	keep, err := control.CallOrGiveUp(ctx, s.Control, control.OfferOrphans, offer)
 	if err != nil {
 		return deletable
 	}

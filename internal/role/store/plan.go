@@ -13,13 +13,12 @@ const (
 	minPlanInterval = 500 * time.Millisecond
 	// planTimePerExtent keeps the work of reviewing level as a store fills.
 	planTimePerExtent = time.Second / 5000
-	planTimeout       = 30 * time.Second
 )
 
 func (s *Store) followPlans(ctx context.Context) {
 	for {
 		if err := s.FollowPlan(ctx); err != nil && ctx.Err() == nil {
-			s.log.Warn("the store got no plan", "error", err)
+			s.Log.Warn("the store got no plan", "error", err)
 		}
 		if !wait.Sleep(ctx, max(minPlanInterval, time.Duration(len(s.plan.Extents)+len(s.plan.Keep))*planTimePerExtent)) {
 			return
@@ -30,32 +29,25 @@ func (s *Store) followPlans(ctx context.Context) {
 // FollowPlan reports to the sequencer once. It deletes what the answer releases, and queues what is to be mended.
 func (s *Store) FollowPlan(ctx context.Context) error {
 	s.disk.Recount()
-	report := Review(s.self, s.plan, s.disk.Copies()).Report
-	if s.control.View().Reached(model.Version3) { // an older leader would send only what has changed
+	report := Review(s.Self, s.plan, s.disk.Copies()).Report
+	if s.Control.View().Reached(model.Version3) { // an older leader would send only what has changed
 		report.Has = s.plan.Tag
 	}
-	next, err := s.exchange(ctx, report)
+	next, err := control.CallOrGiveUp(ctx, s.Control, control.PlanStore, &report)
 	if err != nil {
 		return err
 	}
+	if len(report.Lost) > 0 {
+		s.metrics.lost.Add(float64(len(report.Lost)))
+		s.Log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
+	}
 	s.plan = next
 	copies := s.disk.Copies()
-	findings := Review(s.self, s.plan, copies)
-	s.losses.review(s.self, s.plan, copies, time.Now())
+	findings := Review(s.Self, s.plan, copies)
+	s.losses.review(s.Self, s.plan, copies, time.Now())
 	s.workQueue.set(findings)
 	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, s.plan.Keep)))
 	return nil
-}
-
-func (s *Store) exchange(ctx context.Context, report control.StoreReport) (*control.StorePlan, error) {
-	ctx, cancel := context.WithTimeout(ctx, planTimeout)
-	defer cancel()
-	plan, err := control.Call(ctx, s.control, control.PlanStore, &report)
-	if err == nil && len(report.Lost) > 0 {
-		s.metrics.lost.Add(float64(len(report.Lost)))
-		s.log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
-	}
-	return plan, err
 }
 
 func (s *Store) remove(ctx context.Context, released []model.ExtentID) {
@@ -64,7 +56,7 @@ func (s *Store) remove(ctx context.Context, released []model.ExtentID) {
 			continue
 		}
 		if err := s.disk.Remove(id); err != nil {
-			s.log.Error("cannot delete an extent", "extent", id, "error", err)
+			s.Log.Error("cannot delete an extent", "extent", id, "error", err)
 		}
 	}
 }

@@ -82,14 +82,9 @@ func (c *workQueue) mending(id model.ExtentID) bool {
 	return c.busy[id]
 }
 
-func (c *workQueue) backlog() int {
+// newest returns findings that the caller must not modify.
+func (c *workQueue) newest() Findings {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.findings.Mend)
-}
-
-func (c *workQueue) toScrub() []model.Extent {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.findings.Scrub)
+	return c.findings
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,7 +32,7 @@ func (s *Store) scrub(ctx context.Context) {
 	limiter := rate.NewLimiter(minScrubRate, scrubStep)
 	for rest := minScrubRest; ; {
 		// Listing before the rest spares the newest extents, which edges read from the page cache.
-		extents := s.workQueue.toScrub()
+		extents := slices.Clone(s.workQueue.newest().Scrub)
 		if !wait.Sleep(ctx, rest) {
 			return
 		}

@@ -46,9 +46,7 @@ type Config struct {
 
 // Store is one node's store. It is safe for concurrent use.
 type Store struct {
-	self                      model.NodeID
-	control                   *control.Client
-	log                       *slog.Logger
+	Config
 	disk                      *disk.Disk
 	recent                    *recent
 	peers                     Peers
@@ -59,7 +57,6 @@ type Store struct {
 	losses                    losses
 	metrics                   *metrics
 	stopped                   chan struct{}
-	failAfter                 time.Duration
 	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
 }
 
@@ -79,10 +76,9 @@ func Open(config Config) (*Store, error) {
 
 // New is Open for files that are counted already.
 func New(d *disk.Disk, peers Peers, config Config) *Store {
+	config.Log, config.FailAfter = cmp.Or(config.Log, slog.Default()), cmp.Or(config.FailAfter, defaultFailAfter)
 	s := &Store{
-		self:         config.Self,
-		control:      config.Control,
-		log:          cmp.Or(config.Log, slog.Default()),
+		Config:       config,
 		disk:         d,
 		recent:       newRecent(),
 		peers:        peers,
@@ -91,7 +87,6 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 		upkeepTurns:  semaphore.NewWeighted(bulkReads),
 		workQueue:    newWorkQueue(),
 		stopped:      make(chan struct{}),
-		failAfter:    cmp.Or(config.FailAfter, defaultFailAfter),
 	}
 	s.metrics = newMetrics(config.Metrics, s)
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
@@ -133,13 +128,13 @@ func (s *Store) watchSpace(ctx context.Context) {
 	wasFull := false
 	for wait.Sleep(ctx, measureInterval) {
 		if err := s.disk.Measure(); err != nil {
-			s.log.Debug("cannot measure the disk", "error", err)
+			s.Log.Debug("cannot measure the disk", "error", err)
 		}
 		usage := s.Usage()
 		if usage.Full && !wasFull {
-			s.log.Error("the store is full and takes no records: add a store or disk space, or shorten the retention", "stored", usage.Stored, "free", usage.DiskFree)
+			s.Log.Error("the store is full and takes no records: add a store or disk space, or shorten the retention", "stored", usage.Stored, "free", usage.DiskFree)
 		} else if wasFull && !usage.Full {
-			s.log.Info("the store has room again", "stored", usage.Stored, "free", usage.DiskFree)
+			s.Log.Info("the store has room again", "stored", usage.Stored, "free", usage.DiskFree)
 		}
 		wasFull = usage.Full
 	}
@@ -152,8 +147,8 @@ func (s *Store) accept(store model.NodeID) error {
 		return errStopped
 	default:
 	}
-	if store != s.self {
-		return fmt.Errorf("%w: this is %s, not %s", extent.ErrWrongStore, s.self, store)
+	if store != s.Self {
+		return fmt.Errorf("%w: this is %s, not %s", extent.ErrWrongStore, s.Self, store)
 	}
 	return nil
 }

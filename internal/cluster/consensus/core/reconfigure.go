@@ -66,7 +66,7 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 			next.Learners = append(next.Learners, w)
 		}
 	}
-	if !slices.Equal(next.Voters, m.Voters) || !sameMembers(next.Learners, m.Learners) {
+	if !slices.Equal(next.Voters, m.Voters) || !model.SameItems(next.Learners, m.Learners) {
 		return next, true
 	}
 	for _, learner := range m.Learners {
@@ -126,10 +126,6 @@ func (c *Core) readdress(members, want []Member) []Member {
 		}
 	}
 	return members
-}
-
-func sameMembers(a, b []Member) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(m Member) bool { return !slices.Contains(b, m) })
 }
 
 // caughtUp reports whether a node is healthy, and at most a moment behind.

@@ -136,7 +136,7 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 			// Any of the old stores may have one of the synced copies of some record.
 			want = (&model.Extent{Whole: want, Stores: e.Stores}).Holders()
 		}
-		if len(want) >= max(s.View.SyncCopies, 1) && !sameSet(want, e.Stores) {
+		if len(want) >= max(s.View.SyncCopies, 1) && !model.SameItems(want, e.Stores) {
 			placements = append(placements, state.Placement{Extent: e.ID, Stores: want})
 		}
 	}
@@ -160,8 +160,4 @@ func Unplaced(view *model.View, checked func(model.NodeID, model.ExtentID) bool,
 		}
 	}
 	return keep, placements
-}
-
-func sameSet(a, b []model.NodeID) bool {
-	return len(a) == len(b) && model.Count(a, func(id model.NodeID) bool { return slices.Contains(b, id) }) == len(a)
 }

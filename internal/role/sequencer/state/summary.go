@@ -14,7 +14,6 @@ type Summary struct {
 	Applied         uint64
 	Now             time.Duration // log time
 	Bounds          control.Bounds
-	SealedThrough   model.Seq
 	Drafts          []Draft
 	Archive         uint64
 	RedactedExtents model.ExtentID // the last that may hold redacted events as ingest wrote them
@@ -38,7 +37,7 @@ func (m *Machine) Summary() *Summary { return m.summary.Load() }
 func (m *Machine) publish() {
 	t, old := &m.ledger.Totals, m.Summary()
 	s := &Summary{
-		Applied: t.Applied, Now: t.Now, Bounds: m.ledger.Bounds(), SealedThrough: t.SealedThrough, Sealing: len(t.OrderExtents) > 0,
+		Applied: t.Applied, Now: t.Now, Bounds: m.ledger.Bounds(), Sealing: len(t.OrderExtents) > 0,
 		Removed:         m.ledger.Policy.Removed,
 		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
 		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,

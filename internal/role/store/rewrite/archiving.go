@@ -62,7 +62,7 @@ func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage 
 		objects = append(objects, object)
 	}
 	for page := range slices.Chunk(objects, control.MaxPage) {
-		unused, err := call(ctx, r, control.Garbage, &page)
+		unused, err := control.CallOrGiveUp(ctx, r.Control, control.Garbage, &page)
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +89,7 @@ func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment) (k
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	kept, err := call(ctx, r, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...)})
+	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...)})
 	if err != nil {
 		return nil, err
 	}

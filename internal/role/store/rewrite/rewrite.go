@@ -25,10 +25,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const (
-	idlePause   = 500 * time.Millisecond
-	callTimeout = 30 * time.Second
-)
+const idlePause = 500 * time.Millisecond
 
 var failurePauses = backoff.Doubling{First: idlePause, Most: 8 * time.Second}
 
@@ -92,7 +89,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 
 // Do asks for one task and does it. It reports whether there was one.
 func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, control.Task], request *control.TaskRequest) (busy bool, err error) {
-	task, err := call(ctx, r, next, request)
+	task, err := control.CallOrGiveUp(ctx, r.Control, next, request)
 	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
 	switch {
 	case err != nil:
@@ -100,7 +97,7 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	case task.Write != nil:
 		outcome.Written, err = r.write(ctx, task)
 		if err != nil { // another store gets the range while this one pauses
-			_, _ = call(ctx, r, control.FinishTask, &control.Outcome{Node: r.Self, Abandoned: task.Write.ID}) // or else the next request says so
+			_, _ = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, &control.Outcome{Node: r.Self, Abandoned: task.Write.ID}) // or else the next request says so
 		}
 	case len(task.Search) > 0:
 		outcome.Redactions = task.Redactions.Made
@@ -116,16 +113,10 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		return false, nil
 	}
 	if err == nil {
-		_, err = call(ctx, r, control.FinishTask, outcome)
+		_, err = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, outcome)
 	}
 	if task.Upload != nil && errors.Is(err, control.ErrTaskOver) { // the sweep for it may have gone by
 		err = r.Archive.Delete(ctx, task.Upload)
 	}
 	return true, err
-}
-
-func call[Q, A any](ctx context.Context, r *Rewriter, method rpc.Method[Q, A], request *Q) (*A, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return control.Call(ctx, r.Control, method, request)
 }

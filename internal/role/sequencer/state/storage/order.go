@@ -14,8 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
-const tailRecords = 8192
-
 // Spot is where an event's bytes are.
 type Spot struct {
 	Location model.Location
@@ -121,9 +119,6 @@ func (m *Machine) EndRecord() {
 		return
 	}
 	m.Write.Blind.Set(ledger.Order.ByNumber(uint64(m.growing.Last())), codec.Marshal(&m.growing))
-	if len(m.tail) >= tailRecords {
-		m.tail = slices.Clone(m.tail[tailRecords/2:])
-	}
 	m.tail, m.growing = append(m.tail, m.growing), model.OrderRecord{}
 }
 

@@ -15,32 +15,27 @@ import (
 // after. If those have been moved to the stores it returns their chunk instead.
 // Below Bounds.Trimmed or Bounds.Rewritten it returns neither.
 func (q Queries) Order(after model.Seq, limit int) (bounds control.Bounds, records []model.OrderRecord, chunk *Chunk, err error) {
-	for {
-		q.m.Mu.RLock()
-		bounds, tail, flushed := q.m.Bounds(), q.m.tail, q.m.Write == nil
-		inTail := func(after model.Seq) bool { return len(tail) > 0 && after >= tail[0].First-1 }
-		switch {
-		case after < bounds.Spent() || after >= bounds.Head:
-			q.m.Mu.RUnlock()
-			return bounds, nil, nil, nil
-		case inTail(after):
-			q.m.Mu.RUnlock()
-			return bounds, RecordsAfter(tail, after, limit), nil, nil
-		}
-		// The store is behind at worst, and is read without the lock.
-		stored, release := q.m.DB.Freeze()
+	q.m.Mu.RLock()
+	bounds, tail := q.m.Bounds(), q.m.tail
+	switch {
+	case after < bounds.Spent() || after >= bounds.Head:
 		q.m.Mu.RUnlock()
-		records, chunk, err = storedOrder(stored, after, limit)
-		if n := len(records); n > 0 && inTail(records[n-1].Last()) {
-			records = append(records, RecordsAfter(tail, records[n-1].Last(), limit-n)...)
-		}
-		if err = errors.Join(err, release()); err != nil || flushed || len(records) > 0 || chunk != nil {
-			return bounds, records, chunk, err
-		}
-		if err := q.m.Flush(); err != nil {
-			return bounds, nil, nil, err
-		}
+		return bounds, nil, nil, nil
+	case len(tail) > 0 && after >= tail[0].First-1:
+		q.m.Mu.RUnlock()
+		return bounds, RecordsAfter(tail, after, limit), nil, nil
 	}
+	// The store is read without the lock. The tail has all that it lacks.
+	stored, release := q.m.DB.Freeze()
+	q.m.Mu.RUnlock()
+	records, chunk, err = storedOrder(stored, after, limit)
+	if n := len(records); n > 0 {
+		after = records[n-1].Last()
+	}
+	if err = errors.Join(err, release()); err == nil && chunk == nil {
+		records = append(records, RecordsAfter(tail, after, limit-len(records))...)
+	}
+	return bounds, records, chunk, err
 }
 
 // Gaps finds where the seq has jumped among the kept events, which the first release did not

@@ -14,35 +14,37 @@ import (
 )
 
 func TestOrderIsWholeWhereverItsRecordsAre(t *testing.T) {
-	for name, forget := range map[string]int{"in the store and the tail": 2, "in neither until a flush": 3} {
-		db, err := kv.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		l := &ledger.Ledger{DB: db, Write: db.Begin()}
-		l.Flush = func() error {
-			err := l.Write.Commit()
-			l.Write = db.Begin()
-			return err
+	db, err := kv.Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	l := &ledger.Ledger{DB: db, Write: db.Begin()}
+	m, q := New(l)
+	require.NoError(t, m.Load())
+	var seqs []model.Seq
+	for round, count := range []int{3, 10_000, 2, 10_000} {
+		if round%2 == 1 { // as after a start, whose jump lies between the store and the tail
+			m.tail = nil
+			m.Jump(l.Totals.Head + 100)
 		}
-		m, q := New(l)
-		for n := range 4 {
-			m.SequenceOwn(model.Payload{1})
+		for range count {
+			seqs = append(seqs, m.SequenceOwn(model.Payload{1}))
 			m.EndRecord()
-			if n == 1 {
-				require.NoError(t, l.Flush())
+		}
+		for _, limit := range []int{1000, 1 << 20} {
+			var read []model.Seq
+			for after := model.Seq(0); after < l.Totals.Head; after = read[len(read)-1] {
+				_, records, _, err := q.Order(after, limit)
+				require.NoError(t, err)
+				require.Len(t, records, min(limit, len(seqs)-len(read)))
+				for _, r := range records {
+					read = append(read, r.First)
+				}
 			}
+			require.Equal(t, seqs, read)
 		}
-		m.tail = m.tail[forget:]
-		_, records, _, err := q.Order(0, 10)
-		require.NoError(t, err)
-		if forget > 2 {
-			_, rest, _, err := q.Order(records[len(records)-1].Last(), 10)
-			require.NoError(t, err)
-			records = append(records, rest...)
-		}
-		require.Len(t, records, 4, name)
-		for i, r := range records {
-			require.EqualValues(t, i+1, r.First, name)
-		}
-		require.NoError(t, errors.Join(l.Write.Commit(), db.Close()))
+		m.Store()
+		require.NoError(t, l.Write.Commit())
+		l.Write = db.Begin()
 	}
+	require.Less(t, len(m.tail), 10_000)
+	require.NoError(t, errors.Join(l.Write.Commit(), db.Close()))
 }

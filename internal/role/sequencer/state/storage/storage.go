@@ -4,6 +4,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,8 +65,14 @@ func (m *Machine) Load() error {
 	)
 }
 
-// Store adds the changed extents to the write.
-func (m *Machine) Store() { ledger.StoreRows(m.Write.Blind, ledger.Extents, m.extents, m.dirty) }
+// Store adds the changed extents to the write. Only now may the tail forget records, since the store is about to have them all.
+func (m *Machine) Store() {
+	const tailRecords = 8192
+	ledger.StoreRows(m.Write.Blind, ledger.Extents, m.extents, m.dirty)
+	if len(m.tail) >= tailRecords {
+		m.tail = slices.Clone(m.tail[len(m.tail)-tailRecords/2:])
+	}
+}
 
 // Row is nil for an extent that is gone. The caller must not modify it.
 func (m *Machine) Row(id model.ExtentID) *Row { return m.extents[id] }
