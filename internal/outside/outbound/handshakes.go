@@ -31,6 +31,11 @@ func handshake(conn net.Conn, config *tls.Config) (*tls.Conn, error) {
 	err := secure.Handshake()
 	wire.slot.Leave()
 	wire.slot = nil
+	// The connection shares these lists and has no more use for them. Parsed, they would double what the collector scans of it.
+	state := secure.ConnectionState()
+	for _, chain := range append(state.VerifiedChains, state.PeerCertificates) {
+		clear(chain)
+	}
 	return secure, err
 }
 

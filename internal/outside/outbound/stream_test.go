@@ -2,6 +2,8 @@ package outbound
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"context"
 	"io"
 	"net"
@@ -151,6 +153,8 @@ func TestPublicHostIsReadOverTLS(t *testing.T) {
 	require.NoError(t, err)
 	defer stream.Close()
 	requireNext(t, stream, []byte("example.com/xrpc/com.atproto.sync.subscribeRepos?cursor=0"))
+	state := stream.conn.(*tls.Conn).ConnectionState()
+	require.Equal(t, [][]*x509.Certificate{{nil}, {nil}}, append(state.VerifiedChains, state.PeerCertificates), "no certificate stays in memory")
 
 	_, err = client.Subscribe(t.Context(), "another.test", 0)
 	require.ErrorContains(t, err, "certificate")

@@ -78,6 +78,15 @@ func Leaf(name string) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{leaf.Raw, intermediate.Raw}, PrivateKey: leaf.key}, nil
 }
 
+// Server returns settings with a certificate of their own, since a client keeps only one copy of any that servers share.
+func Server(name string) *tls.Config {
+	leaf := sync.OnceValues(func() (*tls.Certificate, error) {
+		leaf, err := Leaf(name)
+		return &leaf, err
+	})
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return leaf() }}
+}
+
 // Client returns settings that verify a server against the simulator's root and the system's.
 func Client() *tls.Config { return &tls.Config{RootCAs: roots()} }
 

@@ -152,17 +152,12 @@ func (n *Network) build(ctx context.Context) error {
 }
 
 func (n *Network) serve(lifetime context.Context) error {
-	leaf, err := certs.Leaf(n.parts[n.opts.Part].name)
-	if err != nil {
-		return err
-	}
-	secure := &tls.Config{Certificates: []tls.Certificate{leaf}}
 	// A relay that is killed, or only probes a port, breaks handshakes off.
 	silent := log.New(io.Discard, "", 0)
 	for _, l := range n.listeners {
 		server := &http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Second}
 		if n.scenario.Network.TLS {
-			l.Listener, server.ErrorLog = tls.NewListener(l.Listener, secure), silent
+			l.Listener, server.ErrorLog = tls.NewListener(l.Listener, certs.Server(n.parts[n.opts.Part].name)), silent
 		}
 		server.BaseContext = func(net.Listener) context.Context { return lifetime }
 		if l.host < 0 {
