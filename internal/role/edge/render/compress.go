@@ -58,12 +58,19 @@ func (d *deflater) compress(payload []byte, afresh bool) []byte {
 	return bytes.TrimSuffix(d.out.Bytes(), []byte(flushMark))
 }
 
-// Its frames use no dictionary, and a decoder that holds Jetstream's reads them all the same.
-var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
+// Their frames use no dictionary, and a decoder that holds Jetstream's reads them all the same.
+// One shared encoder would take its tables in rotation, and find each of them out of the processor's cache.
+var zstdEncoders = sync.Pool{New: func() any {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindow), // the options are valid
-		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false), zstd.WithAllLitEntropyCompression(true))
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
 	return encoder
-})
+}}
+
+func appendZstd(to, payload []byte) []byte {
+	encoder := zstdEncoders.Get().(*zstd.Encoder)
+	defer zstdEncoders.Put(encoder)
+	return encoder.EncodeAll(payload, to)
+}
 
 // compress returns the same messages, compressed.
 func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
@@ -76,7 +83,7 @@ func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
 		case len(payload) == 0:
 			w.Add(ev, 0, false)
 		case form.Compression == Zstd:
-			w.message = zstdEncoder().EncodeAll(payload, w.message[:0])
+			w.message = appendZstd(w.message[:0], payload)
 			w.Add(ev, ws.OpBinary, false, w.message)
 		default:
 			afresh := !begun || form.Compression == DeflateEach || len(payload) > aloneAbove
@@ -97,7 +104,7 @@ func (f Form) opCode() ws.OpCode {
 // Frame returns a message that belongs to no block, such as an error. It leaves a deflate context as it is.
 func (f Form) Frame(payload []byte) ws.Frame {
 	if f.Compression == Zstd {
-		return ws.NewBinaryFrame(zstdEncoder().EncodeAll(payload, nil))
+		return ws.NewBinaryFrame(appendZstd(nil, payload))
 	}
 	return ws.NewFrame(f.opCode(), true, payload)
 }
