@@ -31,7 +31,7 @@ type host struct {
 	crawls  uint32 // owned by followAssignments
 	crawled chan struct{}
 
-	reported model.HostReport // owned by reportHosts
+	reported model.HostReport // owned by makeRounds
 }
 
 func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
@@ -39,7 +39,7 @@ func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
 		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
 		lane: flow.NewLane(assigned.DiskUse), crawled: make(chan struct{}, 1),
 	}
-	h.holder = s.held.NewHolder(func() { (*h.evict.Load())() })
+	h.holder = s.holding.NewHolder(func() { (*h.evict.Load())() })
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Since: time.Now()}

@@ -87,7 +87,7 @@ func (l *loop) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		l.drain()
+		l.takePiledUp()
 		now := time.Now()
 		l.startChecks()
 		l.startQuestions(ctx, now)
@@ -111,7 +111,7 @@ func (l *loop) takeArrivals(round *time.Timer) {
 	}
 }
 
-func (l *loop) drain() {
+func (l *loop) takePiledUp() {
 	verified, actions := len(l.verified), len(l.actions)
 	now := time.Now()
 	for range verified {

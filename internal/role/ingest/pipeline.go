@@ -24,15 +24,15 @@ type pipeline struct {
 	*Ingest
 	hosts   sync.Map // *host by model.HostID
 	loop    *loop
-	held    *holding.Pool
+	holding *holding.Pool
 	paces   [stream.Standings]*pace
 	readers sync.WaitGroup
 }
 
 func newPipeline(in *Ingest) *pipeline {
-	moving, held := divideMemory(in.config.Memory)
+	moving, still := divideMemory(in.config.Memory)
 	return &pipeline{
-		Ingest: in, loop: newLoop(in, moving, held/2), held: holding.NewPool(held), paces: newPaces(machine.Cores()),
+		Ingest: in, loop: newLoop(in, moving, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
 	}
 }
 
@@ -59,7 +59,7 @@ func newPaces(cores int) [stream.Standings]*pace {
 func (s *pipeline) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
-		s.loop.run, s.keepSessions, s.watchConnections, s.reportHosts, s.followPressure, s.evictHolders,
+		s.loop.run, s.keepSessions, s.makeRounds, s.followPressure, s.evictHolders,
 	} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -72,7 +72,7 @@ func (s *pipeline) run(ctx context.Context) error {
 }
 
 func (s *pipeline) evictHolders(ctx context.Context) error {
-	return s.held.Run(ctx, func() (holders []*holding.Holder) {
+	return s.holding.Run(ctx, func() (holders []*holding.Holder) {
 		for h := range s.eachHost {
 			holders = append(holders, h.holder)
 		}

@@ -13,7 +13,7 @@ import (
 
 // divideMemory splits the memory for hosts' events into what is on its way to a receipt, as much
 // again for the queue, and the rest for bytes that do not move on by themselves.
-func divideMemory(size int64) (moving, held int64) {
+func divideMemory(size int64) (moving, still int64) {
 	moving = min(size/5, 48<<20)
 	return moving, size - 2*moving
 }
@@ -89,7 +89,7 @@ func (s *pipeline) followPressure(ctx context.Context) error {
 		q.Unlock()
 		s.metrics.window.Set(float64(window))
 		s.metrics.budget.Set(budget)
-		s.metrics.buffered.Set(float64(s.held.Used()))
+		s.metrics.buffered.Set(float64(s.holding.Used()))
 		if !wait.Sleep(ctx, flow.PressureInterval) {
 			return ctx.Err()
 		}

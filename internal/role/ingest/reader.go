@@ -212,7 +212,7 @@ func (r *reader) grow(begun []byte, size int) ([]byte, error) {
 
 func (r *reader) charge(ctx context.Context, size int64) error {
 	if !r.holder.TryTake(size - r.charged) {
-		r.status.begin(heldBack, time.Now())
+		r.status.begin(starved, time.Now())
 		if err := r.holder.Take(ctx, size-r.charged); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ type activity uint8
 
 const (
 	working   activity = iota // not on the socket
-	heldBack                  // for want of memory
+	starved                   // for want of memory
 	listening                 // for the next frame
 	receiving                 // the rest of a frame
 )
@@ -63,7 +63,7 @@ func (s *status) change(edit func(*model.HostReport)) {
 func (s *status) begin(next activity, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.activity, s.since = next, now; next == heldBack {
+	if s.activity, s.since = next, now; next == starved {
 		s.report.Throttle = model.ThrottleMemory
 	}
 }
@@ -122,7 +122,7 @@ func (s *status) nextReport(now time.Time) model.HostReport {
 		s.report.Behind = false
 	}
 	report := s.report
-	if s.report.Sent, s.report.RefusedFor = (model.Traffic{}), ""; s.activity != heldBack {
+	if s.report.Sent, s.report.RefusedFor = (model.Traffic{}), ""; s.activity != starved {
 		s.report.Throttle = 0
 	}
 	return report

@@ -45,7 +45,7 @@ func TestUnfinishedFramesDoNotStopALargeOne(t *testing.T) {
 				told++
 			}
 		}
-		return told >= 8 && c.ingest.current.Load().held.Used() < c.ingest.config.Memory/2
+		return told >= 8 && c.ingest.current.Load().holding.Used() < c.ingest.config.Memory/2
 	})
 }
 
@@ -72,7 +72,7 @@ func TestAnEvictedHostLosesNothing(t *testing.T) {
 	s := c.ingest.current.Load()
 	c.await("events wait", func() bool { progress, _ := c.ingest.Progress(p.id); return progress.Read == 4 })
 	(*s.host(p.id).evict.Load())()
-	c.await("all is given back", func() bool { return s.held.Used() == 0 })
+	c.await("all is given back", func() bool { return s.holding.Used() == 0 })
 
 	c.locked(func() { c.directory[unknown.DID] = model.Identity{Host: p.name, Key: unknown.Key} })
 	claims := p.awaitCursor(0, 4)

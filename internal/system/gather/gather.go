@@ -16,26 +16,26 @@ var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, Size+Size/6
 type Conn struct {
 	*net.TCPConn
 
-	mu   sync.Mutex // TLS also writes while it reads
-	held *[]byte
+	mu       sync.Mutex // TLS also writes while it reads
+	gathered *[]byte
 }
 
 // Hold makes Write keep its bytes, and so never wait, until Send.
 func (c *Conn) Hold() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held == nil {
-		c.held = buffers.Get().(*[]byte)
+	if c.gathered == nil {
+		c.gathered = buffers.Get().(*[]byte)
 	}
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held == nil {
+	if c.gathered == nil {
 		return c.TCPConn.Write(p)
 	}
-	*c.held = append(*c.held, p...)
+	*c.gathered = append(*c.gathered, p...)
 	return len(p), nil
 }
 
@@ -43,12 +43,12 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) Send() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held == nil {
+	if c.gathered == nil {
 		return nil
 	}
-	_, err := c.TCPConn.Write(*c.held)
-	*c.held = (*c.held)[:0]
-	buffers.Put(c.held)
-	c.held = nil
+	_, err := c.TCPConn.Write(*c.gathered)
+	*c.gathered = (*c.gathered)[:0]
+	buffers.Put(c.gathered)
+	c.gathered = nil
 	return err
 }

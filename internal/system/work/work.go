@@ -102,6 +102,7 @@ func (g *gate) admit(class Class) {
 	g.busy[class]++
 	g.total++
 	// Use counts from that of the class that has the turn, so an idle class saves nothing up.
+	// Live jobs take their turns too, so that each share is one of all the work.
 	paid := g.used[class]
 	for c := range classes {
 		g.used[c] = max(0, g.used[c]-paid)

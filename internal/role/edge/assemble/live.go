@@ -46,7 +46,7 @@ func (a *Assembler) Follow(ctx context.Context, after model.Seq, cover model.Cov
 			})
 		}
 	}
-	tasks.Go(func() error { return drain(ctx, queue, deliver) })
+	tasks.Go(func() error { return deliverInOrder(ctx, queue, deliver) })
 	tasks.Go(func() error {
 		for {
 			plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: liveRecords, Wait: liveWait}, liveBlockBytes*Stretch(cover))
@@ -76,7 +76,7 @@ func (a *Assembler) buildLive(ctx context.Context, plan Plan, cover model.Cover,
 	return &Update{Blocks: []*block.Block{b}}, err
 }
 
-func drain(ctx context.Context, queue <-chan chan *Update, deliver func(*Update) error) error {
+func deliverInOrder(ctx context.Context, queue <-chan chan *Update, deliver func(*Update) error) error {
 	for {
 		built, err := wait.Receive(ctx, queue)
 		if err != nil {

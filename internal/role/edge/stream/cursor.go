@@ -96,7 +96,7 @@ func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 	case admit.FromTime:
 		after, expired, err = c.hub.Cache.Seek(ctx, bounds, c.Cursor.Value)
 		if err != nil {
-			return 0, false, fmt.Errorf("%w: %w", errUnreadable, err)
+			return 0, false, unreadable(ctx, err)
 		}
 		if !c.Form.V2 && namesSeq(c.Cursor.Value, after, bounds, time.Now()) {
 			c.Cursor.Kind = admit.FromSeq
@@ -111,8 +111,8 @@ func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 // since as a time it would start after that seq. Seqs get so large by --first-seq, or an earlier release's restore.
 func namesSeq(value int64, afterTime model.Seq, bounds control.Bounds, now time.Time) bool {
 	_, stranded := bounds.Stranding(value)
-	held := value > max(bounds.Trimmed, bounds.Unrecorded) && !stranded
-	return value <= afterTime && (held || value > now.Add(clockError).UnixMicro())
+	kept := value > max(bounds.Trimmed, bounds.Unrecorded) && !stranded
+	return value <= afterTime && (kept || value > now.Add(clockError).UnixMicro())
 }
 
 // overtaken deals with trimming that has reached the consumer. If it has not
@@ -123,7 +123,7 @@ func (c *Consumer) overtaken(ctx context.Context) error {
 	}
 	bounds, err := control.Call(ctx, c.hub.Control, control.ConfirmBounds, &control.None{})
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
+		return unreadable(ctx, err)
 	}
 	return c.seek(ctx, *bounds)
 }

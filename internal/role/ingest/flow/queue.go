@@ -2,8 +2,8 @@
 //
 // Hosts take turns by deficit round robin, and two things limit the total. The window bounds
 // what is on its way to a receipt. The budget bounds what hosts send beyond their own pace,
-// and follows the consumers and the stores' room. A host that waits is not read, so its
-// backlog stays with it.
+// and follows the consumers and the stores' room. No small host gets more than a set part of
+// it. A host that waits is not read, so its backlog stays with it.
 //
 // It does no I/O and reads no clock. Nothing here is safe for concurrent use.
 package flow
