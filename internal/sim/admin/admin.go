@@ -91,6 +91,12 @@ func (n Node) RequestCrawl(ctx context.Context, hostname string) error {
 	return err
 }
 
+// SkipRecovery lets a restarted voter vote without hearing from a lost one.
+func (n Node) SkipRecovery(ctx context.Context) error {
+	_, err := n.call(ctx, crawlTimeout, http.MethodPost, "/admin/cluster/skip-recovery", []byte("{}"))
+	return err
+}
+
 // Redact takes an account down, and its events out of the log.
 func (n Node) Redact(ctx context.Context, did string) error { return n.moderate(ctx, "redact", did) }
 

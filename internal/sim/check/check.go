@@ -105,6 +105,8 @@ type Input struct {
 	Crawled, Start int64
 	// Outages are the times when the whole relay was down.
 	Outages []consumer.Span
+	// Strikes are the times when a fault was in force, if the simulator caused them.
+	Strikes []consumer.Span
 	// Redactions holds, by DID, the time from the request to its answer.
 	Redactions map[string]consumer.Span
 	// Censuses are in order of time.

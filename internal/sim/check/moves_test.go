@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/record"
 )
 
@@ -59,20 +60,23 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 			then(w)
 		}
 	}
-	// subscribed takes the start, end and cursor of each of the host's subscriptions, in seconds. Zero is no end.
-	subscribed := func(all ...[3]float64) func(*world) {
+	// subscribed takes when a fault of 1 s began, and each subscription's start, end and first event. All are seconds, and zero is no end.
+	type times = [3]float64
+	subscribed := func(fault float64, all ...times) func(*world) {
+		at := func(seconds float64) int64 { return start + int64(seconds*1e6) }
 		return func(w *world) {
-			w.disturbed = true
+			w.disturbed, w.strikes = true, []consumer.Span{{From: at(fault), To: at(fault + 1)}}
 			for _, s := range all {
-				noted := record.Subscription{From: start + int64(s[0]*1e6), Cursor: start + int64(s[2]*1e6)}
+				noted := record.Subscription{From: at(s[0]), First: at(s[2])}
 				if s[1] != 0 {
-					noted.To = start + int64(s[1]*1e6)
+					noted.To = at(s[1])
 				}
 				w.ledger.Hosts[own].Subscriptions = append(w.ledger.Hosts[own].Subscriptions, noted)
 			}
 		}
 	}
-	redialled := subscribed([3]float64{1, 9.5, 0}, [3]float64{30, 0, 9})
+	redialled := subscribed(9.5, times{1, 9.5, 0}, times{30, 0, 9})
+	fromOutside := func(w *world) { redialled(w); w.strikes = nil }
 	nothing, lost := func(*world) {}, []check.Rule{check.Lost}
 	unexcused := []check.Rule{check.Lost, check.Resync}
 	for name, c := range map[string]struct {
@@ -88,12 +92,19 @@ func TestAMoveExcusesACommitOnlyIfTheRelayWasBehindAndTellsOfIt(t *testing.T) {
 		"a late #sync passes over them":                {passOver(13, 20, startAfter), behind, lost},
 		"its host's backlog was unread":                {withSync, func(w *world) { w.bystander(own, 9.9, 16).Untimed = true }, nil},
 		"its host had no subscriber":                   {withSync, redialled, nil},
-		"its subscriber hung, and was replaced":        {withSync, subscribed([3]float64{1, 0, 0}, [3]float64{14, 0, 9}), nil},
-		"the next was killed too":                      {withSync, subscribed([3]float64{1, 9.5, 0}, [3]float64{11, 11.2, 9}, [3]float64{16, 0, 9}), nil},
-		"a new subscriber came in time":                {withSync, subscribed([3]float64{1, 9.5, 0}, [3]float64{13, 0, 9}), unexcused},
-		"its subscriber stayed long":                   {withSync, subscribed([3]float64{1, 21, 0}, [3]float64{22, 0, 9}), unexcused},
-		"the relay had passed over it":                 {withSync, subscribed([3]float64{1, 12, 0}, [3]float64{16, 0, 10.001}), unexcused},
-		"no fault explains the new subscriber":         {withSync, func(w *world) { redialled(w); w.disturbed = false }, unexcused},
+		"its subscriber hung, and was replaced":        {withSync, subscribed(9.5, times{1, 0, 0}, times{14, 0, 9}), nil},
+		"the next was killed too":                      {withSync, subscribed(9.5, times{1, 9.5, 0}, times{11, 11.2, 9}, times{16, 0, 9}), nil},
+		"a late event shows a fault from outside":      {withSync, func(w *world) { fromOutside(w); w.bystander(other, 9.6, 11.7) }, nil},
+		"nothing shows one":                            {withSync, fromOutside, unexcused},
+		"the fault was long before":                    {withSync, subscribed(-30, times{1, 9.5, 0}, times{30, 0, 9}), unexcused},
+		"a new subscriber came in time":                {withSync, subscribed(9.5, times{1, 9.5, 0}, times{13, 0, 9}), unexcused},
+		"its subscriber stayed long":                   {withSync, subscribed(9.5, times{1, 21, 0}, times{22, 0, 9}), unexcused},
+		"its subscriber was healthy":                   {withSync, subscribed(5, times{1, 19.5, 0}, times{20, 0, 9}), unexcused},
+		"the fault came after its time":                {withSync, subscribed(13, times{1, 13, 0}, times{20, 0, 9}), unexcused},
+		"the last of many was healthy":                 {withSync, subscribed(9.5, times{1, 11, 0}, times{11, 13, 9}, times{13, 19, 9}, times{19, 0, 9}), unexcused},
+		"the relay had passed over it":                 {withSync, subscribed(9.5, times{1, 12, 0}, times{16, 0, 10}), unexcused},
+		"an earlier reader had":                        {withSync, subscribed(9.5, times{1, 11, 0}, times{12, 13, 10}, times{20, 0, 9}), unexcused},
+		"it had expired, or there was no cursor":       {withSync, subscribed(9.5, times{1, 11, 0}, times{300, 0, 300}), unexcused},
 		"another subscriber read its host on":          {withSync, func(w *world) { redialled(w); w.bystander(own, 11, 11.1) }, unexcused},
 		"it was unread, and no #sync tells":            {startAfter, redialled, lost},
 		"the record is silent":                         {withSync, nothing, unexcused},

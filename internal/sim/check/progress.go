@@ -11,9 +11,10 @@ import (
 const (
 	// lookupTime is how much longer than its host's others an event may take, in microseconds.
 	lookupTime = 500_000
-	// replacedWithin is how long a host may keep the subscription of a failed node. It is well below the half minute for which
-	// a healthy node holds an event that it has read and doubts.
+	// replacedWithin is how long a host may keep the subscription of a failed node.
 	replacedWithin = 10_000_000
+	// redialTime is how long after a fault its hosts may still be waiting for their dials.
+	redialTime = 30_000_000
 	// A relay that is behind on one node delays at least one in so many events, and more than a straggler or two.
 	leastShare, leastDelayed = 20, 3
 )
@@ -58,24 +59,37 @@ func (h *history) wasBehind(host uint32, wait consumer.Span) bool {
 		(slices.ContainsFunc(own, waitedToo) || slices.ContainsFunc(p.late, waitedToo) && p.crowdWaited(wait) || h.wasUnread(host, wait))
 }
 
-// wasUnread goes by a host's subscriptions, in a run with faults. Each that could have brought the event in time soon
-// ended or was replaced, as that of a failed node is, and the first that came too late asked for the event again.
+// wasUnread goes by a host's subscriptions. A fault must have cost the host its reader. Each subscription that had the
+// event in time must have been given up, at once or because of a fault, and each later one must have asked for it again.
 func (h *history) wasUnread(host uint32, wait consumer.Span) bool {
 	all, clock := h.hosts[host].Subscriptions, h.HostClocks[host]
-	due, tooLate := wait.From+clock, wait.To+clock-inFlight
 	for i, s := range all {
-		if s.From > tooLate {
-			return h.Disturbed && s.Cursor < due
+		got, end := max(s.From-clock, wait.From), int64(never)
+		if s.To != 0 {
+			end = s.To - clock
 		}
-		end := cmp.Or(s.To, never)
 		if i+1 < len(all) {
-			end = min(end, all[i+1].From)
+			end = min(end, all[i+1].From-clock)
 		}
-		if end-max(s.From, due) > replacedWithin {
+		switch {
+		case got > wait.From && s.First-clock >= wait.From:
+			return false
+		case got > wait.To-inFlight:
+			return h.faultBetween(wait.From-redialTime, wait.From+inFlight)
+		case end-got >= inFlight && (end-got > replacedWithin || !h.faultBetween(got, got+inFlight)):
 			return false
 		}
 	}
 	return false
+}
+
+// faultBetween takes the word of late events for the faults that others caused.
+func (h *history) faultBetween(from, to int64) bool {
+	faults := h.Strikes
+	if h.Disturbed && len(faults) == 0 {
+		faults = h.progress().late
+	}
+	return slices.ContainsFunc(faults, func(fault consumer.Span) bool { return fault.From <= to && fault.To >= from })
 }
 
 // crowdWaited looks at the events that were due in the first second of a wait.

@@ -39,6 +39,7 @@ type world struct {
 	feed       []event
 	delay      func(i int) time.Duration
 	outages    []consumer.Span
+	strikes    []consumer.Span
 	disturbed  bool
 	censuses   []check.Census
 	memory     map[int64]int64
@@ -141,7 +142,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Disturbed: w.disturbed, Censuses: w.censuses, Memory: w.memory, Redactions: w.redactions, Scenario: w.scenario,
+		Start: start, Outages: w.outages, Strikes: w.strikes, Disturbed: w.disturbed, Censuses: w.censuses, Memory: w.memory, Redactions: w.redactions, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

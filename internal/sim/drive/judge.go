@@ -24,6 +24,9 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 		Scenario: r.asRun(), Crawled: r.crawled.UnixMicro(), Start: r.start.UnixMicro(),
 		Disturbed: r.cluster == nil || len(r.strikes) > 0, Redactions: r.redactions,
 	}
+	for _, strike := range r.strikes {
+		in.Strikes = append(in.Strikes, consumer.Span{From: strike.From.UnixMicro(), To: strike.To.UnixMicro()})
+	}
 	if err := r.settle(ctx, &in); err != nil {
 		return nil, err
 	}

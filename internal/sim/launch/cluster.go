@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,8 @@ type Cluster struct {
 	listeners []net.Listener
 	tlsFlags  []string
 	bucket    *bucket // nil unless the scenario has one
+	// lastErased is the id that the last node to lose its disk had.
+	lastErased atomic.Pointer[string]
 }
 
 // Start launches the nodes, and returns when all are serving.
@@ -196,7 +199,8 @@ func (c *Cluster) create(ctx context.Context, binary string, env []string) error
 
 func (c *Cluster) awaitHealth(ctx context.Context, limit time.Duration) error {
 	return eachNode(c.nodes, func(n *node) error {
-		return pace.Retry(ctx, limit, func() error { return n.Health(ctx) })
+		operate := c.operator(ctx, n)
+		return pace.Retry(ctx, limit, func() error { return operate(n.Health(ctx)) })
 	})
 }
 

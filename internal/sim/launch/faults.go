@@ -46,7 +46,7 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 			defer n.child.Load().Pause()()
 			return wait()
 		case scenario.EmptyDisk:
-			return inTurn(kill, n.eraseDisk, wait, start)
+			return inTurn(kill, func() error { return s.noteErased(n) }, n.eraseDisk, wait, start)
 		case scenario.OldDisk:
 			return inTurn(kill, n.copyDisk, start, wait, kill, n.eraseDisk, n.restoreDisk, start)
 		case scenario.FlipByte:

@@ -111,12 +111,12 @@ type Host struct {
 	Subscriptions []Subscription
 }
 
-// Subscription is one connection to a host's stream that gave a cursor. Its times are Unix microseconds.
+// Subscription is one connection to a host's stream. Its times are Unix microseconds.
 type Subscription struct {
 	// To is zero while it lasts.
 	From, To int64
-	// Cursor is when the event at its cursor was put on the stream, and zero if that has expired.
-	Cursor int64
+	// First is when the first event that it asked for was put on the stream, and From if it asked for none.
+	First int64
 }
 
 // Small reports whether the host has ten accounts or fewer.

@@ -88,8 +88,8 @@ func (h *Host) subscribeRepos(w http.ResponseWriter, r *http.Request) {
 	s := &subscriber{host: h, next: h.nextSeq(), fate: h.fate}
 	if text != "" {
 		s.seek(cursor)
-		defer h.noteSubscription(cursor)()
 	}
+	defer h.noteSubscription(s.next)()
 	wake := h.wakers.Add()
 	h.lastConnected = time.Now().UnixMicro()
 	if h.firstConnected == 0 {
@@ -106,13 +106,11 @@ func (h *Host) subscribeRepos(w http.ResponseWriter, r *http.Request) {
 }
 
 // noteSubscription needs the lock. The function that it returns takes it.
-func (h *Host) noteSubscription(cursor uint64) (ended func()) {
-	noted, index := record.Subscription{From: time.Now().UnixMicro()}, len(h.subscriptions)
-	switch {
-	case cursor >= h.nextSeq():
-		noted.Cursor = noted.From
-	case cursor >= h.firstSeq:
-		noted.Cursor = h.events[cursor-h.firstSeq].at
+func (h *Host) noteSubscription(first uint64) (ended func()) {
+	now, index := time.Now().UnixMicro(), len(h.subscriptions)
+	noted := record.Subscription{From: now, First: now}
+	if first < h.nextSeq() {
+		noted.First = h.events[first-h.firstSeq].at
 	}
 	h.subscriptions = append(h.subscriptions, noted)
 	return func() {
@@ -122,7 +120,7 @@ func (h *Host) noteSubscription(cursor uint64) (ended func()) {
 	}
 }
 
-// Subscriptions returns all that gave a cursor.
+// Subscriptions returns all so far.
 func (h *Host) Subscriptions() []record.Subscription {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -1,0 +1,49 @@
+package launch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// operatorDelay leaves a voter the time to learn that the one that it waits for has been replaced.
+const operatorDelay = 5 * time.Second
+
+func (c *Cluster) noteErased(n *node) error {
+	var identity struct {
+		Node uint64 `json:"node,string"`
+	}
+	data, err := os.ReadFile(filepath.Join(n.data, "node.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // it was killed before it had an id
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &identity)
+	}
+	c.lastErased.Store(new(fmt.Sprintf("%016x", identity.Node)))
+	return err
+}
+
+// operator returns a filter for a node's health that does the one thing for which a relay needs a person: one of three
+// voters that restarts before an erased one has been replaced waits for it, until it is told to skip its recovery.
+func (c *Cluster) operator(ctx context.Context, n *node) func(health error) error {
+	var since time.Time
+	return func(health error) error {
+		erased := c.lastErased.Load()
+		switch {
+		case health == nil || erased == nil || !strings.Contains(health.Error(), "waits for an answer from "+*erased):
+			since = time.Time{}
+		case since.IsZero():
+			since = time.Now()
+		case time.Since(since) >= operatorDelay:
+			return errors.Join(health, n.SkipRecovery(ctx))
+		}
+		return health
+	}
+}
