@@ -69,18 +69,16 @@ func (r *hostReports) get(id model.HostID) (report model.HostReport) {
 }
 
 func (r *hostReports) status(h *model.Host) control.HostStatus {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	switch {
+	switch report := r.get(h.ID); {
 	case h.Banned:
 		return control.HostBanned
-	case int(h.ID) >= len(r.byID) || !r.byID[h.ID].Connected:
+	case !report.Connected:
 		return control.HostOffline
-	case h.Held > 0 || r.byID[h.ID].Throttle != 0:
+	case h.Held > 0 || report.Throttle != 0:
 		return control.HostThrottled
-	case r.byID[h.ID].Unreadable() && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
+	case report.Unreadable() && time.Since(report.LastEvent) > idleAfter:
 		return control.HostOffline
-	case h.Load == 0 && time.Since(r.byID[h.ID].LastEvent) > idleAfter:
+	case h.Load == 0 && time.Since(report.LastEvent) > idleAfter:
 		return control.HostIdle
 	}
 	return control.HostActive

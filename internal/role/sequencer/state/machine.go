@@ -15,7 +15,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,10 +79,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.storage, m.storageQueries = storage.New(m.ledger)
 	m.members = members.New(m.ledger, m.storage)
 	m.storage.Node = m.members.Node
-	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() (time.Duration, Import) {
-		s := m.Summary()
-		return s.Now, s.Import
-	})
+	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())
 	}

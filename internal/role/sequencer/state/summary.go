@@ -2,29 +2,21 @@ package state
 
 import (
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 // Summary is the state in brief, as of one entry. It is never modified, and
 // reading it never waits for Apply.
 type Summary struct {
-	Applied         uint64
-	Now             time.Duration // log time
-	Bounds          control.Bounds
-	Drafts          []Draft
-	Archive         uint64
-	RedactedExtents model.ExtentID // the last that may hold redacted events as ingest wrote them
-	Sealing         bool           // a leader before Version3 has extents open for order records
-	View            *model.View
-	Removed         []model.NodeID
-	hostsVersion    uint64
-	Unassigned      uint64 // rises when a host may need a reader
-	DirectoryCursor string
-	Import          Import
-	Formed          bool
+	ledger.Totals
+	Bounds       control.Bounds
+	View         *model.View
+	Removed      []model.NodeID
+	hostsVersion uint64
+	Unassigned   uint64 // rises when a host may need a reader
 	// Outdated is closed when there is a newer summary.
 	Outdated chan struct{}
 	// HostsOutdated is closed only when the view or a host's settings change, so that an entry need not wake every node's call.
@@ -36,13 +28,7 @@ func (m *Machine) Summary() *Summary { return m.summary.Load() }
 
 func (m *Machine) publish() {
 	t, old := &m.ledger.Totals, m.Summary()
-	s := &Summary{
-		Applied: t.Applied, Now: t.Now, Bounds: m.ledger.Bounds(), Sealing: len(t.OrderExtents) > 0,
-		Removed:         m.ledger.Policy.Removed,
-		DirectoryCursor: t.DirectoryCursor, Import: t.Import, Formed: t.Formed,
-		Drafts: t.Drafts, Archive: t.Archive, RedactedExtents: t.RedactedExtents,
-		Outdated: make(chan struct{}),
-	}
+	s := &Summary{Totals: *t, Bounds: m.ledger.Bounds(), Removed: m.ledger.Policy.Removed, Outdated: make(chan struct{})}
 	s.hostsVersion, s.Unassigned = m.hosts.Versions()
 	if old != nil && old.View.Version == t.ViewVersion {
 		s.View = old.View

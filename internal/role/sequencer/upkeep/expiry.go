@@ -43,7 +43,7 @@ func (l *Leader) Free() error {
 		_, failed := l.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
 	}
-	if summary.Sealing {
+	if len(summary.OrderExtents) > 0 { // a leader before Version3 left them open
 		_, failed := l.Commit(&state.Command{SealOrder: &state.Chunk{}})
 		err = errors.Join(err, failed)
 	}

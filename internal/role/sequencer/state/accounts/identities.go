@@ -114,8 +114,7 @@ func (m *Machine) ExpireChanges(before time.Duration) {
 
 // RecentChange returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
 func (q Queries) RecentChange(did string) (identity *model.Identity, err error) {
-	now, _ := q.m.published()
-	period := periodOf(now)
+	period := periodOf(q.m.published().Now)
 	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
 		key := changeKey(period-age, did)
 		q.m.unflushed.RLock()

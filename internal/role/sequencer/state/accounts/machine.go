@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -33,8 +32,8 @@ type Machine struct {
 	*ledger.Ledger
 	hosts     *hosts.Machine
 	storage   *storage.Machine
-	published func() (now time.Duration, progress ledger.Import) // for queries, which take no lock
-	readers   chan struct{}                                      // bounds the reads of accounts from the store, each of which can hold a thread
+	published func() *ledger.Totals // for queries, which take no lock
+	readers   chan struct{}         // bounds the reads of accounts from the store, each of which can hold a thread
 	unflushed unflushed
 
 	opened, dirty map[string]*account // by the current Apply
@@ -43,7 +42,7 @@ type Machine struct {
 }
 
 // New returns a machine that reads accounts as they are needed.
-func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, published func() (time.Duration, ledger.Import)) (*Machine, Queries) {
+func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, published func() *ledger.Totals) (*Machine, Queries) {
 	m := &Machine{Ledger: l, hosts: h, storage: s, published: published, readers: make(chan struct{}, readersPerCore*runtime.GOMAXPROCS(0))}
 	m.verdicts, m.arrivals = map[model.Verdict]uint64{}, map[model.HostID]int64{}
 	m.unflushed.rows, m.unflushed.changes = map[string][]byte{}, map[string][]byte{}

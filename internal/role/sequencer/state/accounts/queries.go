@@ -15,7 +15,7 @@ type Queries struct{ m *Machine }
 
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (q Queries) Accounts(dids []string) ([]model.Account, error) {
-	_, progress := q.m.published()
+	progress := q.m.published().Import
 	stored, err := q.m.readAccounts(dids)
 	accounts := make([]model.Account, len(stored))
 	for i := range stored {

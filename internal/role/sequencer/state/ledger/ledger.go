@@ -57,7 +57,7 @@ func (l *Ledger) Bounds() control.Bounds {
 	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Unrecorded: l.Totals.UpgradedAfter, Untimed: l.Totals.Untimed, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
 }
 
-// Totals is the state that changes with nearly every entry.
+// Totals is the state that changes with nearly every entry. Summaries hand copies out, so no item of its lists is edited.
 type Totals struct {
 	Applied         uint64
 	Now             time.Duration // log time
