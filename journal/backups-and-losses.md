@@ -54,3 +54,8 @@ Among nodes the median counts, and of two the earlier.
 - The status first showed one run of lost seqs, and leave for the next replaced it. Folders that were copied under load had two runs in one segment, which was then never written. It now shows a span over all of a segment's losses.
 - The node that created a cluster dated its first second by its own fast clock, before it had heard another. A leader now waits up to a second for most members.
 - A test of a backup from before a cluster grew failed once. A spare had heard the old voter's view a moment before it was asked, and had overwritten the voters that it remembered. It now records only what a leader says.
+
+## One loss, in many segments
+After a restore with no events, a consumer met three errors in a row, each advising the cursor of the next, and `skip-lost` was needed once for each segment's worth. A loss was cut where a segment ended. It now reaches to the first event that can be read, for at most 5 s of looking, both in the error and in what is given up.
+
+A segment with no copy left failed its upload until it expired. Never offering one would be simplest, but after a restore the bucket may already have it. So it is tried, and once found nowhere it waits for a copy to turn up. Replacing it by an empty segment, as `skip-lost` does for extents, was not built: until it expires it still counts as unavailable, and an erasure waits for it.
