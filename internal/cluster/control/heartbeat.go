@@ -53,6 +53,7 @@ type Audience struct {
 	Consumers int
 	// Reading ones have not stalled.
 	Reading int
+	Output  float64 // bytes a second
 	// Delay is how far the typical one of those is behind.
 	Delay time.Duration
 	// Live ones have fallen back by Tail, but for a tenth of their bytes, and by Starved at worst for want of the edge's time.

@@ -44,6 +44,7 @@ type watcher struct {
 	outrun   atomic.Bool
 	shedder  pace.Shedder
 	balanced time.Time
+	output   float64
 }
 
 // consult asks other edges how they fare, for as long as this one is unhealthy.
@@ -87,11 +88,14 @@ func (w *watcher) check(now time.Time) {
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
 	all, behind := w.streams.Census(now, status.Time)
 	reading := w.streams.Count() - all.Stalled
-	if shed, before := w.shedder.Observe(now, 2*len(behind) > reading, reading, beatReply.EdgeShare); shed {
+	if shed, before := w.shedder.Observe(now, all.Overloaded(), reading, beatReply.EdgeShare); shed {
 		w.streams.Shed(behind, before)
 	}
+	w.output += (float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds() - w.output) / 4
 	w.balanced = now
-	w.vitals.Store(&control.Audience{Reading: reading, Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved})
+	w.vitals.Store(&control.Audience{
+		Reading: reading, Output: w.output, Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved,
+	})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, int(w.children.Load()), status, memory, files)
 }

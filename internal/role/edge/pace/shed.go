@@ -2,22 +2,25 @@ package pace
 
 import "time"
 
-// An overload must last this long, so that a hiccup moves nobody.
-const shedNotice = 500 * time.Millisecond
+// An overload must last shedNotice, so that a hiccup moves nobody, and is over after shedCalm.
+const shedNotice, shedCalm = 500 * time.Millisecond, 10 * time.Second
 
-// Shedder decides when an overloaded edge sends a consumer elsewhere. It sends one at a time, so that
-// they do not swamp the next edge, and none that came during the overload, which may know no other.
+// Shedder decides when an overloaded edge sends a consumer elsewhere. It sends one at a time, so that they do not swamp
+// the next edge. One must have stayed for half of the overload, so one that knows no other edge is closed ever more seldom.
 type Shedder struct {
-	began time.Time // zero unless overloaded
+	began, calm, last time.Time // of the overload; when there was last none, and last one
 }
 
-// Observe reports whether to close one consumer now, which must have connected before a time. Overloaded
-// means that most are falling behind, and share is an even part of the cluster's, or 0 if unknown.
+// Observe reports whether to close one consumer now, which must have connected before a time.
+// Share is an even part of the cluster's consumers, or 0 if unknown.
 func (s *Shedder) Observe(now time.Time, overloaded bool, consumers, share int) (shed bool, before time.Time) {
 	if !overloaded {
-		s.began = time.Time{}
-	} else if s.began.IsZero() {
+		s.calm = now
+		return false, now
+	}
+	if now.Sub(s.last) > shedCalm {
 		s.began = now
 	}
-	return overloaded && share > 0 && consumers > share && now.Sub(s.began) >= shedNotice, s.began
+	s.last = now
+	return share > 0 && consumers > share && min(now.Sub(s.calm), now.Sub(s.began)) >= shedNotice, s.began.Add(now.Sub(s.began) / 2)
 }

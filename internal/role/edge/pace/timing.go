@@ -85,7 +85,9 @@ type Census struct {
 	Starved time.Duration
 
 	delays []time.Duration // of all that read
-	lost   []time.Duration // by the live ones, each as often as its weight
+	// The weight of all that read, and the number and weight of those that are falling behind.
+	weight, falling, fallingWeight int
+	lost                           []time.Duration // by the live ones, each as often as its weight
 }
 
 // Count adds a consumer, given the weight of its bytes, its log time and the head's. It starts its next period, and reports whether it is falling behind.
@@ -115,7 +117,7 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	} else if late {
 		delay = max(delay, now.Sub(t.owedSince))
 	}
-	c.delays = append(c.delays, delay)
+	c.delays, c.weight = append(c.delays, delay), c.weight+weight
 	if near || recent {
 		lost := min(delay, t.lag-t.bestLag)
 		c.Live, c.lost = c.Live+1, append(c.lost, slices.Repeat([]time.Duration{lost}, weight)...)
@@ -126,8 +128,14 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 			c.Starved = max(c.Starved, lost)
 		}
 	}
-	return (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter
+	if falling = (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter; falling {
+		c.falling, c.fallingWeight = c.falling+1, c.fallingWeight+weight
+	}
+	return falling
 }
+
+// Overloaded reports that several consumers, with a fifth of the bytes, are falling behind. A full link fails the largest first.
+func (c *Census) Overloaded() bool { return c.falling > 1 && 5*c.fallingWeight > c.weight }
 
 // Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
 // behind count, or a backlog that had buried them all would meet no limit.

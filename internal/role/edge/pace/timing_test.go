@@ -95,3 +95,16 @@ func TestTheTailIsWeighedByBytes(t *testing.T) {
 		require.InDelta(t, want, all.Tail(), 1)
 	}
 }
+
+func TestAFewLargeConsumersShowAnOverloadButOneDoesNot(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	var all Census
+	for range 60 {
+		all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
+	}
+	for _, overloaded := range []bool{false, true} {
+		all.Count(slipping(now, 3*time.Second), 20, time.Hour-time.Second, time.Hour, now)
+		require.Equal(t, overloaded, all.Overloaded())
+	}
+}

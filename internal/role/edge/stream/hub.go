@@ -64,6 +64,7 @@ type Tuning struct {
 type Hub struct {
 	Config
 	Trimmed atomic.Int64 // the last seq that is known to have expired
+	Sent    atomic.Int64 // bytes, since they were last taken
 
 	filters, pinned *semaphore.Weighted
 	inbox           *socket.Inbox

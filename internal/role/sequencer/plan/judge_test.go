@@ -164,6 +164,13 @@ func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
 	c.until(t, 10*time.Second)
 }
 
+func TestACrowdOnEveryEdgeExcusesNoLink(t *testing.T) {
+	c := newCourt(3, 1)
+	c.slowLinks(2, 150*ms)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
+	c.until(t, 3*time.Second, 2)
+}
+
 func TestAMildDelayTakesLonger(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(1, 65*ms)
@@ -191,6 +198,10 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		"reading a backlog": func(c *court) {
 			c.slowLinks(2, 150*ms)
 			c.afflict(2, func(p *control.Progress) { p.Intake, p.Disk = 100<<20, 150*ms })
+		},
+		"serving a herd": func(c *court) {
+			c.slowLinks(2, 150*ms)
+			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput * float64(1+id%3/2*2) }
 		},
 		"silent": func(c *court) {
 			c.slowLinks(2, time.Second)

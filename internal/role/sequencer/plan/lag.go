@@ -18,6 +18,8 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
+	// So does one in its own link, if it sends consumers more than heavyOutput, and more than the mean edge by half.
+	heavyOutput = 100 << 20
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -33,14 +35,22 @@ type reports struct {
 	progress map[model.NodeID]control.Progress
 	late     map[model.NodeID]lateness
 	demoted  map[model.NodeID]bool
+	crowded  map[model.NodeID]bool
 }
 
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) map[model.NodeID]lateness {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
+	var output float64
+	for _, n := range view.Nodes {
+		if n.Takes(model.Edge) {
+			output += contacts[n.ID].Vitals.Output / float64(view.Taking(model.Edge))
+		}
+	}
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
+			r.crowded[n.ID] = c.Vitals.Output > max(heavyOutput, 1.5*output)
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
@@ -125,6 +135,10 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
 		for peer, delay := range peers {
+			floor := floor
+			if r.crowded[id] || r.crowded[peer] {
+				floor = severe
+			}
 			if delay = r.own(r.own(delay, id), peer); isLate(delay, usual, floor, r.demoted[id] || r.demoted[peer]) {
 				late.note(id, peer, delay)
 			}
