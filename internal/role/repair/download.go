@@ -68,12 +68,13 @@ func (m *meter) Read(p []byte) (int, error) {
 	m.watchdog.Reset(m.credit)
 	n, err := m.body.Read(p[:min(len(p), exportStep)])
 	m.watchdog.Stop()
-	leastRate := time.Duration(leastSmallRate)
+	waited, leastRate := time.Since(began), time.Duration(leastSmallRate)
 	if m.job.lane == m.job.largeSlots {
 		leastRate = leastLargeRate
+		time.Sleep(m.job.largeRate.ReserveN(time.Now(), n).Delay()) // milliseconds at most
 	}
 	// A host may send the export's header long before its first block.
-	m.credit += time.Duration(n)*(time.Second/leastRate) - time.Since(began)
+	m.credit += time.Duration(n)*(time.Second/leastRate) - waited
 	if m.job.fetched.Load()+int64(n) > exportHeader {
 		m.credit = min(m.credit, stallLimit)
 	}

@@ -231,11 +231,14 @@ func TestDownloadLimits(t *testing.T) {
 		}
 		_, err := read(2*leastSmallRate, 4<<20)
 		require.NoError(t, err)
+		began := time.Now()
+		require.True(t, h.largeRate.AllowN(began, largeBurst))
 		for range nodeLargeFetches {
 			large, err := read(1<<30, 2*smallExport)
 			require.NoError(t, err)
 			require.True(t, large)
 		}
+		require.InEpsilon(t, nodeLargeFetches*smallExport/largePerSecond, time.Since(began).Seconds(), 0.05, "the burst is spent")
 		_, err = read(1<<30, 2*smallExport)
 		require.ErrorContains(t, err, "waits its turn")
 	})

@@ -40,6 +40,9 @@ const (
 	// These spare other people's servers: each sweep dials a host, and each lookup asks the directory.
 	sweepsPerSecond  = 25
 	lookupsPerSecond = 200
+
+	// Any host can make up a gap in a vast repository, so large exports have the node's link only for a burst.
+	largeBurst, largePerSecond = 4 << 30, 32 << 20
 )
 
 const (
@@ -73,7 +76,7 @@ type Repairer struct {
 
 	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
 
-	sweepStarts, lookupRate *rate.Limiter
+	sweepStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
 	leader    *wait.Sparing
 	histories *lru.Cache[hosted, policy.History]
@@ -96,8 +99,8 @@ func New(config Config) *Repairer {
 		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
-		leader: wait.NewSparing(),
-		hosts:  map[model.HostID]*host{},
+		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(),
+		hosts: map[model.HostID]*host{},
 	}
 	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
 	r.life, r.end = context.WithCancel(context.Background())

@@ -15,6 +15,9 @@ func (h *history) judgeLimits(m Measures) {
 	if expect.Resyncs > 0 && m.Resyncs > expect.Resyncs {
 		h.findings.Add(Bounds, "%d resyncs, over the limit of %d", m.Resyncs, expect.Resyncs)
 	}
+	if exported := h.Ledger.Stats.ExportBytes - h.Ledger.Stats.GreedyExportBytes; expect.Exported > 0 && exported > int64(expect.Exported) {
+		h.findings.Add(Bounds, "%d MB of exports were fetched, over the limit of %d MB", exported/1e6, expect.Exported/1e6)
+	}
 	for _, d := range m.Drains[len(m.Drains)-len(h.stops()):] {
 		if limit := expect.ConnectWithin; limit > 0 && (d.AllConnected < 0 || d.AllConnected > limit.Seconds()) {
 			h.findings.Add(Bounds, "not every host was connected within %v of the start at %.0f s", limit, d.At)

@@ -21,6 +21,8 @@ func TestLimits(t *testing.T) {
 	}{
 		"all kept":                  {func(*world) {}, nil},
 		"a second resync":           {func(w *world) { w.feed[3] = w.sync(w.feed[3]) }, over},
+		"too many exports":          {func(w *world) { w.ledger.Stats.ExportBytes = 101 }, over},
+		"some were of greedy hosts": {func(w *world) { w.ledger.Stats.ExportBytes, w.ledger.Stats.GreedyExportBytes = 101, 1 }, nil},
 		"connected late":            {func(w *world) { w.ledger.Hosts[0].LastConnected = start + 31e6 }, over},
 		"never connected":           {func(w *world) { w.ledger.Hosts[0].LastConnected = 0 }, over},
 		"too much memory":           {func(w *world) { w.memory[zero] = 1001 }, over},
@@ -30,7 +32,7 @@ func TestLimits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.scenario.Expect = scenario.Expect{Resyncs: 1, ConnectWithin: 10 * time.Second, Memory: 1000, MemoryGrowth: 200, KnownIdentities: true}
+			w.scenario.Expect = scenario.Expect{Resyncs: 1, Exported: 100, ConnectWithin: 10 * time.Second, Memory: 1000, MemoryGrowth: 200, KnownIdentities: true}
 			w.scenario.Misbehaviour = []scenario.Misbehaviour{{At: 10 * time.Second}}
 			w.memory = map[int64]int64{zero: 100, zero + 9: 500, zero + 20: 700}
 			w.outages, w.ledger.Hosts[0].LastConnected = []consumer.Span{{From: start + 19.5e6, To: start + 19.9e6}}, start+21e6

@@ -133,8 +133,8 @@ type Stats struct {
 	Connected, Connections int64
 	// Outdated counts subscribers that missed events because the replay window was too small.
 	Outdated int64
-	// Exports and ExportBytes count getRepo answers.
-	Exports, ExportBytes int64
+	// Exports and ExportBytes count getRepo answers. GreedyExportBytes are those of them from hosts with a window of their own.
+	Exports, ExportBytes, GreedyExportBytes int64
 	// Lookups counts the directory's answers for DIDs. Repeats counts those for a DID that was asked about before.
 	Lookups, Repeats int64
 	// Described counts the first identities that the directory has handed out, in any way.
@@ -155,6 +155,7 @@ func (s *Stats) Add(o Stats) {
 	s.Outdated += o.Outdated
 	s.Exports += o.Exports
 	s.ExportBytes += o.ExportBytes
+	s.GreedyExportBytes += o.GreedyExportBytes
 	s.Lookups += o.Lookups
 	s.Described += o.Described
 	s.OverLimit += o.OverLimit

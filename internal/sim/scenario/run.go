@@ -120,6 +120,8 @@ type Expect struct {
 	CaughtUpP99   time.Duration `yaml:"caught_up_p99"`
 	// Resyncs is the most #sync events of the relay's own.
 	Resyncs int `yaml:"resyncs"`
+	// Exported is the most that the relay may fetch of repositories, but for those of hosts with a window of their own.
+	Exported Bytes `yaml:"exported"`
 	// Memory limits each node. MemoryGrowth limits the largest one's rise from the first misbehaviour on.
 	Memory       Bytes `yaml:"memory"`
 	MemoryGrowth Bytes `yaml:"memory_growth"`

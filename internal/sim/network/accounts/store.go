@@ -201,7 +201,7 @@ func (s *Store) Stats() record.Stats {
 	stats := record.Stats{
 		Commits: s.commits.Load(), Events: s.events.Load(), Bytes: s.bytes.Load(), Described: s.described.Load(),
 		Connections: s.Shared.Connections.Load(), Outdated: s.Shared.Outdated.Load(),
-		Exports: s.Shared.Exports.Load(), ExportBytes: s.Shared.ExportBytes.Load(),
+		Exports: s.Shared.Exports.Load(), ExportBytes: s.Shared.ExportBytes.Load(), GreedyExportBytes: s.Shared.GreedyExportBytes.Load(),
 	}
 	for _, host := range s.Hosts {
 		if host == nil {

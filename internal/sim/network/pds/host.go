@@ -41,7 +41,7 @@ type Shared struct {
 	Spool    *spool.Spool
 	Ring     *keys.Ring
 
-	Connections, Outdated, Exports, ExportBytes atomic.Int64
+	Connections, Outdated, Exports, ExportBytes, GreedyExportBytes atomic.Int64
 }
 
 // Mode is how a host treats new requests.
@@ -99,6 +99,8 @@ func NewHost(index uint32, name string, shared *Shared) *Host {
 // UseOwnWindow must come before the host's first event. What it sends then pushes out no other host's frames, and
 // the loss of its own is no fault of the run.
 func (h *Host) UseOwnWindow(frames *spool.Spool) { h.spool = frames }
+
+func (h *Host) hasOwnWindow() bool { return h.spool != h.shared.Spool }
 
 // SetMode changes how the host answers. Any mode but Healthy also ends or silences its open streams.
 func (h *Host) SetMode(mode Mode) {

@@ -135,7 +135,7 @@ func (s *subscriber) seek(cursor uint64) {
 		s.greeting, s.refused = frame.Error("FutureCursor"), true
 	case cursor+1 < h.expiredBelow:
 		// A subscriber that only asks for its own last event again has missed nothing.
-		if h.spool == h.shared.Spool && (cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow) {
+		if !h.hasOwnWindow() && (cursor+2 < h.expiredBelow || h.sentBelow < h.expiredBelow) {
 			h.shared.Outdated.Add(1)
 		}
 		fallthrough

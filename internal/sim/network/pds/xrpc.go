@@ -149,7 +149,7 @@ func (h *Host) getRepo(w http.ResponseWriter, r *http.Request) {
 	}
 	h.shared.Exports.Add(1)
 	w.Header().Set("Content-Type", "application/vnd.ipld.car")
-	counted := countingWriter{w, h.shared}
+	counted := countingWriter{w, h}
 	if account.Export != nil {
 		account.Export(counted, account, export)
 	} else {
@@ -166,11 +166,14 @@ func (s *Shared) WriteExport(w io.Writer, account Account, export repo.Export) {
 
 type countingWriter struct {
 	http.ResponseWriter
-	shared *Shared
+	host *Host
 }
 
 func (c countingWriter) Write(b []byte) (int, error) {
-	c.shared.ExportBytes.Add(int64(len(b)))
+	c.host.shared.ExportBytes.Add(int64(len(b)))
+	if c.host.hasOwnWindow() {
+		c.host.shared.GreedyExportBytes.Add(int64(len(b)))
+	}
 	return c.ResponseWriter.Write(b)
 }
 
