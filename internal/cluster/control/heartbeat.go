@@ -51,9 +51,8 @@ type Vitals struct {
 // Audience is an edge's consumers.
 type Audience struct {
 	Consumers int
-	// Reading ones have not stalled.
-	Reading int
-	Output  float64 // bytes a second
+	// Reading ones have not stalled. Their Weight is in proportion to their bytes.
+	Reading, Weight int
 	// Delay is how far the typical one of those is behind.
 	Delay time.Duration
 	// Live ones have fallen back by Tail, but for a tenth of their bytes, and by Starved at worst for want of the edge's time.
@@ -72,7 +71,7 @@ type HeartbeatReply struct {
 	Formed bool // the first voters are in place
 	// Following is what ingest nodes set their budgets by.
 	Following model.Following
-	// EdgeShare is how many consumers each edge would have if all had as many.
+	// EdgeShare is the weight of consumers that each edge would have if all had as much.
 	EdgeShare int
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool

@@ -44,7 +44,6 @@ type watcher struct {
 	outrun   atomic.Bool
 	shedder  pace.Shedder
 	balanced time.Time
-	output   float64
 }
 
 // consult asks other edges how they fare, for as long as this one is unhealthy.
@@ -86,15 +85,14 @@ func (w *watcher) check(now time.Time) {
 
 // balance takes the census of the consumers, and acts on it.
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
-	all, behind := w.streams.Census(now, status.Time)
-	reading := w.streams.Count() - all.Stalled
-	if shed, before := w.shedder.Observe(now, all.Overloaded(), reading, beatReply.EdgeShare); shed {
-		w.streams.Shed(behind, before)
+	all, strained := w.streams.Census(now, status.Time)
+	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed {
+		w.streams.Shed(strained, before, all.Weight-beatReply.EdgeShare)
 	}
-	w.output += (float64(w.streams.Sent.Swap(0))/now.Sub(w.balanced).Seconds() - w.output) / 4
 	w.balanced = now
 	w.vitals.Store(&control.Audience{
-		Reading: reading, Output: w.output, Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved,
+		Reading: w.streams.Count() - all.Stalled, Weight: all.Weight,
+		Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved,
 	})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, int(w.children.Load()), status, memory, files)

@@ -67,7 +67,7 @@ func (o *leadership) measurePressure() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.audience = plan.Audience(edges)
-	p.edgeShare = int(math.Ceil(float64(p.audience.Consumers) / float64(max(view.Taking(model.Edge), 1))))
+	p.edgeShare = int(math.Ceil(float64(p.audience.Weight) / float64(max(view.Taking(model.Edge), 1))))
 	p.room = cmp.Or(plan.MeasureRoom(stores, view.SyncCopies), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()

@@ -3,7 +3,7 @@ package pace
 import "time"
 
 // An overload must last shedNotice, so that a hiccup moves nobody, and is over after shedCalm.
-const shedNotice, shedCalm = 500 * time.Millisecond, 10 * time.Second
+const shedNotice, shedCalm = 300 * time.Millisecond, 10 * time.Second
 
 // Shedder decides when an overloaded edge sends a consumer elsewhere. It sends one at a time, so that they do not swamp
 // the next edge. One must have stayed for half of the overload, so one that knows no other edge is closed ever more seldom.
@@ -12,8 +12,8 @@ type Shedder struct {
 }
 
 // Observe reports whether to close one consumer now, which must have connected before a time.
-// Share is an even part of the cluster's consumers, or 0 if unknown.
-func (s *Shedder) Observe(now time.Time, overloaded bool, consumers, share int) (shed bool, before time.Time) {
+// Weight is that of the edge's consumers, and share an even part of the cluster's, or 0 if unknown.
+func (s *Shedder) Observe(now time.Time, overloaded bool, weight, share int) (shed bool, before time.Time) {
 	if !overloaded {
 		s.calm = now
 		return false, now
@@ -22,5 +22,5 @@ func (s *Shedder) Observe(now time.Time, overloaded bool, consumers, share int) 
 		s.began = now
 	}
 	s.last = now
-	return share > 0 && consumers > share && min(now.Sub(s.calm), now.Sub(s.began)) >= shedNotice, s.began.Add(now.Sub(s.began) / 2)
+	return share > 0 && 10*weight > 11*share && min(now.Sub(s.calm), now.Sub(s.began)) >= shedNotice, s.began.Add(now.Sub(s.began) / 2)
 }

@@ -2,7 +2,6 @@ package pace
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 )
@@ -76,78 +75,4 @@ func (t *Timing) Blocked(now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return now.Sub(cmp.Or(t.busySince, now))
-}
-
-// Census sums up the consumers over one period.
-type Census struct {
-	Live, Late, Laggards, Stalled int
-	// Starved is the most ground that a live consumer has lost while it waited for the edge, and not for its own socket.
-	Starved time.Duration
-
-	delays []time.Duration // of all that read
-	// The weight of all that read, and the number and weight of those that are falling behind.
-	weight, falling, fallingWeight int
-	lost                           []time.Duration // by the live ones, each as often as its weight
-}
-
-// Count adds a consumer, given the weight of its bytes, its log time and the head's. It starts its next period, and reports whether it is falling behind.
-// One that is near the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
-func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.Time) (falling bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	near := at > 0 && (head-at).Abs() < notLiveAfter
-	if at > 0 && head > 0 {
-		lag := max(head-at, time.Nanosecond)
-		t.lag, t.bestLag = lag, min(cmp.Or(t.bestLag, lag), lag)
-	}
-	delay := t.delay
-	t.delay = 0
-	older := func(since time.Time, age time.Duration) bool { return !since.IsZero() && now.Sub(since) > age }
-	if older(t.busySince, stalledAfter) {
-		c.Stalled++
-		return false
-	}
-	if t.inHistory {
-		c.Laggards++
-	}
-	late := older(t.owedSince, LateAfter)
-	recent := t.wasLive && !older(t.owedSince, notLiveAfter)
-	if t.inHistory { // the edge does not know when these events were new
-		delay = t.lag
-	} else if late {
-		delay = max(delay, now.Sub(t.owedSince))
-	}
-	c.delays, c.weight = append(c.delays, delay), c.weight+weight
-	if near || recent {
-		lost := min(delay, t.lag-t.bestLag)
-		c.Live, c.lost = c.Live+1, append(c.lost, slices.Repeat([]time.Duration{lost}, weight)...)
-		if late {
-			c.Late++
-		}
-		if blocked := now.Sub(cmp.Or(t.busySince, now)); 2*(t.waited+blocked) < now.Sub(cmp.Or(t.left, now)) {
-			c.Starved = max(c.Starved, lost)
-		}
-	}
-	if falling = (recent || t.lag > t.bestLag+LateAfter) && late || time.Duration(t.slip) > LateAfter; falling {
-		c.falling, c.fallingWeight = c.falling+1, c.fallingWeight+weight
-	}
-	return falling
-}
-
-// Overloaded reports that several consumers, with a fifth of the bytes, are falling behind. A full link fails the largest first.
-func (c *Census) Overloaded() bool { return c.falling > 1 && 5*c.fallingWeight > c.weight }
-
-// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
-// behind count, or a backlog that had buried them all would meet no limit.
-func (c *Census) Delay() time.Duration { return percentile(c.delays, 50) }
-
-// Tail is the most ground lost by those who take nine tenths of the live bytes.
-func (c *Census) Tail() time.Duration { return percentile(c.lost, 90) }
-
-func percentile(delays []time.Duration, percent int) time.Duration {
-	if len(delays) == 0 {
-		return 0
-	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)*percent/100]
 }

@@ -28,9 +28,6 @@ var (
 	errCrowded = errors.New("the node has more consumers than it can keep up with; other nodes have fewer")
 )
 
-// framesWeight is about how many times larger a frame is than its records.
-const framesWeight = 10
-
 // Config is what all streams share.
 type Config struct {
 	Control *control.Client
@@ -64,7 +61,6 @@ type Tuning struct {
 type Hub struct {
 	Config
 	Trimmed atomic.Int64 // the last seq that is known to have expired
-	Sent    atomic.Int64 // bytes, since they were last taken
 
 	filters, pinned *semaphore.Weighted
 	inbox           *socket.Inbox
@@ -112,29 +108,35 @@ func (h *Hub) streaming() []*Consumer {
 	return slices.Collect(maps.Keys(h.consumers))
 }
 
-// Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are falling behind.
-func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, behind []*Consumer) {
+// Census takes the log time of the head. It enforces bans, sums the consumers up, and lists those that are strained, the heaviest and oldest first.
+func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strained []*Consumer) {
 	consumers, sparse := h.streaming(), 0
 	h.enforceBans(consumers)
 	for _, c := range consumers {
 		sparse += min(c.options.Load().DIDs(), 1)
-		weight := 1
-		if !c.Form.Records {
-			weight = framesWeight
-		}
-		if all.Count(&c.timing, weight, time.Duration(c.logTime.Load()), head, now) {
-			behind = append(behind, c)
+		if all.Count(&c.timing, c.weight(), time.Duration(c.logTime.Load()), head, now) {
+			strained = append(strained, c)
 		}
 	}
 	h.offHead.Store(int64(all.Stalled + all.Laggards + sparse))
-	return all, behind
+	slices.SortFunc(strained, func(a, b *Consumer) int { return cmp.Or(b.weight()-a.weight(), cmp.Compare(a.id, b.id)) })
+	return all, strained
 }
 
-// Shed closes the oldest of some consumers, if it connected before a time.
-func (h *Hub) Shed(among []*Consumer, before time.Time) {
-	if c := slices.MinFunc(among, func(a, b *Consumer) int { return cmp.Compare(a.id, b.id) }); c.since.Before(before) {
-		h.Log.Info("closing a consumer, so that it moves", "address", c.address, "cause", errCrowded)
-		h.remove(c) // it counts no more, though its last write may take a while
-		c.end(errCrowded)
+// weight is about in proportion to the bytes that the consumer takes.
+func (c *Consumer) weight() int {
+	const wholeFeed = 12
+	if c.Form.Records || c.options.Load().DIDs() > 0 {
+		return 1
+	}
+	return max(1, wholeFeed/max(int(c.Shard.Of), 1))
+}
+
+// Shed closes the first of some consumers that connected before a time, and weighs no more than the edge's surplus.
+func (h *Hub) Shed(among []*Consumer, before time.Time, surplus int) {
+	if i := slices.IndexFunc(among, func(c *Consumer) bool { return c.since.Before(before) && c.weight() <= surplus }); i >= 0 {
+		h.Log.Info("closing a consumer, so that it moves", "address", among[i].address, "cause", errCrowded)
+		h.remove(among[i]) // it counts no more, though its last write may take a while
+		among[i].end(errCrowded)
 	}
 }

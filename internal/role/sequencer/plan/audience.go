@@ -16,7 +16,7 @@ func Audience(edges []control.Audience) (all control.Audience) {
 	edges = slices.DeleteFunc(edges, func(edge control.Audience) bool { return edge.Consumers == 0 })
 	for _, edge := range edges {
 		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
-		all.Starved = max(all.Starved, edge.Starved)
+		all.Weight, all.Starved = all.Weight+edge.Weight, max(all.Starved, edge.Starved)
 	}
 	slices.SortFunc(edges, func(a, b control.Audience) int { return cmp.Compare(a.Delay, b.Delay) })
 	for i, quicker := 0, 0; 2*quicker < all.Reading; i++ {

@@ -167,7 +167,7 @@ func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
 func TestACrowdOnEveryEdgeExcusesNoLink(t *testing.T) {
 	c := newCourt(3, 1)
 	c.slowLinks(2, 150*ms)
-	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Weight = 2 * heavyCrowd }
 	c.until(t, 3*time.Second, 2)
 }
 
@@ -201,7 +201,7 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 		},
 		"serving a herd": func(c *court) {
 			c.slowLinks(2, 150*ms)
-			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput * float64(1+id%3/2*2) }
+			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Weight = 2 * heavyCrowd * int(1+id%3/2*2) }
 		},
 		"silent": func(c *court) {
 			c.slowLinks(2, time.Second)

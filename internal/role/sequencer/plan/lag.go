@@ -18,8 +18,8 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
-	// So does one in its own link, if it sends consumers more than heavyOutput, and more than the mean edge by half.
-	heavyOutput = 100 << 20
+	// So does one in its own link, if its consumers weigh more than heavyCrowd, and more than the mean edge's by half.
+	heavyCrowd = 64
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -41,16 +41,14 @@ type reports struct {
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) map[model.NodeID]lateness {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
-	var output float64
+	var crowd int
 	for _, n := range view.Nodes {
-		if n.Takes(model.Edge) {
-			output += contacts[n.ID].Vitals.Output / float64(view.Taking(model.Edge))
-		}
+		crowd += contacts[n.ID].Vitals.Weight
 	}
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
-			r.crowded[n.ID] = c.Vitals.Output > max(heavyOutput, 1.5*output)
+			r.crowded[n.ID] = c.Vitals.Weight > max(heavyCrowd, crowd*3/2/max(view.Taking(model.Edge), 1))
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}

@@ -1,0 +1,81 @@
+package pace
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A consumer that has lost so much ground might do better on another edge. It is less than the delay at
+// which a drain is held, or a slow drain would hide that some edges are crowded and others empty.
+const strainedAfter = 75 * time.Millisecond
+
+// Census sums up the consumers over one period.
+type Census struct {
+	Live, Late, Laggards, Stalled int
+	// Weight is that of all that read. A consumer's is in proportion to its bytes.
+	Weight int
+	// Starved is the most ground that a live consumer has lost while it waited for the edge, and not for its own socket.
+	Starved time.Duration
+
+	delays                   []time.Duration // of all that read
+	lost                     []time.Duration // by the live ones, each as often as its weight
+	strained, strainedWeight int
+}
+
+// Count adds a consumer, given its log time and the head's. It starts its next period, and reports whether it is strained.
+// One that is near the head is live even if it has yet to reach it: after an outage, few of those who come back ever would.
+func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at > 0 && head > 0 {
+		lag := max(head-at, time.Nanosecond)
+		t.lag, t.bestLag = lag, min(cmp.Or(t.bestLag, lag), lag)
+	}
+	since := func(moment time.Time) time.Duration { return now.Sub(cmp.Or(moment, now)) }
+	delay, owed, blocked := t.delay, since(t.owedSince), since(t.busySince)
+	t.delay = 0
+	if blocked > stalledAfter {
+		c.Stalled++
+		return false
+	}
+	if t.inHistory { // the edge does not know when these events were new
+		c.Laggards, delay = c.Laggards+1, t.lag
+	} else if owed > LateAfter {
+		delay = max(delay, owed)
+	}
+	c.delays, c.Weight = append(c.delays, delay), c.Weight+weight
+	lost := min(delay, t.lag-t.bestLag)
+	if near := at > 0 && (head-at).Abs() < notLiveAfter; near || t.wasLive && owed <= notLiveAfter {
+		c.Live, c.lost = c.Live+1, append(c.lost, slices.Repeat([]time.Duration{lost}, weight)...)
+		if owed > LateAfter {
+			c.Late++
+		}
+		if 2*(t.waited+blocked) < since(t.left) {
+			c.Starved = max(c.Starved, lost)
+		}
+	}
+	if max(lost, time.Duration(t.slip)) < strainedAfter {
+		return false
+	}
+	c.strained, c.strainedWeight = c.strained+1, c.strainedWeight+weight
+	return true
+}
+
+// Overloaded reports that several consumers, with a fifth of the bytes, are strained. A full link fails the largest first.
+func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedWeight > c.Weight }
+
+// Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
+// behind count, or a backlog that had buried them all would meet no limit.
+func (c *Census) Delay() time.Duration { return percentile(c.delays, 50) }
+
+// Tail is the most ground lost by those who take nine tenths of the live bytes.
+func (c *Census) Tail() time.Duration { return percentile(c.lost, 90) }
+
+func percentile(delays []time.Duration, percent int) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)*percent/100]
+}
