@@ -1,6 +1,6 @@
 # machines/soak on one machine. Give it --upgrade-from, so that it begins with a rolling upgrade.
 name: soak
-network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
+network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_disk: 5GiB}
 load: {backlog: 30000, rate: 6000, duration: 1h}
 relay:
   retention: 10m

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// hostsPerPart keeps a process under 20,000 open files.
-	hostsPerPart = 8000
+	// hostsPerPart keeps a process under 20,000 open files. A host has a listener, a stream, and for a while that of a paused node.
+	hostsPerPart = 5000
 	partPort     = 4000
 	// reachLimit is for a worker or a relay to answer at all, and backlogLimit for a part to write its backlog.
 	reachLimit       = time.Minute
