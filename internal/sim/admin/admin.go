@@ -119,12 +119,17 @@ func (n Node) moderate(ctx context.Context, action, did string) error {
 // Cluster is what a node knows of its cluster.
 type Cluster struct {
 	// Leader is a cluster address.
-	Leader          string `json:"leader"`
-	UnderReplicated int    `json:"underReplicated"`
-	Nodes           []struct {
-		Addr       string   `json:"addr"`
-		Conditions []string `json:"conditions"`
-	} `json:"nodes"`
+	Leader          string   `json:"leader"`
+	UnderReplicated int      `json:"underReplicated"`
+	Nodes           []Member `json:"nodes"`
+}
+
+// Member is a node's account of one in its cluster.
+type Member struct {
+	ID         string   `json:"id"`
+	Addr       string   `json:"addr"`
+	Voter      bool     `json:"voter"`
+	Conditions []string `json:"conditions"`
 }
 
 // Cluster returns the state of the node's cluster.

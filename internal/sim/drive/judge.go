@@ -114,6 +114,9 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 		}
 	}
 	result.MeanFrame = ratio(float64(bytes), frames)
+	if r.cluster != nil {
+		result.SkippedRecoveries = r.cluster.SkippedRecoveries.Load()
+	}
 	for _, s := range r.strikes {
 		result.Faults = append(result.Faults, report.Fault{What: s.What, From: s.From.Sub(r.start).Seconds(), To: s.To.Sub(r.start).Seconds()})
 	}

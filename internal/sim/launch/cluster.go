@@ -52,13 +52,15 @@ type Cluster struct {
 	Password string
 	// Pinned says that nodes got the cores that they asked for.
 	Pinned bool
+	// SkippedRecoveries counts the times that the simulator has had to play the operator.
+	SkippedRecoveries atomic.Int64
 
 	nodes     []*node
 	links     links
 	listeners []net.Listener
 	tlsFlags  []string
 	bucket    *bucket // nil unless the scenario has one
-	// lastErased is the id that the last node to lose its disk had.
+	// lastErased is the id that the last node to lose its disk had, until it is seen to be no voter.
 	lastErased atomic.Pointer[string]
 }
 
@@ -198,6 +200,7 @@ func (c *Cluster) create(ctx context.Context, binary string, env []string) error
 }
 
 func (c *Cluster) awaitHealth(ctx context.Context, limit time.Duration) error {
+	defer c.forgetReplaced(ctx)
 	return eachNode(c.nodes, func(n *node) error {
 		operate := c.operator(ctx, n)
 		return pace.Retry(ctx, limit, func() error { return operate(n.Health(ctx)) })

@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"driftwood.example/driftwood/internal/sim/admin"
 )
 
 // operatorDelay leaves a voter the time to learn that the one that it waits for has been replaced.
@@ -30,6 +33,16 @@ func (c *Cluster) noteErased(n *node) error {
 	return err
 }
 
+// forgetReplaced makes a later wait for the erased voter the relay's own fault.
+func (c *Cluster) forgetReplaced(ctx context.Context) {
+	if erased := c.lastErased.Load(); erased != nil {
+		state, err := c.withRole("sequencer")[0].Cluster(ctx)
+		if err == nil && !slices.ContainsFunc(state.Nodes, func(m admin.Member) bool { return m.ID == *erased && m.Voter }) {
+			c.lastErased.CompareAndSwap(erased, nil)
+		}
+	}
+}
+
 // operator returns a filter for a node's health that does the one thing for which a relay needs a person: one of three
 // voters that restarts before an erased one has been replaced waits for it, until it is told to skip its recovery.
 func (c *Cluster) operator(ctx context.Context, n *node) func(health error) error {
@@ -42,6 +55,8 @@ func (c *Cluster) operator(ctx context.Context, n *node) func(health error) erro
 		case since.IsZero():
 			since = time.Now()
 		case time.Since(since) >= operatorDelay:
+			since = time.Time{}
+			c.SkippedRecoveries.Add(1)
 			return errors.Join(health, n.SkipRecovery(ctx))
 		}
 		return health
