@@ -12,13 +12,13 @@ Before that, consumers of deflated frames had slipped by up to 80 s in drains. T
 
 ## The rule
 
-Consumers are weighed by their bytes: one of the whole feed counts as twelve of records. What counts for each is the ground that it has lost, so that a replay which gains is no signal.
+Consumers are weighed by their bytes: one of the whole feed counts as 18 of records, or 12 if it is deflated.
 
-| Who has lost ground | What follows |
+| Who is delayed | What follows |
 |---|---|
-| Any live consumer, while it waits for the edge and not for its socket | The drain slows, at about half a second |
-| Those with a tenth of the bytes, on two edges | The same |
-| Those with a fifth of an edge's bytes, by 75 ms | An edge above its share of the weight closes them, the heaviest first. That is sooner than the drain slows, so it cannot hide a crowd |
+| Any live consumer that loses ground while it waits for the edge and not for its socket | The drain slows, at about half a second |
+| Two or more with a tenth of any edge's bytes | The same |
+| Two or more with a fifth of them, by 75 ms of lost ground | An edge above its share of the weight closes them, the heaviest first. That is sooner than the drain slows, so it cannot hide a crowd |
 
 An edge with half again the mean weight is demoted for its link only at 250 ms.
 
@@ -35,3 +35,23 @@ One machine, five edges whose links `tc` limited to 105 MB/s, 156 mixed consumer
 | A random order of edges for each simulated consumer | Refused. It [once hid](drain.md) this very fault |
 
 A consumer that knows only one edge must not be closed for ever. It used to be spared if it came during the overload, which spared the whole herd. Now it must have stayed for half of the overload, which closes it eleven times in an hour.
+
+## After a restart
+
+The same edges, at 130 MB/s, were all killed for 15 s. The crowd needs half of their links at the live rate, which is more than the bad day's does. These are the worst lags behind the first consumer:
+
+| | Lag |
+|---|---|
+| One consumer closed every 100 ms | 5.8 s |
+| The whole surplus at once | 7.4 and 16 s |
+| The same, and the first backlog waits 1.5 s at the lowest floor | 2.2 and 7.9 s |
+| The same, heeding the worst edge too (chosen) | 4.3, 4.9 and 8.6 s, and falling. One run of the three kept P4 |
+
+The budget had started at 10 MB/s a node, and quadrupled each second while no consumer was back to object. That put 5 s of feed into the log before the first report.
+What remains is the case in which one edge answers first and gets everybody. The surplus then walks round the ring, at about a second a hop. Refusing newcomers for an edge's first seconds would cure that in the simulator,
+whose consumers dial every 50 ms, but not where machines boot half a minute apart. It was not built.
+
+## A live host among many that catch up
+
+`drain-crowd` broke P4 by up to 9.9 s, and the guess had been slow consumers. It was the fair queue. With the window full, 300 lanes each got 30 frames a second, and a live host that writes 60 fell behind.
+A turn now holds sixteen times more of a host's new events. Charging a backlog sixteen times more was the same in theory, but gave a flood of large frames 70% of a scarce budget.

@@ -53,10 +53,8 @@ type Audience struct {
 	Consumers int
 	// Reading ones have not stalled. Their Weight is in proportion to their bytes.
 	Reading, Weight int
-	// Delay is how far the typical one of those is behind.
-	Delay time.Duration
-	// Live ones have fallen back by Tail, but for a tenth of their bytes, and by Starved at worst for want of the edge's time.
-	Tail, Starved time.Duration
+	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
+	Delay, Slip time.Duration
 }
 
 // HeartbeatReply is a sequencer's answer to a heartbeat.

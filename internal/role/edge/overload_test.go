@@ -21,7 +21,7 @@ func (t throttled) Read(p []byte) (int, error) {
 func TestAnOverloadedEdgeClosesItsOldestConsumersDownToItsShare(t *testing.T) {
 	t.Parallel()
 	e := startLone(t)
-	e.log.edgeShare.Store(2 * 12) // the weight of two whole feeds
+	e.log.edgeShare.Store(2 * 18) // the weight of two whole feeds
 	e.log.add(1, 1, 100)
 	closed := make([]chan *ws.Frame, 4)
 	var clients []*client

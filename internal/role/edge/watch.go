@@ -90,10 +90,7 @@ func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.H
 		w.streams.Shed(strained, before, all.Weight-beatReply.EdgeShare)
 	}
 	w.balanced = now
-	w.vitals.Store(&control.Audience{
-		Reading: w.streams.Count() - all.Stalled, Weight: all.Weight,
-		Delay: status.Behind + all.Delay(), Tail: all.Tail(), Starved: status.Behind + all.Starved,
-	})
+	w.vitals.Store(&control.Audience{Reading: w.streams.Count() - all.Stalled, Weight: all.Weight, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()})
 	memory, files := w.cache.Tend(now, all.Laggards, w.streams.Trimmed.Load())
 	w.metrics.observe(all, int(w.children.Load()), status, memory, files)
 }

@@ -15,12 +15,16 @@ type Census struct {
 	Live, Late, Laggards, Stalled int
 	// Weight is that of all that read. A consumer's is in proportion to its bytes.
 	Weight int
-	// Starved is the most ground that a live consumer has lost while it waited for the edge, and not for its own socket.
-	Starved time.Duration
 
 	delays                   []time.Duration // of all that read
-	lost                     []time.Duration // by the live ones, each as often as its weight
+	live                     []weighed
+	starved                  time.Duration // the most ground that a live one has lost while it waited for the edge
 	strained, strainedWeight int
+}
+
+type weighed struct {
+	delay  time.Duration
+	weight int
 }
 
 // Count adds a consumer, given its log time and the head's. It starts its next period, and reports whether it is strained.
@@ -47,12 +51,12 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	c.delays, c.Weight = append(c.delays, delay), c.Weight+weight
 	lost := min(delay, t.lag-t.bestLag)
 	if near := at > 0 && (head-at).Abs() < notLiveAfter; near || t.wasLive && owed <= notLiveAfter {
-		c.Live, c.lost = c.Live+1, append(c.lost, slices.Repeat([]time.Duration{lost}, weight)...)
+		c.Live, c.live = c.Live+1, append(c.live, weighed{delay, weight})
 		if owed > LateAfter {
 			c.Late++
 		}
 		if 2*(t.waited+blocked) < since(t.left) {
-			c.Starved = max(c.Starved, lost)
+			c.starved = max(c.starved, lost)
 		}
 	}
 	if max(lost, time.Duration(t.slip)) < strainedAfter {
@@ -67,15 +71,23 @@ func (c *Census) Overloaded() bool { return c.strained > 1 && 5*c.strainedWeight
 
 // Delay is the median consumer's, so that a few with poor links do not speak for the edge. Those far
 // behind count, or a backlog that had buried them all would meet no limit.
-func (c *Census) Delay() time.Duration { return percentile(c.delays, 50) }
-
-// Tail is the most ground lost by those who take nine tenths of the live bytes.
-func (c *Census) Tail() time.Duration { return percentile(c.lost, 90) }
-
-func percentile(delays []time.Duration, percent int) time.Duration {
-	if len(delays) == 0 {
+func (c *Census) Delay() time.Duration {
+	if len(c.delays) == 0 {
 		return 0
 	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)*percent/100]
+	slices.Sort(c.delays)
+	return c.delays[(len(c.delays)-1)/2]
+}
+
+// Slip is the worst delay that a drain must heed: that of any live consumer which waits for the edge and not
+// for its own socket, or of several that take a tenth of the bytes. One slow client says nothing of the edge's link.
+func (c *Census) Slip() time.Duration {
+	slices.SortFunc(c.live, func(a, b weighed) int { return cmp.Compare(b.delay, a.delay) })
+	later := 0
+	for i, consumer := range c.live {
+		if later += consumer.weight; i > 0 && 10*later > c.Weight {
+			return max(c.starved, consumer.delay)
+		}
+	}
+	return c.starved
 }

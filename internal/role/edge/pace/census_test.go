@@ -66,7 +66,7 @@ func TestOnlyAConsumerThatWaitsForTheEdgeIsStarved(t *testing.T) {
 	for waited, want := range map[time.Duration]time.Duration{300 * time.Millisecond: time.Second, 2800 * time.Millisecond: 0} {
 		var all Census
 		all.Count(slipping(now, waited), 1, time.Hour-time.Second, time.Hour, now)
-		require.InDelta(t, want, all.Starved, 1)
+		require.InDelta(t, want, all.Slip(), 1)
 	}
 }
 
@@ -77,23 +77,28 @@ func TestAReplayThatGainsHasLostNothing(t *testing.T) {
 	replay.Writing(now.Add(-time.Second), time.Time{})
 	replay.Wrote(now, time.Time{}, 0)
 	var all Census
-	all.Count(replay, 1, time.Hour-20*time.Second, time.Hour, now)
+	new(Census).Count(replay, 1, time.Hour-20*time.Second, time.Hour, now)
 	all.Count(replay, 1, time.Hour-10*time.Second, time.Hour, now)
-	require.Equal(t, 2, all.Live)
-	require.Zero(t, all.Starved+all.Tail())
+	require.Equal(t, 1, all.Live)
+	require.Zero(t, all.Slip())
 }
 
-func TestTheTailIsWeighedByBytes(t *testing.T) {
+func TestSlowClientsCountOnlyIfSeveralTakeATenthOfTheBytes(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
-	for weight, want := range map[int]time.Duration{1: 0, 10: time.Second} {
+	slip := func(weights ...int) time.Duration {
 		var all Census
-		all.Count(slipping(now, 3*time.Second), weight, time.Hour-time.Second, time.Hour, now)
+		for _, weight := range weights {
+			all.Count(slipping(now, 3*time.Second), weight, time.Hour-time.Second, time.Hour, now)
+		}
 		for range 30 {
 			all.Count(&Timing{wasLive: true}, 1, time.Hour, time.Hour, now)
 		}
-		require.InDelta(t, want, all.Tail(), 1)
+		return all.Slip()
 	}
+	require.Zero(t, slip(18))
+	require.Zero(t, slip(1, 1, 1))
+	require.Equal(t, time.Second, slip(18, 12))
 }
 
 func TestAFewLargeConsumersShowAnOverloadButOneDoesNot(t *testing.T) {

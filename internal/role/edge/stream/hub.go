@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/cache"
 	"driftwood.example/driftwood/internal/role/edge/feed"
 	"driftwood.example/driftwood/internal/role/edge/pace"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
@@ -123,20 +124,26 @@ func (h *Hub) Census(now time.Time, head time.Duration) (all pace.Census, strain
 	return all, strained
 }
 
-// weight is about in proportion to the bytes that the consumer takes.
+// weight is the bytes that the consumer takes for each event, in units of a compressed record.
 func (c *Consumer) weight() int {
-	const wholeFeed = 12
-	if c.Form.Records || c.options.Load().DIDs() > 0 {
+	const frame, deflatedFrame = 18, 12
+	shown, weight := c.shown.Load(), frame
+	if shown.form.Records || shown.filter.DIDs() > 0 {
 		return 1
+	} else if shown.form.Compression != render.Uncompressed {
+		weight = deflatedFrame
 	}
-	return max(1, wholeFeed/max(int(c.Shard.Of), 1))
+	return max(1, weight/max(int(c.Shard.Of), 1))
 }
 
-// Shed closes the first of some consumers that connected before a time, and weighs no more than the edge's surplus.
+// Shed closes, in their order, as many of some consumers as fit the edge's surplus of weight. They must have connected before a time.
 func (h *Hub) Shed(among []*Consumer, before time.Time, surplus int) {
-	if i := slices.IndexFunc(among, func(c *Consumer) bool { return c.since.Before(before) && c.weight() <= surplus }); i >= 0 {
-		h.Log.Info("closing a consumer, so that it moves", "address", among[i].address, "cause", errCrowded)
-		h.remove(among[i]) // it counts no more, though its last write may take a while
-		among[i].end(errCrowded)
+	for _, c := range among {
+		if c.since.Before(before) && c.weight() <= surplus {
+			h.Log.Info("closing a consumer, so that it moves", "address", c.address, "cause", errCrowded)
+			h.remove(c) // it counts no more, though its last write may take a while
+			c.end(errCrowded)
+			surplus -= c.weight()
+		}
 	}
 }

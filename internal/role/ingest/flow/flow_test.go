@@ -18,6 +18,7 @@ func TestNothingWaitsWhileThereIsRoom(t *testing.T) {
 			w.consumers = consumers
 			w.add(1, 3, megabyte)
 			w.add(1, 20, megabyte)[0].repeats = true
+			w.queue.Hear(Pressure{Unstarted: true}, w.now) // a new relay, and not one that has restarted
 			w.run(2 * time.Second)
 			w.run(10 * time.Second)
 			require.Less(t, w.p99(w.order), 50*time.Millisecond, consumers)
@@ -144,6 +145,30 @@ func TestABacklogGoesAsFastAsTheRelayAndConsumersAllow(t *testing.T) {
 			require.Less(t, w.p99(healthy), prompt)
 		})
 	}
+}
+
+func TestABusyLiveHostIsNotDelayedByManyThatCatchUp(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.relay = 50 * megabyte
+		behind(time.Hour, w.add(300, 3, usualSize))
+		w.run(5 * time.Second)
+		w.run(10 * time.Second)
+		require.Greater(t, sent(w.order)/10, 0.9*w.relay)
+		require.Less(t, w.p99(healthy), prompt)
+	})
+}
+
+func TestAfterARestartTheBacklogWaitsForTheCrowdToReturn(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		w.consumers = 0
+		late := behind(time.Hour, w.add(30, 1, usualSize))
+		w.run(crowdsReturn)
+		require.Less(t, sent(late), 2*lowestFloor*crowdsReturn.Seconds())
+		require.Less(t, w.p99(healthy), 50*time.Millisecond)
+		w.run(3 * time.Second)
+		w.run(time.Second)
+		require.Greater(t, sent(w.order), 0.8*w.relay)
+	})
 }
 
 func TestTheBudgetComesBackQuicklyBesideMuchLiveTraffic(t *testing.T) {

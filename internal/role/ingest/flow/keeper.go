@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -81,12 +82,13 @@ const (
 	lowestFloor, highestFloor = 1e6, 1e7
 	// The stores' free room lasts so long at the budget's rate, so a drain settles at the rate at which room is freed.
 	roomHorizon = 30 * time.Second
+	// After a restart a crowd of consumers may be on its way back, so the first backlog waits so long at the lowest floor.
+	crowdsReturn = 1500 * time.Millisecond
 	// budgetBurst is how long an unused budget adds up.
 	budgetBurst = 100 * time.Millisecond
 )
 
 // budget is the bytes a second that hosts may send beyond their own pace.
-// It starts low, since after a restart a crowd of consumers may be on its way back.
 type budget struct {
 	rate  float64
 	bound model.Throttle // what set the rate
@@ -97,7 +99,7 @@ type budget struct {
 	spent, used, passed, own float64
 	usual                    float64       // both together, over a few seconds
 	delay                    time.Duration // lately
-	heard, cut               time.Time
+	began, heard, cut        time.Time
 }
 
 func (b *budget) refill(now time.Time) {
@@ -123,6 +125,9 @@ func (b *budget) step(p Pressure, now time.Time) {
 	elapsed := max(now.Sub(b.heard), PressureInterval).Seconds()
 	b.used, b.own = b.used+(b.spent/elapsed-b.used)/3, b.own+(b.passed/elapsed-b.own)/3
 	b.usual, b.delay = b.usual+(b.used+b.own-b.usual)/20, b.delay+(p.Delay-b.delay)/4
+	if b.began.IsZero() && b.spent+b.passed > 0 {
+		b.began = now
+	}
 	b.spent, b.passed, b.heard = 0, 0, now
 	// A change takes half a second to show, so the delay's trend is followed that far.
 	expected := p.Delay + (p.Delay-b.delay)*2
@@ -136,7 +141,9 @@ func (b *budget) step(p Pressure, now time.Time) {
 	// Consumers feel the whole flow, so a change is a share of that.
 	switch slack := 1 - float64(expected)/float64(delayTarget); {
 	case p.Unstarted:
-		b.rate = resting
+		b.rate, b.began = resting, now.Add(-crowdsReturn)
+	case now.Sub(cmp.Or(b.began, now)) < crowdsReturn:
+		b.rate, floor = lowestFloor, lowestFloor
 	case slack < 0 && b.used > floor/2: // or the delay is not of the budget's making
 		b.rate, b.cut = (min(b.rate, 1.25*b.used)+b.own)*max(1+quickGain*slack, 0.7)-b.own, now
 	default:

@@ -10,6 +10,8 @@ import (
 const (
 	// ownRate is the most bytes a second that count as a host's own pace, for each unit of its weight.
 	ownRate = 1 << 20
+	// A turn holds so many times more of them, or hundreds of hosts that catch up would crowd out a busy live one.
+	ownPriority = 16
 	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
 	maxSlip = 2 * time.Second
 	// networkWeight is divided among the hosts by their accounts, on top of 1 for each.
@@ -113,6 +115,7 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 		l.lag = min(l.lag, l.age(now))
 	} else {
 		l.ownFull = max(l.ownFull, clock) + time.Duration(it.Cost)*time.Second/time.Duration(ownRate*weight)
+		weight *= ownPriority
 	}
 	l.limitFull = max(l.limitFull, clock) + l.interval
 	l.served += int64(it.Cost+frameCost) / weight

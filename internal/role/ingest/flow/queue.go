@@ -50,7 +50,7 @@ type Queue struct {
 func NewQueue(memory int, now time.Time) *Queue {
 	return &Queue{
 		window: window{size: min(leastWindow, memory), most: memory},
-		budget: budget{rate: highestFloor, bound: model.ThrottleConsumers, at: now, heard: now},
+		budget: budget{rate: lowestFloor, bound: model.ThrottleConsumers, at: now, heard: now},
 		born:   now, ahead: memory / 8,
 	}
 }

@@ -161,16 +161,7 @@ func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
 	require.Zero(t, Audience([]control.Audience{{Consumers: 3, Delay: 9}}).Delay, "stalled consumers hold nothing back")
 }
 
-func TestADrainWaitsForTheRelayButNotForOneSlowClient(t *testing.T) {
-	delay := func(edges ...control.Audience) time.Duration {
-		for i := range edges {
-			edges[i].Consumers, edges[i].Reading = 10, 10
-		}
-		return Audience(append(edges, control.Audience{})).Delay * slipAllowance
-	}
-	prompt, slowClient, starved := control.Audience{}, control.Audience{Tail: 3 * time.Second}, control.Audience{Starved: 6 * time.Second}
-	require.Equal(t, starved.Starved, delay(prompt, prompt, starved, prompt))
-	require.Zero(t, delay(prompt, slowClient, prompt))
-	require.Equal(t, slowClient.Tail, delay(prompt, slowClient, prompt, prompt, slowClient))
-	require.Equal(t, slowClient.Tail, delay(slowClient), "on a lone edge they are a tenth of all")
+func TestADrainWaitsForThoseWhoSlipOnAnyEdge(t *testing.T) {
+	prompt, slipping := control.Audience{Reading: 100}, control.Audience{Reading: 3, Slip: 6 * time.Second}
+	require.Equal(t, time.Second, Audience([]control.Audience{prompt, slipping, prompt}).Delay)
 }
