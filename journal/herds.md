@@ -55,3 +55,8 @@ whose consumers dial every 50 ms, but not where machines boot half a minute apar
 
 `drain-crowd` broke P4 by up to 9.9 s, and the guess had been slow consumers. It was the fair queue. With the window full, 300 lanes each got 30 frames a second, and a live host that writes 60 fell behind.
 A turn now holds sixteen times more of a host's new events. Charging a backlog sixteen times more was the same in theory, but gave a flood of large frames 70% of a scarce budget.
+
+## The end of an outage
+
+When the directory came back after 20 s, whole-feed consumers on separate machines fell 8 s behind at once. Two things went out before the budget had a say: every node's window, which earlier floods had left
+as wide as 25 MB, and the 2 s that each host may make up. An unused window now shrinks, as TCP's does, and a host that has lost over 5 s makes up nothing. In the model the burst fell from 2.4 s of the links to under 0.6 s.

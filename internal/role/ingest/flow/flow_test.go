@@ -171,6 +171,24 @@ func TestAfterARestartTheBacklogWaitsForTheCrowdToReturn(t *testing.T) {
 	})
 }
 
+func TestTheEndOfAnOutageLetsLittleOutAtOnce(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers = 300
+		behind(time.Minute, w.add(60, 10, usualSize)) // this widens the window
+		w.run(30 * time.Second)
+		w.links, w.fence = 30*megabyte, 20*time.Second
+		var worst time.Duration
+		for range 400 {
+			w.run(100 * time.Millisecond)
+			if worst = max(worst, w.linksBusy.Sub(w.now)); worst > 100*time.Millisecond {
+				w.fence = 0
+			}
+		}
+		require.Positive(t, worst)
+		require.Less(t, worst, 600*time.Millisecond)
+	})
+}
+
 func TestTheBudgetComesBackQuicklyBesideMuchLiveTraffic(t *testing.T) {
 	seeded(t, func(w *world, _ []*host) {
 		w.consumers, w.links = 1000, 25*megabyte

@@ -14,6 +14,8 @@ const (
 	settling = 20 * time.Millisecond
 	// leastWindow has room for a few of the largest records.
 	leastWindow = 4 << 20
+	// An unused window shrinks, since an outage fills it and its end lets all of that out at once.
+	unusedDecay = 0.98
 	// A probe is one round trip with a window too small to make a queue.
 	probeWindow, probeInterval = leastWindow / 4, 10 * time.Second
 )
@@ -44,10 +46,13 @@ func (w *window) confirm(trip time.Duration, began, now time.Time) {
 		w.base = trip
 	}
 	allowed := w.base + max(queueTarget, w.base/2)
+	change := 1.0
 	if w.filled && !w.probing {
-		change := min(max(float64(allowed)/float64(trip), 0.7), 2)
-		w.size = min(max(int(float64(w.size)*change), leastWindow), w.most)
+		change = min(max(float64(allowed)/float64(trip), 0.7), 2)
+	} else if 4*w.used < w.size && !w.probing {
+		change = unusedDecay
 	}
+	w.size = min(max(int(float64(w.size)*change), leastWindow), w.most)
 	// A window that stays full hides the base, which may have risen or fallen.
 	doubtful := trip > allowed && w.size <= leastWindow || w.base > queueTarget
 	if w.probing = w.filled && doubtful && now.Sub(w.probed) > probeInterval; w.probing {

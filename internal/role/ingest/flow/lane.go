@@ -14,6 +14,8 @@ const (
 	ownPriority = 16
 	// maxSlip is the lost ground that a host may make up at once. It covers a pause or an election.
 	maxSlip = 2 * time.Second
+	// After a loss of so much it makes up none. It is late in any case, and all hosts together would bury the consumers.
+	outage = 5 * time.Second
 	// networkWeight is divided among the hosts by their accounts, on top of 1 for each.
 	networkWeight = 32
 	// decayInterval is long enough for a small host's use of the disk to change by whole bytes.
@@ -89,6 +91,9 @@ func (l *Lane) age(now time.Time) time.Duration {
 // So no consumer can make a host fall behind, and one whose clock is wrong is never starved.
 func (l *Lane) atOwnPace(now time.Time, clock time.Duration) bool {
 	age := l.age(now)
+	if age-l.lag > outage {
+		l.lag = age
+	}
 	if l.lag = max(l.lag, age-maxSlip); age.Abs() < maxSlip {
 		l.lag = min(l.lag, age) // it has caught up
 	}
