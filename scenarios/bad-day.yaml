@@ -1,6 +1,6 @@
 # machines/bad-day on one machine of 32 cores. The leader has every role, and a kill of all stands in for the power cut.
 name: bad-day
-network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_memory: 6GiB, replay_disk: 4GiB}
+network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_memory: 4GiB, replay_disk: 3GiB}
 load: {backlog: 30000, rate: 6000, duration: 9m}
 relay:
   retention: 6m
@@ -29,7 +29,7 @@ misbehaviour:
   - {kind: migrate, count: 1000, at: 10s, over: 4m}
   - {kind: forgery, count: 1000, at: 10s, over: 4m}
   - {kind: flood, count: 6, at: 20s, over: 3m, for: 30s}
-  - {kind: greed, count: 6, rate: 50, at: 20s, over: 3m, for: 30s}
+  - {kind: greed, count: 6, window: 128MiB, at: 20s, over: 3m, for: 30s}
   - {kind: directory, variant: down, at: 270s, for: 20s}
 faults:
   - {kind: lossy_link, target: follower, at: 30s, for: 2m}
@@ -37,4 +37,4 @@ faults:
   - {kind: empty_disk, target: 7, at: 230s, for: 1m}
   - {kind: bucket_down, at: 200s, for: 40s}
   - {kind: kill, target: all, at: 330s, for: 1m}
-expect: {worst_p99: 2s, caught_up_p99: 2s, waits_for_directory: true, settle: 10m, replays: 1}
+expect: {worst_p99: 2s, caught_up_p99: 2s, waits_for_directory: true, exported: 7GB, settle: 10m, replays: 1}

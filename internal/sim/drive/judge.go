@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/certs"
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/launch"
 	"driftwood.example/driftwood/internal/sim/report"
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/internal/sim/worker"
@@ -114,13 +115,18 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 		}
 	}
 	result.MeanFrame = ratio(float64(bytes), frames)
+	result.Faults = r.reported(r.strikes)
 	if r.cluster != nil {
-		result.SkippedRecoveries = r.cluster.SkippedRecoveries.Load()
-	}
-	for _, s := range r.strikes {
-		result.Faults = append(result.Faults, report.Fault{What: s.What, From: s.From.Sub(r.start).Seconds(), To: s.To.Sub(r.start).Seconds()})
+		result.Commands = r.reported(r.cluster.Commands())
 	}
 	return result
+}
+
+func (r *run) reported(strikes []launch.Strike) (faults []report.Fault) {
+	for _, s := range strikes {
+		faults = append(faults, report.Fault{What: s.What, From: s.From.Sub(r.start).Seconds(), To: s.To.Sub(r.start).Seconds()})
+	}
+	return faults
 }
 
 func (r *run) setup() string {

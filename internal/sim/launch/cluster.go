@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,8 +53,6 @@ type Cluster struct {
 	Password string
 	// Pinned says that nodes got the cores that they asked for.
 	Pinned bool
-	// SkippedRecoveries counts the times that the simulator has had to play the operator.
-	SkippedRecoveries atomic.Int64
 
 	nodes     []*node
 	links     links
@@ -62,6 +61,8 @@ type Cluster struct {
 	bucket    *bucket // nil unless the scenario has one
 	// lastErased is the id that the last node to lose its disk had, until it is seen to be no voter.
 	lastErased atomic.Pointer[string]
+	commandsMu sync.Mutex
+	commands   []Strike
 }
 
 // Start launches the nodes, and returns when all are serving.

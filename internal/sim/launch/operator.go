@@ -56,9 +56,18 @@ func (c *Cluster) operator(ctx context.Context, n *node) func(health error) erro
 			since = time.Now()
 		case time.Since(since) >= operatorDelay:
 			since = time.Time{}
-			c.SkippedRecoveries.Add(1)
+			c.commandsMu.Lock()
+			c.commands = append(c.commands, Strike{What: "skip-recovery on " + n.name, From: time.Now(), To: time.Now()})
+			c.commandsMu.Unlock()
 			return errors.Join(health, n.SkipRecovery(ctx))
 		}
 		return health
 	}
+}
+
+// Commands returns what the simulator has had to do as the operator.
+func (c *Cluster) Commands() []Strike {
+	c.commandsMu.Lock()
+	defer c.commandsMu.Unlock()
+	return slices.Clone(c.commands)
 }

@@ -22,8 +22,8 @@ type Report struct {
 	Network    Network       `json:"network"`
 	Consumers  Consumers     `json:"consumers"`
 	Faults     []Fault       `json:"faults"`
-	// SkippedRecoveries counts the voters that needed an operator's command.
-	SkippedRecoveries int64 `json:"skipped_recoveries"`
+	// Commands are those that the relay needed from an operator.
+	Commands []Fault `json:"operator_commands"`
 	// Usage is nil if no node could be measured.
 	Usage   *Usage   `json:"relay"`
 	Replays []Replay `json:"replays"`

@@ -21,8 +21,8 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("network: %d host connections, %d exports of %.0f MB, %d lookups, %d repeated", n.Connections, n.Exports, megabytes(n.ExportBytes), n.Lookups, n.RepeatLookups)
 	line("consumers: %d took %.2f GB as %.2f GB, %d reconnects, %d ConsumerTooSlow, %d refused cursors", c.Count, float64(c.Bytes)/1e9, float64(c.Wire)/1e9, c.Reconnects, c.TooSlow, c.Refused)
 	line("faults: %d", len(r.Faults))
-	if r.SkippedRecoveries > 0 {
-		line("operator: gave skip-recovery %d times, to voters that waited for an erased one", r.SkippedRecoveries)
+	for i, command := range r.Commands {
+		line("operator: command %d of %d: %s at %.0f s", i+1, len(r.Commands), command.What, command.From)
 	}
 	line("clock drift: %v", r.ClockDrift)
 	line("generator lag: p99 %v, max %v", r.LagP99, r.LagMax)
