@@ -40,3 +40,30 @@ One run each, on a busy machine with 14 cores for relay and simulator, at variou
 | `drain-crowd` with three nodes of 3 cores, 176 consumers and 40 s away | 27,400 commits/s in the first 15 s, and nearly done after 20 s. a2066bc made 22,400, fell to 10,000, and was not done after 30 s. Both failed P4 for the zstd consumers, at 3.9 and 7.1 s |
 
 The hosts of `drain-crowd` come back over about 15 s, as their back-offs end, so a short outage understates both programs.
+
+## The count of mechanisms
+A model-made review of a2066bc numbered 124 loops, pacers, bounds, hedges, patiences, demotions and placement rules. The goal was 80. At 73255b2 there are **120** by the same definitions: 21 are gone, 103 remain and 17 are new. If the rules inside the mover, the queue, the ratekeeper and the work gate count as one each, there are 106.
+
+This count is model-made too. The sequencer, the stores and the cluster's packages were read as code, and the rest by their constants and comments. A row remains if any rule still takes its signal and acts on the same thing, however it was rebuilt. Small rules that the first count passed over are left out.
+
+| Area, and its rows | Remain | Gone |
+|---|---|---|
+| Liveness, 1-12 | 11: down verdict, the leader's own stall, nobody heard, start grace, heartbeat cadence, cut-off, election timer, two hand-overs, hurried successor, bad clock | 2 settling |
+| Demotion, 13-25 | 9: debt, three probes, busy excuse, minority, rest, trust ramp, hand-over | 17 late receipts, 18 late feed, 20 unrest, 23 test load |
+| Placement, 26-36 | 9: a lost node's hosts, even by load, even by number, socket fit, four for copies, voter seats | 29 learnt capacity, 30 backlog sharing |
+| Intake, 37-63 | 22: 37 as the budget, 38 as a host's own pace, 40 as the window, 42, 44-46, 48, 49 as the size of a turn, 51-63 | 39 credit patience, 41 live budget, 43 large frames, 47 eviction penalty (now in the dial's back-off), 50 waste |
+| Stores, 64-86 | 19: 64-68, 70, 72-79, 81, 83-86 | 69 bulk pacer, 71 rewrite yield, 80 scarce drafts, 82 sealing order records |
+| Edge, 87-106 | 15: 87, 91, 92, 94-97, 99-106 | 88 history budget, 89 laggards' floor, 90 no deflate under strain, 93 door, 98 growing ring |
+| Repair, directory and API, 107-124 | All 18. The export rate, 108, was deleted and came back for large exports | |
+
+| New | Where |
+|---|---|
+| The work gate; rests after bulk calls; a clock that doubts leaps | `system/work`, `system/wait`, `system/clock` |
+| The fair queue; one host's part of the budget; the first backlog's wait for consumers | `ingest/flow` |
+| Knocking at a silent node's port; one download for an account whose host moves | `sequencer` |
+| Early rewriting and sealing when room is short; sizes of extents and segments by the workspace | `sequencer/upkeep`, `sequencer/plan` |
+| No archiving until every node can read it; no upload of a segment that is gone | `sequencer/upkeep` |
+| The cache's queues; the room and rate of its files; its patience with a slow disk; the search for a loss's end | `edge/cache`, `edge/kept`, `edge/assemble` |
+| The wait for a record that a commit lacks | `repair` |
+
+The guess of 80 was wrong from the start: the review itself kept 71 rows, and took 40 more to vanish into six parts. Most of those 40 moved into a part and kept their own signal and constants.
