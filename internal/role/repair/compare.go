@@ -89,7 +89,7 @@ func (c *comparison) markDiffering() error {
 	}
 	_, unanswered := c.lookUpAll(didsOf(c.differing, c.isHome))
 	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
-		c.plan(func(s *policy.Sweeps) { s.Unfinished(time.Now()) })
+		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
 	}
 	err := c.suspect(didsOf(c.differing, nil))
 	if err == nil {
@@ -157,7 +157,7 @@ func (c *comparison) markAbsent(accounts []model.Account) error {
 }
 
 func (c *comparison) believed() (believed bool) {
-	c.plan(func(s *policy.Sweeps) { believed = s.Believes(len(c.ours) == 0, time.Now()) })
+	c.locked(func() { believed = c.sweeps.Believes(len(c.ours) == 0, time.Now()) })
 	return believed
 }
 

@@ -67,6 +67,12 @@ func (h *host) update(state model.Host) {
 	}
 }
 
+func (h *host) locked(use func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	use()
+}
+
 func (h *host) connected() bool {
 	progress, ok := h.config.Progress(h.id)
 	return ok && progress.Connected
@@ -76,21 +82,15 @@ func (h *host) connected() bool {
 // can be decided while the stream is down, so then it asks nobody anything.
 func (h *host) checkMarked() {
 	var fruitless policy.Spell
-	for {
+	for marked := true; marked; {
 		if h.connected() && h.startChecks() {
 			fruitless = policy.Spell{}
 		}
-		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) || h.stopChecking() {
+		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) {
 			return
 		}
+		h.locked(func() { marked, h.checking = h.state.Marked > 0, h.state.Marked > 0 })
 	}
-}
-
-func (h *host) stopChecking() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.checking = h.state.Marked > 0
-	return !h.checking
 }
 
 // startChecks starts a job for each account that is due, and reports whether there was any.
@@ -156,9 +156,7 @@ func (h *host) start(did string) bool {
 		}
 		h.room.Release(1)
 		h.metrics.jobs.Dec()
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(h.jobs, did)
+		h.locked(func() { delete(h.jobs, did) })
 	})
 	return true
 }

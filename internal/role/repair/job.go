@@ -149,7 +149,7 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 		return nil
 	}
 	if finding.Kind == model.StatusDiffers && finding.Status.Gone() {
-		j.plan(func(s *policy.Sweeps) { s.Lost(time.Now()) })
+		j.locked(func() { j.sweeps.Lost(time.Now()) })
 	}
 	j.past.BadSigning = policy.Signing{}
 	j.metrics.checks.WithLabelValues(outcomes[finding.Kind]).Inc()

@@ -25,20 +25,15 @@ const (
 func (h *host) startLearning(cursor string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.learning || !h.learnerSlots.TryAcquire(1) {
-		return
+	if !h.learning && h.learnerSlots.TryAcquire(1) {
+		h.learning = true
+		h.tasks.Go(func() { h.learn(cursor) })
 	}
-	h.learning = true
-	h.tasks.Go(func() {
-		defer h.learnerSlots.Release(1)
-		h.learn(cursor)
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.learning = false
-	})
 }
 
 func (h *host) learn(cursor string) {
+	defer h.learnerSlots.Release(1)
+	defer h.locked(func() { h.learning = false })
 	spare := spareLookups
 	h.eachPage(cursor, func(p *page) bool {
 		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return isResolved(&e.ours) || !policy.Unnoted(&e.ours, e.listed) })

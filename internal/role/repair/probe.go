@@ -63,9 +63,7 @@ func (h *host) runProbe(probe policy.Probe) {
 	if err != nil {
 		h.log.Debug("cannot probe a host's stream", "host", h.name, "error", err)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.catchUp.EndProbe(probe, sighting, outbound.RetryAfter(err), time.Now())
+	h.locked(func() { h.catchUp.EndProbe(probe, sighting, outbound.RetryAfter(err), time.Now()) })
 }
 
 func (h *host) listen(probe policy.Probe) (policy.Sighting, error) {

@@ -51,19 +51,11 @@ func (h *host) sweep(state model.Host) {
 		return
 	}
 	h.metrics.sweeps.Inc()
-	h.plan(func(s *policy.Sweeps) { s.Ended(c.began, time.Now()) })
+	h.locked(func() { h.sweeps.Ended(c.began, time.Now()) })
 	if c.reset { // a host may keep resetting
 		wait.Sleep(h.ctx, time.Since(c.began))
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false
-}
-
-func (h *host) plan(change func(*policy.Sweeps)) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	change(&h.sweeps)
+	h.locked(func() { h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false })
 }
 
 // persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
