@@ -16,7 +16,7 @@ Accounts use hosts and storage, and members use storage. Storage asks one questi
 Replicas of two releases must apply a log alike. So for one run of the tests and the simulations, every machine had the earlier code beside it, applying the same entries: 2,686 machines and 824,150 entries ended in the same bytes. Applying a claim in batches of 15 took 8.3 µs of CPU against 8.1, over five alternate runs on a busy machine, which ranged from 7.3 to 8.7.
 
 ## What could not be cut
-The guess was 1,700 lines. A reading of all of them, with tools for dead and repeated code, found about 110.
+The guess was 1,700 lines. A reading of all of them, with tools for dead and repeated code, found about 135.
 
 | Candidate | Why it stays |
 |---|---|

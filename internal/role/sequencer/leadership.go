@@ -74,7 +74,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
 		{voterInterval, o.setClock},
-		{repairInterval, o.placeCopies},
+		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{expireInterval, o.expireDeadHosts},
 		{pressureInterval, o.measurePressure},
@@ -146,6 +146,9 @@ func (p proposal) wait(ctx context.Context) (*state.Result, error) {
 }
 
 func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
+	if c.RemoveNode != nil {
+		defer o.contacts.Forget(c.RemoveNode.ID)
+	}
 	return o.propose(c).wait(ctx)
 }
 

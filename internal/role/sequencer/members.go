@@ -100,6 +100,5 @@ func (o *leadership) remove(ctx context.Context, id *model.NodeID) (*control.Non
 		}
 	}
 	_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id, ForGood: true}})
-	o.contacts.Forget(*id)
 	return &control.None{}, err
 }

@@ -85,14 +85,6 @@ func (o *leadership) retention() time.Duration {
 	return retention
 }
 
-func (o *leadership) placeCopies() error {
-	removed, err := o.upkeep.PlaceCopies()
-	for _, id := range removed {
-		o.contacts.Forget(id)
-	}
-	return err
-}
-
 // watchArchive keeps what heartbeat replies say of the archive.
 func (o *leadership) watchArchive() error {
 	o.archive.Store(new(o.upkeep.ArchiveStatus()))

@@ -166,7 +166,6 @@ func (l *leader) tick() {
 	l.apply(state.Command{Tick: &state.Tick{Elapsed: time.Second, Retention: l.world.retention}})
 	require.NoError(l.world.t, l.upkeep.Free())
 	require.NoError(l.world.t, l.upkeep.Unpark())
-	_, err := l.upkeep.PlaceCopies()
-	require.NoError(l.world.t, err)
+	require.NoError(l.world.t, l.upkeep.PlaceCopies())
 	require.NoError(l.world.t, l.upkeep.WatchErasure())
 }

@@ -209,7 +209,7 @@ func (c *Core) Written(n int) {
 			c.log.reset(*w.Base)
 			c.out.Apply = append(c.out.Apply, Task{Restore: w.Base.Index})
 		}
-		c.log.append(w.Entries)
+		check(c.log.Append(w.Entries))
 		for _, m := range w.responses {
 			c.send(m)
 		}

@@ -29,7 +29,7 @@ func newStorage(stored Stored, membership Membership) *storage {
 	if stored.Base.Index > 0 {
 		s.reset(stored.Base)
 	}
-	s.append(stored.Entries)
+	check(s.Append(stored.Entries))
 	return s
 }
 
@@ -43,8 +43,6 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 }
 
 func (s *storage) reset(base Base) { check(s.ApplySnapshot(base.snapshot())) }
-
-func (s *storage) append(entries []*pb.Entry) { check(s.Append(entries)) }
 
 func (s *storage) baseIndex() uint64 {
 	first, err := s.FirstIndex()

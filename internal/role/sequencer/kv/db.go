@@ -32,7 +32,6 @@ type DB struct {
 	Reader
 	db      *pebble.DB
 	files   *patientFS
-	paced   *pacedFS
 	dir     string
 	options *pebble.Options
 }
@@ -41,8 +40,7 @@ const ifDamaged = "If the state is damaged and other sequencers are running, emp
 
 // Open opens or creates the store in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
-	paced := &pacedFS{FS: fs}
-	disk := &patientFS{FS: paced}
+	disk := &patientFS{FS: fs}
 	// What waits to be compacted, and what one compaction writes, must be small beside the disk.
 	_, total := diskSize(fs, fs.PathDir(dir))
 	baseLevel := min(512<<20, total/32)
@@ -79,8 +77,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	disk.patient.Store(true)
-	paced.db.Store(db)
-	return &DB{Reader: Reader{db}, db: db, files: disk, paced: paced, dir: dir, options: options}, nil
+	disk.db.Store(db)
+	return &DB{Reader: Reader{db}, db: db, files: disk, dir: dir, options: options}, nil
 }
 
 // Sync makes every committed write durable. On a full disk it gives ENOSPC, and may be called again.
@@ -107,7 +105,7 @@ func (d *DB) Close() error {
 	if err := d.Sync(); err != nil {
 		return err
 	}
-	d.paced.db.Store(nil)
+	d.files.db.Store(nil)
 	return d.db.Close()
 }
 

@@ -1,10 +1,8 @@
 package kv
 
 import (
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -17,27 +15,19 @@ const (
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// pacedFS spreads compactions out while they keep up. At full speed, one takes a
+// createPaced spreads compactions out while they keep up. At full speed, one takes a
 // core and most of a disk for seconds, and live events wait behind it.
-type pacedFS struct {
-	vfs.FS
-	db atomic.Pointer[pebble.DB] // nil unless it is open
-}
-
-func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	db := fs.db.Load()
-	if err != nil || category != compactionWrites || db == nil || db.Metrics().Levels[0].Sublevels >= hurryAt {
+func (fs *patientFS) createPaced(name string) (vfs.File, error) {
+	file, err := fs.FS.Create(name, compactionWrites)
+	if db := fs.db.Load(); err != nil || db == nil || db.Metrics().Levels[0].Sublevels >= hurryAt {
 		return file, err
 	}
 	return &pacedFile{File: file, fs: fs, due: time.Now()}, nil
 }
 
-func (fs *pacedFS) Unwrap() vfs.FS { return fs.FS }
-
 type pacedFile struct {
 	vfs.File
-	fs  *pacedFS
+	fs  *patientFS
 	due time.Time // of the next write
 }
 

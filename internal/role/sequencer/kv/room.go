@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/system/volume"
@@ -55,8 +56,9 @@ func withBallast(fs vfs.FS, dir string, open func() error) error {
 // patientFS waits for room where Pebble would end the process, or retry without a pause.
 type patientFS struct {
 	vfs.FS
-	patient atomic.Bool  // unset while the store opens, so that a start fails and does not hang
-	waiting atomic.Int64 // operations
+	patient atomic.Bool               // unset while the store opens, so that a start fails and does not hang
+	waiting atomic.Int64              // operations
+	db      atomic.Pointer[pebble.DB] // nil unless it is open
 }
 
 func (fs *patientFS) withRoom(operation func() error) error {
@@ -78,7 +80,7 @@ func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		if short(fs, fs.PathDir(name)) {
 			time.Sleep(10 * roomPause)
 		}
-		return fs.FS.Create(name, category)
+		return fs.createPaced(name)
 	}
 	var file vfs.File
 	if err := fs.withRoom(func() (err error) { file, err = fs.FS.Create(name, category); return err }); err != nil {

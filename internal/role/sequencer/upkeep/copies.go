@@ -17,22 +17,23 @@ import (
 
 const maxPlacements = 1000 // in one entry
 
-// PlaceCopies finds stores for the extents that lack some. It returns the nodes that it has removed, as replaced and empty.
-func (l *Leader) PlaceCopies() (removed []model.NodeID, err error) {
+// PlaceCopies finds stores for the extents that lack some, and removes the nodes that are replaced and empty.
+func (l *Leader) PlaceCopies() error {
 	stores, catalog := l.Stores(), l.State.Catalog()
 	if !l.copies.Due(stores, catalog) {
-		return nil, nil
+		return nil
 	}
 	forget, placements := stores.Copies(l.State.Extents(func(*model.Extent) bool { return true }))
-	for i, id := range forget {
+	for _, id := range forget {
 		if _, err := l.Commit(&state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
-			return forget[:i], err
+			return err
 		}
 	}
-	if err = l.place(placements); err == nil {
+	err := l.place(placements)
+	if err == nil {
 		l.copies.Done(stores, catalog)
 	}
-	return forget, err
+	return err
 }
 
 func (l *Leader) place(placements []state.Placement) error {
@@ -120,9 +121,6 @@ func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*co
 }
 
 func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, takenBack []state.Placement) {
-	if len(r.Unplaced) == 0 {
-		return nil, nil
-	}
 	checked := s.checks(r.Node) // first, so that the extents show what those checks found
 	var extents []model.Extent
 	for _, id := range r.Unplaced {

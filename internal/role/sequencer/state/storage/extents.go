@@ -90,7 +90,7 @@ func (m *Machine) Place(placements []Placement) {
 // ForgetStore takes a node off every extent.
 func (m *Machine) ForgetStore(id model.NodeID) {
 	m.FileChanges()
-	for filed := range m.snapshot().PlacedOn(id) {
+	for filed := range (Queries{m}).Catalog().PlacedOn(id) {
 		e := m.extents[filed.ID]
 		e.Stores, e.Whole = model.Without(e.Stores, id), model.Without(e.Whole, id)
 		m.changeExtent(e)
@@ -112,7 +112,7 @@ func (m *Machine) dropSurplus(e *Row) {
 // TendExtents deletes the extents whose events have expired or been rewritten, and the copies that are no longer needed.
 func (m *Machine) TendExtents(t *Tick) {
 	m.FileChanges()
-	catalog := m.snapshot()
+	catalog := Queries{m}.Catalog()
 	for surplus := range catalog.Surplus() {
 		m.dropSurplus(m.extents[surplus.ID])
 	}
@@ -131,7 +131,7 @@ func (m *Machine) spentThrough() model.Seq { return max(m.Totals.Trimmed, m.Tota
 // rewritten, and those that are left only for their parked commits, newest first.
 func (q Queries) Unsettled() (waiting, parked []*model.Extent) {
 	q.m.Mu.RLock()
-	catalog, through := q.m.snapshot(), q.m.spentThrough()
+	catalog, through := q.Catalog(), q.m.spentThrough()
 	for spent := range catalog.Expiring(0, through) {
 		if q.m.extents[spent.ID].Pins > 0 {
 			parked = append(parked, spent)

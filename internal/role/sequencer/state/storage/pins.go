@@ -53,7 +53,7 @@ func (m *Machine) overridesPins(e *Row, retention time.Duration) bool {
 func (q Queries) Overstayed(wanted []model.ExtentID) (extents []model.ExtentID) {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
-	for spent := range q.m.snapshot().Expiring(0, q.m.spentThrough()) {
+	for spent := range q.Catalog().Expiring(0, q.m.spentThrough()) {
 		e := q.m.extents[spent.ID]
 		idle := q.m.Totals.Now - e.Used
 		due := idle >= parkTime || idle >= parkGrace && slices.Contains(wanted, e.ID) || q.m.overridesPins(e, pinGrace/2)

@@ -104,11 +104,9 @@ func (m *Machine) file(e *Row) {
 	m.catalog.File(old, e.filed)
 }
 
-func (m *Machine) snapshot() catalog.Catalog {
-	m.catalogMu.Lock()
-	defer m.catalogMu.Unlock()
-	return m.catalog.Clone()
-}
-
 // Catalog returns the newest catalog.
-func (q Queries) Catalog() catalog.Catalog { return q.m.snapshot() }
+func (q Queries) Catalog() catalog.Catalog {
+	q.m.catalogMu.Lock()
+	defer q.m.catalogMu.Unlock()
+	return q.m.catalog.Clone()
+}
