@@ -105,5 +105,7 @@ func (h *host) Accepted() { h.status.change(func(r *model.HostReport) { r.Refuse
 func (h *host) Refused(did, label, reason string) {
 	h.pipeline.metrics.refusals.WithLabelValues(label).Inc()
 	h.status.refuse(label, model.Refusal{At: time.Now(), DID: did, Reason: reason})
-	h.pipeline.hostLog.refusal(h.name, did, reason)
+	if h.pipeline.refusals.Allow() {
+		h.pipeline.config.Log.Info("event refused", "host", h.name, "did", did, "reason", reason)
+	}
 }

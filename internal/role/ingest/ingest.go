@@ -24,6 +24,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
@@ -69,18 +70,22 @@ type Watcher interface {
 type Ingest struct {
 	config  Config
 	metrics *metrics
-	hostLog *hostLog
 	current atomic.Pointer[pipeline]
 	gauges  gauges
 
 	newcomers newcomers
+	// These bound the lines that hosts can cause in the log. A host's status always has its latest problem and refusal.
+	problems, refusals *rate.Limiter
 }
 
 // New returns the role, not yet running.
 func New(config Config) *Ingest {
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
-	return &Ingest{config: config, metrics: newMetrics(config.Metrics), hostLog: newHostLog(config.Log), newcomers: newcomers{first: semaphore.NewWeighted(1)}}
+	return &Ingest{
+		config: config, metrics: newMetrics(config.Metrics), newcomers: newcomers{first: semaphore.NewWeighted(1)},
+		problems: rate.NewLimiter(1, 20), refusals: rate.NewLimiter(0.2, 20),
+	}
 }
 
 // Run works until ctx ends. It then returns nil.

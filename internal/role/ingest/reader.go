@@ -123,8 +123,8 @@ func (r *reader) fail(err error, pause time.Duration) {
 	r.status.change(func(report *model.HostReport) {
 		last, report.Problem, report.NextDial = report.Problem, problem, time.Now().Add(pause)
 	})
-	if problem != last {
-		r.pipeline.hostLog.problem(r.name, problem)
+	if problem != last && r.pipeline.problems.Allow() {
+		r.pipeline.config.Log.Info("host is not connected", "host", r.name, "problem", problem)
 	}
 }
 

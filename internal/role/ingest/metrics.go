@@ -1,11 +1,8 @@
 package ingest
 
 import (
-	"log/slog"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 )
@@ -52,27 +49,4 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		m.events[kind] = events.WithLabelValues(event.Kind(kind).String())
 	}
 	return m
-}
-
-// hostLog writes the lines that hosts can cause, at a bounded rate. A host's
-// status always has its latest problem and refusal.
-type hostLog struct {
-	log                *slog.Logger
-	problems, refusals *rate.Limiter
-}
-
-func newHostLog(log *slog.Logger) *hostLog {
-	return &hostLog{log, rate.NewLimiter(1, 20), rate.NewLimiter(0.2, 20)}
-}
-
-func (l *hostLog) problem(host, problem string) {
-	if l.problems.Allow() {
-		l.log.Info("host is not connected", "host", host, "problem", problem)
-	}
-}
-
-func (l *hostLog) refusal(host, did, reason string) {
-	if l.refusals.Allow() {
-		l.log.Info("event refused", "host", host, "did", did, "reason", reason)
-	}
 }
