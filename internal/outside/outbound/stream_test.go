@@ -2,9 +2,9 @@ package outbound
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"context"
 	"io"
 	"net"
 	"net/http"
