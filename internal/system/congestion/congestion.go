@@ -1,6 +1,6 @@
 // Package congestion chooses TCP's congestion control. BBR, which some systems default
 // to, suits long and lossy paths. Within a site it paces each burst, and all but stops
-// for 200 ms every ten seconds. So only peers on public addresses get the system's choice.
+// for 200 ms every ten seconds. So it is kept for peers that are, or may be, far away.
 //
 // All this is a hint: where an algorithm is not allowed, the socket keeps what it has.
 package congestion
@@ -31,43 +31,20 @@ func choice(address string) string {
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: func(_, resolved string, socket syscall.RawConn) error {
 		if algorithm := choice(resolved); algorithm != "" {
-			swap(socket, algorithm)
+			use(socket, algorithm)
 		}
 		return nil
 	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// Listen opens a port whose connections have the algorithm that suits each peer.
-// They all begin without BBR, since one that began with it goes on pacing.
+// Listen opens a port whose connections begin without BBR, since one that began with it goes on pacing. See Suit.
 func Listen(address string) (net.Listener, error) {
-	var l listener
 	config := net.ListenConfig{Control: func(_, bound string, socket syscall.RawConn) error {
-		l.system = swap(socket, cmp.Or(choice(bound), "cubic"))
+		use(socket, cmp.Or(choice(bound), "cubic"))
 		return nil
 	}}
-	inner, err := config.Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	l.TCPListener = inner.(*net.TCPListener)
-	return l, nil
-}
-
-type listener struct {
-	*net.TCPListener
-	system string
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	if socket, err := conn.SyscallConn(); err == nil && choice(conn.RemoteAddr().String()) == "" {
-		swap(socket, l.system)
-	}
-	return conn, nil
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // farAway is the least round trip of a peer outside the site.
@@ -77,15 +54,12 @@ const farAway = 20 * time.Millisecond
 // algorithms that slow down for each lost packet carry under 1 MB/s over 150 ms with a loss of 0.1%.
 func Suit(socket syscall.RawConn, shortestRoundTrip time.Duration) {
 	if shortestRoundTrip >= farAway {
-		swap(socket, "bbr")
+		use(socket, "bbr")
 	}
 }
 
-// swap gives a socket an algorithm, and returns the one that it had.
-func swap(socket syscall.RawConn, algorithm string) (before string) {
+func use(socket syscall.RawConn, algorithm string) {
 	_ = socket.Control(func(fd uintptr) { // fails only once closed
-		before, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 	})
-	return before
 }

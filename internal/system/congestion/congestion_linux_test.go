@@ -5,9 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
-func TestOnlyPublicPeersGetTheSystemsChoice(t *testing.T) {
+func TestOnlyPublicPeersAreDialledWithTheSystemsChoice(t *testing.T) {
 	for address, want := range map[string]string{
 		"127.0.0.1:1": "reno", "[::1]:1": "reno", "10.1.2.3:1": "cubic", "[fd00::1]:1": "cubic", "203.0.113.9:1": "", "[2001:db8::1]:1": "",
 	} {
@@ -19,7 +20,6 @@ func TestBothEndsOfALoopbackConnectionUseReno(t *testing.T) {
 	l, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()
-	require.NotEmpty(t, l.(listener).system)
 	dialled, err := Dial(t.Context(), l.Addr().String())
 	require.NoError(t, err)
 	defer dialled.Close()
@@ -29,7 +29,11 @@ func TestBothEndsOfALoopbackConnectionUseReno(t *testing.T) {
 	for _, conn := range []net.Conn{dialled, accepted} {
 		socket, err := conn.(*net.TCPConn).SyscallConn()
 		require.NoError(t, err)
-		require.Equal(t, "reno", swap(socket, "unheard-of"))
-		require.Equal(t, "reno", swap(socket, "reno"))
+		use(socket, "unheard-of")
+		require.NoError(t, socket.Control(func(fd uintptr) {
+			algorithm, err := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			require.NoError(t, err)
+			require.Equal(t, "reno", algorithm)
+		}))
 	}
 }

@@ -59,7 +59,7 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 			c.starved = max(c.starved, lost)
 		}
 	}
-	if max(lost, time.Duration(t.slip)) < strainedAfter {
+	if max(lost, t.slip) < strainedAfter {
 		return false
 	}
 	c.strained, c.strainedWeight = c.strained+1, c.strainedWeight+weight

@@ -32,11 +32,3 @@ type Patience struct {
 	Stall time.Duration // for which it may take no bytes
 	Slip  time.Duration // by which it may fall back from its best lag
 }
-
-// Slip is how far a consumer has fallen back from its best lag through its own
-// fault. Time spent waiting for the edge does not count.
-type Slip time.Duration
-
-// After accounts for a write that waited on the consumer's socket and took it
-// through a stretch of log time.
-func (s Slip) After(waited, passed time.Duration) Slip { return max(0, s+Slip(waited-passed)) }

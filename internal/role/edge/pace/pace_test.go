@@ -17,12 +17,12 @@ func TestPauseGrowsWithConsumers(t *testing.T) {
 }
 
 func TestSlipCountsOnlyTheSocket(t *testing.T) {
-	var slip Slip
-	require.Zero(t, slip.After(time.Second, time.Hour), "gains are not saved up")
-	require.Zero(t, slip.After(0, time.Millisecond), "however long the edge took")
-	slip = slip.After(3*time.Second, time.Second).After(3*time.Second, time.Second)
-	require.Equal(t, Slip(4*time.Second), slip)
-	require.Equal(t, Slip(time.Second), slip.After(time.Second, 4*time.Second))
+	var timing Timing
+	require.Zero(t, timing.Slipped(time.Second, time.Hour), "gains are not saved up")
+	require.Zero(t, timing.Slipped(0, time.Millisecond), "however long the edge took")
+	timing.Slipped(3*time.Second, time.Second)
+	require.Equal(t, 4*time.Second, timing.Slipped(3*time.Second, time.Second))
+	require.Equal(t, time.Second, timing.Slipped(time.Second, 4*time.Second))
 }
 
 func TestLag(t *testing.T) {

@@ -24,7 +24,7 @@ type Timing struct {
 	owedSince time.Time     // zero at the head
 	busySince time.Time     // zero between writes
 	delay     time.Duration // the worst of this period, beyond the pause between writes
-	slip      Slip
+	slip      time.Duration // how far it has fallen back through its own fault
 	// It has not been at the head since left, and has waited so long for its socket meanwhile.
 	left   time.Time
 	waited time.Duration
@@ -62,12 +62,12 @@ func (t *Timing) Wrote(now, seen time.Time, pause time.Duration) {
 	}
 }
 
-// Slipped takes the arguments of Slip.After, and returns the slip so far.
+// Slipped takes a write's wait on the consumer's socket, and the log time that it passed. It returns the slip so far.
 func (t *Timing) Slipped(waited, passed time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.slip, t.waited = t.slip.After(waited, passed), t.waited+waited
-	return time.Duration(t.slip)
+	t.slip, t.waited = max(0, t.slip+waited-passed), t.waited+waited
+	return t.slip
 }
 
 // Blocked is how long the present write has waited, or 0.

@@ -36,18 +36,13 @@ var ErrTooLarge = errors.New("the message is over the limit of 1 MiB")
 
 var errNotUTF8 = errors.New("the text is not UTF-8")
 
-// Inbox bounds the memory of the large messages that all peers together are sending.
-type Inbox struct{ room *semaphore.Weighted }
-
-// NewInbox returns an inbox of about so many bytes.
-func NewInbox(bytes int64) *Inbox { return &Inbox{semaphore.NewWeighted(max(1, bytes/MaxMessage))} }
-
 // Input says what to do with a peer's messages.
 type Input struct {
 	Deflate bool // permessage-deflate was agreed, without context from the peer
 	// Text takes each text message, or why it could not be read. If nil, they are checked and discarded.
-	Text  func([]byte, error)
-	Inbox *Inbox
+	Text func([]byte, error)
+	// Inbox bounds how many large messages all peers together are sending.
+	Inbox *semaphore.Weighted
 }
 
 // listener is the state of Listen.
@@ -119,7 +114,7 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 		return err
 	}
 	if end > smallMessage && !l.large {
-		if err := l.Inbox.room.Acquire(ctx, 1); err != nil {
+		if err := l.Inbox.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		l.large = true
@@ -168,7 +163,7 @@ func (l *listener) tell(message []byte, failure error) {
 // forget drops the message that is under way, and skips whatever is left of it.
 func (l *listener) forget() {
 	if l.large {
-		l.Inbox.room.Release(1)
+		l.Inbox.Release(1)
 		_ = l.conn.SetReadDeadline(time.Time{}) // fails only once closed
 	}
 	l.wanted, l.large, l.message = false, false, nil

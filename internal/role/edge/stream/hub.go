@@ -63,12 +63,11 @@ type Hub struct {
 	Config
 	Trimmed atomic.Int64 // the last seq that is known to have expired
 
-	filters, pinned *semaphore.Weighted
-	inbox           *socket.Inbox
-	rejections      *rejections
-	lastID          atomic.Uint64
-	count           atomic.Int64
-	offHead         atomic.Int64 // consumers that are stalled, in history or seldom written to
+	filters, pinned, inbox *semaphore.Weighted
+	rejections             *rejections
+	lastID                 atomic.Uint64
+	count                  atomic.Int64
+	offHead                atomic.Int64 // consumers that are stalled, in history or seldom written to
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -78,7 +77,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	return &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
-		inbox:      socket.NewInbox(config.Bytes / 12),
+		inbox:      semaphore.NewWeighted(max(1, config.Bytes/12/socket.MaxMessage)),
 		rejections: newRejections(), consumers: map[*Consumer]bool{},
 	}
 }
