@@ -33,6 +33,12 @@ func FreeAddress(t *testing.T) string {
 	t.Helper()
 	for range portCount {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+portsTaken.Add(1))%portCount)
+		// The same port of UDP keeps it from other packages' tests, until the program that is to listen has started.
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
 		if listener, err := net.Listen("tcp", address); err == nil {
 			require.NoError(t, listener.Close())
 			return address
