@@ -54,3 +54,24 @@ It is worth timing again on a quiet machine with 8 cores, where idle threads spi
 
 With rounds of 4 ms the profile had verification at 22%, readers 15%, the scheduler 10%, the two syncs 8%, applying 4%, consumers 3%, the loop 3%, the runtime's monitor 3% and scrubbing 2%.
 Not tried: verifying a small round in the loop, fewer hand-offs for a batch, and fewer idle timers.
+
+## Again, under a crowd
+
+The goal was 600 µs a commit under the crowd of records, from about 1,000 on a processor without AVX-512. On three nodes of 2 cores with AVX-512, 28,000 hosts and 151 consumers, a commit took about 600 µs and 6 context switches.
+The profile had compressing at 17%, writes to consumers 10%, verifying 7%, readers 6%, gRPC 10%, applying 4% and the collector 3%. `perf` put the scheduler at 8%, and the runtime's monitor at 5%.
+
+Each option was switched on and off in one running cluster, in turns of 3 or 8 s, on a busy machine. Turns of one setting differed by 5 to 10%.
+
+| Option | µs a commit, mean of eight turns | Context switches a second |
+|---|---|---|
+| As it is | 617 | 38,100 |
+| Idle sockets looked at every 4 ms | 627 | 29,300 |
+| The same, and socket calls that the scheduler is not told of | 601 | 27,800 |
+| The same, and no spare threads | 583, with twice the p99 in other turns | 21,400 |
+
+A collector at 300% gained nothing, and huge pages for the heap 3 to 5% in four turns. **None was kept**, since none is outside the noise.
+
+Compression has no cheap setting either. On real records, Huffman coding alone takes 2.6 µs for 398 bytes, against 4.7 for 373, and zstd without it 1.3 µs for 483, against 4.3 for 368.
+Compressing once for the cluster was not built. By arithmetic it saves 6 to 10% on three nodes, and about 30% on eight, for a hop, a hedge and some 200 lines.
+
+Two small things were kept. The zstd encoder that was used last is used next, for 4.3 µs against 5.5. And a host's parsed certificates are dropped after the handshake. No profile had shown them, because all simulated hosts had shared one.
