@@ -1,7 +1,7 @@
 # An hour's backlog on 30,000 hosts, under the mixed crowd. It takes 15 GB of disk on each machine of hosts, and 120 GB for each copy in the relay.
 name: hour-backlog
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true, replay_disk: 18GiB}
-load: {backlog: 21600000, rate: 6000, duration: 20s}
+load: {backlog: 21600000, backlog_span: 1h, rate: 6000, duration: 20s}
 relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag

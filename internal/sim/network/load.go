@@ -71,7 +71,7 @@ func (n *Network) write(turn layout.Turn, start time.Time) {
 	healthy, directoryUp := n.store.Plan.HostFault(host) == "", backlog || !n.directoryTroubled(turn.Due)
 	label := accounts.Label{At: start.Add(turn.Due), Verdict: record.Must}
 	if backlog {
-		label.At = time.Now()
+		label.At = time.Now().Add(turn.Due)
 	}
 	shape := n.shape
 	shape.Luck = uint64(turn.Luck)

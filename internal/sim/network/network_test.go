@@ -183,6 +183,18 @@ misbehaviour: [{kind: greed, variant: repeats, rate: 1000, for: 50ms, window: 16
 	assert.Zero(t, n.Stats().Outdated)
 }
 
+func TestABacklogIsDatedOverItsSpan(t *testing.T) {
+	t.Parallel()
+	n := start(t, `
+network: {hosts: 1, accounts: 1, repo_records: 5}
+load: {backlog: 4, backlog_span: 4h, other_events: 0}`, network.Options{})
+	events := n.Ledger().Events
+	require.Len(t, events, 4)
+	for i, e := range events {
+		assert.WithinDuration(t, time.Now().Add(time.Duration(i-3)*time.Hour), time.UnixMicro(e.Scheduled), time.Minute)
+	}
+}
+
 func TestCursors(t *testing.T) {
 	t.Parallel()
 	n := start(t, `

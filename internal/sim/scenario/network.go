@@ -80,6 +80,8 @@ type Load struct {
 	Seed uint64 `yaml:"seed"`
 	// Backlog is the number of commits that exist before the run starts. The first ones go one to each host.
 	Backlog int `yaml:"backlog"`
+	// BacklogSpan dates the backlog evenly over so long a time, which ends as its last commit is made.
+	BacklogSpan time.Duration `yaml:"backlog_span"`
 	// Rate and Duration describe a load with one phase. Phases replaces them.
 	Rate     float64       `yaml:"rate"`
 	Duration time.Duration `yaml:"duration"`
@@ -139,6 +141,7 @@ func (l Load) Commits() int {
 func (l Load) validate() error {
 	errs := []error{
 		within("load.backlog", l.Backlog, 0, 1_000_000_000),
+		within("load.backlog_span", l.BacklogSpan, 0, maxDuration),
 		within("load.zipf", l.Zipf, 0, 3),
 		within("load.frame_bytes", l.FrameBytes, 0, 100_000),
 		within("load.ops", l.Ops, 0, 200),

@@ -12,7 +12,7 @@ import (
 // Turn is one commit of the load.
 type Turn struct {
 	Account uint32
-	// Due is the time from the start of the load, and zero in the backlog.
+	// Due is the time from the start of the load, and in the backlog how far it is dated back, as a negative time.
 	Due time.Duration
 	// Luck is a random number for the commit's own choices.
 	Luck uint32
@@ -77,7 +77,7 @@ func (a *Activity) next(due time.Duration) Turn {
 func (a *Activity) Backlog() iter.Seq[Turn] {
 	return func(yield func(Turn) bool) {
 		for i := range a.load.Backlog {
-			turn := a.next(0)
+			turn := a.next(-time.Duration(float64(a.load.BacklogSpan) * float64(a.load.Backlog-1-i) / float64(a.load.Backlog)))
 			if i < a.layout.Hosts() && !a.load.OneHost && !a.load.NewAccounts && a.free(a.layout.First(uint32(i))) {
 				turn.Account = a.layout.First(uint32(i))
 			}
