@@ -135,14 +135,11 @@ func (c *Consumer) weight() int {
 	return max(1, weight/max(int(c.Shard.Of), 1))
 }
 
-// Shed closes, in their order, as many of some consumers as fit the edge's surplus of weight. They must have connected before a time.
+// Shed closes the first of some consumers that connected before a time, and weighs no more than the edge's surplus.
 func (h *Hub) Shed(among []*Consumer, before time.Time, surplus int) {
-	for _, c := range among {
-		if c.since.Before(before) && c.weight() <= surplus {
-			h.Log.Info("closing a consumer, so that it moves", "address", c.address, "cause", errCrowded)
-			h.remove(c) // it counts no more, though its last write may take a while
-			c.end(errCrowded)
-			surplus -= c.weight()
-		}
+	if i := slices.IndexFunc(among, func(c *Consumer) bool { return c.since.Before(before) && c.weight() <= surplus }); i >= 0 {
+		h.Log.Info("closing a consumer, so that it moves", "address", among[i].address, "cause", errCrowded)
+		h.remove(among[i]) // it counts no more, though its last write may take a while
+		among[i].end(errCrowded)
 	}
 }
