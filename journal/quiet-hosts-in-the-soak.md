@@ -37,3 +37,15 @@ So a subscription that had the commit for 2 s must now have met a fault by then.
 
 With denser faults the feed stopped for good: the leader's disk was erased, and a second voter was killed before the first had been replaced. That is documented, and takes `skip-recovery`.
 The soak draws this pair once in about 225 faults, so an hour would more often fail than pass. The simulator could have spared the relay the pair. It keeps it, and gives the command as an operator would, only to a voter that has waited 5 s for the erased one's id.
+
+## Runs afterwards
+
+All were clean, began with a rolling upgrade, and shared their cores with the simulator. One more ended early, when a part of 7,500 hosts ran out of open files behind a paused node. A part now has 5,000.
+
+| Hosts | Commits/s | Cores | Minutes | Faults | From | Small hosts' worst p99 |
+|---|---|---|---|---|---|---|
+| 15,000 | 900 | 5 | 13 | 68 | a2066bc | 5.8 s |
+| 15,000 | 900 | 5 | 27 | 168 | a2066bc | 14.0 s |
+| 2,000 | 400 | 3 | 13 | 137 | fc6871e | 8.9 s |
+| 2,000 | 400 | 3 | 13 | 135 | a2066bc | 4.8 s |
+| 2,000 | 400 | 3 | 16 | 165 | fc6871e | 9.2 s |
