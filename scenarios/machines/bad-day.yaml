@@ -9,9 +9,9 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 5, cores: 4}
-    - {count: 3, cores: 4, roles: [ingest, store, edge]}
-machines: {network: 4, consumers: 10}
+    - {count: 5, cores: 8}
+    - {count: 3, cores: 8, roles: [ingest, store, edge]}
+machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 13}
   - {name: deflated, count: 13, compress: deflate}

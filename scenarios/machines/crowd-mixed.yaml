@@ -1,4 +1,4 @@
-# 30 consumers of the whole feed and 270 of records, on 32 cores.
+# 30 consumers of the whole feed and 270 of records, on eight machines that all serve them.
 # To time the loss of a machine, destroy one during the load: the limit is then 2 s, which --worst-p99 sets.
 name: crowd-mixed
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
@@ -7,9 +7,8 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
-    - {count: 1, cores: 4, roles: [ingest, store]}
-    - {count: 4, cores: 4, roles: [edge]}
+    - {count: 5, cores: 8}
+    - {count: 3, cores: 8, roles: [ingest, store, edge]}
 machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 15}

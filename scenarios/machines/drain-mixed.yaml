@@ -7,9 +7,8 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
-    - {count: 1, cores: 4, roles: [ingest, store]}
-    - {count: 4, cores: 4, roles: [edge]}
+    - {count: 5, cores: 8}
+    - {count: 3, cores: 8, roles: [ingest, store, edge]}
 machines: {network: 4, consumers: 11}
 consumers:
   - {name: whole, count: 15}

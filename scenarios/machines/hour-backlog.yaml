@@ -6,9 +6,8 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 4, roles: [ingest, store, sequencer]}
-    - {count: 1, cores: 4, roles: [ingest, store]}
-    - {count: 4, cores: 4, roles: [edge]}
+    - {count: 5, cores: 8}
+    - {count: 3, cores: 8, roles: [ingest, store, edge]}
 machines: {network: 8, consumers: 11, cores: 8}
 consumers:
   - {name: whole, count: 15}

@@ -8,7 +8,7 @@ relay:
   flags: [--directory-mirror]
   env: {DRIFTWOOD_PLC_UNLIMITED: "true"} # an older relay would refuse it as a flag
   nodes:
-    - {count: 3, cores: 4}
+    - {count: 3, cores: 8}
 machines: {network: 4, consumers: 2, cores: 8}
 consumers:
   - {name: whole, count: 2}
