@@ -31,6 +31,6 @@ misbehaviour:
   - {kind: migrate, count: 1000, at: 10s, over: 4m}
   - {kind: forgery, count: 1000, at: 10s, over: 4m}
   - {kind: flood, count: 6, at: 20s, over: 3m, for: 30s}
-  - {kind: greed, count: 6, rate: 50, at: 20s, over: 3m, for: 30s}
+  - {kind: greed, count: 6, window: 256MiB, at: 20s, over: 3m, for: 30s}
   - {kind: directory, variant: down, at: 270s, for: 20s}
-expect: {worst_p99: 2s, caught_up_p99: 2s, waits_for_directory: true, outage: true, settle: 10m, replays: 1}
+expect: {worst_p99: 2s, caught_up_p99: 2s, waits_for_directory: true, outage: true, exported: 7GB, settle: 10m, replays: 1}
