@@ -1,5 +1,6 @@
 # An hour on three machines, with trimming and rewriting. On separate machines the faults and the upgrade come from outside.
-# `driftsim run` draws the faults itself. An older relay has no TLS to hosts and no records feed, so an upgrade uses upgrade.yaml first.
+# `driftsim run` draws the faults itself. Start with the older program as --relay-bin, and restart each node in turn with the newer.
+# A node needs 17 GB of disk.
 name: soak
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 1h}
