@@ -46,10 +46,11 @@ The same edges, at 130 MB/s, were all killed for 15 s. The crowd needs half of t
 | The whole surplus at once | 7.4 and 16 s |
 | The same, and the first backlog waits 1.5 s at the lowest floor | 2.2 and 7.9 s |
 | The same, heeding the worst edge too | 4.3, 4.9 and 8.6 s, and falling. One run of the three kept P4 |
+| One every 100 ms, with those two and a smaller first burst (chosen) | 1.5, 1.8 and 2.3 s. All three kept P4, and closed about 22 consumers |
 
 The budget had started at 10 MB/s a node, and quadrupled each second while no consumer was back to object. That put 5 s of feed into the log before the first report.
 **Sending the whole surplus was wrong.** On separate machines, when the drain had filled three links, seven edges closed 197 consumers in 10 s. Each landed behind its new edge's memory and became a replay, and 200 were 15 to 26 s behind for 40 s.
-The edges again close one consumer every 100 ms, and the other two changes stay. They had hidden the instability here, which the second row had already shown.
+The bad day failed, with 14.6 s for hosts that had caught up. The second row had already shown the instability, and the next two changes had hidden it.
 
 What remains is the case in which one edge answers first and gets everybody. The surplus then walks round the ring. Refusing newcomers for an edge's first seconds would cure that in the simulator,
 whose consumers dial every 50 ms, but not where machines boot half a minute apart. It was not built.
