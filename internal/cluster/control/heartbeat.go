@@ -53,6 +53,7 @@ type Audience struct {
 	Consumers int
 	// Reading ones have not stalled. Their Weight is in proportion to their bytes.
 	Reading, Weight int
+	Output          float64 // bytes a second
 	// Delay is how far the typical one of those is behind, and Slip how far the slowest that a drain waits for.
 	Delay, Slip time.Duration
 }

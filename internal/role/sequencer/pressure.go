@@ -52,15 +52,14 @@ func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 
 func (o *leadership) measurePressure() error {
 	view := o.state.Summary().View
-	var stores []control.Vitals
-	var edges []control.Audience
+	var stores, edges []control.Vitals
 	for _, n := range view.Nodes {
 		vitals := o.contacts.Vitals(n.ID)
 		if n.Takes(model.Store) && vitals.DiskTotal > 0 {
 			stores = append(stores, vitals)
 		}
 		if !n.Down {
-			edges = append(edges, vitals.Audience)
+			edges = append(edges, vitals)
 		}
 	}
 	p := &o.pressure

@@ -62,6 +62,7 @@ type Tuning struct {
 type Hub struct {
 	Config
 	Trimmed atomic.Int64 // the last seq that is known to have expired
+	Sent    atomic.Int64 // bytes, since they were last taken
 
 	filters, pinned, inbox *semaphore.Weighted
 	rejections             *rejections

@@ -47,6 +47,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 		c.told, c.toldAt = c.mark(), time.Now()
 		c.events.Add(int64(progress.Events))
 		c.bytes.Add(int64(progress.Bytes))
+		c.hub.Sent.Add(int64(progress.Bytes))
 		c.hub.Metrics.Events.Add(float64(progress.Events))
 		c.hub.Metrics.Bytes.Add(float64(progress.Bytes))
 	}

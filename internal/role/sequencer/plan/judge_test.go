@@ -164,10 +164,15 @@ func TestADemotedNodeDoesNotReturnBecauseItsPeersAreBusy(t *testing.T) {
 	c.until(t, 10*time.Second)
 }
 
-func TestACrowdOnEveryEdgeExcusesNoLink(t *testing.T) {
+func TestBusyPeersExcuseNoIdleLinkAndConsumersNoDeadOne(t *testing.T) {
 	c := newCourt(3, 1)
-	c.slowLinks(2, 150*ms)
-	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Weight = 2 * heavyCrowd }
+	c.slowLinks(2, 300*ms)
+	c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput * float64(id%2) }
+	c.until(t, 3*time.Second, 2)
+
+	c = newCourt(3, 1)
+	c.slowLinks(2, 1500*ms)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
 	c.until(t, 3*time.Second, 2)
 }
 
@@ -199,9 +204,9 @@ func TestNoHealthyNodeIsDemoted(t *testing.T) {
 			c.slowLinks(2, 150*ms)
 			c.afflict(2, func(p *control.Progress) { p.Intake, p.Disk = 100<<20, 150*ms })
 		},
-		"serving a herd": func(c *court) {
-			c.slowLinks(2, 150*ms)
-			c.report = func(id model.NodeID, contact *Contact) { contact.Vitals.Weight = 2 * heavyCrowd * int(1+id%3/2*2) }
+		"a link that its consumers fill": func(c *court) {
+			c.slowLinks(2, 500*ms)
+			c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Output = 2 * heavyOutput }
 		},
 		"silent": func(c *court) {
 			c.slowLinks(2, time.Second)

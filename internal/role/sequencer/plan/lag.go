@@ -18,8 +18,8 @@ const (
 	severe = 250 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
-	// So does one in its own link, if its consumers weigh more than heavyCrowd, and more than the mean edge's by half.
-	heavyCrowd = 64
+	// An edge that sends consumers more than heavyOutput has a sound link, which is at worst full. That is for the budget to mend.
+	heavyOutput, fullLinkFloor = 100e6, time.Second
 	// stallsInAProbe is how often a probe waits for a core at each end.
 	stallsInAProbe = 2
 )
@@ -41,14 +41,10 @@ type reports struct {
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) map[model.NodeID]lateness {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
-	var crowd int
-	for _, n := range view.Nodes {
-		crowd += contacts[n.ID].Vitals.Weight
-	}
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != ""
-			r.crowded[n.ID] = c.Vitals.Weight > max(heavyCrowd, crowd*3/2/max(view.Taking(model.Edge), 1))
+			r.crowded[n.ID] = c.Vitals.Output > heavyOutput
 			if c.Vitals.Progress.Intake > heavyIntake {
 				floor = severe
 			}
@@ -133,10 +129,6 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
 		for peer, delay := range peers {
-			floor := floor
-			if r.crowded[id] || r.crowded[peer] {
-				floor = severe
-			}
 			if delay = r.own(r.own(delay, id), peer); isLate(delay, usual, floor, r.demoted[id] || r.demoted[peer]) {
 				late.note(id, peer, delay)
 			}
@@ -154,7 +146,9 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 			return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(standings[a].Debt, standings[b].Debt), cmp.Compare(a, b))
 		})
 		delays := slices.Sorted(maps.Values(late[worst]))
-		r.blame(worst, "its links to other nodes are slow", delays[(len(delays)-1)/2])
+		if delay := delays[(len(delays)-1)/2]; !r.crowded[worst] || delay > fullLinkFloor {
+			r.blame(worst, "its links to other nodes are slow", delay)
+		}
 		for _, peers := range late {
 			delete(peers, worst)
 		}

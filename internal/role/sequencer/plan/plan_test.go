@@ -156,12 +156,27 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 
 func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
 	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
-	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, Audience([]control.Audience{slow, {}, quick}))
-	require.EqualValues(t, 9, Audience([]control.Audience{slow, quick, slow}).Delay)
-	require.Zero(t, Audience([]control.Audience{{Consumers: 3, Delay: 9}}).Delay, "stalled consumers hold nothing back")
+	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
+	require.EqualValues(t, 9, audienceOf(slow, quick, slow).Delay)
+	require.Zero(t, audienceOf(control.Audience{Consumers: 3, Delay: 9}).Delay, "stalled consumers hold nothing back")
 }
 
 func TestADrainWaitsForThoseWhoSlipOnAnyEdge(t *testing.T) {
 	prompt, slipping := control.Audience{Reading: 100}, control.Audience{Reading: 3, Slip: 6 * time.Second}
-	require.Equal(t, time.Second, Audience([]control.Audience{prompt, slipping, prompt}).Delay)
+	require.Equal(t, time.Second, audienceOf(prompt, slipping, prompt).Delay)
+}
+
+func audienceOf(audiences ...control.Audience) control.Audience {
+	var edges []control.Vitals
+	for _, audience := range audiences {
+		edges = append(edges, control.Vitals{Audience: audience})
+	}
+	return Audience(edges)
+}
+
+func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
+	edge := control.Vitals{Progress: control.Progress{Links: []control.LinkDelay{{Delay: time.Second}, {Delay: 200 * time.Millisecond}}}}
+	require.Zero(t, Audience([]control.Vitals{edge}).Delay, "an idle link that is slow is a fault")
+	edge.Output = 2 * heavyOutput
+	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
 }
