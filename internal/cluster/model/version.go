@@ -11,8 +11,10 @@ const (
 	Version2 ClusterVersion = 2
 	// Version3 is the third release.
 	Version3 ClusterVersion = 3
+	// Version4 releases large parked commits one at a time.
+	Version4 ClusterVersion = 4
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version3
+	NewestVersion = Version4
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.

@@ -87,16 +87,13 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 	}
 }
 
-// releasePause lets parked commits out at about 1,500 a second.
-const releasePause = 20 * time.Millisecond
-
 func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
 	result, err := o.commit(ctx, &state.Command{Conclude: f})
-	for err == nil && result.More { // also if the caller hangs up
-		wait.Sleep(o.ctx, releasePause)
+	for err == nil && result.More > 0 { // also if the caller hangs up
+		wait.Sleep(o.ctx, o.pressure.pauseAfter(result.More))
 		result, err = o.commit(o.ctx, &state.Command{Conclude: f})
 	}
 	if err != nil {

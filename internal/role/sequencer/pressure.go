@@ -50,6 +50,14 @@ func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
 }
 
+// pauseAfter lets parked commits out at 1,500 a second at most, and in bytes to all consumers a little faster than a flood may bring more.
+func (p *pressure) pauseAfter(bytes int) time.Duration {
+	const least, fanOut = 20 * time.Millisecond, 1.2e9
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(least, time.Duration(float64(bytes*p.audience.Consumers)/fanOut*float64(time.Second)))
+}
+
 func (o *leadership) measurePressure() error {
 	view := o.state.Summary().View
 	var stores, edges []control.Vitals

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// choice returns "" for the system's. Reno is allowed by every kernel, and is enough where there is no link at all.
+// choice returns "", which no socket takes, for the system's. Reno is allowed by every kernel, and is enough where there is no link at all.
 func choice(address string) string {
 	switch at, _ := netip.ParseAddrPort(address); {
 	case at.Addr().IsLoopback():
@@ -30,9 +30,7 @@ func choice(address string) string {
 // Dial opens a connection with the algorithm that suits its peer.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: func(_, resolved string, socket syscall.RawConn) error {
-		if algorithm := choice(resolved); algorithm != "" {
-			use(socket, algorithm)
-		}
+		use(socket, choice(resolved))
 		return nil
 	}}
 	return dialer.DialContext(ctx, "tcp", address)

@@ -171,7 +171,7 @@ func (l *leader) conclude(f model.Finding) (account model.Account) {
 		}
 		for more := true; more; more = more && term == l.term {
 			result := l.apply(&state.Command{Conclude: &f}, asked)
-			account, more = result.Account, result.More
+			account, more = result.Account, result.More > 0
 			w.sleep(20 * ms)
 		}
 	})

@@ -60,7 +60,7 @@ func (l *leader) open() {
 		Conclude: func(f *model.Finding) error {
 			l.concluding.Lock()
 			defer l.concluding.Unlock()
-			for l.apply(state.Command{Conclude: f}).More {
+			for l.apply(state.Command{Conclude: f}).More > 0 {
 			}
 			return nil
 		},

@@ -75,8 +75,7 @@ func (c *Census) Delay() time.Duration {
 	if len(c.delays) == 0 {
 		return 0
 	}
-	slices.Sort(c.delays)
-	return c.delays[(len(c.delays)-1)/2]
+	return slices.Sorted(slices.Values(c.delays))[(len(c.delays)-1)/2]
 }
 
 // Slip is the worst delay that a drain must heed: that of any live consumer which waits for the edge and not

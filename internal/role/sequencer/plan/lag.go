@@ -32,10 +32,9 @@ type lateness struct {
 
 // reports is what the nodes that can be judged have lately said.
 type reports struct {
-	progress map[model.NodeID]control.Progress
-	late     map[model.NodeID]lateness
-	demoted  map[model.NodeID]bool
-	crowded  map[model.NodeID]bool
+	progress         map[model.NodeID]control.Progress
+	late             map[model.NodeID]lateness
+	demoted, crowded map[model.NodeID]bool
 }
 
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.

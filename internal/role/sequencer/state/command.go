@@ -62,7 +62,7 @@ type Result struct {
 	Account model.Account
 	Segment model.Segment
 	Added   int
-	More    bool // the command has more to do, and is to be given again
+	More    int // if above 0, the command has released about so many bytes, and is to be given again
 }
 
 // The parts define what their own commands hold.

@@ -104,14 +104,33 @@ func TestAResyncReleasesParkedCommitsInStepsAndLaterOnesQueueBehindThem(t *testi
 	}
 	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
 	first := r.must(Command{Conclude: finding})
-	require.True(t, first.More)
+	require.Positive(t, first.More)
 	require.Equal(t, head(2+accounts.ReleaseStep), first.Account.Head)
 
 	r.submit(r.commit(alice, last, last+1))
 	second := r.must(Command{Conclude: finding})
-	require.False(t, second.More)
+	require.Zero(t, second.More)
 	require.Equal(t, head(last+1), second.Account.Head)
 	require.EqualValues(t, last, r.Summary().Bounds.Head, "every rev but the second has one event")
+}
+
+func TestLargeParkedCommitsAreReleasedOneAtATimeFromVersion4(t *testing.T) {
+	const size = 1 << 20
+	for version, want := range map[model.ClusterVersion][]int{model.Version3: {0}, model.Version4: {size, size, size, 0}} {
+		r := newRigAt(t, version)
+		r.submit(r.commit(alice, 0, 1))
+		for rev := tid.TID(3); rev <= 5; rev++ {
+			batch := r.batch(r.commit(alice, rev-1, rev))
+			batch.Location.Length, r.offset = size, batch.Location.Offset+size
+			r.must(Command{Batch: batch})
+		}
+		finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(5), Frame: model.Payload(nil).Append(event.NewSync(alice, 5, []byte{0xa0}), start)}
+		for _, more := range want {
+			require.Equal(t, more, r.must(Command{Conclude: finding}).More)
+		}
+		require.EqualValues(t, 4, r.Summary().Bounds.Head, "every rev but the second has one event")
+		require.Zero(t, r.get(alice).Mark)
+	}
 }
 
 func BenchmarkReleaseParked(b *testing.B) {

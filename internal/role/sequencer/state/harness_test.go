@@ -221,7 +221,7 @@ func (r *rig) markedOn(host model.HostID) (dids []string) {
 func (r *rig) resync(basis model.Account, rev tid.TID) {
 	frame := model.Payload(nil).Append(event.NewSync(basis.DID, rev, []byte{0xa0}), start)
 	for more := true; more; {
-		more = r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: basis, Head: head(rev), Frame: frame}}).More
+		more = r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: basis, Head: head(rev), Frame: frame}}).More > 0
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 
 // ReleaseStep is the most parked commits that a finding releases each time it is applied.
 // Live events would wait behind thousands, at the stores and on every consumer's link.
-const ReleaseStep = 32
+// A claim does not tell its size, so a commit from a largeBatch counts as all of that, and ends the step.
+const ReleaseStep, stepBytes, largeBatch = 32, 32 * 5500, 512 << 10
 
 func (m *Machine) maxParked() uint32 {
 	if m.Upgraded() {
@@ -107,20 +108,20 @@ func (m *Machine) takeParked(a open, due func(*parkedCommit) bool) *parkedCommit
 // host sent.
 func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
 
-// releaseSome accepts no more than limit, and reports whether that stopped it.
-func (m *Machine) releaseSome(a open, limit int) (more bool) {
+// releaseSome accepts no more than limit, and returns stepBytes if that stopped it.
+func (m *Machine) releaseSome(a open, limit int) (more int) {
 	due := func(p *parkedCommit) bool { return p.place <= a.Head.Rev || m.chains(a, &p.Claim) }
 	for a.Parked > 0 && limit > 0 {
 		p := m.takeParked(a, due)
 		if p == nil {
-			return false
+			return 0
 		}
 		if m.releasable(a.account, p) && m.chains(a, &p.Claim) {
 			m.accept(a, &p.Claim, p.At)
 			limit--
 		}
 	}
-	return a.Parked > 0
+	return stepBytes * int(min(a.Parked, 1))
 }
 
 func (m *Machine) releasable(a *account, p *parkedCommit) bool {

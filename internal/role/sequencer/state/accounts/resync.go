@@ -15,11 +15,11 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 	}
 }
 
-// Conclude reports whether parked commits are left that the same finding would release.
-func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more bool) {
+// Conclude returns 0 unless the same finding would release more parked commits, and else about how many bytes it has.
+func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	a, basis := m.account(f.Basis.DID), &f.Basis
 	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
-		return a.export(a.did), false
+		return a.export(a.did), 0
 	}
 	m.payIdentity(a)
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
@@ -53,10 +53,10 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more bool) {
 }
 
 // resync takes an account to a verified head. Each parked commit up to there goes out, as a #sync if it
-// does not chain. It reports whether it has stopped short, so as not to hold up live events.
-func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more bool) {
+// does not chain. It may stop short, so as not to hold up live events.
+func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 	if a.HostStatus.Inactive {
-		return false
+		return 0
 	}
 	unconfirmed := false
 	due := func(p *parkedCommit) bool {
@@ -68,11 +68,14 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more bool) {
 		stuck := a.Head == f.Basis.Head || a.Parked > 0
 		switch p := m.takeParked(a, due); {
 		case unconfirmed:
-			return false
+			return 0
 		case p != nil:
 			if chains := m.chains(a, &p.Claim); m.releasable(a.account, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
 				a.OwesSync = a.OwesSync || !chains
 				m.accept(a, &p.Claim, p.At)
+				if size := int(p.At.Location.Length); size > largeBatch && m.Reached(model.Version4) {
+					return size
+				}
 			}
 		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head):
 			m.storage.SequenceOwn(f.Frame)
@@ -83,14 +86,14 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more bool) {
 			if reached && sameMark && a.ParkedRev == 0 && !a.OwesSync {
 				m.unmark(a)
 			}
-			return false
+			return 0
 		}
 	}
-	return true
+	return stepBytes
 }
 
 // releaseAfterResync serves the versions before Version3.
-func (m *Machine) releaseAfterResync(a open, sameMark bool) (more bool) {
+func (m *Machine) releaseAfterResync(a open, sameMark bool) (more int) {
 	limit := model.MaxParked
 	if m.Upgraded() {
 		limit = ReleaseStep
