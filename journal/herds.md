@@ -20,7 +20,8 @@ Consumers are weighed by their bytes: one of the whole feed counts as 18 of reco
 | Two or more with a tenth of any edge's bytes | The same |
 | Two or more with a fifth of them, by 75 ms of lost ground | An edge above its share of the weight closes them, the heaviest first. That is sooner than the drain slows, so it cannot hide a crowd |
 
-An edge with half again the mean weight is demoted for its link only at 250 ms.
+An edge that sends consumers over 100 MB/s is demoted for its link only at a second, and the budget keeps that link's queue near 90 ms. A lossy link carries next to nothing, so it is not excused.
+The first rule excused only an edge with half again the mean weight, and only up to 250 ms. Four evenly loaded nodes were then demoted within 8 s.
 
 ## Options
 
@@ -64,3 +65,17 @@ A turn now holds sixteen times more of a host's new events. Charging a backlog s
 
 When the directory came back after 20 s, whole-feed consumers on separate machines fell 8 s behind at once. Two things went out before the budget had a say: every node's window, which earlier floods had left
 as wide as 25 MB, and the 2 s that each host may make up. An unused window now shrinks, as TCP's does, and a host that has lost over 5 s makes up nothing. In the model the burst fell from 2.4 s of the links to under 0.6 s.
+
+## The lump
+
+Three bad days in a row failed after the first had passed, and the shedding and then the demotions were blamed. Both were symptoms. In every stall the first consumer got 2 to 17 commits a second, whose ages dated them to a flood of 1 MB records.
+The failed runs had 260 MB more in their feed. The greedy host had overrun its own window, so its later commits were read within the budget and parked. Its resync then released them, 32 every 20 ms, for 230 consumers each.
+
+| Option | Verdict |
+|---|---|
+| Pause longer between steps | One step is already 1.4 s of all the links |
+| Give up the export once many bytes are parked | The resync begins only when the host's backlog is read, and all is parked by then |
+| Put each event's size in the claims | Exact, but more bytes in every entry for a rare case |
+| End the step at a commit from a batch of over 512 KB, and pause by that size and the consumers (chosen) | It changes what a command does, so it is version 4 |
+
+Small commits that were parked in a drain's large batches go out slowly too, about seven a second under 300 consumers. A release that a late commit or a new identity sets off is still made at once.
