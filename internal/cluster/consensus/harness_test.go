@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +34,13 @@ type list struct {
 	state, synced listState
 	restores      int
 	forgetful     bool // it keeps no items
+	room          *room
+}
+
+// room refuses restores while it is full.
+type room struct {
+	full    atomic.Bool
+	refused atomic.Int32
 }
 
 type listState struct {
@@ -73,6 +82,10 @@ func (l *list) Sync() (uint64, error) {
 func (l *list) Snapshot() (consensus.Snapshot, error) { return l.read(), nil }
 
 func (l *list) Restore(r io.Reader) error {
+	if l.room != nil && l.room.full.Load() {
+		l.room.refused.Add(1)
+		return syscall.ENOSPC
+	}
 	data, err := io.ReadAll(r)
 	if err != nil {
 		return err
@@ -110,6 +123,7 @@ type member struct {
 	disk      disk
 	retention core.Retention
 	forgetful bool
+	room      room
 
 	node    *consensus.Node
 	machine *list
@@ -156,7 +170,7 @@ func (m *member) start(config consensus.Config) *member {
 	if config.Net == nil {
 		config.Net = listen(m.t)
 	}
-	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful}
+	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful, room: &m.room}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention
 	config.Log = slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("node", int(m.ID))
 	if config.Dir == "" {

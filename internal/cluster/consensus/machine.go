@@ -29,7 +29,7 @@ type Machine interface {
 	// Snapshot captures the state as it is now.
 	Snapshot() (Snapshot, error)
 	// Restore replaces the state, atomically and durably, with a snapshot's. The
-	// reader must give io.EOF only at the true end.
+	// reader must give io.EOF only at the true end. If it finds the disk full, it may drop the old state.
 	Restore(r io.Reader) error
 }
 

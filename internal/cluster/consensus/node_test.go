@@ -166,6 +166,36 @@ func TestNewMemberGetsASnapshot(t *testing.T) {
 	g.hold(append(items, "after")...)
 }
 
+func TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, core.Retention{SyncEvery: 1, Always: 1, ForAbsent: 1, ForPresent: 64 << 10})
+	leader, _ := g.leader()
+	behind := g.except(leader)[0]
+	others := g.except(behind)
+	behind.shutDown()
+	var items []string
+	for i := range 50 {
+		items = append(items, strings.Repeat(fmt.Sprint(i), 10_000))
+		others.commit(items[i])
+	}
+	behind.room.full.Store(true)
+	for range 2 {
+		behind.room.refused.Store(0)
+		behind.start(consensus.Config{})
+		require.Eventually(t, func() bool { return behind.room.refused.Load() > 1 }, patience, poll)
+		behind.stop()
+	}
+	behind.start(consensus.Config{})
+	for _, m := range others { // each needs its answer to recover
+		m.stop()
+		m.start(consensus.Config{Config: core.Config{Seeds: []string{behind.Addr}}})
+		require.Eventually(t, func() bool { return m.node.Status().Leader != 0 && m.node.Status().Waiting == "" }, patience, poll)
+	}
+	others.commit("meanwhile")
+	behind.room.full.Store(false)
+	g.hold(append(items, "meanwhile")...)
+}
+
 func TestLeaderWithAStalledDiskGivesWay(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, core.Retention{})

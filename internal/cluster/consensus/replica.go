@@ -19,17 +19,16 @@ type Replica struct {
 	Log     *wal.Log
 	Inbox   wal.Inbox
 	machine Machine
+	// restoreDue is set if the last run ended while it installed a snapshot.
+	restoreDue bool
 }
 
-// OpenReplica reads the log, and finishes any install that a crash cut short.
+// OpenReplica reads the log.
 func OpenReplica(config Config) (*Replica, error) {
 	r := &Replica{Inbox: wal.Inbox{FS: config.FS, Dir: config.Dir}, machine: config.Machine}
 	stored, err := r.load(config)
-	if errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot use the sequencer's log in %s: %w. If other sequencers are running, "+
-			"empty this node's data folder and start it again, and it will rejoin as a new node", config.Dir, err)
+	if err != nil {
+		return nil, r.advise(err)
 	}
 	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
 	if founding {
@@ -70,19 +69,29 @@ func (r *Replica) load(config Config) (stored core.Stored, err error) {
 	if r.Log, stored, err = wal.Open(config.FS, config.Dir, config.SegmentBytes); err != nil {
 		return stored, err
 	}
-	if applied := r.machine.Applied(); applied > stored.Last().Index && !config.ForceAlone {
+	switch applied := r.machine.Applied(); {
+	case applied > stored.Last().Index && !config.ForceAlone:
 		return stored, fmt.Errorf("%w: it ends at entry %d, but the state includes entry %d", wal.ErrDamaged, stored.Last().Index, applied)
-	} else if applied < stored.Base.Index {
-		if err := r.restore(stored.Base.Index); err != nil {
-			return stored, fmt.Errorf("it begins after entry %d, but the state ends at entry %d: %w", stored.Base.Index, applied, err)
-		}
+	case applied >= stored.Base.Index:
+		return stored, r.Inbox.Clear()
+	case config.ForceAlone:
+		return stored, r.restore(stored.Base.Index)
 	}
-	return stored, r.Inbox.Clear()
+	r.restoreDue = true
+	return stored, nil
+}
+
+func (r *Replica) advise(err error) error {
+	if err == nil || errors.Is(err, wal.ErrNewer) || volume.IsFull(err) {
+		return err
+	}
+	return fmt.Errorf("cannot use the sequencer's log in %s: %w. If other sequencers are running, "+
+		"empty this node's data folder and start it again, and it will rejoin as a new node", r.Inbox.Dir, err)
 }
 
 func (r *Replica) restore(index uint64) error {
 	if err := r.Inbox.Load(r.machine.Restore); err != nil {
-		return fmt.Errorf("restoring a snapshot: %w", err)
+		return fmt.Errorf("it begins after entry %d, but the state ends at entry %d: restoring a snapshot: %w", index, r.machine.Applied(), err)
 	}
 	if applied := r.machine.Applied(); applied != index {
 		return fmt.Errorf("the snapshot for entry %d restored entry %d", index, applied)
@@ -93,7 +102,7 @@ func (r *Replica) restore(index uint64) error {
 // Perform runs a task on the state machine. It does not touch the core.
 func (r *Replica) Perform(task core.Task) error {
 	if task.Restore != 0 {
-		return r.restore(task.Restore)
+		return r.advise(r.restore(task.Restore))
 	}
 	entries := make([]Entry, len(task.Entries))
 	for i, e := range task.Entries {

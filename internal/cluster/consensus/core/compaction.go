@@ -56,10 +56,10 @@ func (c *Core) Synced(index uint64) {
 }
 
 func (c *Core) neededByFollowers() uint64 {
-	needed := c.last.Index
-	if c.leadership.term == 0 {
-		return needed
+	if c.leadership.term == 0 { // it may be the next to lead them
+		return max(c.leadersBase, c.log.tail(c.Retention.ForAbsent))
 	}
+	needed := c.last.Index
 	for id, p := range c.progress() {
 		limit := c.Retention.ForAbsent
 		if c.reachable(id) {

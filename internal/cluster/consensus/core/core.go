@@ -65,13 +65,14 @@ type Core struct {
 	last    Position
 	history history
 
-	writes     []write
-	membership Membership // the one that raft uses
-	applied    uint64
-	unapplied  int // bytes of entries, which may include some that were replaced
-	installing bool
-	peers      map[model.NodeID]peer
-	warnAt     int // the earliest for another warning of a stranger
+	writes      []write
+	membership  Membership // the one that raft uses
+	applied     uint64
+	unapplied   int // bytes of entries, which may include some that were replaced
+	installing  bool
+	peers       map[model.NodeID]peer
+	warnAt      int // the earliest for another warning of a stranger
+	leadersBase uint64
 
 	election   election
 	recovery   recovery
@@ -88,7 +89,7 @@ type write struct {
 }
 
 // New starts from a durable log, and a state machine that has applied its
-// entries up to an index between the base and the last.
+// entries up to an index. If that is before the base, the first task restores the snapshot.
 func New(config Config, stored Stored, applied uint64) (*Core, error) {
 	stored.State.Commit = stored.Committed(applied)
 	c := &Core{
@@ -99,6 +100,9 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		history: historyOf(stored),
 		applied: applied,
 		peers:   map[model.NodeID]peer{},
+	}
+	if c.installing = applied < stored.Base.Index; c.installing {
+		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
 	}
 	c.membership = c.history.since(applied)[0]
 	c.log = newStorage(stored, c.membership)

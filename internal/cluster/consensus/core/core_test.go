@@ -294,3 +294,39 @@ func TestTheEntriesOfAnEarlierGroupAreNeverSent(t *testing.T) {
 	require.False(t, includes(out.Send, pb.MsgApp))
 	require.Equal(t, []Member{member(2)}, out.Snapshot)
 }
+
+func TestTheAnswerToAnEarlierTermsMessageBringsNoSnapshot(t *testing.T) {
+	b := lead(t)
+	// Node 3 had the whole log, and has only told a late heartbeat of term 2 that the term is now 3.
+	b.Receive(Envelope{From: member(3), Raft: message(pb.MsgAppResp, 3, 3, Position{}).Raft})
+	b.Receive(Envelope{From: member(3), Raft: message(pb.MsgHeartbeatResp, 3, 3, Position{}).Raft})
+	require.Empty(t, b.Output().Snapshot)
+
+	b.hear(3, message(pb.MsgAppResp, 3, 4, Position{}))
+	require.Zero(t, b.Leading(), "it still learns of a later term that way")
+}
+
+func TestAFollowerKeepsWhatItsLeaderKeeps(t *testing.T) {
+	b := start(t, voters(1, 2, 3))
+	b.Retention = Retention{SyncEvery: 1, Always: 1, ForAbsent: 5 * entryOverhead, ForPresent: 1 << 20}
+	b.SkipRecovery()
+	baseAfter := func(last, leadersBase uint64) uint64 {
+		e := message(pb.MsgApp, 2, 2, b.last)
+		for index := b.last.Index + 1; index <= last; index++ {
+			e.Raft.Entries = append(e.Raft.Entries, &pb.Entry{Term: new(uint64(2)), Index: new(index)})
+		}
+		e.Raft.Commit = new(last)
+		b.hear(2, e)
+		heartbeat := message(pb.MsgHeartbeat, 2, 2, Position{})
+		heartbeat.Base = leadersBase
+		b.hear(2, heartbeat)
+		b.Synced(last)
+		return b.log.baseIndex()
+	}
+	require.EqualValues(t, 3, baseAfter(6, 3), "node 3 is away, and this one may lead when it returns")
+	require.EqualValues(t, 15, baseAfter(20, 3), "but only within the limit")
+	require.EqualValues(t, 21, baseAfter(21, 21))
+
+	sent := lead(t).wait(heartbeatTicks)
+	require.EqualValues(t, 1, sent[slices.IndexFunc(sent, func(e Envelope) bool { return e.Raft.GetType() == pb.MsgHeartbeat })].Base)
+}

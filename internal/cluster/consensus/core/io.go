@@ -64,8 +64,9 @@ type Envelope struct {
 	Fit bool
 
 	Raft *pb.Message `cbor:"-"`
-	// Confirmed goes with a heartbeat: an entry that the follower has confirmed.
+	// Confirmed and Base go with a heartbeat: an entry that the follower has confirmed, and the last that the leader has dropped.
 	Confirmed Position `cbor:",omitzero"`
+	Base      uint64   `cbor:",omitempty"`
 	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.
 	Committed Position `cbor:",omitzero"`
 	// Lost is the term of a heartbeat whose Confirmed the follower does not have.

@@ -41,6 +41,7 @@ func (c *Core) Receive(e Envelope) {
 	case c.lacks(e):
 		c.post(Envelope{To: e.From, Lost: e.Raft.GetTerm()})
 	case e.Raft != nil:
+		c.leadersBase = max(c.leadersBase, e.Base)
 		c.receiveRaft(e.Raft)
 		c.learnCommit(e.From.ID, e.Committed)
 	}
@@ -59,13 +60,16 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	c.noteActivity(m)
 }
 
-// copesWith keeps work from piling up behind a stalled disk or state machine.
+// copesWith keeps needless work from raft, and any from piling up behind a stalled disk or state machine.
 func (c *Core) copesWith(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgTimeoutNow:
 		return c.fit()
 	case pb.MsgPreVote:
 		return !c.stalled()
+	case pb.MsgAppResp:
+		// An empty one answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.
+		return m.GetIndex() > 0 || m.GetTerm() > c.raft.BasicStatus().GetTerm()
 	case pb.MsgApp:
 		return !c.stalled() && (c.unapplied <= c.Retention.ForPresent || c.applied >= c.state.Commit)
 	}
@@ -105,7 +109,7 @@ func (c *Core) send(m *pb.Message) {
 	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
 		c.post(Envelope{To: c.locate(to), Raft: m, Committed: c.membership.Position})
 	case m.GetType() == pb.MsgHeartbeat:
-		e := Envelope{To: c.locate(to), Raft: m}
+		e := Envelope{To: c.locate(to), Raft: m, Base: c.log.baseIndex()}
 		if index := min(c.progress()[to].Match, c.durableIndex()); index >= c.log.baseIndex() {
 			e.Confirmed = c.log.position(index)
 		}

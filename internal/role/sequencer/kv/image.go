@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"driftwood.example/driftwood/internal/system/volume"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	tableBytes  = 64 << 20
 	maxField    = 64 << 20
 )
+
+var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 
 // Image is the whole store at one moment. As a stream it is each key and value
 // in order, preceded by its length, and then an empty key.
@@ -58,7 +62,16 @@ func (im *Image) WriteTo(w io.Writer) (written int64, err error) {
 func (im *Image) Close() error { return im.iter.Close() }
 
 // Restore replaces the store's contents with a streamed image, atomically and durably.
+// If there is no room for both, it fails and empties the store, so that the next try has room.
 func (d *DB) Restore(image io.Reader) error {
+	err := d.replace(image)
+	if volume.IsFull(err) && d.Sync() == nil {
+		return errors.Join(err, d.db.Excise(context.Background(), everything))
+	}
+	return err
+}
+
+func (d *DB) replace(image io.Reader) error {
 	fs, staging := d.files.FS, d.files.PathJoin(d.dir, "restore")
 	if err := errors.Join(fs.RemoveAll(staging), fs.MkdirAll(staging, 0o700)); err != nil {
 		return err
@@ -82,7 +95,6 @@ func (d *DB) Restore(image io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
-	everything := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 	if _, err := d.db.IngestAndExcise(context.Background(), tables, nil, nil, everything); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -179,4 +181,33 @@ func TestACompactionThatDoesNotFitLeavesTheRoomToFlushes(t *testing.T) {
 	disk.total.Store(64 << 20)
 	require.Eventually(t, func() bool { return db.db.Metrics().Levels[0].Sublevels < compactAt }, 100*roomPause, roomPause/10)
 	require.NoError(t, db.Close())
+}
+
+func TestARestoreNeedsNoRoomForTheOldContents(t *testing.T) {
+	t.Parallel()
+	filled := func(prefix string) (*DB, *smallDisk) {
+		db, disk := openOnSmallDisk(t)
+		w := db.Begin()
+		for i := range 100 {
+			w.Blind.Set(fmt.Append(nil, prefix, i), make([]byte, 10<<10))
+		}
+		require.NoError(t, errors.Join(w.Commit(), db.Sync()))
+		t.Cleanup(func() { require.NoError(t, db.Close()) })
+		return db, disk
+	}
+	contents := func(db *DB) []byte {
+		image, err := db.Image()
+		require.NoError(t, err)
+		var all bytes.Buffer
+		_, err = image.WriteTo(&all)
+		require.NoError(t, errors.Join(err, image.Close()))
+		return all.Bytes()
+	}
+	source, _ := filled("new")
+	target, disk := filled("old")
+	disk.total.Store(disk.used() + 500<<10)
+	image := contents(source)
+	require.ErrorIs(t, target.Restore(bytes.NewReader(image)), syscall.ENOSPC)
+	require.Eventually(t, func() bool { return target.Restore(bytes.NewReader(image)) == nil }, 100*roomPause, roomPause)
+	require.Equal(t, image, contents(target))
 }
