@@ -92,7 +92,9 @@ func refuseForeign(path string) error {
 	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		if name := entry.Name(); !strings.HasPrefix(name, ".") && !slices.Contains([]string{lockName, draftName, "lost+found"}, name) {
+		name := entry.Name()
+		ownDisk := name == SequencerFolder && refuseForeign(filepath.Join(path, name)) == nil
+		if !ownDisk && !strings.HasPrefix(name, ".") && !slices.Contains([]string{lockName, draftName, "lost+found"}, name) {
 			return fmt.Errorf("%s holds %q but no %s, so it is not a driftwood data folder: give --data an empty or new folder", path, name, recordName)
 		}
 	}

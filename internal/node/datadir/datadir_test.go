@@ -41,3 +41,17 @@ func TestFoldersThatAreRefusedAreLeftAsTheyWere(t *testing.T) {
 		require.Equal(t, c.text, string(text))
 	}
 }
+
+func TestTheSequencersOwnDiskMayBeMountedBeforeTheFirstStart(t *testing.T) {
+	path := t.TempDir()
+	disk := filepath.Join(path, SequencerFolder)
+	require.NoError(t, os.MkdirAll(filepath.Join(disk, "lost+found"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(disk, "state"), 0o700))
+	_, err := Open(path)
+	require.ErrorContains(t, err, "not a driftwood data folder", "it has another node's state")
+
+	require.NoError(t, os.Remove(filepath.Join(disk, "state")))
+	dir, err := Open(path)
+	require.NoError(t, err)
+	require.NoError(t, dir.Close())
+}
