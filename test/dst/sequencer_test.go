@@ -19,7 +19,7 @@ import (
 // Small sizes, so that a short run compacts often and needs snapshots.
 const segmentBytes = 16 << 10
 
-var retention = core.Retention{SyncEvery: 64 << 10, Always: 8 << 10, ForAbsent: 32 << 10, ForPresent: 256 << 10}
+var retention = core.Retention{SyncEvery: 64 << 10, ForAbsent: 32 << 10, ForPresent: 256 << 10}
 
 // sequencer drives a replica as consensus.Node does, with events for goroutines.
 type sequencer struct {
@@ -35,12 +35,11 @@ type sequencer struct {
 	gate              *gate
 	planner           *planner // nil unless the run is planned
 
-	writes    []core.Change
-	tasks     []core.Task
-	writing   bool
-	applying  bool
-	inboxBusy bool
-	seen      model.Seq // the oracle has checked the order log up to here
+	writes   []core.Change
+	tasks    []core.Task
+	writing  bool
+	applying bool
+	seen     model.Seq // the oracle has checked the order log up to here
 }
 
 func startSequencer(s *server, bootstrap bool) *sequencer {
@@ -137,7 +136,7 @@ func (q *sequencer) apply() {
 	if task.Restore != 0 {
 		q.world.tracef("%d restores entry %d", q.node, task.Restore)
 		q.world.oracle.tally["restore"]++
-		q.inboxBusy, q.seen = false, 0
+		q.seen = 0
 	}
 	q.world.oracle.checkOrder(q)
 	// The loop hears of it a little later, and may have moved on.
@@ -183,7 +182,7 @@ func (q *sequencer) sendSnapshot(to core.Member) {
 }
 
 func (q *sequencer) receiveSnapshot(head core.Transfer, data []byte) bool {
-	if q.inboxBusy || !q.Core.Wants(head) {
+	if !q.Core.Wants(head) {
 		return false
 	}
 	if err := q.Inbox.Save(bytes.NewReader(data)); err != nil {
@@ -191,8 +190,7 @@ func (q *sequencer) receiveSnapshot(head core.Transfer, data []byte) bool {
 		return false
 	}
 	q.world.nemesis.mayInterrupt(q.server)
-	q.inboxBusy = q.Core.Offer(head)
-	if !q.inboxBusy {
+	if !q.Core.Offer(head) {
 		must(q.Inbox.Clear())
 	}
 	return true

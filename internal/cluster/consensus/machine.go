@@ -28,8 +28,8 @@ type Machine interface {
 	Sync() (uint64, error)
 	// Snapshot captures the state as it is now.
 	Snapshot() (Snapshot, error)
-	// Restore replaces the state, atomically and durably, with a snapshot's. The
-	// reader must give io.EOF only at the true end. If it finds the disk full, it may drop the old state.
+	// Restore replaces the state, atomically and durably, with a snapshot's, which is known to be
+	// sound only once the reader gives io.EOF. If it finds the disk full, it may drop the old state.
 	Restore(r io.Reader) error
 }
 

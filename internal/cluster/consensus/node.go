@@ -93,7 +93,6 @@ func Open(config Config) (*Node, error) {
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
-	n.snapshots.inboxBusy.Store(replica.restoreDue)
 	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
 	n.status.Store(new(n.core.Status()))
 	return n, nil

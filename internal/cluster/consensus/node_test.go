@@ -150,7 +150,7 @@ func TestRestartWaitsForADeadVoterOrTheOperator(t *testing.T) {
 
 func TestNewMemberGetsASnapshot(t *testing.T) {
 	t.Parallel()
-	g := newGroup(t, 1, core.Retention{SyncEvery: 1, Always: 1, ForAbsent: 1, ForPresent: 1 << 20})
+	g := newGroup(t, 1, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 1 << 20})
 	var items []string
 	for i := range 20 {
 		items = append(items, strings.Repeat(fmt.Sprint(i), 50_000))
@@ -168,7 +168,7 @@ func TestNewMemberGetsASnapshot(t *testing.T) {
 
 func TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes(t *testing.T) {
 	t.Parallel()
-	g := newGroup(t, 3, core.Retention{SyncEvery: 1, Always: 1, ForAbsent: 1, ForPresent: 64 << 10})
+	g := newGroup(t, 3, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 64 << 10})
 	leader, _ := g.leader()
 	behind := g.except(leader)[0]
 	others := g.except(behind)

@@ -19,8 +19,6 @@ type Replica struct {
 	Log     *wal.Log
 	Inbox   wal.Inbox
 	machine Machine
-	// restoreDue is set if the last run ended while it installed a snapshot.
-	restoreDue bool
 }
 
 // OpenReplica reads the log.
@@ -77,8 +75,7 @@ func (r *Replica) load(config Config) (stored core.Stored, err error) {
 	case config.ForceAlone:
 		return stored, r.restore(stored.Base.Index)
 	}
-	r.restoreDue = true
-	return stored, nil
+	return stored, nil // the core's first task finishes the install
 }
 
 func (r *Replica) advise(err error) error {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
@@ -40,8 +39,7 @@ var (
 
 // snapshots is the state of a node's transfers.
 type snapshots struct {
-	// inboxBusy is set from the start of a transfer until it fails or is restored.
-	inboxBusy atomic.Bool
+	// receiving guards the inbox until the core has taken the snapshot. The core then wants no other until that is restored.
 	receiving sync.Mutex
 
 	// Only the loop touches these.
@@ -55,8 +53,6 @@ func (s *snapshots) wait() {
 	s.cancel()
 	s.senders.Wait()
 	s.receiving.Lock()
-	defer s.receiving.Unlock()
-	s.inboxBusy.Store(true)
 }
 
 func (s *snapshots) cancel() {
@@ -171,18 +167,16 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 		return errUnwanted
 	}
 	defer s.receiving.Unlock()
-	if !s.inboxBusy.CompareAndSwap(false, true) {
-		return errUnwanted
+	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(*first.Head), nil }); !wanted {
+		return errors.Join(errUnwanted, err)
 	}
-	if err := n.saveSnapshot(ctx, *first.Head, pipe); err != nil {
-		defer s.inboxBusy.Store(false)
+	if err := n.saveSnapshot(ctx, pipe); err != nil {
 		return errors.Join(err, n.replica.Inbox.Clear())
 	}
 	// From here on the log may need the file, whatever becomes of the call.
 	taken, err := ask(context.WithoutCancel(ctx), n, func() (bool, error) { return n.core.Offer(*first.Head), nil })
 	if err == nil && !taken {
 		err = n.replica.Inbox.Clear()
-		s.inboxBusy.Store(false)
 	}
 	if err != nil {
 		return err
@@ -190,10 +184,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 	return pipe.Send(&struct{}{})
 }
 
-func (n *Node) saveSnapshot(ctx context.Context, head core.Transfer, pipe *rpc.Pipe[struct{}, chunk]) error {
-	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(head), nil }); !wanted {
-		return errors.Join(errUnwanted, err)
-	}
+func (n *Node) saveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chunk]) error {
 	if err := pipe.Send(&struct{}{}); err != nil {
 		return err
 	}

@@ -60,11 +60,7 @@ func (n *Node) perform(ctx context.Context, task core.Task) error {
 	n.restoring.Lock()
 	defer n.restoring.Unlock()
 	n.log.Info("restoring a snapshot from the leader", "index", task.Restore)
-	err := n.withRoom(ctx, func() error { return n.replica.Perform(task) })
-	if err == nil && ctx.Err() == nil {
-		n.snapshots.inboxBusy.Store(false)
-	}
-	return err
+	return n.withRoom(ctx, func() error { return n.replica.Perform(task) })
 }
 
 func (n *Node) syncMachine(ctx context.Context) error {

@@ -11,15 +11,13 @@ import (
 type Retention struct {
 	// SyncEvery is how much is applied between syncs of the state machine.
 	SyncEvery int
-	// Always is kept, so that a new leader can serve a follower that lags a little.
-	Always int
 	// ForAbsent and ForPresent are the most that a leader keeps for a follower,
-	// before it falls back on a snapshot.
+	// before it falls back on a snapshot. The others keep what it keeps, up to ForAbsent.
 	ForAbsent, ForPresent int
 }
 
 // DefaultRetention covers a restart, or the transfer of a snapshot, at full load.
-var DefaultRetention = Retention{SyncEvery: 16 << 20, Always: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30}
+var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30}
 
 // syncTicks is the longest that applied entries wait for a sync, which bounds
 // the replay after a crash under light load.
@@ -45,7 +43,7 @@ func (c *Core) considerSync() {
 func (c *Core) Synced(index uint64) {
 	c.compaction.syncing = false
 	c.advance()
-	index = min(index, c.applied, c.log.tail(c.Retention.Always), c.neededByFollowers())
+	index = min(index, c.applied, c.neededByFollowers())
 	if c.installing || index <= c.log.baseIndex() {
 		return
 	}
