@@ -1,6 +1,6 @@
 # An hour on three machines, with trimming and rewriting. On separate machines the faults and the upgrade come from outside.
 # `driftsim run` draws the faults itself. Start with the older program as --relay-bin, and restart each node in turn with the newer.
-# A node needs 17 GB of disk.
+# A node needs 25 GB of disk, with the room to restore a snapshot.
 name: soak
 network: {hosts: 30000, accounts: 15000000, largest_host: 200000, tls: true}
 load: {backlog: 30000, rate: 6000, duration: 1h}
