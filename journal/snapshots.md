@@ -32,3 +32,9 @@ A staged test showed the snapshot before the fix. That this is what happened in 
 So a voter still needs room for its state and one snapshot. With less, it refuses each snapshot until it is given room.
 
 A flag that marked the inbox as busy was deleted: the core already wants no snapshot while it installs one.
+
+## A voter with a full disk answered nobody
+
+The independent check then filled a running voter's disk, and restarted a second voter. That waited for the first one's answer, and the feed stood until there was room.
+An answer waited for all earlier writes, so that it never claimed less than the disk might come to hold. But claiming *more* only makes the asker stricter. So a voter whose disk has stalled now answers at once, with what it is still writing.
+The exception is a request to move to a later term, which is a promise and must be durable. The asker now counts only answers to that very request, where it had looked at the term alone.

@@ -74,7 +74,7 @@ func (b *bench) hear(from model.NodeID, e Envelope) []Envelope {
 }
 
 func (b *bench) answer(from model.NodeID, term uint64, last Position, m Membership) {
-	b.hear(from, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: member(from).Addr}, Term: term, Last: last, Memberships: []Membership{m}}})
+	b.hear(from, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: member(from).Addr, Fence: b.recovery.fence}, Term: term, Last: last, Memberships: []Membership{m}}})
 }
 
 func message(kind pb.MessageType, from model.NodeID, term uint64, at Position) Envelope {
@@ -329,4 +329,31 @@ func TestAFollowerKeepsWhatItsLeaderKeeps(t *testing.T) {
 
 	sent := lead(t).wait(heartbeatTicks)
 	require.EqualValues(t, 1, sent[slices.IndexFunc(sent, func(e Envelope) bool { return e.Raft.GetType() == pb.MsgHeartbeat })].Base)
+}
+
+func TestAVoterWhoseDiskIsStuckAnswersProbesButPromisesNoFence(t *testing.T) {
+	b := start(t, voters(1, 2, 3))
+	ask := func(fence uint64) bool {
+		b.Receive(Envelope{From: member(2), Probe: &Probe{Fence: fence}})
+		return slices.ContainsFunc(b.Output().Send, func(e Envelope) bool { return e.Answer != nil })
+	}
+	require.False(t, ask(9), "before the term is on the disk")
+	for range stallTicks {
+		b.Tick()
+	}
+	require.False(t, ask(9))
+	require.True(t, ask(0))
+}
+
+func TestOnlyAnAnswerToTheFenceShowsThatItHolds(t *testing.T) {
+	five := voters(1, 2, 3, 4, 5)
+	b := start(t, five)
+	for _, id := range []model.NodeID{2, 3, 4} {
+		b.answer(id, 2, Position{2, 2}, five)
+	}
+	b.wait(2 * graceTicks)
+	b.answer(2, b.recovery.fence, Position{2, 2}, five)
+	b.answer(3, b.recovery.fence, Position{2, 2}, five)
+	b.hear(4, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: b.recovery.fence, Last: Position{2, 2}, Memberships: []Membership{five}}})
+	require.NotEmpty(t, b.Status().Waiting, "node 4 may have that term only in its memory")
 }

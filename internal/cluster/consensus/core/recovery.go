@@ -148,9 +148,6 @@ func (c *Core) ownAnswer() Answer {
 func (c *Core) answerProbe(from Member, probe Probe) {
 	c.raiseTerm(probe.Fence)
 	c.advance()
-	if c.stalled() {
-		return // answers would pile up behind the disk
-	}
 	answer := c.ownAnswer()
 	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
 	if c.LastVoters != nil {
@@ -159,7 +156,11 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	for _, m := range c.history.newest().all() {
 		answer.Addrs[m.ID] = c.locate(m.ID).Addr
 	}
-	c.queue(write{answer: &Envelope{To: from, Answer: &answer}})
+	if reply := (Envelope{To: from, Answer: &answer}); !c.stalled() {
+		c.queue(write{answer: &reply})
+	} else if probe.Fence == 0 { // to claim more than the disk has is safe, unless it is a promise
+		c.post(reply)
+	}
 }
 
 // Abstention answers a probe for a node that can never be in the asker's group.
@@ -278,7 +279,7 @@ func (c *Core) heardEnough() bool {
 	if best.Last.Index == 0 {
 		return false
 	}
-	fenced := func(id model.NodeID) bool { return c.answered(id) && r.answers[id].Term >= r.fence }
+	fenced := func(id model.NodeID) bool { return c.answered(id) && r.answers[id].Probe.Fence == r.fence }
 	needsFence, needsGrace := false, false
 	for _, m := range best.Memberships {
 		others := without(m.Voters, c.Self.ID)

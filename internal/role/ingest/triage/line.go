@@ -151,11 +151,12 @@ func (it *Item) refuse(why error) {
 	it.enter(ready)
 }
 
-// disproved reports whether a later commit verified with the key that the item
-// fails. It is then no sign of a new key, and waiting would only block that commit.
+// disproved reports whether a later commit verified with the key that the item fails, and the directory, if it
+// answers, has named no other since. The item is then no sign of a new key, and waiting would only block that commit.
 func (it *Item) disproved() bool {
 	l := it.line
-	return it.stage == doubted && it.serial < l.provenSerial && it.badKey == l.provenKey
+	return it.stage == doubted && it.serial < l.provenSerial && it.badKey == l.provenKey &&
+		(!it.Read.After(l.stall.answered) || !l.stall.unanswered.IsZero())
 }
 
 // advance moves what it can from the front of a line into the open batch.

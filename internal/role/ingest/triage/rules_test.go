@@ -64,6 +64,19 @@ func TestForgeryDoesNotBlockTheRealCommit(t *testing.T) {
 	require.Equal(t, []string{"!1", "2", "3"}, w.take())
 }
 
+func TestTheOldKeyDoesNotDisproveANewOneBeforeTheDirectoryIsAsked(t *testing.T) {
+	w, h := twoAccounts()
+	h.commit(alice, key1)
+	w.settle()
+	w.take()
+	w.roundTrip = 50 * time.Millisecond
+	w.publish(alice, h, key2)
+	h.commit(alice, key2)
+	h.commit(alice, key1)
+	w.pass(time.Second)
+	require.Equal(t, []string{"2", "3"}, w.take(), "the sequencer refuses the last, whose claim names its key")
+}
+
 func TestEventsKeepTheirOrderAcrossALaggingRotation(t *testing.T) {
 	w, h := twoAccounts()
 	h.commit(alice, key2)
