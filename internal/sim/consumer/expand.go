@@ -46,16 +46,18 @@ func expandOnce(key uint64, expand func() ([]byte, error)) (*expanded, error) {
 	return result, nil
 }
 
-var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxFrame))
-})
+// Consumers that have slipped decode for themselves. Behind one decoder's lock they would never catch up.
+var zstdDecoders = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxFrame)) // the options are valid
+	return decoder
+}}
 
 func expandZstd(message []byte) ([]byte, error) {
-	decoder, err := zstdDecoder()
-	if err != nil {
-		return nil, err
-	}
-	result, err := expandOnce(xxhash.Sum64(message), func() ([]byte, error) { return decoder.DecodeAll(message, nil) })
+	result, err := expandOnce(xxhash.Sum64(message), func() ([]byte, error) {
+		decoder := zstdDecoders.Get().(*zstd.Decoder)
+		defer zstdDecoders.Put(decoder)
+		return decoder.DecodeAll(message, nil)
+	})
 	if err != nil {
 		return nil, err
 	}
