@@ -21,11 +21,18 @@ type Config struct {
 	RewriteAfter time.Duration `default:"30s" help:"How old events are when they are rewritten into compressed segments."`
 	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
-	DirectoryURLs   []string      `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
-	FeedURLs        []string      `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
-	UnlimitedFeed   bool          `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
-	DirectoryLag    time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
-	DirectoryOutage string        `group:"Directory and hosts" enum:"hold,flow" default:"hold" help:"While the directory is unreachable: hold makes the feed wait; flow relays known accounts, and so may relay an old host."`
+	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
+	FeedURLs      []string `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`
+	// On, the import reads 92,000 operations a second or more, not one page. The public directory forbids
+	// that, so it is for your own servers only (journal/directory-limits.md, directory-feed.md).
+	UnlimitedFeed bool `group:"Directory and hosts" name:"plc-unlimited" help:"The change feed's servers are your own, and allow more than 500 requests in 5 minutes."`
+	// With the directory 100 ms away, 1s took the median from about 165 ms to 8, but a host that an account has
+	// just left gets through. Set it if the directory is over 35 ms away and latency matters more (journal/directory-feed.md).
+	DirectoryLag time.Duration `group:"Directory and hosts" placeholder:"D" help:"Accept a round trip to the directory that is up to D old. By default each batch waits for a new one."`
+	// Flow spares the feed an outage's wait, at that same risk. Choose it where a halt is worse (journal/directory-limits.md).
+	DirectoryOutage string `group:"Directory and hosts" enum:"hold,flow" default:"hold" help:"While the directory is unreachable: hold makes the feed wait; flow relays known accounts, and so may relay an old host."`
+	// It spares the lookups of new accounts, once 23% of the leader's time, but the public directory takes over
+	// a day to import. Turn it on to carry the whole network (journal/small-machines.md, directory-limits.md).
 	DirectoryMirror bool          `group:"Directory and hosts" help:"Store every identity in the directory. They are imported in the background."`
 	SweepInterval   time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. 0 turns that off."`
 	AllowPrivate    bool          `name:"allow-private-hosts" group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
@@ -34,7 +41,9 @@ type Config struct {
 	MaxConsumers  int    `group:"Public port" placeholder:"N" help:"Most consumers on this node. Default: 4096."`
 	MaxPerAddress int    `group:"Public port" placeholder:"N" help:"Most consumers from one address. Default: 64, and no limit for private addresses."`
 	ExpiredCursor string `group:"Public port" enum:"error,continue" default:"error" help:"For a cursor older than the retention: error disconnects, continue sends a notice and then the oldest event."`
-	Deflate       string `group:"Public port" enum:"auto,always" default:"auto" help:"For clients that offer permessage-deflate: auto compresses where the link is the limit or the URL asks, always compresses for all."`
+	// Always sends records in 212 bytes, not 567, but Node's clients then read only 4,400 a second.
+	// Choose it where bandwidth is dear and none of them needs the whole feed (journal/renderings.md).
+	Deflate string `group:"Public port" enum:"auto,always" default:"auto" help:"For clients that offer permessage-deflate: auto compresses where the link is the limit or the URL asks, always compresses for all."`
 
 	ClusterListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
 	Advertise     string        `group:"Cluster" placeholder:"ADDR" help:"Where other nodes reach this one, if not at --cluster-listen."`

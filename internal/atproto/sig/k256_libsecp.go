@@ -26,6 +26,8 @@ import "C"
 
 import "driftwood.example/driftwood/internal/atproto/sig/k256"
 
+// The tag checks a new key in 47 µs, not 66, and is off since it needs cgo and the library. Set it, as
+// make release does, for processors without AVX-512 IFMA: the others gain nothing (journal/vector-signatures.md).
 const scalarBackend = "libsecp256k1"
 
 // The library asks for this before its static context is used.
