@@ -2,19 +2,16 @@ package kept
 
 import (
 	"errors"
-	"hash/crc32"
 	"slices"
 	"unsafe"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("the bytes are not those that were written")
-)
+var errDamaged = errors.New("the bytes are not those that were written")
 
 // Page is consecutive blocks in a file: their tables of events and subjects, their headers, and their data.
 // Only the process that wrote it reads it, so the tables are as they lie in memory, and need no decoding.
@@ -70,7 +67,7 @@ func encode(buffer []byte, blocks []*block.Block) (*Page, []byte) {
 	for _, b := range blocks {
 		buffer = append(buffer, b.Data...)
 	}
-	p.size, p.describedSum, p.messageSum = len(buffer), checksum(buffer[:p.headers]), checksum(buffer[p.headers:])
+	p.size, p.describedSum, p.messageSum = len(buffer), extent.Checksum(buffer[:p.headers]), extent.Checksum(buffer[p.headers:])
 	return p, buffer
 }
 
@@ -92,7 +89,7 @@ func (b *Buffer) read(p *Page, size int) error {
 		return err
 	}
 	tables, data := b.bytes[:p.tables], b.bytes[p.headers:]
-	if checksum(b.bytes[:p.headers]) != p.describedSum || size == p.size && checksum(data) != p.messageSum {
+	if extent.Checksum(b.bytes[:p.headers]) != p.describedSum || size == p.size && extent.Checksum(data) != p.messageSum {
 		return errDamaged
 	}
 	var headers []header
@@ -110,8 +107,6 @@ func (b *Buffer) read(p *Page, size int) error {
 	}
 	return packer.End()
 }
-
-func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // flat types hold no pointers, and their sizes keep a table aligned for the next.
 type flat interface {

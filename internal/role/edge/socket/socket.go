@@ -137,13 +137,10 @@ func (s *Socket) Flush() error {
 	if s.stage == nil {
 		return nil
 	}
-	defer s.dropStage()
-	return s.Write(s.stage[:s.staged])
-}
-
-func (s *Socket) dropStage() {
+	err := s.Write(s.stage[:s.staged])
 	stages.Put(s.stage)
 	s.stage, s.staged = nil, 0
+	return err
 }
 
 // Write waits until p is written.

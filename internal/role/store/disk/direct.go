@@ -1,8 +1,8 @@
 package disk
 
 import (
-	"bytes"
-	"io"
+	"net"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -34,14 +34,10 @@ func length(parts [][]byte) (size int) {
 // writeDirect writes up to the last whole unit, or until anything fails, and returns how far it came. The caller
 // writes the rest through the cache, which also serves a file system without direct writes, and tells a lasting error.
 func writeDirect(fd uintptr, parts [][]byte, offset int64, size int) (done int) {
-	readers := make([]io.Reader, len(parts))
-	for i, part := range parts {
-		readers[i] = bytes.NewReader(part)
-	}
-	source, buffer := io.MultiReader(readers...), directBuffers.Get().(*[directPiece]byte)
+	source, buffer := new(net.Buffers(slices.Clone(parts))), directBuffers.Get().(*[directPiece]byte)
 	defer directBuffers.Put(buffer)
 	write := func(length int) bool {
-		_, _ = io.ReadFull(source, buffer[:length]) // they are there
+		_, _ = source.Read(buffer[:length]) // they are there
 		n, _ := unix.Pwrite(int(fd), buffer[:length], offset+int64(done))
 		done += max(n, 0)
 		return n == length
