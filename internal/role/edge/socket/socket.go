@@ -114,17 +114,14 @@ func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	return n, errors.Join(err, failure)
 }
 
-// Stage copies as much of p as fits into the socket's own small buffer.
+// Stage copies as much of p as fits into the socket's own small buffer. Flush must follow.
 func (s *Socket) Stage(p []byte) int {
 	if len(p) == 0 {
 		return 0
 	}
-	if s.stage == nil {
-		s.stage = stages.Get().(*[stageBytes]byte)
-	}
-	n := copy(s.stage[s.staged:], p)
-	s.staged += n
-	return n
+	s.stage = stages.Get().(*[stageBytes]byte)
+	s.staged = copy(s.stage[:], p)
+	return s.staged
 }
 
 // Flush waits until the staged bytes are written.
