@@ -27,7 +27,6 @@ const (
 )
 
 const (
-	deflateLevel = 2
 	// A message above aloneAbove refers to no other, so it is the same in any block. A
 	// consumer that waits within one can then let go of it, and read it again.
 	aloneAbove = 32 << 10
@@ -42,10 +41,15 @@ type deflater struct {
 	out bytes.Buffer
 }
 
-var deflaters = sync.Pool{New: func() any {
-	w, _ := flate.NewWriter(nil, deflateLevel) // the level is valid
-	return &deflater{Writer: w}
-}}
+// deflaters go by Form.Records. Level 1 has a quarter of the table to keep in the processor's cache, and packs only frames worse.
+var deflaters = map[bool]*sync.Pool{true: newDeflaters(1), false: newDeflaters(2)}
+
+func newDeflaters(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		w, _ := flate.NewWriter(nil, level) // the level is valid
+		return &deflater{Writer: w}
+	}}
+}
 
 // compress returns bytes that are valid until the next call.
 func (d *deflater) compress(payload []byte, afresh bool) []byte {
@@ -74,8 +78,8 @@ func appendZstd(to, payload []byte) []byte {
 
 // compress returns the same messages, compressed.
 func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
-	d := deflaters.Get().(*deflater)
-	defer deflaters.Put(d)
+	d := deflaters[form.Records].Get().(*deflater)
+	defer deflaters[form.Records].Put(d)
 	begun := false
 	for i, ev := range plain.Events {
 		w.slot = w.slot.Renew()
