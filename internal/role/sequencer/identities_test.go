@@ -94,6 +94,16 @@ func TestLookupThatContradictsTheFeedInItsOutageIsNoAnswer(t *testing.T) {
 	r.requireBobAt(newHost)
 }
 
+func TestTheFeedsLastWordAnswersALookupOnlyAfterARoundTrip(t *testing.T) {
+	r := newRig(t, Config{})
+	r.readFeed()
+	for _, host := range []string{newHost, oldHost, newHost} {
+		r.directory.publish(bob, host)
+		r.requireBobAt(host)
+		r.readFeed()
+	}
+}
+
 func TestLookupsCountAgainOnceCachesHaveExpired(t *testing.T) {
 	r := newRig(t, Config{})
 	r.readFeed()

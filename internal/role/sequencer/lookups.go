@@ -81,7 +81,7 @@ func (ids *identities) ask(did string) (model.Identity, error) {
 		return model.Identity{}, err
 	}
 	if changed != nil && ids.o.fence.current() {
-		return *changed, nil
+		return *changed, ids.o.fence.pass(ids.o.ctx, time.Now()) // which brings any newer change
 	}
 	ids.o.metrics.lookups.Inc()
 	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
