@@ -214,7 +214,9 @@ func TestNoStepLeavesAQuorumOfSilentVoters(t *testing.T) {
 	require.Equal(t, []Member{member(4)}, step(1, 2, 4).Learners)
 	require.Equal(t, voters(1, 2, 3).Voters, step(1, 2, 4).Voters, "node 4 has not caught up")
 	b.hear(4, message(pb.MsgAppResp, 4, 3, Position{Index: b.last.Index}))
-	require.Len(t, step(1, 2, 4).Voters, 4)
+	require.Equal(t, voters(1, 2).Voters, step(1, 2, 4).Voters, "beside the silent node 3, node 4 could not recover from a restart")
+	b.hear(4, message(pb.MsgAppResp, 4, 3, Position{Index: b.last.Index}))
+	require.Equal(t, voters(1, 2, 4).Voters, step(1, 2, 4).Voters)
 
 	_, err := b.Reconfigure(3, nil)
 	require.ErrorContains(t, err, "at least one voter")

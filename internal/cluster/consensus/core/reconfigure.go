@@ -56,8 +56,8 @@ func validate(want []Member) error {
 	return nil
 }
 
-// nextMembership changes at most one voter. Voters leave only after all wanted
-// ones have joined, and the leader never removes itself.
+// nextMembership changes at most one voter, and never removes the leader. A healthy voter leaves once all wanted ones have
+// joined. A silent one leaves just before its successor joins, which could not restart while both had seats.
 func (c *Core) nextMembership(want []Member) (Membership, bool) {
 	m := c.membership
 	next := Membership{Group: m.Group, Voters: c.readdress(m.Voters, want)}
@@ -69,19 +69,16 @@ func (c *Core) nextMembership(want []Member) (Membership, bool) {
 	if !slices.Equal(next.Voters, m.Voters) || !model.SameItems(next.Learners, m.Learners) {
 		return next, true
 	}
-	for _, learner := range m.Learners {
-		if voters := append(slices.Clip(m.Voters), learner); c.caughtUp(learner.ID) && isQuorum(voters, c.healthy) {
-			next.Voters, next.Learners = voters, without(m.Learners, learner.ID)
-			return next, true
-		}
-	}
-	if len(m.Learners) > 0 {
-		return m, false
-	}
+	ready := slices.IndexFunc(m.Learners, func(learner Member) bool { return c.caughtUp(learner.ID) })
+	mayLeave := len(m.Learners) == 0 || ready >= 0 && len(m.Voters) > 2
 	for _, healthy := range []bool{false, true} {
+		if healthy && ready >= 0 {
+			next.Voters, next.Learners = append(slices.Clip(m.Voters), m.Learners[ready]), without(m.Learners, m.Learners[ready].ID)
+			return next, isQuorum(next.Voters, c.healthy)
+		}
 		for _, voter := range without(m.Voters, c.Self.ID) {
 			next.Voters = without(m.Voters, voter.ID)
-			if !has(want, voter.ID) && c.healthy(voter.ID) == healthy && isQuorum(next.Voters, c.caughtUp) {
+			if mayLeave && !has(want, voter.ID) && c.healthy(voter.ID) == healthy && isQuorum(next.Voters, c.caughtUp) {
 				return next, true
 			}
 		}
