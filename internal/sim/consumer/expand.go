@@ -18,6 +18,8 @@ const (
 	deflateEnd = "\x00\x00\xff\xff\x01\x00\x00\xff\xff"
 	// maxShared bounds the memory of the shared results, with their number.
 	maxShared = 16 << 10
+	// smallMessage is more than most compressed records take.
+	smallMessage = 1 << 10
 )
 
 // expanded is a message after decompression. It never changes. Its key stands for all that it was made from.
@@ -28,10 +30,16 @@ type expanded struct {
 
 // shared holds recent results for all consumers of a process. Most get the same bytes after the same history,
 // and inflating each one's copy of the whole feed would take more cores than the relay has.
-var shared [1 << 17]atomic.Pointer[expanded]
+var shared [1 << 20]atomic.Pointer[expanded]
 
-func expandOnce(key uint64, expand func() ([]byte, error)) (*expanded, error) {
-	slot := &shared[key%uint64(len(shared))]
+// expandOnce lets only small messages use every slot. A drain's records must last for seconds, or
+// consumers that slip a little each decode alone, and take the cores from the rest.
+func expandOnce(key uint64, size int, expand func() ([]byte, error)) (*expanded, error) {
+	slots := uint64(len(shared))
+	if size > smallMessage {
+		slots /= 8
+	}
+	slot := &shared[key%slots]
 	if known := slot.Load(); known != nil && known.key == key {
 		return known, nil
 	}
@@ -53,7 +61,7 @@ var zstdDecoders = sync.Pool{New: func() any {
 }}
 
 func expandZstd(message []byte) ([]byte, error) {
-	result, err := expandOnce(xxhash.Sum64(message), func() ([]byte, error) {
+	result, err := expandOnce(xxhash.Sum64(message), len(message), func() ([]byte, error) {
 		decoder := zstdDecoders.Get().(*zstd.Decoder)
 		defer zstdDecoders.Put(decoder)
 		return decoder.DecodeAll(message, nil)
@@ -83,7 +91,7 @@ type windowed struct {
 }
 
 func (f *inflater) expand(message []byte) ([]byte, error) {
-	result, err := expandOnce(xxhash.Sum64(message)+f.state, func() ([]byte, error) { return f.inflate(message) })
+	result, err := expandOnce(xxhash.Sum64(message)+f.state, len(message), func() ([]byte, error) { return f.inflate(message) })
 	if err != nil {
 		return nil, err
 	}
