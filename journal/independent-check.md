@@ -52,3 +52,24 @@ The third, b3f56c5, excuses an idle node only while the earlier one is still dem
 - `backup-redact` can pass 2 s, since its consumers share an address and so wait 5 s for a repeated `OutdatedCursor`, as documented. The check is unchanged.
 
 The judge accepts a notice in place of the error for a time cursor in whole milliseconds, as P5 allows. The cost is that one resuming cursor in a thousand is such a time by chance.
+
+## The check of the final code
+
+A third model wrote a new recorder and judge, again outside this repository: 34 scenarios on one node and on three, with 11 kinds of feed. It caught all 46 doctored records. At 73a679f all 34 passed, over 399,968 events and 8.6 M messages, and so did nine repeats. Its earlier runs found these, none a wrong answer:
+
+| What happened | Cause | Fix |
+|---|---|---|
+| After a key rotation, a valid commit became a `#sync` if events with the old key followed it | A later commit that verified with the cached key "disproved" it before anyone had been asked | It is disproved only after a lookup, or while the directory gives no answer |
+| The same, with a polled directory | A lookup was answered from the feed's last word, which could be 700 ms old | That answer waits for a round trip. It costs a new account one more, which was not timed |
+| One voter's full disk and another's restart stopped the feed | [The first answered no probes](snapshots.md#a-voter-with-a-full-disk-answered-nobody) | It answers at once |
+| Killing a replacement within 100 ms of its getting a seat stopped the feed until `skip-recovery` | The dead voter still had a seat too, and two of four are no quorum | The dead one leaves first, once its successor has caught up |
+
+Its data lay in memory, so it has no power cuts or slow disks. Nor has it a bucket, five voters, upgrades or scale. Two restarts of all nodes took 12 to 14 s, with handshakes that timed out, perhaps in its own proxy.
+It corrected itself for indigo, which refuses 21 of 1.44 M honest commits with no relay involved, and for the documented delay of a repeated cursor. Nobody else reviewed those corrections.
+
+## A longer sweep of the deterministic simulation
+
+3,900 more seeds were run around these fixes, of which 600 with the real planners. Three failed an audit at the end, and are left as they are.
+
+- Twice, a log was larger than its bound. A file that holds replaced entries is kept, with all after it, until the log has passed those entries' indexes.
+- Once, an extent with three whole copies still listed a fourth on a lost node.

@@ -90,5 +90,51 @@ Five minutes later its snapshot was moved to another disk by hand, and the clust
 
 Until then the nodes were level: from the tenth minute on, each ten minutes' peak was 5.3 to 7.3 GB of memory and 13 to 14 GB of stored events. A node used 2.9 cores on average.
 
-The long waits came where faults overlapped and two of the three voters were away. In one, at e4d3cb2, a new leader sent its whole state of 2.4 GB to both followers, which were only seconds behind, and the feed stood for 15 s. That was not traced.
-Such snapshots were sent on four occasions in the hour, and the last one ended it. What is left is to keep more of the log for a voter that is a little behind, to drop the old state before restoring, and to wait for room at the start too.
+The long waits came where faults overlapped and two of the three voters were away. In one, at e4d3cb2, a new leader sent its whole state of 2.4 GB to both followers, which were only seconds behind, and the feed stood for 15 s.
+Such snapshots were sent on four occasions in the hour, and the last one ended it. [Snapshots](snapshots.md) has the causes and the fixes.
+
+## The final code
+
+These three ran once each at 73a679f, on new machines, picked as before. **None has a clean verdict.**
+
+### The bad day failed by an eighth of a second
+
+| Outside the outages | Small hosts | After the directory's | After the power cut | Its drain |
+|---|---|---|---|---|
+| 1.93 s | 1.21 s | **2.12 s** | 0.95 s | 9,738/s |
+
+Nothing else was wrong, in 3.3 M events. The faults came later than before: the bad link from 64 s to 182 s, the leader's loss at 186 s, the bucket's from 200 s to 260 s, and the second machine's at 248 s. So the directory's outage ended with seven edges.
+The bucket was frozen, and not cut off. The voters' stores lay on a disk that keeps unsynced writes.
+
+Five of the eleven consumers' machines were in another zone, where one stream carried about 65 MB/s. That is the very least that the scenarios' README asks for. The outage's end sent 13,500 commits in a second, which is 75 MB/s, and five edges closed 25 consumers within 7 s.
+Seven of the eight consumers that lagged most in the run were on those five machines. The record does not give the lags in that drain alone, so this cause is likely and not proven. The machines' budget did not allow a second run.
+
+On one machine, with 21 cores for the relay and a load average of 50, the same day also broke P4 and nothing else: 20.7 s once the laggards had joined, and 2.4 s for small hosts. Both drains kept it, with 1.3 and 1.0 s.
+
+### The restart storm
+
+Half an hour's backlog, 10.8 M commits, drained in 958 s under the mixed crowd, with all machines in one zone. All hosts were connected after 8 s. An hour's would take 32 minutes, or about 66 with new commits still coming.
+No event was lost or wrong. One consumer of the whole feed had a link of about 32 MB/s under that load, and needed ten minutes more.
+The verdict was a failure all the same. The directory's machine had been given up too early, so indigo could not look up the keys for its sample of 333 commits.
+
+The machines sent 2.4 GB/s, which is 44% of the bare TCP above, with a third to a half of their cores idle. **The ratekeeper is the limit.** Sampled every 0.7 s, each node's budget climbed to between 4 and 7 MB/s, fell to its floor of 1 within a step or two, and climbed again, on all eight at once.
+The median consumer's delay stayed under 55 ms, so the cut came from the worst slip or link. A cut takes up to 30% of the whole flow every 100 ms while its effect takes half a second to show. The next thing to try is one cut for each half second.
+
+### The soak
+
+An hour, 21.7 M events, and 328 faults after the upgrade: 292 kills, stops and pauses, and 36 power cuts, partitions, bad links and slow disks. No node ended by itself, and no operator was needed.
+
+One voter was kept away for three minutes at the 50th minute, to stage the earlier failure on the same disk of 8 GiB. Its snapshot began again with each new leader or restart, and arrived after 135 s. It was killed while restoring, found the disk full after its restart, dropped its old state, and recovered.
+No other snapshot was sent in the hour.
+
+**The checker failed the run for what a2066bc did before the upgrade.** A late fix had put the upgrade off until 5:32. There were 27 moves with no `#identity`, and 32 resyncs that threw a commit away, both of which this release has fixed.
+The report names only ten, all from before the upgrade. The schedule had struck about 9 accounts with each kind of move by then, and 16 with each kind of gap. The counts were 9, 9 and 9, and 17 and 15, which leaves none for the other 54 minutes. That is an inference, and no clean verdict.
+
+| | |
+|---|---|
+| Latency | A p50 of 63 ms and a p99 of 13 s. The worst 10 s had 36 s, since faults overlapped without waiting for health |
+| Between faults | The first consumer's p50 went from about 72 to 82 ms, as its clock read. The clocks drifted by up to 111 ms |
+| Memory | Sampled at the faults, each ten minutes' peak was 5.0 to 6.5 GB. The highest at any time was 7.0 GB |
+| Stored events | 12.5 to 14.3 GB from the tenth minute on |
+| The sequencer's disk | From 2.9 to 4.1 GB, and still growing slowly as more of the 15 M accounts wrote for the first time |
+| Cores | 2.8 to 3.2 for each node |
