@@ -128,7 +128,7 @@ One voter was kept away for three minutes at the 50th minute, to stage the earli
 No other snapshot was sent in the hour.
 
 **The checker failed the run for what a2066bc did before the upgrade.** A late fix had put the upgrade off until 5:32. There were 27 moves with no `#identity`, and 32 resyncs that threw a commit away, both of which this release has fixed.
-The report names only ten, all from before the upgrade. The schedule had struck about 9 accounts with each kind of move by then, and 16 with each kind of gap. The counts were 9, 9 and 9, and 17 and 15, which leaves none for the other 54 minutes. That is an inference, and no clean verdict.
+The report names only ten, all from before the upgrade. The schedule had struck about 9 accounts with each kind of move by then, and 16 with each kind of gap. The counts were 9, 9 and 9, and 17 and 15, which leaves none for the other 54 minutes. Given as many strikes on one node, a2066bc alone had 27 and 34, and 73a679f none. That is an inference, and no clean verdict.
 
 | | |
 |---|---|
