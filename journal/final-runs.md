@@ -26,4 +26,4 @@ An earlier comparison had small hosts about half a second worse through the crow
 
 The host slowed during these runs: both releases lost a third in the last round of `make bench`, and then did `make bench-full` at half of what a2066bc had done on another day.
 The new code was 4 to 11% slower in each pair of `make bench-full`. At c501e4c, on another machine, it had been level: 50,700, 51,400 and 45,600 against 48,300, 50,000 and 48,200.
-The import is slower by design, since it now rests between its steps for live events.
+The import took 1.7 times as long, and 1.4 times in that earlier comparison. Its rests for live events are not the cause, since none flowed. It was not traced.

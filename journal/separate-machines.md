@@ -138,3 +138,5 @@ The report names only ten, all from before the upgrade. The schedule had struck 
 | Stored events | 12.5 to 14.3 GB from the tenth minute on |
 | The sequencer's disk | From 2.9 to 4.1 GB, and still growing slowly as more of the 15 M accounts wrote for the first time |
 | Cores | 2.8 to 3.2 for each node |
+
+A shorter soak followed on one machine, with the upgrade at 10 s: eight minutes, 1.5 M accounts, 41 faults and all 2,000 moves and gaps of the hour. It was clean.
