@@ -111,7 +111,7 @@ Seven of the eight consumers that lagged most in the run were on those five mach
 
 On one machine, with 21 cores for the relay and a load average of 50, the same day also broke P4 and nothing else: 20.7 s once the laggards had joined, and 2.4 s for small hosts. Both drains kept it, with 1.3 and 1.0 s.
 
-### The restart storm
+### The last restart storm
 
 Half an hour's backlog, 10.8 M commits, drained in 958 s under the mixed crowd, with all machines in one zone. All hosts were connected after 8 s. An hour's would take 32 minutes, or about 66 with new commits still coming.
 No event was lost or wrong. One consumer of the whole feed had a link of about 32 MB/s under that load, and needed ten minutes more.
@@ -120,7 +120,7 @@ The verdict was a failure all the same. The directory's machine had been given u
 The machines sent 2.4 GB/s, which is 44% of the bare TCP above, with a third to a half of their cores idle. **The ratekeeper is the limit.** Sampled every 0.7 s, each node's budget climbed to between 4 and 7 MB/s, fell to its floor of 1 within a step or two, and climbed again, on all eight at once.
 The median consumer's delay stayed under 55 ms, so the cut came from the worst slip or link. A cut takes up to 30% of the whole flow every 100 ms while its effect takes half a second to show. The next thing to try is one cut for each half second.
 
-### The soak
+### The last soak
 
 An hour, 21.7 M events, and 328 faults after the upgrade: 292 kills, stops and pauses, and 36 power cuts, partitions, bad links and slow disks. No node ended by itself, and no operator was needed.
 
