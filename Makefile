@@ -1,7 +1,7 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers interop upgrade lint release dist
+.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -51,15 +51,19 @@ interop:
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
+# Staged faults that take too long for `make test`. They mostly wait, so many run at once.
+regress:
+	go test -tags regress -count=1 -parallel 8 ./test/regress/...
+
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:
 	go test -tags upgrade -count=1 ./test/upgrade
 
 # Twice, since a build tag swaps files in and out. The second pass needs libsecp256k1-dev.
 lint:
-	golangci-lint run --build-tags interop,upgrade ./...
+	golangci-lint run --build-tags interop,upgrade,regress ./...
 	golangci-lint run --build-tags libsecp256k1 ./internal/atproto/...
-	go vet -tags interop,upgrade ./...
+	go vet -tags interop,upgrade,regress ./...
 
 # Static programs in bin/ that check signatures with libsecp256k1.
 release:

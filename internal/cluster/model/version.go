@@ -13,8 +13,10 @@ const (
 	Version3 ClusterVersion = 3
 	// Version4 releases large parked commits one at a time.
 	Version4 ClusterVersion = 4
+	// Version5 is the fifth release.
+	Version5 ClusterVersion = 5
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version4
+	NewestVersion = Version5
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
