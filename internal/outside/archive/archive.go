@@ -29,7 +29,7 @@ type Bucket interface {
 	RefusesDamage(ctx context.Context, name string) bool
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Delete(ctx context.Context, name string) error
-	Purge(ctx context.Context, start, end string) error
+	Purge(ctx context.Context, start, end string, retired func(names []string) ([]string, error)) error
 	List(ctx context.Context, start string) iter.Seq2[bucket.Object, error]
 }
 
@@ -84,18 +84,36 @@ func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
 	return a.Bucket.Delete(ctx, a.name(s))
 }
 
-// Purge removes the old versions of the segments up to a seq, which a bucket with versioning keeps.
-func (a *Archive) Purge(ctx context.Context, through model.Seq) error {
-	return a.Bucket.Purge(ctx, a.folder(), fmt.Sprintf(nameFormat, a.Cluster(), uint64(through)+1, 0))
+// Purge removes what a bucket with versioning keeps of the deleted segments up to a seq, if unused picks them.
+func (a *Archive) Purge(ctx context.Context, through model.Seq, unused func([]model.Segment) ([]model.Segment, error)) error {
+	end := fmt.Sprintf(nameFormat, a.Cluster(), uint64(through)+1, 0)
+	return a.Bucket.Purge(ctx, a.folder(), end, func(names []string) (retired []string, err error) {
+		var deleted []model.Segment
+		for _, name := range names {
+			if s, ours := a.parse(name); ours {
+				deleted = append(deleted, s)
+			}
+		}
+		deleted, err = unused(deleted)
+		for _, s := range deleted {
+			retired = append(retired, a.name(&s))
+		}
+		return retired, err
+	})
+}
+
+func (a *Archive) parse(name string) (s model.Segment, ours bool) {
+	_, _ = fmt.Sscanf(name, nameFormat, new(uint64), &s.Last, &s.ID) // a name that is not ours is not made again
+	return s, a.name(&s) == name
 }
 
 // List yields the ID, Last and Size of this cluster's objects, by Last. An error ends it.
 func (a *Archive) List(ctx context.Context) iter.Seq2[model.Segment, error] {
 	return func(yield func(model.Segment, error) bool) {
 		for object, err := range a.Bucket.List(ctx, a.folder()) {
-			s := model.Segment{Contents: model.Contents{Size: uint32(object.Size)}}
-			_, _ = fmt.Sscanf(object.Name, nameFormat, new(uint64), &s.Last, &s.ID) // a name that is not ours is not made again
-			if (err != nil || a.name(&s) == object.Name) && !yield(s, err) {
+			s, ours := a.parse(object.Name)
+			s.Size = uint32(object.Size)
+			if (err != nil || ours) && !yield(s, err) {
 				return
 			}
 		}

@@ -95,6 +95,8 @@ func TestAWholeObjectAnswersARangeThatCoversIt(t *testing.T) {
 	assert.Error(t, err)
 }
 
+func everything(names []string) ([]string, error) { return names, nil }
+
 // checkPurge holds for every S3 server with versioning.
 func checkPurge(t *testing.T, endpoint string) {
 	ctx, b, client := t.Context(), open(t, endpoint, "s3://archive/versioned"), fakebucket.Client(endpoint)
@@ -109,19 +111,48 @@ func checkPurge(t *testing.T, endpoint string) {
 	for _, name := range []string{"s/0-older", "s/1-deleted", "s/3-beyond"} {
 		require.NoError(t, b.Delete(ctx, name))
 	}
-	require.NoError(t, b.Purge(ctx, "s/", "s/3"))
+	require.NoError(t, b.Purge(ctx, "s/", "s/3", everything))
 	left, err := client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: aws.String(fakebucket.Name), Prefix: aws.String("versioned/")})
 	require.NoError(t, err)
 	var keys []string
 	for _, v := range left.Versions {
 		keys = append(keys, *v.Key)
 	}
-	assert.Equal(t, []string{"versioned/s/2-replaced", "versioned/s/3-beyond"}, keys)
+	assert.Equal(t, []string{"versioned/s/2-replaced", "versioned/s/2-replaced", "versioned/s/3-beyond"}, keys, "only deleted objects are touched")
 	assert.Len(t, left.DeleteMarkers, 1)
 	assert.Equal(t, []string{"s/2-replaced"}, list(t, b, "s/"))
 }
 
 func TestPurge(t *testing.T) { checkPurge(t, fakebucket.Start(t).URL) }
+
+// SeaweedFS lists a version that is being written as not the latest, whatever else its key has.
+func TestPurgeSparesAVersionThatIsBeingWritten(t *testing.T) {
+	entry := func(kind, key, id string, latest bool) string {
+		return fmt.Sprintf("<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></%[1]s>", kind, key, id, latest)
+	}
+	listing := entry("Version", "first-upload", "1", false) +
+		entry("Version", "second-try", "2", false) + entry("Version", "second-try", "3", true) +
+		entry("Version", "used-again", "4", false) + entry("DeleteMarker", "used-again", "5", true) +
+		entry("Version", "retired", "6", false) + entry("DeleteMarker", "retired", "7", true)
+	server := fakebucket.Start(t)
+	server.KeepVersions(t)
+	deleted := make(chan string, 7)
+	server.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			deleted <- r.URL.Query().Get("versionId")
+			w.WriteHeader(http.StatusNoContent)
+		} else if r.URL.Query().Has("versions") {
+			fmt.Fprintf(w, "<ListVersionsResult>%s</ListVersionsResult>", listing)
+		}
+		return !r.URL.Query().Has("versioning")
+	})
+	require.NoError(t, open(t, server.URL, "s3://archive").Purge(t.Context(), "", "z", func(names []string) ([]string, error) {
+		assert.Equal(t, []string{"retired", "used-again"}, names)
+		return []string{"retired"}, nil
+	}))
+	require.Len(t, deleted, 2)
+	assert.Equal(t, []string{"6", "7"}, []string{<-deleted, <-deleted})
+}
 
 func TestPurgeFailsOnlyWhereVersionsMayBeLeft(t *testing.T) {
 	asks := func(r *http.Request) bool { return r.URL.Query().Has("versions") || r.URL.Query().Has("versioning") }
@@ -152,7 +183,7 @@ func TestPurgeFailsOnlyWhereVersionsMayBeLeft(t *testing.T) {
 		require.NoError(t, b.Put(t.Context(), "a", []byte("secret")))
 		require.NoError(t, b.Delete(t.Context(), "a"))
 		server.SetFault(c.fault)
-		assert.Equal(t, c.fails, b.Purge(t.Context(), "", "z") != nil, name)
+		assert.Equal(t, c.fails, b.Purge(t.Context(), "", "z", everything) != nil, name)
 	}
 }
 

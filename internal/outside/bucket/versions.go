@@ -3,6 +3,8 @@ package bucket
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,15 +21,21 @@ const Probe = ".probe"
 // errOtherVersions is how Google's server with versioning shows.
 var errOtherVersions = errors.New("the server does not list versions as S3 does")
 
-type version struct{ key, id *string }
+type version struct {
+	name           string
+	id             *string
+	latest, marker bool
+}
 
-// Purge removes what a bucket with versioning has kept of the deleted and replaced objects
-// whose names begin with start and sort before end. Without an error, nothing of them is left.
-func (b *Bucket) Purge(ctx context.Context, start, end string) error {
+// Purge removes what a bucket with versioning has kept of the deleted objects whose names begin with start
+// and sort before end. Without an error, nothing is left of those that retired has picked from their names.
+//
+// A listing alone proves nothing: SeaweedFS shows a version that is being written as an old one.
+func (b *Bucket) Purge(ctx context.Context, start, end string, retired func(names []string) ([]string, error)) error {
 	if b.neverVersioned(ctx) {
 		return nil
 	}
-	old, markers, err := b.listVersions(ctx, start, end)
+	listed, err := b.listVersions(ctx, start, end)
 	// Keys that may not ask can still see whether a delete only hides.
 	if answered(err, "AccessDenied") && b.Put(ctx, start+Probe, []byte(Probe)) == nil {
 		if hidden, failure := b.delete(ctx, start+Probe, nil); failure == nil && !hidden {
@@ -37,13 +45,35 @@ func (b *Bucket) Purge(ctx context.Context, start, end string) error {
 	if err != nil && !answered(err, "NotImplemented") {
 		return b.failure("listing the versions of", start, err)
 	}
+	deleted := map[string]bool{}
+	for _, v := range listed {
+		if v.marker && v.latest {
+			deleted[v.name] = true
+		}
+	}
+	names, err := retired(slices.Sorted(maps.Keys(deleted)))
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var old, markers []version
+	for _, v := range listed {
+		// Even a latest version goes: SeaweedFS calls one from before versioning so, under a marker too.
+		switch _, unwanted := slices.BinarySearch(names, v.name); {
+		case !unwanted && (v.name != start+Probe || v.latest):
+		case v.marker:
+			markers = append(markers, v)
+		default:
+			old = append(old, v)
+		}
+	}
 	// The markers go last, since an old version is current again without its marker.
 	for _, versions := range [][]version{old, markers} {
 		deletes, ctx := errgroup.WithContext(ctx)
 		deletes.SetLimit(Parallel)
 		for _, v := range versions {
 			deletes.Go(func() error {
-				_, err := b.delete(ctx, strings.TrimPrefix(*v.key, b.prefix), v.id)
+				_, err := b.delete(ctx, v.name, v.id)
 				return err
 			})
 		}
@@ -61,37 +91,36 @@ func (b *Bucket) neverVersioned(ctx context.Context) bool {
 	return err == nil && setting.Status == ""
 }
 
-func (b *Bucket) listVersions(ctx context.Context, start, end string) (old, markers []version, err error) {
+func (b *Bucket) listVersions(ctx context.Context, start, end string) (listed []version, err error) {
 	wanted := func(key *string) bool { return key != nil && *key < b.prefix+end }
-	deleted := map[string]bool{}
 	request := &s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: aws.String(b.prefix + start)}
 	for {
 		pageCtx, cancel := withDeadline(ctx, 0)
 		page, err := b.client.ListObjectVersions(pageCtx, request)
 		cancel()
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, m := range page.DeleteMarkers {
 			if wanted(m.Key) {
-				markers, deleted[*m.Key] = append(markers, version{m.Key, m.VersionId}), deleted[*m.Key] || aws.ToBool(m.IsLatest)
+				listed = append(listed, version{strings.TrimPrefix(*m.Key, b.prefix), m.VersionId, aws.ToBool(m.IsLatest), true})
 			}
 		}
 		for _, v := range page.Versions {
-			switch { // SeaweedFS calls an object from before versioning the latest, even under a marker
-			case !wanted(v.Key) || (aws.ToBool(v.IsLatest) && !deleted[*v.Key]):
-			case v.VersionId == nil:
-				return nil, nil, errOtherVersions
+			switch {
+			case !wanted(v.Key):
+			case v.VersionId == nil && !aws.ToBool(v.IsLatest):
+				return nil, errOtherVersions
 			default:
-				old = append(old, version{v.Key, v.VersionId})
+				listed = append(listed, version{strings.TrimPrefix(*v.Key, b.prefix), v.VersionId, aws.ToBool(v.IsLatest), false})
 			}
 		}
 		more := aws.ToBool(page.IsTruncated)
 		if more && page.NextKeyMarker == nil {
-			return nil, nil, errOtherVersions
+			return nil, errOtherVersions
 		}
 		if !more || !wanted(page.NextKeyMarker) {
-			return old, markers, nil
+			return listed, nil
 		}
 		request.KeyMarker, request.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	}

@@ -61,7 +61,9 @@ func (c client) Put(_ context.Context, name string, data []byte) error {
 
 func (client) RefusesDamage(context.Context, string) bool { return false }
 
-func (client) Purge(context.Context, string, string) error { return nil }
+func (client) Purge(context.Context, string, string, func([]string) ([]string, error)) error {
+	return nil
+}
 
 func (c client) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
 	data := c.objects[name]

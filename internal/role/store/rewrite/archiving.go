@@ -44,10 +44,15 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	if err := deletes.Wait(); err != nil {
 		return err
 	}
-	if err := r.Archive.Purge(ctx, sweep.Through); err != nil {
+	var unasked error
+	err = r.Archive.Purge(ctx, sweep.Through, func(deleted []model.Segment) (unused []model.Segment, _ error) {
+		unused, unasked = r.unused(ctx, deleted)
+		return unused, unasked
+	})
+	if err != nil && unasked == nil {
 		sweep.Kept = "the bucket may keep old versions of deleted segments, which the relay cannot remove: " + err.Error()
 	}
-	return nil
+	return unasked
 }
 
 func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage []model.Segment, err error) {
@@ -61,6 +66,11 @@ func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage 
 		}
 		objects = append(objects, object)
 	}
+	return r.unused(ctx, objects)
+}
+
+// unused asks the leader which of the objects no segment uses.
+func (r *Rewriter) unused(ctx context.Context, objects []model.Segment) (garbage []model.Segment, err error) {
 	for page := range slices.Chunk(objects, control.MaxPage) {
 		unused, err := control.CallOrGiveUp(ctx, r.Control, control.Garbage, &page)
 		if err != nil {
