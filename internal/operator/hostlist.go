@@ -133,11 +133,6 @@ func (l *hostList) addValue(value any) {
 }
 
 func (l *hostList) readText(lines []string) error {
-	for number, line := range lines {
-		if len(bareCells(line)) == 0 {
-			lines[number] = ""
-		}
-	}
 	titles := 0
 	for number, line := range lines {
 		cells := bareCells(line)
@@ -149,7 +144,7 @@ func (l *hostList) readText(lines []string) error {
 		}
 		if layout, separator, isHeading := readHeading(line); isHeading {
 			clear(lines[:number+1])
-			return l.readTable(newTable(strings.Join(lines, "\n"), separator), layout)
+			return l.readTable(lines, separator, layout)
 		}
 		titles++
 	}
@@ -200,7 +195,9 @@ func newTable(text string, separator rune) *csv.Reader {
 	return table
 }
 
-func (l *hostList) readTable(table *csv.Reader, layout columns) error {
+func (l *hostList) readTable(lines []string, separator rune, layout columns) error {
+	table := newTable(strings.Join(lines, "\n"), separator)
+	table.Comment = '#'
 	for {
 		cells, err := table.Read()
 		if errors.Is(err, io.EOF) {
@@ -208,11 +205,25 @@ func (l *hostList) readTable(table *csv.Reader, layout columns) error {
 		} else if err != nil {
 			return err
 		}
+		for i, cell := range cells {
+			if line, column := table.FieldPos(i); runsOn(cell, lines[line-1:], column) {
+				return fmt.Errorf("line %d: a cell starts with a quote and does not end with one: remove that quote, or quote the whole cell and double the quotes in it", line)
+			}
+		}
 		line, _ := table.FieldPos(0)
-		if _, isHeading := findColumns([]string{cellAt(cells, layout.host)}); !isHeading {
-			l.add(fmt.Sprint("line ", line), cellAt(cells, layout.host), layout.banned(cells))
+		host := cellAt(cells, layout.host)
+		_, isHeading := findColumns([]string{host})
+		isComment := strings.HasPrefix(strings.TrimSpace(lines[line-1]), "#") || host == "" && len(bareCells(strings.Join(cells, " "))) == 0
+		if !isHeading && !isComment {
+			l.add(fmt.Sprint("line ", line), host, layout.banned(cells))
 		}
 	}
+}
+
+// runsOn reports a cell that opens a quote, at a column of the first line, and has swallowed what follows it for want of a proper end.
+func runsOn(cell string, lines []string, column int) bool {
+	text := strings.Join(lines[:min(len(lines), strings.Count(cell, "\n")+1)], "\n")[column-1:]
+	return strings.HasPrefix(text, `"`) && !strings.HasPrefix(text, `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`)
 }
 
 // columns says where a table has what matters; -1 if nowhere.

@@ -2,12 +2,16 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
 // change posts a body, and reports the outcome for its subject.
@@ -37,9 +41,9 @@ func (c *connection) changeEach(ctx context.Context, app *kong.Context, subjects
 }
 
 type domainCommands struct {
-	List  nameList    `cmd:"" route:"/admin/subs/listDomainBans" field:"banned_domains" help:"List the banned domains."`
-	Ban   someDomains `cmd:"" route:"/admin/subs/banDomain" field:"domain" done:"banned" help:"Stop reading, and refuse, every host at or under a domain."`
-	Unban someDomains `cmd:"" route:"/admin/subs/unbanDomain" field:"domain" done:"unbanned" help:"Lift a domain's ban. Hosts that are banned by name stay so."`
+	List  nameList     `cmd:"" route:"/admin/subs/listDomainBans" field:"banned_domains" help:"List the banned domains."`
+	Ban   someDomains  `cmd:"" route:"/admin/subs/banDomain" field:"domain" done:"banned" help:"Stop reading, and refuse, every host at or under a domain."`
+	Unban domainsUnban `cmd:"" route:"/admin/subs/unbanDomain" field:"domain" done:"unbanned" help:"Lift a domain's ban. Hosts that are banned by name stay so."`
 }
 
 // nameList is a command whose tags name its route, and the answer's field that has the names.
@@ -60,6 +64,27 @@ type someDomains struct {
 
 func (c *someDomains) Run(ctx context.Context, app *kong.Context) error {
 	return c.changeEach(ctx, app, c.Domains...)
+}
+
+type domainsUnban struct{ someDomains }
+
+func (c *domainsUnban) Run(ctx context.Context, app *kong.Context) error {
+	if err := c.someDomains.Run(ctx, app); err != nil {
+		return err
+	}
+	var left struct {
+		Domains []string `json:"banned_domains"`
+	}
+	if err := c.get(ctx, "/admin/subs/listDomainBans", nil, &left); err != nil {
+		return err
+	}
+	for _, domain := range c.Domains {
+		name, _ := hostname.Normalize(strings.TrimLeft(domain, " *."), true) // the relay has taken it
+		if i := slices.IndexFunc(left.Domains, func(ban string) bool { return hostname.Under(name, ban) }); i >= 0 {
+			return fmt.Errorf("the hosts under %s stay banned until you run `driftwood domains unban %s`", domain, left.Domains[i])
+		}
+	}
+	return nil
 }
 
 type accountCommands struct {
