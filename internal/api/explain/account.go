@@ -3,6 +3,7 @@ package explain
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,8 +40,8 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 	host := e.judgeHost()
 	switch {
 	case a.WithHost:
-		return verdict{stopped, "An operator of this relay took the account down with its host.",
-			"Its commits are dropped until you run `driftwood hosts restore " + a.Identity.Host + "`."}
+		return verdict{stopped, "An operator of this relay took the account down with " + strings.Join(a.TakenDownWith(), " and ") + ".",
+			"Its commits are dropped until you run `driftwood hosts restore " + strings.Join(a.TakenDownWith(), "` and `driftwood hosts restore ") + "`."}
 	case a.TakenDown:
 		return verdict{stopped, "An operator of this relay took the account down.",
 			"Its commits are dropped until you run `driftwood accounts restore " + a.DID + "`. It is resynced then if it missed any."}

@@ -42,7 +42,7 @@ func Host(e Evidence) wire.Explanation {
 }
 
 func (e Evidence) downWithHost() bool {
-	return slices.ContainsFunc(e.Accounts, func(a model.Account) bool { return a.WithHost })
+	return slices.ContainsFunc(e.Accounts, func(a model.Account) bool { return slices.Contains(a.TakenDownWith(), e.HostName) })
 }
 
 // refusesAll takes a few refusals in a row for the trouble of single accounts.

@@ -43,6 +43,8 @@ type Account struct {
 	StatusSeq  Seq
 	TakenDown  bool
 	WithHost   bool `cbor:",omitempty"` // it was taken down with its whole host
+	// DownWith names those hosts. It is empty for a takedown from before Version5, until the leader has mended it.
+	DownWith []string `cbor:",omitempty"`
 	// Held is set while the account is beyond its host's limit.
 	Held bool `cbor:",omitempty"`
 	// Rewound is set while the host's head is older than ours.
@@ -95,6 +97,14 @@ func (a *Account) Status() Status {
 		return Status{Reason: "desynchronized"}
 	}
 	return a.HostStatus
+}
+
+// TakenDownWith returns the hosts whose takedown keeps the account down.
+func (a *Account) TakenDownWith() []string {
+	if a.WithHost && len(a.DownWith) == 0 {
+		return []string{a.Identity.Host}
+	}
+	return a.DownWith
 }
 
 // Finding is the outcome of checking a marked account against its host. It

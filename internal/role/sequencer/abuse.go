@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"context"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -31,7 +30,9 @@ func (o *leadership) watchTraffic() func() error {
 	warned, _ := simplelru.NewLRU[[2]string, time.Time](maxWarned, nil) // fails only for a size below 1
 	o.state.TakeArrivals()                                              // those came under earlier leaders
 	return func() error {
-		recent, now := o.reports.takeTraffic(), time.Now()
+		recent, reused := o.reports.takeTraffic()
+		window.Forget(reused)
+		now := time.Now()
 		for id, count := range o.state.TakeArrivals() {
 			recent.Add(id, model.Traffic{NewAccounts: count}, +1)
 		}
@@ -53,7 +54,7 @@ func (o *leadership) watchTraffic() func() error {
 // starved reports that hosts wait for the directory or for room, so that what is read says nothing of their rate.
 func (o *leadership) starved() bool {
 	for h := range o.state.Hosts(0) {
-		if cause := o.reports.get(h.ID).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
+		if cause := o.reports.get(&h).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
 			return true
 		}
 	}
@@ -80,7 +81,7 @@ func (o *leadership) reviewHosts() func() error {
 			if count := min(h.Releasable(), room); count > 0 {
 				releases, room = append(releases, control.AccountsOfHost{Host: h.ID, Limit: int(count)}), room-count
 			}
-			refusal := o.reports.get(h.ID).LastRefusal
+			refusal := o.reports.get(&h).LastRefusal
 			if refusal.At.After(h.Refused.At) && now.Sub(h.Refused.At) > refusalInterval && len(changes.Refused) < control.MaxPage {
 				refusal.At = refusal.At.UTC().Round(0)
 				changes.Refused = append(changes.Refused, hosts.HostRefused{Host: h.ID, Refusal: refusal})
@@ -109,27 +110,4 @@ func didsOf(accounts []model.Account) (dids []string) {
 		dids = append(dids, accounts[i].DID)
 	}
 	return dids
-}
-
-func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
-	dids, err := o.banAndList(ctx, r.Host, r.After)
-	if err != nil {
-		return nil, err
-	}
-	if r.After == "" && !r.Undo {
-		if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: r.Host}}); err != nil {
-			return nil, err
-		}
-	}
-	result, err := o.commit(ctx, &state.Command{TakeDown: &state.HostTakedown{DIDs: dids, Undo: r.Undo}})
-	if err != nil {
-		return nil, err
-	}
-	reply := &control.TakenDown{Accounts: result.Added}
-	if len(dids) == control.MaxPage {
-		reply.Next = dids[len(dids)-1]
-	} else if r.Undo {
-		_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: r.Host, Undo: true}})
-	}
-	return reply, err
 }

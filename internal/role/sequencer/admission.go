@@ -70,7 +70,7 @@ func (a *admitter) sort(candidates []model.Host, now time.Time) (due []string, e
 	for i, h := range candidates {
 		try := a.tries[h.Name]
 		switch {
-		case h.Accounts == 0, now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= hosts.MaxCandidates/2:
+		case now.Sub(h.Added) > candidateLife, i >= keptCandidates && try.wait > 0, i >= hosts.MaxCandidates/2:
 			expired = append(expired, h)
 		case !try.running && !now.Before(try.next) && len(a.running) < cap(a.running):
 			a.running <- struct{}{}
@@ -101,7 +101,7 @@ func (a *admitter) check(name string) {
 func (o *leadership) expireDeadHosts() error {
 	var dead []model.Host
 	for h := range o.state.Hosts(0) {
-		if isDead(h, o.reports.get(h.ID), time.Now()) {
+		if isDead(h, o.reports.get(&h), time.Now()) {
 			dead = append(dead, h)
 		}
 	}
@@ -121,15 +121,31 @@ func (o *leadership) expire(hosts []model.Host) error {
 	var changes state.HostChanges
 	for room := control.MaxPage; room > 0 && len(hosts) > 0; hosts = hosts[1:] {
 		expiry := state.HostExpiry{Name: hosts[0].Name}
-		if hosts[0].Accounts > 0 {
-			accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: hosts[0].ID, Limit: room})
-			if err != nil {
-				return err
-			}
-			expiry.DIDs = didsOf(accounts)
+		accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: hosts[0].ID, Limit: room})
+		if err != nil {
+			return err
 		}
+		expiry.DIDs = didsOf(accounts)
 		changes.Expire, room = append(changes.Expire, expiry), room-max(1, len(expiry.DIDs))
 	}
 	_, err := o.commit(o.ctx, &state.Command{Hosts: &changes})
 	return err
+}
+
+// mendHomes goes once through the accounts of a state that began before Version5.
+func (o *leadership) mendHomes() func() error {
+	after := ""
+	return func() error {
+		if summary := o.state.Summary(); summary.HomesMended || !summary.View.Reached(model.Version5) {
+			return nil
+		}
+		page, next, err := o.state.Unmended(after)
+		if err == nil && (page.Last || len(page.DIDs) > 0) {
+			_, err = o.commit(o.ctx, &state.Command{Hosts: &state.HostChanges{Mend: &page}})
+		}
+		if err == nil {
+			after = next
+		}
+		return err
+	}
 }

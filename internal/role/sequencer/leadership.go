@@ -45,7 +45,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
-	o := &leadership{Service: s, ctx: ctx, term: term, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[hostRefusal]time.Time{}}}
+	o := &leadership{Service: s, ctx: ctx, term: term, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[model.HostID]map[string]time.Time{}}}
 	if o.prepare() != nil {
 		return
 	}
@@ -76,6 +76,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.setClock},
 		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
+		{admitInterval, o.mendHomes()},
 		{expireInterval, o.expireDeadHosts},
 		{pressureInterval, o.measurePressure},
 		{tickInterval, o.recordDiskUse},

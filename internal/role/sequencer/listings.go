@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,12 +13,19 @@ import (
 )
 
 func (o *leadership) reportHosts(_ context.Context, reports *[]model.HostReport) (*control.None, error) {
-	o.reports.put(*reports)
+	current := (*reports)[:0]
+	for _, report := range *reports {
+		name := o.state.HostName(report.Host)
+		if report.Name = cmp.Or(report.Name, name); report.Name == name && name != "" {
+			current = append(current, report)
+		}
+	}
+	o.reports.put(current)
 	return &control.None{}, nil
 }
 
 func (o *leadership) describe(h model.Host) control.HostInfo {
-	info := control.HostInfo{Host: h, Status: o.reports.status(&h), Report: o.reports.get(h.ID)}
+	info := control.HostInfo{Host: h, Status: o.reports.status(&h), Report: o.reports.get(&h)}
 	info.Report.Connected = info.Report.Connected && !h.Banned
 	return info
 }
@@ -41,7 +49,7 @@ func (o *leadership) listHosts(_ context.Context, q *control.HostQuery) (*contro
 		switch {
 		case !strings.Contains(h.Name, q.Search), q.Status != "" && o.reports.status(&h) != q.Status:
 			continue
-		case q.Limited && h.OwnLimits == model.Limits{}, q.RefusedFor != "" && !o.reports.latelyRefused(h.ID, q.RefusedFor):
+		case q.Limited && h.OwnLimits == model.Limits{}, q.RefusedFor != "" && !o.reports.latelyRefused(&h, q.RefusedFor):
 			continue
 		case least != nil && model.BusiestFirst(h, *least) >= 0:
 			continue

@@ -117,7 +117,7 @@ func (o *leadership) recordDiskUse() error {
 		}
 		accounts += h.Accounts
 		h.DiskUse = h.DiskUse.Later(now, lifetimes)
-		if report := o.reports.get(h.ID); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
+		if report := o.reports.get(&h); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
 			changes.Stored = append(changes.Stored, hosts.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
 		}

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -18,12 +19,9 @@ func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*con
 	redaction, reply := &model.Redaction{Host: r.Host, DIDs: []string{r.DID}}, &control.Redacted{}
 	if r.Host != "" {
 		var err error
-		if redaction.DIDs, err = o.banAndList(ctx, r.Host, r.After); err != nil {
+		if redaction.DIDs, reply.Next, err = o.banAndList(ctx, r.Host, r.After); err != nil {
 			return nil, err
 		}
-	}
-	if len(redaction.DIDs) == control.MaxPage {
-		reply.Next = redaction.DIDs[control.MaxPage-1]
 	}
 	reply.Accounts = len(redaction.DIDs)
 	if reply.Accounts > 0 {
@@ -35,20 +33,23 @@ func (o *leadership) redact(ctx context.Context, r *control.RedactRequest) (*con
 	return reply, nil
 }
 
-// banAndList returns a page of a host's accounts. The ban keeps it from adding events or accounts behind the page.
-func (o *leadership) banAndList(ctx context.Context, name, after string) (dids []string, err error) {
+// banAndList returns a page of the accounts whose identity names a host. The ban keeps it from adding events or accounts behind the page.
+func (o *leadership) banAndList(ctx context.Context, name, after string) (dids []string, next string, err error) {
 	host, known := o.state.Host(name)
 	if !known {
-		return nil, fmt.Errorf("host %s: %w", name, control.ErrNotFound)
+		return nil, "", fmt.Errorf("host %s: %w", name, control.ErrNotFound)
 	}
 	if after == "" || !host.Banned {
 		if _, err := o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: name}}); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 	}
 	if after != "" && !wait.Sleep(ctx, pagePause) {
-		return nil, ctx.Err()
+		return nil, "", ctx.Err()
 	}
 	accounts, err := o.state.Hosted(&control.AccountsOfHost{Host: host.ID, After: after, Limit: control.MaxPage})
-	return didsOf(accounts), err
+	if len(accounts) == control.MaxPage {
+		next = accounts[len(accounts)-1].DID
+	}
+	return didsOf(slices.DeleteFunc(accounts, func(a model.Account) bool { return a.Identity.Host != name })), next, err
 }

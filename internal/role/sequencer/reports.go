@@ -16,60 +16,67 @@ const idleAfter = time.Hour
 type hostReports struct {
 	mu   sync.RWMutex
 	byID []model.HostReport // ids are dense, so a walk over all hosts reads memory in order
-	// sent is the traffic since takeTraffic, and refusedAt the last time of each sort of refusal.
+	// sent is the traffic since takeTraffic, and reused has the ids that have gone to other hosts since then.
 	sent      traffic.ByHost
-	refusedAt map[hostRefusal]time.Time
+	reused    []model.HostID
+	refusedAt map[model.HostID]map[string]time.Time // the last time of each sort of refusal
 }
 
-type hostRefusal struct {
-	host  model.HostID
-	label string
-}
-
-func (r *hostReports) takeTraffic() traffic.ByHost {
+func (r *hostReports) takeTraffic() (sent traffic.ByHost, reused []model.HostID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sent := r.sent
-	r.sent = traffic.ByHost{}
-	return sent
+	sent, reused = r.sent, r.reused
+	r.sent, r.reused = traffic.ByHost{}, nil
+	return sent, reused
 }
 
-func (r *hostReports) latelyRefused(id model.HostID, label string) bool {
+func (r *hostReports) latelyRefused(h *model.Host, label string) bool {
+	reported := r.get(h).Host != 0
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	at, ever := r.refusedAt[hostRefusal{id, label}]
-	return ever && time.Since(at) < control.RefusalMemory
+	at, ever := r.refusedAt[h.ID][label]
+	return reported && ever && time.Since(at) < control.RefusalMemory
 }
 
+// put takes reports that bear the present names of their hosts.
 func (r *hostReports) put(reports []model.HostReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, report := range reports {
-		r.sent.Add(report.Host, report.Sent, +1)
-		for label := range strings.FieldsSeq(report.RefusedFor) {
-			r.refusedAt[hostRefusal{report.Host, label}] = time.Now()
-		}
-		if missing := int(report.Host) + 1 - len(r.byID); missing > 0 {
+		id := report.Host
+		if missing := int(id) + 1 - len(r.byID); missing > 0 {
 			r.byID = append(r.byID, make([]model.HostReport, missing)...)
 		}
-		if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
-			report.LastRefusal = r.byID[report.Host].LastRefusal
+		if last := r.byID[id]; last.Host != 0 && last.Name != report.Name {
+			r.reused = append(r.reused, id)
+			delete(r.sent, id)
+			delete(r.refusedAt, id)
+		} else if report.LastRefusal.At.IsZero() { // a new reader knows nothing of the old one's
+			report.LastRefusal = last.LastRefusal
 		}
-		r.byID[report.Host] = report
+		r.byID[id] = report
+		r.sent.Add(id, report.Sent, +1)
+		for label := range strings.FieldsSeq(report.RefusedFor) {
+			if r.refusedAt[id] == nil {
+				r.refusedAt[id] = map[string]time.Time{}
+			}
+			r.refusedAt[id][label] = time.Now()
+		}
 	}
 }
 
-func (r *hostReports) get(id model.HostID) (report model.HostReport) {
+// get goes by the name too, since a removed host's id is used again.
+func (r *hostReports) get(h *model.Host) (report model.HostReport) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if int(id) < len(r.byID) {
-		report = r.byID[id]
+	if int(h.ID) < len(r.byID) && r.byID[h.ID].Name == h.Name {
+		report = r.byID[h.ID]
 	}
 	return report
 }
 
 func (r *hostReports) status(h *model.Host) control.HostStatus {
-	switch report := r.get(h.ID); {
+	switch report := r.get(h); {
 	case h.Banned:
 		return control.HostBanned
 	case !report.Connected:

@@ -87,6 +87,7 @@ type HostChanges struct {
 	Expire  []HostExpiry        `cbor:",omitempty"`
 	Refused []hosts.HostRefused `cbor:",omitempty"`
 	Release []string            `cbor:",omitempty"` // held accounts
+	Mend    *accounts.Mending   `cbor:",omitempty"` // it needs Version5
 }
 
 // HostExpiry forgets a host that has never sent an event. A candidate first loses the accounts named.

@@ -88,6 +88,9 @@ func (m *Machine) tick(t *Tick) {
 func (m *Machine) changeHosts(changes *HostChanges) {
 	m.hosts.Note(changes.Stored, changes.Refused)
 	m.accounts.Release(changes.Release)
+	if changes.Mend != nil {
+		m.accounts.Mend(changes.Mend)
+	}
 	for _, expiry := range changes.Expire {
 		if h := m.hosts.Named(expiry.Name); h != nil {
 			m.accounts.Evict(h, expiry.DIDs)
@@ -140,7 +143,11 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 		m.storage.DateUntimed(gaps, m.members.All())
 		m.ledger.Totals.Jumps, m.ledger.Totals.UpgradedAfter = jumps, m.ledger.Totals.Head
 	}
+	from := m.ledger.ClusterVersion()
 	m.ledger.Totals.ClusterVersion, m.ledger.Totals.ViewVersion = to, m.ledger.Totals.Applied
+	if from < model.Version5 && to >= model.Version5 {
+		m.accounts.Recount()
+	}
 	m.storeFormat()
 }
 

@@ -137,12 +137,30 @@ func (m *Machine) Applied() uint64 { return m.Summary().Applied }
 
 // Apply applies entries. An entry's Local, if set, is its *Command, and receives the Result.
 func (m *Machine) Apply(entries []consensus.Entry) error {
-	if len(entries) == 0 {
-		return nil
-	}
 	commands, err := decodeAll(entries)
 	if err != nil {
 		return err
+	}
+	// An upgrade may read whole tables, so the store must have all that came before it.
+	from := 0
+	for i, c := range commands {
+		if c == nil || c.Upgrade == 0 {
+			continue
+		}
+		if err := m.apply(entries[from:i], commands[from:i]); err != nil {
+			return err
+		}
+		if err := m.flush(); err != nil {
+			return err
+		}
+		from = i
+	}
+	return m.apply(entries[from:], commands[from:])
+}
+
+func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
+	if len(entries) == 0 {
+		return nil
 	}
 	var dids []string
 	for _, c := range commands {

@@ -58,6 +58,16 @@ func (w *Window) Add(recent ByHost, elapsed time.Duration, throttled bool) {
 	}
 }
 
+// Forget drops what was sent under ids that have gone to other hosts.
+func (w *Window) Forget(ids []model.HostID) {
+	for _, id := range ids {
+		delete(w.sum, id)
+		for _, bucket := range w.buckets {
+			delete(bucket, id)
+		}
+	}
+}
+
 // LiveRate is zero until there has been some time without a backlog.
 func (w *Window) LiveRate() control.LiveRate { return w.live.mean() }
 

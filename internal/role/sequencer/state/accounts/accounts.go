@@ -77,14 +77,14 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 		if !a.Uncounted {
 			m.hosts.CountAccounts(old, -1)
 		}
-		m.Write.Blind.Delete(ledger.Homes.ByHost(old.ID, a.did))
+		m.hosts.MoveOut(old, a.did)
 	}
 	m.change(a).Home, a.Uncounted = 0, false
 	if h != nil {
 		a.Home = h.ID
 		m.setHeld(a, h.Full() && !a.relayed() && m.Upgraded())
 		m.hosts.CountAccounts(h, +1)
-		m.Write.Blind.Set(ledger.Homes.ByHost(h.ID, a.did), nil)
+		m.hosts.MoveIn(h, a.did)
 	}
 }
 

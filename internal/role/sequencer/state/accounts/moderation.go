@@ -9,13 +9,14 @@ import (
 // HostTakedown takes down some accounts of a host. Undo restores only those that went down that way.
 type HostTakedown struct {
 	DIDs []string
-	Undo bool `cbor:",omitempty"`
+	Undo bool   `cbor:",omitempty"`
+	Host string `cbor:",omitempty"` // it needs Version5
 }
 
 func (m *Machine) TakeDown(did string, down bool) {
 	a := m.account(did)
 	if a.WithHost {
-		m.change(a).WithHost = false
+		m.change(a).WithHost, a.DownWith = false, nil
 	}
 	if a.TakenDown == down {
 		return
@@ -39,14 +40,26 @@ func (m *Machine) TakeDown(did string, down bool) {
 	}
 }
 
+// TakeDownWithHost keeps an account down, wherever it moves, until each host that it went down with is restored.
 func (m *Machine) TakeDownWithHost(t *HostTakedown) (changed int) {
 	for _, did := range t.DIDs {
 		a := m.account(did)
-		if t.Undo && !a.WithHost || !t.Undo && a.TakenDown {
+		if a.TakenDown && !a.WithHost || !a.TakenDown && t.Undo {
+			continue
+		}
+		var downWith []string
+		if t.Host != "" {
+			m.nameTakedown(a)
+			if downWith = model.Without(a.DownWith, t.Host); !t.Undo {
+				downWith = append(downWith, t.Host)
+			}
+		}
+		if a.TakenDown && (!t.Undo || len(downWith) > 0) {
+			m.change(a).DownWith = downWith
 			continue
 		}
 		m.TakeDown(did, !t.Undo)
-		a.WithHost = !t.Undo
+		a.WithHost, a.DownWith = !t.Undo, downWith
 		if a.WithHost && a.Parked > 0 {
 			m.dropParked(a)
 		}

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -26,13 +27,14 @@ type account struct {
 	StatusSeq              model.Seq
 	TakenDown              bool
 	Rewound                bool
-	Missed                 bool // commits may have gone by while it was inactive
-	Refused                bool // its host's last commit was
-	Uncounted              bool // it is deleted, and left out of Home's count
-	Held                   bool // it turned up while Home had its limit of accounts
-	OwesSync               bool // consumers may lack something, so its chain goes on with a #sync
-	OwesIdentity           bool // its identity has changed since its last #identity
-	WithHost               bool // it was taken down with its whole host
+	Missed                 bool     // commits may have gone by while it was inactive
+	Refused                bool     // its host's last commit was
+	Uncounted              bool     // it is deleted, and left out of Home's count
+	Held                   bool     // it turned up while Home had its limit of accounts
+	OwesSync               bool     // consumers may lack something, so its chain goes on with a #sync
+	OwesIdentity           bool     // its identity has changed since its last #identity
+	WithHost               bool     // it was taken down with its whole host
+	DownWith               []string // the names of those hosts, from Version5 on
 	Mark                   uint64
 	Parked                 uint32
 	ParkedRev              tid.TID
@@ -64,7 +66,7 @@ func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, DownWith: a.DownWith, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
 		OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
@@ -103,8 +105,13 @@ func (a *account) pack(p *codec.Packer) {
 	a.HostStatus.Pack(p)
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
-	listed, unheard := a.Listed.Rev != 0, a.Unheard != 0
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard)
+	listed, unheard, named := a.Listed.Rev != 0, a.Unheard != 0, len(a.DownWith) > 0
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named)
+	if named {
+		names := strings.Join(a.DownWith, " ")
+		p.Text(&names)
+		a.DownWith = strings.Fields(names)
+	}
 	if unheard {
 		codec.Number(p, &a.Unheard)
 	}

@@ -21,7 +21,7 @@ const (
 	candidate
 	// A removed host keeps its row, since accounts refer to it, and resumes there if it is added again.
 	removed
-	// A vacant row is given to the next new host.
+	// A vacant row is given to the next new host, so no account may refer to it.
 	vacant
 	admissions
 )
@@ -73,7 +73,7 @@ func (m *Machine) Note(stored []HostStored, refused []HostRefused) {
 
 // Expire forgets a host, unless it is in use.
 func (m *Machine) Expire(h *Row) {
-	if h.Accounts == 0 && !h.Banned && (h.Admission != admitted || h.silent()) {
+	if h.Admission != vacant && !h.Banned && (h.Admission != admitted || h.silent()) && !m.inhabited(h) {
 		m.removeHost(h)
 	}
 }
@@ -125,7 +125,7 @@ func (m *Machine) removeHost(h *Row) {
 	if h.Node != 0 {
 		m.setReader(h, 0)
 	}
-	if h.Accounts > 0 || !h.silent() {
+	if !h.silent() || m.inhabited(h) {
 		m.setAdmission(h, removed)
 		return
 	}

@@ -29,7 +29,7 @@ func (m *Machine) Moderate(mod *control.Moderation) error {
 	if h.AddedByBan && !h.Banned {
 		h.AddedByBan = false
 		m.removeHost(h)
-		if h.Accounts > 0 { // they moved to it during the ban
+		if m.inhabited(h) { // they moved to it during the ban
 			m.Discover(h.Name)
 		}
 	}
@@ -63,9 +63,10 @@ func (m *Machine) enforceBan(h *Row) {
 func (m *Machine) Import(list []control.ImportedHost) (added int) {
 	for _, imported := range list {
 		h := m.admittedHost(imported.Name)
-		isNew := h == nil
+		isNew := h == nil || h.AddedByBan && m.Reached(model.Version5)
 		if isNew {
 			h = m.enrol(imported.Name, imported.Cursor, admitted)
+			h.AddedByBan = false
 		}
 		before := h.hostSettings
 		h.Banned = h.Banned || imported.Banned

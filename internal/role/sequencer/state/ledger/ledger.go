@@ -85,6 +85,7 @@ type Totals struct {
 	Jumps           []model.Jump         `cbor:",omitempty"`
 	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
+	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 }
 
 // Policy is what operators have decided.
@@ -162,6 +163,11 @@ func (t Table) AppendName(dst []byte, name string) []byte {
 
 func (t Table) ByHost(host model.HostID, did string) []byte {
 	return append(t.ByNumber(uint64(host)), did...)
+}
+
+// CutHost splits what follows the table in a key of ByHost.
+func CutHost(rest []byte) (host model.HostID, did string) {
+	return model.HostID(binary.BigEndian.Uint64(rest)), string(rest[8:])
 }
 
 func Number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

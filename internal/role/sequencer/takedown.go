@@ -1,0 +1,59 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
+	if r.Undo {
+		return o.restoreHost(ctx, r)
+	}
+	dids, next, err := o.banAndList(ctx, r.Host, r.After)
+	if err == nil && r.After == "" {
+		_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: r.Host}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.changeTakedowns(ctx, r, dids, next)
+}
+
+// restoreHost goes through the takedowns and not the host's accounts, since those may have moved.
+func (o *leadership) restoreHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
+	page, err := o.state.Takedowns(&control.Page{After: r.After, Limit: control.MaxPage})
+	if err != nil {
+		return nil, err
+	}
+	dids := didsOf(slices.DeleteFunc(page.Accounts, func(a model.Account) bool { return !slices.Contains(a.TakenDownWith(), r.Host) }))
+	if r.After != "" && len(dids) > 0 && !wait.Sleep(ctx, pagePause) {
+		return nil, ctx.Err()
+	}
+	reply, err := o.changeTakedowns(ctx, r, dids, page.Next)
+	if err != nil || reply.Next != "" {
+		return reply, err
+	}
+	_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: r.Host, Undo: true}})
+	if errors.Is(err, control.ErrNotFound) && len(dids) > 0 { // it was removed after its takedown
+		err = nil
+	}
+	return reply, err
+}
+
+func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedown, dids []string, next string) (*control.TakenDown, error) {
+	change := &state.HostTakedown{DIDs: dids, Undo: r.Undo}
+	if o.state.Summary().View.Reached(model.Version5) {
+		change.Host = r.Host
+	}
+	result, err := o.commit(ctx, &state.Command{TakeDown: change})
+	if err != nil {
+		return nil, err
+	}
+	return &control.TakenDown{Accounts: result.Added, Next: next}, nil
+}
