@@ -80,7 +80,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	fs:             vfs.Default,
-	Tuning:         stream.Tuning{Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, RepeatDelay: time.Second},
+	Tuning:         stream.Tuning{Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, Ping: 20 * time.Second, RepeatDelay: time.Second},
 	sourcePatience: tree.Patience,
 	linger:         5 * time.Second,
 	maxStuck:       1200 * time.Millisecond,

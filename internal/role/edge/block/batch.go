@@ -37,9 +37,24 @@ type Position struct {
 	Part    int // the messages of the next seq that lie before it, where a seq has several
 }
 
+// Place is what a consumer has, once all before it has been written.
+type Place struct {
+	Position
+	// The last message that it was sent ends at this offset of the block with this ID.
+	blockID uint64
+	offset  int
+}
+
+// CanInflate reports whether a consumer has all that its next message in a block may refer to. Every
+// message that is taken from such a block must pass this, or directly follow one that did.
+func (p Place) CanInflate(b *Block) bool {
+	next := b.offset(b.indexOf(p.Position))
+	return next == 0 || p.blockID == b.ID && p.offset == next
+}
+
 // Progress is how far a write takes a consumer.
 type Progress struct {
-	Position
+	Place
 	// These are of the last message sent or passed over; 0 if none was.
 	Time   time.Duration
 	Micros int64
@@ -55,15 +70,15 @@ func (p *Progress) pass(block *Block, i int) {
 	}
 }
 
-// Reset lets go of every block, and begins a batch at a position.
-func (b *Batch) Reset(at Position) {
+// Reset lets go of every block, and begins a batch at a place.
+func (b *Batch) Reset(at Place) {
 	clear(b.runs)
 	clear(b.buffers)
-	*b = Batch{Limit: b.Limit, whole: Progress{Position: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
+	*b = Batch{Limit: b.Limit, whole: Progress{Place: at}, runs: b.runs[:0], buffers: b.buffers[:0]}
 }
 
-// Position is where the batch ends.
-func (b *Batch) Position() Position { return b.whole.Position }
+// End is where the batch ends. It holds only for what is added to this batch: Cut tells how far a write came.
+func (b *Batch) End() Place { return b.whole.Place }
 
 // Add takes messages from the next block, and reports whether there is room for
 // more. Wanted takes an index into its events. Nil wants all.
@@ -86,6 +101,7 @@ func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
 		b.take(block, i)
 		p.Events++
 		p.Bytes += size
+		p.blockID, p.offset = block.ID, block.offset(i+1)
 	}
 	b.Pass(block)
 	return true
@@ -141,6 +157,7 @@ func (b *Batch) Cut(n int) (Progress, Tail) {
 		end := r.block.offset(i + 1)
 		p.pass(r.block, i)
 		p.Events, p.Bytes = p.Events+i+1-r.from, p.Bytes+end-start
+		p.blockID, p.offset = r.block.ID, end
 		return p, r.block.tail(i, end-stop)
 	}
 	return b.whole, Tail{}

@@ -49,7 +49,7 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 			}
 		}
 		for position < last {
-			batch.Reset(Position{Through: position})
+			batch.Reset(Place{Position: Position{Through: position}})
 			for _, b := range blocks {
 				if b.Last > position && !batch.Add(b, func(i int) bool { return b.Events[i].ShardKey%of == index }) {
 					break
@@ -70,7 +70,7 @@ func TestShortWritesAddUpToTheShardsMessages(t *testing.T) {
 func TestARedactionWithinACommitSkipsNoOtherEvent(t *testing.T) {
 	redacted := &Block{After: 4, Last: 7, Data: []byte("567"), Events: []Event{{Seq: 5, End: 1}, {Seq: 6, End: 2}, {Seq: 7, End: 3}}}
 	batch := Batch{Limit: 100}
-	batch.Reset(Position{Through: 4, Part: 2}) // seq 5 had three records
+	batch.Reset(Place{Position: Position{Through: 4, Part: 2}}) // seq 5 had three records
 	batch.Add(redacted, nil)
 	require.Equal(t, "67", string(slices.Concat(batch.Buffers()...)))
 }

@@ -65,20 +65,22 @@ func (s *search) plans(after model.Seq, bytes int64) ([]assemble.Plan, error) {
 
 // build makes frames from the stores or the archive.
 func (s *search) build(want render.Want) (*block.Block, error) {
+	known := s.plan
+	s.plan = nil // it is for this block alone, however that is found
 	if passed := s.skip(want); passed != nil {
 		return passed, nil
 	}
-	for s.waited = true; s.plan == nil; {
+	for s.waited = true; known == nil; {
 		plans, err := s.plans(want.After, 0)
 		if err != nil {
 			return nil, err
 		}
 		if len(plans) > 0 {
-			s.plan = &plans[0]
+			known = &plans[0]
 		}
 	}
-	plan, selection := *s.plan, model.Selection{Cover: s.Cover(), Detail: s.Selection.Detail}
-	s.plan, plan.After = nil, want.After
+	plan, selection := *known, model.Selection{Cover: s.Cover(), Detail: s.Selection.Detail}
+	plan.After = want.After
 	if plan.Segment == nil {
 		selection.Detail = model.WithProofs // as it is built anyway
 	}

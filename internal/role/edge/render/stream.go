@@ -17,11 +17,8 @@ type Stream struct {
 	Filter *filter.Filter
 	Start  Start
 
-	// followed names the renderings with a deflate context that went into the last
-	// batch. The consumer has had all their messages up to its position.
-	followed, following []uint64
-	collections         []bool
-	view                event.View
+	collections []bool
+	view        event.View
 }
 
 // Start leaves out the records before a time, among the events up to the head at which it
@@ -73,9 +70,8 @@ const maxScanBytes, maxScanBlocks = 6 << 20, 1024
 
 // Fill adds to a batch that has just been reset, until it is full or the next block is not at hand.
 func (s *Stream) Fill(batch *block.Batch, blocks Blocks) error {
-	s.followed, s.following = s.following, s.followed[:0]
 	for count, size := 0, 0; count < maxScanBlocks && size < maxScanBytes && !batch.Full; count++ {
-		b, err := s.add(batch, blocks, Want{Form: s.Current(), After: batch.Position().Through, Filter: s.Filter, Wait: count == 0})
+		b, err := s.add(batch, blocks, Want{Form: s.Current(), After: batch.End().Through, Filter: s.Filter, Wait: count == 0})
 		if b == nil || err != nil {
 			return err
 		}
@@ -94,8 +90,7 @@ func (s *Stream) add(batch *block.Batch, blocks Blocks, want Want) (*block.Block
 		batch.Pass(b)
 		return b, nil
 	case want.Form.Compression != Deflate:
-	case slices.Contains(s.followed, b.ID) || s.startsWith(b, batch.Position()):
-		s.following = append(s.following, b.ID)
+	case batch.End().CanInflate(b) && s.startsBefore(b):
 	default: // the consumer lacks this block's context, and so gets the rest of it as it is
 		last := b.Last
 		want.Form.Compression = Uncompressed
@@ -112,8 +107,9 @@ func (s *Stream) add(batch *block.Batch, blocks Blocks, want Want) (*block.Block
 	return b, nil
 }
 
-func (s *Stream) startsWith(b *block.Block, at block.Position) bool {
-	return len(b.Events) == 0 || at.Part == 0 && at.Through < b.Events[0].Seq && s.Start.admits(&b.Events[0])
+// startsBefore reports whether Start leaves out nothing of a block.
+func (s *Stream) startsBefore(b *block.Block) bool {
+	return len(b.Events) == 0 || s.Start.admits(&b.Events[0])
 }
 
 func (s *Stream) frameTest(source *block.Block) func(int) bool {
@@ -136,7 +132,7 @@ func (s *Stream) wantsLoaded(key uint32) bool {
 }
 
 func (s *Stream) recordTest(r *block.Block) func(int) bool {
-	if s.WantsAll() && (len(r.Events) == 0 || s.Start.admits(&r.Events[0])) {
+	if s.WantsAll() && s.startsBefore(r) {
 		return nil
 	}
 	s.collections = s.collections[:0]

@@ -1,11 +1,15 @@
 package socket
 
 import (
+	"context"
 	"errors"
 	"io"
+	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // ErrPeerClosed means that the peer sent a close frame.
@@ -22,6 +26,23 @@ func (s *Socket) Send(frame ws.Frame) error {
 	err = s.Write(data)
 	s.closing = s.closing || frame.Header.OpCode == ws.OpClose
 	return err
+}
+
+// KeepAlive pings the peer whenever nothing has been sent for an interval, whatever the writer is
+// waiting for, until stop is called.
+func (s *Socket) KeepAlive(interval time.Duration) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for due := interval; wait.Sleep(ctx, due); {
+			s.Lock()
+			if due = interval - time.Since(s.wrote); due <= 0 {
+				due = interval
+				_ = s.Write(ws.CompiledPing) // a failure cuts the connection
+			}
+			s.Unlock()
+		}
+	}()
+	return stop
 }
 
 // SendClose writes a close frame, after which nothing more is written.

@@ -26,8 +26,8 @@ const (
 	// unsentBytes bounds what the kernel queues for a peer that is not reading.
 	// Without it each would hold megabytes, and a pong would wait behind them.
 	unsentBytes = 256 << 10
-	// abandonAfter is how long a stalled peer has to come back for its error.
-	abandonAfter = 10 * time.Minute
+	// AbandonAfter is how long a slow peer has to get to its error.
+	AbandonAfter = 10 * time.Minute
 )
 
 var stages = sync.Pool{New: func() any { return new([stageBytes]byte) }}
@@ -44,7 +44,8 @@ type Socket struct {
 	stage     *[stageBytes]byte
 	staged    int
 	waits     Waits
-	closing   bool // a close frame has been sent
+	wrote     time.Time // when it last sent anything
+	closing   bool      // a close frame has been sent
 	meter     meter
 }
 
@@ -95,6 +96,7 @@ func (s *Socket) Offer(buffers [][]byte, replay bool) (n int, err error) {
 	if len(buffers) == 0 {
 		return 0, nil
 	}
+	s.wrote = time.Now()
 	if s.gatherer != nil {
 		s.gatherer.Hold() // first, since TLS may be waiting to answer the peer, and nothing may wait in a slot
 	}
@@ -154,13 +156,20 @@ func (s *Socket) Write(p []byte) error {
 			return err
 		}
 	}
+	s.wrote = time.Now()
 	return nil
+}
+
+// AwaitFree waits until whoever has the lock is done.
+func (s *Socket) AwaitFree() {
+	s.Lock()
+	defer s.Unlock()
 }
 
 // await times a write, and cuts the connection if it fails.
 func (s *Socket) await(write func() error) error {
 	start := time.Now()
-	_ = s.conn.SetWriteDeadline(start.Add(abandonAfter)) // fails only once closed, and then so does the write
+	_ = s.conn.SetWriteDeadline(start.Add(AbandonAfter)) // fails only once closed, and then so does the write
 	err := write()
 	_ = s.conn.SetWriteDeadline(time.Time{})
 	waited := time.Since(start)

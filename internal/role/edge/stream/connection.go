@@ -16,14 +16,13 @@ import (
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
 const (
 	maxUserAgent   = 200
 	upgradeTimeout = 10 * time.Second
-	// farewell is how long a consumer has to read its error and close.
-	farewell = time.Minute
 	// evictionGrace is how long it has once the edge stops serving.
 	evictionGrace = 500 * time.Millisecond
 	// demotionGrace is shorter, since on a bad link the close frame waits behind all that is unsent.
@@ -100,6 +99,10 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds) {
 	ctx, end := context.WithCancelCause(shift)
 	defer end(nil)
 	c.end = end
+	if err := c.setFilter(c.options.Swap(new(filter.Filter))); err != nil {
+		end(err)
+	}
+	defer func() { _ = c.setFilter(new(filter.Filter)) }() // there is always room for less
 	defer context.AfterFunc(shift, func() {
 		if errors.Is(context.Cause(shift), ErrDemoted) {
 			time.AfterFunc(demotionGrace, c.socket.Reset)
@@ -108,6 +111,7 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds) {
 		}
 	})()
 	listening, stopListening := context.WithCancel(context.Background())
+	defer c.socket.KeepAlive(c.hub.Ping)()
 	peerGone := make(chan struct{})
 	go func() {
 		defer close(peerGone)
@@ -122,7 +126,7 @@ func (c *Consumer) Attend(shift context.Context, bounds control.Bounds) {
 	c.hub.Log.Debug("a consumer left", "address", c.address, "cursor", c.position.Load(), "reason", reason, "error", err)
 	select {
 	case <-peerGone:
-	case <-time.After(farewell):
+	case <-time.After(socket.AbandonAfter): // closed sooner, the socket would answer a ping with a reset, which drops the error
 	}
 	stopListening()
 	c.socket.Abort()

@@ -1,15 +1,12 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
 	"time"
-
-	"github.com/gobwas/ws"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -22,9 +19,6 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
-
-// pingInterval keeps proxies from closing a quiet stream.
-const pingInterval = 25 * time.Second
 
 // Consumer is a connection and a position. It holds blocks only while it offers
 // them to the kernel, and never while it waits.
@@ -41,7 +35,7 @@ type Consumer struct {
 
 	checkedView uint64 // for bans; only the census uses it
 
-	// options is the newest filter, and updated signals a new one.
+	// options is the newest filter, which the hub's room for filters is charged with. Updated signals a new one.
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
 
@@ -49,16 +43,16 @@ type Consumer struct {
 	reader    *feed.Reader
 	messages  render.Stream
 	batch     block.Batch
-	pings     <-chan time.Time
+	quiet     <-chan time.Time // wakes it to report its progress
 	deflating pace.DeflateSwitch
-	part      int   // with position, a block.Position
-	micros    int64 // of the last message sent or passed over
-	told      int64 // the mark that the consumer knows of
+	place     block.Place // from what was written, never from what was offered
+	micros    int64       // of the last message sent or passed over
+	told      int64       // the mark that the consumer knows of
 	toldAt    time.Time
 	informed  bool // that its start is not the log's first event
 
 	shown         atomic.Pointer[shown]
-	position      atomic.Int64 // the last seq sent or passed over
+	position      atomic.Int64 // place.Through: the last seq sent or passed over
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
 	timing        pace.Timing
@@ -66,24 +60,23 @@ type Consumer struct {
 
 // stream sends events until it has a reason to stop.
 func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
-	c.messages = render.Stream{Form: c.Form, Shard: c.Shard, Filter: new(filter.Filter)}
-	defer func() { _ = c.adopt(new(filter.Filter)) }() // there is always room for less
+	c.messages = render.Stream{Form: c.Form, Shard: c.Shard, Filter: c.options.Load()}
 	c.chooseCompression(false)
 	c.show()
-	pings := time.NewTicker(c.pingInterval())
-	defer pings.Stop()
-	c.pings, c.batch.Limit = pings.C, c.socket.Appetite()
+	quiet := time.NewTicker(c.hub.Quiet)
+	defer quiet.Stop()
+	c.quiet, c.batch.Limit = quiet.C, c.socket.Appetite()
 	if err := c.start(ctx, bounds); err != nil {
 		return err
 	}
 	c.told, c.toldAt = max(c.told, c.mark()), time.Now()
-	if err := cmp.Or(c.awaitHello(ctx), c.adopt(c.options.Load())); err != nil {
+	c.hub.add(c)
+	defer c.hub.remove(c)
+	if err := c.awaitHello(ctx); err != nil {
 		return err
 	}
 	c.reader = c.hub.Feed.Join(ctx, bounds.Head, c.Selection())
 	defer c.reader.Close()
-	c.hub.add(c)
-	defer c.hub.remove(c)
 	for ctx.Err() == nil {
 		err := c.step(ctx)
 		if errors.Is(err, assemble.ErrTrimmed) {
@@ -98,33 +91,36 @@ func (c *Consumer) stream(ctx context.Context, bounds control.Bounds) error {
 	return ctx.Err()
 }
 
-// pingInterval also sets how often a sleeping consumer wakes to report its progress.
-func (c *Consumer) pingInterval() time.Duration {
-	if c.reportsProgress() {
-		return c.hub.Quiet
-	}
-	return pingInterval
+func (c *Consumer) moveTo(place block.Place) {
+	c.place = place
+	c.position.Store(place.Through)
+}
+
+// jumpTo puts the consumer after the last message of a seq.
+func (c *Consumer) jumpTo(seq model.Seq) {
+	c.moveTo(block.Place{Position: block.Position{Through: seq}})
 }
 
 // step makes one write, or waits for something to write.
 func (c *Consumer) step(ctx context.Context) error {
-	if err := errors.Join(c.adopt(c.options.Load()), c.reportProgress()); err != nil {
+	c.adoptFilter()
+	if err := c.reportProgress(); err != nil {
 		return err
 	}
-	after := c.position.Load()
-	if after < c.hub.Trimmed.Load() {
+	if c.place.Through < c.hub.Trimmed.Load() {
 		return assemble.ErrTrimmed
 	}
-	at, head := block.Position{Through: after, Part: c.part}, c.reader.Head()
-	c.batch.Reset(at)
+	head := c.reader.Head()
+	c.batch.Reset(c.place)
 	if err := c.messages.Fill(&c.batch, c.reader.Get); err != nil {
 		return unreadable(ctx, err)
 	}
-	if c.batch.Position() == at {
-		return c.rest(ctx, after)
+	if c.batch.End() == c.place {
+		c.rest(ctx)
+		return nil
 	}
 	start := time.Now()
-	more := c.batch.Full || c.batch.Position().Through < head
+	more := c.batch.Full || c.batch.End().Through < head
 	whole, err := c.write(ctx)
 	c.chooseCompression(more)
 	if err == nil && whole && !more {
@@ -152,25 +148,15 @@ func unreadable(ctx context.Context, err error) error {
 	return err
 }
 
-// rest waits at the head.
-func (c *Consumer) rest(ctx context.Context, after model.Seq) error {
+// rest waits at the head, for an event or anything else that needs the consumer.
+func (c *Consumer) rest(ctx context.Context) {
 	c.timing.AtHead()
-	if later := c.reader.Later(after); later != nil && c.sleep(ctx, later) {
-		return c.ping()
+	if later := c.reader.Later(c.place.Through); later != nil {
+		select {
+		case <-later:
+		case <-ctx.Done():
+		case <-c.updated:
+		case <-c.quiet:
+		}
 	}
-	return nil
 }
-
-// sleep waits for a channel, or anything else that needs the consumer. It reports whether a ping is due.
-func (c *Consumer) sleep(ctx context.Context, until <-chan struct{}) (ping bool) {
-	select {
-	case <-until:
-	case <-ctx.Done():
-	case <-c.updated:
-	case <-c.pings:
-		return true
-	}
-	return false
-}
-
-func (c *Consumer) ping() error { return c.socket.Send(ws.NewPingFrame(nil)) }

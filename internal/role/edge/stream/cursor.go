@@ -52,12 +52,12 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	case after > bounds.Head:
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.Cursor.Value, bounds.Head)}
 	case !expired:
-		c.position.Store(after)
+		c.jumpTo(after)
 		return c.noteDoubt(bounds)
 	case c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.Cursor.Value, bounds.Trimmed)}
 	}
-	c.position.Store(bounds.Trimmed)
+	c.jumpTo(bounds.Trimmed)
 	if c.informed {
 		return nil
 	}
@@ -137,6 +137,6 @@ func (c *Consumer) passLost(lost model.LostError) error {
 		}
 		return &streamError{"OutdatedCursor", fmt.Sprintf("%v; go on from cursor %d", lost, next)}
 	}
-	c.position.Store(lost.Last)
+	c.jumpTo(lost.Last)
 	return c.notify(event.Info, "OutdatedCursor", fmt.Sprintf("%v; going on after them", lost))
 }

@@ -54,6 +54,8 @@ type Tuning struct {
 	PinnedBytes int64 // of blocks kept by consumers that wait within a large message; 0 for a share of the cache
 	// Quiet is how long a filtered consumer gets nothing before it is told how far it has come.
 	Quiet time.Duration
+	// Ping is the longest silence, which keeps proxies from closing a quiet stream.
+	Ping time.Duration
 	// RepeatDelay is how much longer each repeat of a refused cursor waits for its error.
 	RepeatDelay time.Duration
 }
@@ -90,6 +92,7 @@ func (h *Hub) pause() time.Duration { return pace.Pause(int(h.count.Load() - h.o
 func (h *Hub) Count() int { return int(h.count.Load()) }
 
 func (h *Hub) add(c *Consumer) {
+	h.enforceBans([]*Consumer{c}) // one may have come while it sought its start
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.consumers[c] = true

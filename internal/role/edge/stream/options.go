@@ -41,31 +41,36 @@ func (c *Consumer) receive(message []byte, failure error) {
 	case failure != nil:
 		c.end(&streamError{"InvalidOptions", failure.Error()})
 	case next != nil:
-		c.options.Store(next)
-		wait.Signal(c.updated)
-	}
-}
-
-func (c *Consumer) awaitHello(ctx context.Context) error {
-	for c.RequireHello && c.sleep(ctx, nil) {
-		if err := c.ping(); err != nil {
-			return err
+		if err := c.setFilter(next); err != nil {
+			c.end(err)
+		} else {
+			wait.Signal(c.updated)
 		}
 	}
-	return ctx.Err()
 }
 
-// adopt makes a filter the stream's.
-func (c *Consumer) adopt(next *filter.Filter) error {
-	if next == c.messages.Filter {
-		return nil
+func (c *Consumer) awaitHello(ctx context.Context) (err error) {
+	if c.RequireHello {
+		_, err = wait.Receive(ctx, c.updated)
 	}
-	if more := next.Size() - c.messages.Filter.Size(); more <= 0 {
+	return err
+}
+
+// setFilter makes a filter the newest, if the node has room for it. Calls must not overlap.
+func (c *Consumer) setFilter(next *filter.Filter) error {
+	if more := next.Size() - c.options.Load().Size(); more <= 0 {
 		c.hub.filters.Release(-more)
 	} else if !c.hub.filters.TryAcquire(more) {
 		return &streamError{"TooManyDids", "this node holds as many wanted DIDs as its memory allows; try another, or ask for fewer"}
 	}
-	c.messages.Filter = next
-	c.show()
+	c.options.Store(next)
 	return nil
+}
+
+// adoptFilter makes the newest filter the stream's.
+func (c *Consumer) adoptFilter() {
+	if next := c.options.Load(); next != c.messages.Filter {
+		c.messages.Filter = next
+		c.show()
+	}
 }

@@ -14,7 +14,10 @@ import (
 // and waits only to end the message in which the socket stopped.
 func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	c.timing.Writing(time.Now(), c.batch.Seen)
-	c.socket.Lock()
+	if !c.claimSocket() {
+		c.timing.Wrote(time.Now(), time.Time{}, 0)
+		return false, nil
+	}
 	n, err := c.socket.Offer(c.batch.Buffers(), c.batch.Seen.IsZero())
 	if err != nil {
 		c.socket.Unlock()
@@ -23,7 +26,7 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	seen := c.batch.Seen
 	progress, tail := c.batch.Cut(n)
 	whole, seq := len(tail.Data) == 0, tail.Start.Through+1
-	c.batch.Reset(progress.Position)
+	c.batch.Reset(progress.Place)
 	if err = c.finish(ctx, tail); err != nil {
 		c.socket.Abort() // nothing can follow half a message
 	}
@@ -39,10 +42,21 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	return whole, c.advance(progress, waits)
 }
 
+// claimSocket takes the socket's lock, if the batch can go out at once. Otherwise it drops the batch, to be filled again:
+// a newer filter has been read while it was filled, or a control frame is waiting for the peer.
+func (c *Consumer) claimSocket() bool {
+	if c.options.Load() == c.messages.Filter && c.socket.TryLock() {
+		return true
+	}
+	c.batch.Reset(c.place)
+	c.socket.AwaitFree()
+	return false
+}
+
 // advance records a write, and judges the consumer's speed.
 func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
-	c.position.Store(progress.Through)
-	c.part, c.micros = progress.Part, max(c.micros, progress.Micros)
+	c.moveTo(progress.Place)
+	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {
 		c.told, c.toldAt = c.mark(), time.Now()
 		c.events.Add(int64(progress.Events))
@@ -58,7 +72,7 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	}
 	switch patience := c.hub.Patience; {
 	case waits.Longest > patience.Stall:
-		return tooSlow("nothing was read for %s", waits.Longest.Round(time.Second))
+		return tooSlow("the connection had no room for more for %s; read faster", waits.Longest.Round(time.Second))
 	case slip > patience.Slip:
 		return tooSlow("the connection has fallen a further %s behind; read faster, or split the feed with ?shard=i/n", patience.Slip)
 	}

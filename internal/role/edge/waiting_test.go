@@ -1,0 +1,71 @@
+package edge
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/jetstream"
+)
+
+// sendRead returns once the edge has read a message, since it answers a ping only after that.
+func (l *listener) sendRead(message []byte) {
+	l.send(ws.NewTextFrame(message))
+	l.send(ws.NewPingFrame(nil))
+	require.Equal(l.tb, ws.OpPong, l.frame().Header.OpCode)
+}
+
+func TestANewFilterHoldsWhereverItsConsumerWaits(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]func(*world) (end func()){
+		"in a jump": func(w *world) func() {
+			w.log.jump(1000)
+			return func() {}
+		},
+		"for a store": func(w *world) func() {
+			w.emit(t, w.commit(w.accounts[2], 1, 100), w.commit(w.accounts[1], 1, 100))
+			w.stores.broken.Store(true)
+			return func() { w.stores.broken.Store(false) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startWorld(t)
+			first, second := w.accounts[0], w.accounts[1]
+			w.emit(t, w.commit(first, 1, 100))
+			end := wait(w)
+			reads := w.log.orderReads.Load()
+			l := w.listen(t, "/subscribe?cursor=2&wantedDids="+first.DID, "")
+			require.Eventually(t, func() bool { return w.log.orderReads.Load() > reads+4 }, deadline, poll)
+			l.sendRead(update(jetstream.Options{WantedDIDs: []string{second.DID}}))
+			w.emit(t, w.commit(first, 1, 100), w.commit(second, 1, 100))
+			end()
+			l.expect(w.records(t, 1), func(r record) bool { return r.DID == second.DID })
+		})
+	}
+}
+
+func TestASilentStreamIsPingedWhateverItsConsumerDoes(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, func(s *setup) { s.Ping = 50 * time.Millisecond })
+	w.emit(t, w.commit(w.accounts[0], 1, 100))
+	w.log.jump(1000)
+	for _, query := range []string{"/?cursor=1", "/subscribe?requireHello=true", fmt.Sprint("/v2?kinds=identity&cursor=", 1)} {
+		l := w.listen(t, query, "")
+		for range 3 {
+			require.Equal(t, ws.OpPing, l.frame().Header.OpCode, query)
+		}
+	}
+}
+
+func TestAConsumerThatOwesItsHelloIsListedAndCanBeClosed(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	l := w.listen(t, "/subscribe?requireHello=true", "")
+	require.Eventually(t, func() bool { return len(w.Consumers()) == 1 }, deadline, poll)
+	require.Equal(t, 1, w.Disconnect(netip.MustParsePrefix("127.0.0.1/32"), 0))
+	l.expectFailure("Disconnected", ws.StatusPolicyViolation)
+}
