@@ -154,9 +154,9 @@ func TestEveryTypeOfOperation(t *testing.T) {
 		`{"seq":5,"did":"did:plc:5","nullified":true,"operation":{"type":"plc_tombstone"}}`,
 	}
 	require.Equal(t, []Change{
-		{"did:plc:1", model.Identity{Host: "1.example", Key: testKey}},
-		{"did:plc:2", model.Identity{Host: "old.example", Key: testKey}},
-		{DID: "did:plc:3"}, {"did:plc:4", model.Unusable},
+		{DID: "did:plc:1", Identity: model.Identity{Host: "1.example", Key: testKey}},
+		{DID: "did:plc:2", Identity: model.Identity{Host: "old.example", Key: testKey}},
+		{DID: "did:plc:3"}, {DID: "did:plc:4", Identity: model.Unusable},
 	}, readExport(t, strings.Join(lines, "\r\n")))
 }
 

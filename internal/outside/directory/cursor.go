@@ -36,6 +36,7 @@ func (p position) String() string {
 type cursor struct {
 	Directory uint32 `json:"directory"`
 	position
+	Floor int64 `json:"floor,omitempty"` // the time after which a late operation is still looked for
 }
 
 func (c cursor) encode() string {

@@ -54,6 +54,9 @@ func (x *exporter) limited() bool {
 	return x.refused.Load() || !x.unlimited && !pollsOnly
 }
 
+// pollsSuffice reports that each event can wait for a poll. That is exact, where a pong does not show that the stream has not stalled.
+func (x *exporter) pollsSuffice() bool { return x.unlimited && !x.limited() }
+
 // awaitTurn returns when a request is within the limit.
 func (x *exporter) awaitTurn(ctx context.Context) error {
 	if err := x.pause.admit(); err != nil || !x.limited() {

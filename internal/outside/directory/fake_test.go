@@ -37,6 +37,7 @@ type fakeFeed struct {
 	ops      int64
 	spacing  int64 // seqs from one operation to the next
 	perMilli int64 // if set, it pages by time, and has so many operations a millisecond
+	stretch  int64 // if set, each of those milliseconds takes so many
 	pageCap  int64
 	atDial   int64 // operations that come just before each stream starts
 	stream   bool
@@ -48,6 +49,8 @@ type fakeFeed struct {
 	exportStatus, streamStatus int
 	madeAt                     time.Time // if set, the time on every operation
 	roundTrip                  time.Duration
+	hidden                     int64 // an operation that /export does not show yet
+	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
 
 	polls, pongs, streams, lookups int
@@ -69,7 +72,10 @@ func (f *fakeFeed) count(counter *int) (n int) {
 func (f *fakeFeed) line(n int64) string {
 	at, position := genesis.Add(time.Duration(n)*time.Minute), fmt.Sprintf(`"seq":%d`, n*f.spacing)
 	if f.perMilli > 0 {
-		at, position = genesis.Add(time.Duration(n/f.perMilli)*time.Millisecond), `"nullified":false`
+		at, position = genesis.Add(time.Duration(n/f.perMilli*max(f.stretch, 1))*time.Millisecond), `"nullified":false`
+	}
+	if f.redoneFrom > 0 && n >= f.redoneFrom {
+		at = at.AddDate(0, 0, 1)
 	}
 	if !f.madeAt.IsZero() {
 		at = f.madeAt
@@ -123,11 +129,13 @@ func (f *fakeFeed) page(r *http.Request) string {
 	first := after/f.spacing + 1
 	if f.perMilli > 0 {
 		at, _ := time.Parse(time.RFC3339, r.FormValue("after"))
-		first, count = max(1, (at.Sub(genesis).Milliseconds()+1)*f.perMilli), pageSize
+		first, count = max(1, (at.Sub(genesis).Milliseconds()/max(f.stretch, 1)+1)*f.perMilli), pageSize
 	}
 	var lines []string
 	for n := first; n <= f.ops && n < first+min(count, f.pageCap); n++ {
-		lines = append(lines, f.line(n))
+		if n != f.hidden {
+			lines = append(lines, f.line(n))
+		}
 	}
 	return strings.Join(lines, "\n")
 }

@@ -13,6 +13,8 @@ import (
 type Change struct {
 	DID      string
 	Identity model.Identity
+	// MayRepeat is set if it was read again in search of late operations, so that it is news only if it differs from what is stored.
+	MayRepeat bool
 }
 
 // Update is a run of changes, oldest first. It may be empty.

@@ -202,7 +202,7 @@ func TestExportStaysWithinThePublicLimit(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			feed := &fakeFeed{ops: 1_000_000, pageCap: 10, stream: true}
 			client := start(t, feed)
-			r := follow(t, client, cursor{client.exporters[0].id, position{Seq: feed.ops}}.encode())
+			r := follow(t, client, cursor{Directory: client.exporters[0].id, position: position{Seq: feed.ops}}.encode())
 			r.awaitStream(t, feed)
 			go client.Import(t.Context(), "", func(Update) error { return nil }) //nolint:errcheck // it ends with the test
 			feed.change(func() { trouble(feed) })

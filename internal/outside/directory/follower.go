@@ -13,31 +13,9 @@ import (
 const (
 	// heartbeat is the time between round trips that nobody asks for.
 	heartbeat = time.Second
-	// overlap is read again in a feed that pages by time, where an operation can
-	// appear after one with a later time.
-	overlap = time.Second
-	// rewind is read again when the place is found by time. It covers the
-	// difference between two clocks, and what a cache hides from lookups.
-	rewind = time.Hour
 	// maxBacklog is how many accounts' changes are gathered before they are emitted.
 	maxBacklog = 250_000
 )
-
-// source is a follower's place at one exporter.
-type source struct {
-	*exporter
-	pager
-	at, emitted position
-	seekTo      int64            // if not 0, at must first be found from this time
-	newest      int64            // the latest time on any of its entries
-	recent      map[string]int64 // times of the entries within overlap, by CID
-	absent      bool
-
-	failures int
-	retryAt  time.Time
-	// stalled is set once its stream has missed an operation, until a stream is first with one.
-	stalled bool
-}
 
 // follower is the one goroutine that decides what to ask of the feed. Requests run
 // beside it and come back as events, so that pings never wait for a poll or for each other.
@@ -65,9 +43,11 @@ type follower struct {
 func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report func(Status)) *follower {
 	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
 	for _, x := range c.exporters {
-		s := &source{exporter: x, recent: map[string]int64{}}
+		s := &source{exporter: x}
+		s.resume(position{}, 0)
 		if x.id == saved.Directory {
-			s.at, s.emitted, s.newest = saved.position, saved.position, saved.Millis
+			s.resume(saved.position, saved.Floor)
+			s.emitted, s.newest = saved.position, saved.Millis
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
@@ -138,18 +118,9 @@ func (f *follower) cover(began time.Time) {
 
 // take adds an entry to the backlog, if it is new.
 func (f *follower) take(e entry) {
-	s := f.source
-	_, seen := s.recent[e.cid]
-	switch {
-	case e.seq > s.at.Seq:
-		s.at = e.position()
-	case e.seq == 0 && !seen:
-		s.at = position{Millis: max(s.at.Millis, e.millis)}
-		s.recent[e.cid] = e.millis
-	default:
+	if !f.source.advance(&e) {
 		return
 	}
-	s.newest = max(s.newest, e.millis)
 	if !e.nullified {
 		f.taken++
 		e.order = f.taken
@@ -177,9 +148,9 @@ func (f *follower) flush() {
 	for ; len(entries) > pageSize; entries = entries[pageSize:] {
 		f.emit(Update{Changes: changesOf(entries[:pageSize])})
 	}
-	f.emit(Update{Changes: changesOf(entries), Cursor: cursor{s.id, s.at}.encode()})
+	s.forget()
+	f.emit(Update{Changes: changesOf(entries), Cursor: s.cursor().encode()})
 
-	maps.DeleteFunc(s.recent, func(_ string, millis int64) bool { return millis < s.at.Millis-overlap.Milliseconds() })
 	s.emitted, f.newest, f.backlog, f.status.Proven = s.at, s.newest, map[string]entry{}, true
 	if f.link != nil {
 		f.link.excuse(began, time.Now())
@@ -199,8 +170,7 @@ func changesOf(entries []entry) (changes []Change) {
 func (f *follower) use(next *source) {
 	f.closeLink()
 	f.poll.cancel()
-	f.source.at = f.source.emitted
-	clear(f.source.recent)
+	f.source.resume(f.source.emitted, f.source.floor)
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()

@@ -38,7 +38,7 @@ func (x *exporter) importFrom(ctx context.Context, after position, emit func(Upd
 			next, more := pager.next(after, page)
 			update := Update{Changes: changesOf(page)}
 			if more {
-				update.Cursor = cursor{x.id, next}.encode()
+				update.Cursor = cursor{Directory: x.id, position: next}.encode()
 			}
 			if err := emit(update); err != nil || !more {
 				return err

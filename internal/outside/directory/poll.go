@@ -19,6 +19,8 @@ const (
 	checkGap = 2 * time.Second
 	// preferGap is how often the first server is tried while another is in use.
 	preferGap = time.Minute
+	// placeTries is how many polls in a row must lack our place before it is sought. A replica may only trail.
+	placeTries = 5
 )
 
 var (
@@ -37,6 +39,7 @@ type poll struct {
 	more      bool     // the last page may not be the feed's last
 	next      position // where to read on, if so
 	preferred time.Time
+	readBack  time.Time // when one last went back over many operations
 }
 
 func (p *poll) cancel() {
@@ -56,24 +59,40 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		return left
 	}
 	ctx, f.poll.stop = context.WithCancel(ctx)
-	s, read := f.source, f.reader(ctx)
+	s := f.source
 	if millis := s.seekTo; millis != 0 {
+		read := f.reader(ctx, 0)
 		go func() {
 			at, err := seek(millis, read)
 			f.send(ctx, func(now time.Time) { f.sought(at, err, now) })
 		}()
 		return heartbeat
 	}
-	after := s.at
+	at, after, repeats := s.anchor(), s.at, 0
 	switch {
-	case after.byTime() && f.poll.more:
+	case at.Seq != 0:
+		after, repeats = at.plus(-1), 1
+	case !at.byTime():
+	case f.poll.more:
 		after = f.poll.next
-	case after.byTime():
-		after = after.plus(-overlap.Milliseconds())
+	case now.Sub(f.poll.readBack) >= checkGap:
+		after, f.poll.readBack = s.behind(manyOps), now
+	default:
+		after = s.behind(fewOps)
 	}
+	read := f.reader(ctx, repeats)
 	go func() {
 		page, err := read(after, pageSize)
-		f.send(ctx, func(now time.Time) { f.polled(after, page, err, now) })
+		f.send(ctx, func(now time.Time) {
+			// A stream can be ahead of the polls, and then vouches for what it has brought.
+			if err == nil && at.Seq != 0 && !startsWith(page, at) && (len(page) > 0 || !f.link.brought(at)) {
+				err = errPlaceLost
+			}
+			if err == nil && s.seam == at {
+				s.seam = position{}
+			}
+			f.polled(after, page, err, now)
+		})
 	}()
 	return heartbeat
 }
@@ -96,8 +115,8 @@ func (f *follower) gap(now time.Time) time.Duration {
 	return fastPollGap
 }
 
-// reader returns a function that reads a page in its turn, from any goroutine.
-func (f *follower) reader(ctx context.Context) func(position, int) ([]entry, error) {
+// reader returns a function that reads a page in its turn, from any goroutine. Pages start with so many entries that are no news.
+func (f *follower) reader(ctx context.Context, repeats int) func(position, int) ([]entry, error) {
 	x, timeout := f.source.exporter, pollTimeout.Most
 	if len(f.sources) > 1 {
 		timeout = pollTimeout.After(f.source.failures + 1)
@@ -117,7 +136,7 @@ func (f *follower) reader(ctx context.Context) func(position, int) ([]entry, err
 		if err == nil {
 			f.send(ctx, func(now time.Time) {
 				f.poll.took = now.Sub(began)
-				if len(page) > 0 || !f.trailing() {
+				if len(page) > repeats || repeats == 0 && !f.trailing() {
 					f.status.Unanswered = time.Time{}
 				}
 			})
@@ -140,7 +159,8 @@ func (f *follower) sought(at position, err error, now time.Time) {
 		return
 	}
 	s := f.source
-	s.at, s.emitted, s.seekTo, s.newest = at, position{}, 0, at.Millis
+	s.resume(at, 0)
+	s.emitted, s.seekTo, s.newest = position{}, 0, at.Millis
 	f.poll.more, f.poll.next = true, at
 }
 
@@ -150,7 +170,7 @@ func (f *follower) polled(after position, page []entry, err error, now time.Time
 		f.failed(err, now)
 		return
 	}
-	s := f.source
+	s, taken := f.source, f.taken
 	s.absent, f.status.Absent = false, false
 	for _, e := range page {
 		f.take(e)
@@ -158,7 +178,7 @@ func (f *follower) polled(after position, page []entry, err error, now time.Time
 	f.poll.next, f.poll.more = s.next(after, page)
 	switch {
 	case f.poll.more:
-		f.status.CatchingUp, f.status.Problem = true, ""
+		f.status.CatchingUp, f.status.Problem = f.status.CatchingUp || f.taken-taken > len(page)/2, ""
 	case f.trailing():
 		f.failed(errTrailing, now)
 	default:
@@ -190,11 +210,23 @@ func (f *follower) failed(err error, now time.Time) {
 	if s.failures == 1 {
 		f.client.log.Warn("cannot read the directory's changes", "url", s.url, "error", err)
 	}
+	if errors.Is(err, errPlaceLost) && s.failures >= placeTries {
+		f.seekAgain()
+	}
 	f.status.Problem = err.Error()
 	f.owe(now)
 	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s && !f.streaming(now) {
 		f.use(next)
 	}
+}
+
+// seekAgain finds our place by time. The source counts as trailing until it has an operation as late as any that was emitted.
+func (f *follower) seekAgain() {
+	s := f.source
+	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.anchor().Seq)
+	f.closeLink()
+	f.poll.cancel()
+	s.seekTo = s.anchor().Millis - rewind.Milliseconds()
 }
 
 // preferFirst goes back to the first server once it answers, since the others may be replicas that trail it.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -40,7 +41,7 @@ type feedStream struct {
 	close           context.CancelFunc
 	socket          *outbound.Socket // nil until it is open
 	opened, checked time.Time
-	seq             int64
+	from, seq       int64
 	behind          time.Time // since when it has lacked an operation and brought none
 
 	pings    []time.Time // those with no answer yet
@@ -49,6 +50,9 @@ type feedStream struct {
 	trip     time.Duration
 	excused  time.Time // the follower was not listening until then
 }
+
+// brought reports whether this very connection has delivered the operation at a place.
+func (l *feedStream) brought(at position) bool { return l != nil && l.from < at.Seq && at.Seq <= l.seq }
 
 func (l *feedStream) unanswered() time.Time {
 	switch {
@@ -77,7 +81,7 @@ func (f *follower) streaming(now time.Time) bool {
 func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
 	l, s := f.link, f.source
 	switch {
-	case l == nil && (s.seekTo != 0 || s.absent || s.at.byTime()):
+	case l == nil && (s.seekTo != 0 || s.absent || s.at.byTime() || s.pollsSuffice()):
 		return heartbeat
 	case l == nil && now.Before(f.redial):
 		return f.redial.Sub(now)
@@ -156,7 +160,7 @@ func (f *follower) streamed(e entry, now time.Time) {
 func (f *follower) dial(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	x, after := f.source.exporter, f.source.at
-	f.link = &feedStream{close: cancel, seq: after.Seq}
+	f.link = &feedStream{close: cancel, from: after.Seq, seq: after.Seq}
 	go func() {
 		err := f.readStream(ctx, x, after)
 		f.send(ctx, func(now time.Time) { f.dropLink(err, now) })
@@ -171,7 +175,9 @@ func (f *follower) readStream(ctx context.Context, x *exporter, after position) 
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	x.hadStream.Store(true)
-	f.send(ctx, func(now time.Time) { f.link.socket, f.link.opened = socket, now })
+	f.send(ctx, func(now time.Time) {
+		f.link.socket, f.link.opened, f.source.seam = socket, now, cmp.Or(f.source.seam, after)
+	})
 	for {
 		kind, message, err := socket.Receive(outbound.Allocate)
 		if err != nil {
@@ -219,8 +225,7 @@ func (f *follower) dropLink(cause error, now time.Time) {
 	}
 	f.redial, f.redials = now.Add(max(outbound.RetryAfter(cause), gap)), f.redials+1
 	if closed, ok := errors.AsType[*outbound.CloseError](cause); ok && closed.Reason == "FutureCursor" {
-		f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.at.Seq)
-		f.poll.cancel()
-		s.seekTo, f.newest, f.poll.more = s.at.Millis-rewind.Milliseconds(), 0, true
+		f.seekAgain()
+		f.newest, f.poll.more = 0, true // it has said so itself, so it is no replica that trails
 	}
 }

@@ -68,7 +68,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity
 		}
-		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
+		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: !c.MayRepeat}
 	}
 	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Cursor: update.Cursor}})
 }

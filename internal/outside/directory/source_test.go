@@ -1,0 +1,97 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
+)
+
+func TestFeedThatGivesItsSeqsOutAgainIsReadAgain(t *testing.T) {
+	for name, stream := range map[string]bool{"polls": false, "stream": true} {
+		for newest, ops := range map[string]int64{"below ours": 4995, "at ours": 5000, "above ours": 5003} {
+			bubble(t, name+", "+newest, func(t *testing.T) {
+				feed := &fakeFeed{ops: 5000, stream: stream}
+				client := start(t, feed)
+				first := follow(t, client, "")
+				_, cursor := first.sync(t)
+				first.stop()
+				feed.change(func() { feed.redoneFrom, feed.ops = 4991, ops })
+				seen, _ := follow(t, client, cursor).sync(t)
+				require.Subset(t, seen, []int64{4991, ops})
+			})
+		}
+	}
+}
+
+func TestPollsThatTrailHoldTheFenceAndUndoNothing(t *testing.T) {
+	for name, length := range map[string]time.Duration{"briefly": 100 * time.Millisecond, "for long": time.Minute} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 100, dids: 1}
+			r := follow(t, start(t, feed), "")
+			r.requireOps(t, 100, 100)
+			feed.change(func() { feed.ops = 98 })
+			require.False(t, r.passes(length))
+			status, _ := r.state()
+			require.Greater(t, time.Since(status.Unanswered), length/2)
+			feed.change(func() { feed.ops = 101 })
+			r.requireOps(t, 100, 101)
+		})
+	}
+}
+
+func TestLateOperationIsFoundInAFeedThatPagesByTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		later   int64
+		wait    time.Duration
+		restart bool
+	}{
+		"by the next poll, behind a few": {later: 5},
+		"soon, behind many":              {later: 400, wait: checkGap},
+		"by the next leader":             {later: 400, restart: true},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			const late = 2000
+			feed := &fakeFeed{ops: late + c.later, hidden: late, perMilli: 1, stretch: 60_000}
+			client := start(t, feed)
+			r := follow(t, client, "")
+			seen, cursor := r.sync(t)
+			require.NotContains(t, seen, int64(late))
+			feed.change(func() { feed.hidden = 0 })
+			if c.restart {
+				r.stop()
+				r = follow(t, client, cursor)
+			}
+			time.Sleep(c.wait)
+			seen, _ = r.sync(t)
+			require.Contains(t, seen, int64(late))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(seen))), len(seen), "none is emitted twice")
+			for _, change := range r.changes[:len(seen)-1] {
+				require.Equal(t, c.restart, change.MayRepeat)
+			}
+		})
+	}
+}
+
+// missedByTheFence stalls the stream, publishes an operation, and reports it if a round trip passes without it.
+func missedByTheFence(t *testing.T, unlimited bool) error {
+	feed := &fakeFeed{ops: 1, stream: true}
+	client := start(t, feed)
+	client.exporters[0].unlimited = unlimited
+	r := follow(t, client, "")
+	r.keepWanting(checkGap / 2)
+	feed.change(func() { feed.stalled, feed.ops = true, 2 })
+	if seen, _ := r.sync(t); !slices.Contains(seen, 2) {
+		return errors.New("the fence passed without an operation that /export shows")
+	}
+	return nil
+}
+
+func TestStalledStreamHidesNothing(t *testing.T) {
+	bubble(t, "with no limit on polls", func(t *testing.T) { require.NoError(t, missedByTheFence(t, true)) })
+	bubble(t, "within the public limit", func(t *testing.T) { testkit.OpenBug(t, "K17", missedByTheFence(t, false)) })
+}
