@@ -38,10 +38,11 @@ var (
 	first  = &release{commit: "33520e3", version: 1}
 	second = &release{commit: "a2066bc", version: 2}
 	third  = &release{commit: "fc6871e", version: 3}
+	fourth = &release{commit: "afaf386", version: 4}
 )
 
 func TestMain(m *testing.M) {
-	for _, r := range []*release{first, second, third} {
+	for _, r := range []*release{first, second, third, fourth} {
 		folder, err := os.MkdirTemp("", "driftwood-release-")
 		if err != nil {
 			panic(err)
@@ -130,7 +131,7 @@ func requireUpgraded(t *testing.T, n *harness.Node) {
 		return nil
 	})
 	n.Stop(t)
-	for _, r := range []*release{first, second} {
+	for _, r := range []*release{first, second, third, fourth} {
 		_, err := harness.RunProgram(t, r.program, n.Env, n.ServeArgs()...)
 		require.ErrorContains(t, err, fmt.Sprint("has format ", model.NewestVersion))
 	}

@@ -4,7 +4,6 @@ package upgrade
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -16,7 +15,7 @@ import (
 
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
-	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}, "format 3": {third}} {
+	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}, "format 3": {third}, "format 4": {fourth}, "format 4 that was 1": {first, fourth}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
@@ -93,10 +92,16 @@ func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 	w.requireLivesOn(append(voters, spare)...)
 }
 
-func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
+func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, second) }
+
+func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, third) }
+
+func TestAClusterOfTheFourthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fourth) }
+
+func rollUnderLoad(t *testing.T, old *release) {
 	t.Parallel()
 	w := newWorld(t)
-	all := w.startOld(second, 4)
+	all := w.startOld(old, 4)
 	w.fill(all[0], sealingAfter)
 	voters, spare := bySeat(t, all)
 	stopLoad := w.load()
@@ -109,12 +114,12 @@ func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
 	makeLeader(t, voters, "")
 	w.moderate(voters[1], "newleader")
 	w.flow(all...)
-	makeLeader(t, voters, second.program)
+	makeLeader(t, voters, old.program)
 	w.moderate(voters[0], "oldleader")
 	w.flow(all...)
 
 	// Until the version rises, a node can go back.
-	restartAs(t, voters[0], second.program)
+	restartAs(t, voters[0], old.program)
 	w.flow(all...)
 
 	// A spare holds the version back, up or down.
@@ -123,13 +128,13 @@ func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
 		restartAs(t, n, "")
 	}
 	w.flow(voters...)
-	require.Equal(t, second.version, status(t, voters[0]).Version)
+	require.Equal(t, old.version, status(t, voters[0]).Version)
 	spare.Start(t)
 	w.flow(all...)
 	cluster := status(t, voters[0])
-	require.Equal(t, second.version, cluster.Version)
+	require.Equal(t, old.version, cluster.Version)
 	for _, n := range cluster.Nodes {
-		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == second.version, "%+v", n)
+		require.Equal(t, n.Addr == spare.ClusterAddr, n.Version == old.version, "%+v", n)
 	}
 
 	restartAs(t, spare, "")
@@ -143,7 +148,7 @@ func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
 	}
 
 	late := harness.NewNode(t, w.directory.URL)
-	late.Program, late.Join = second.program, spare.Join
+	late.Program, late.Join = old.program, spare.Join
 	late.Start(t)
 	late.AwaitOutput(t, "run a newer driftwood")
 	require.Len(t, status(t, spare).Nodes, len(all))
@@ -156,34 +161,6 @@ func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) {
 		n.Start(t)
 	}
 	w.flow(all...)
-}
-
-// The third release has this program's version, so a node can go back at any time.
-func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	all := w.startOld(third, 4)
-	w.fill(all[0], sealingAfter)
-	voters, spare := bySeat(t, all)
-	stopLoad := w.load()
-
-	restartAs(t, voters[0], "")
-	for _, program := range []string{"", third.program} {
-		makeLeader(t, voters, program)
-		w.moderate(voters[1], fmt.Sprint("leader", len(program)))
-		w.flow(all...)
-	}
-	restartAs(t, voters[0], third.program)
-	w.flow(all...)
-	for _, n := range all {
-		restartAs(t, n, "")
-		w.flow(all...)
-	}
-	stopLoad()
-	for i := 1; i < len(w.seen); i++ {
-		require.Equal(t, w.seen[i-1].Seq+1, w.seen[i].Seq, "a rolling upgrade makes no jump")
-	}
-	w.requireLivesOn(append(voters, spare)...)
 }
 
 func bySeat(t *testing.T, all []*harness.Node) (voters []*harness.Node, spare *harness.Node) {

@@ -1,0 +1,26 @@
+# W7: an old host was relayed after a move
+
+**Found by** model-run checks of other software's bug reports and of leads.
+
+## A feed that went back
+
+A polled directory lost its last operations and gave their seqs out again. The move lay below our cursor, and an empty page looked like "nothing new". Only the stream's `FutureCursor` was heeded, and that is not sent once the directory has passed our seq again.
+
+Each poll now starts one seq earlier, and must begin with the operation that we have there. If it does not, the round trip does not count. After five such polls the place is found by time.
+Nothing is emitted until the feed has an operation as new as our newest, since a replica that merely trails looks the same, and reading its last hour would move accounts back.
+
+The first version checked only the newest place. Its own test failed: a new stream brought the directory's newer operations before the first poll ended, which moved the place beyond the break. The place at which a stream takes over is now kept until a poll has confirmed it.
+
+A change that the directory has lost stays in force here until the host that it names again speaks. The feed never shows such a reversal.
+
+## An operation that showed late
+
+A feed without seqs is read by `createdAt`, and each poll went back 1 s. It now goes back by count: over the last 8 operations at each poll, and the last 500 every 2 s.
+A fixed minute was the other option, and would be 60,000 entries a poll at a busy directory and too little at a quiet one. The cursor keeps how far back that is, so a new leader looks too. What it reads again is news only where it differs from the stored identity, so that an election repeats no `#identity`.
+
+## A stream that stalls (K17): open
+
+A pong says nothing of operations, so only a poll is exact. With `--plc-unlimited` every event now waits for one, at most 20 ms apart, and no stream is used.
+The public directory allows 500 requests in five minutes. The same rule would make events wait up to 700 ms there, leave no requests for the import, and let one 429 stop the feed. That has not been built into the default or measured yet.
+
+**Tests.** `directory/source_test.go`; each fails without its fix. `TestStalledStreamHidesNothing` has the open half as an expected failure.
