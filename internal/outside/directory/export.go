@@ -156,7 +156,7 @@ func seek(millis int64, read func(after position, count int) ([]entry, error)) (
 			return position{}, err
 		}
 		before := found
-		for i := 0; i < len(page) && page[i].millis < millis; i++ {
+		for i := 0; i < len(page) && page[i].millis != 0 && page[i].millis < millis; i++ {
 			found = page[i].position()
 		}
 		overshot = overshot || found == before

@@ -49,6 +49,8 @@ type fakeFeed struct {
 	exportStatus, streamStatus int
 	madeAt                     time.Time // if set, the time on every operation
 	roundTrip                  time.Duration
+	undated                    int64 // an operation whose time is not RFC 3339
+	failingAfter               int64 // the next page after this seq fails
 	hidden                     int64 // an operation that /export does not show yet
 	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
@@ -80,13 +82,17 @@ func (f *fakeFeed) line(n int64) string {
 	if !f.madeAt.IsZero() {
 		at = f.madeAt
 	}
+	layout := time.RFC3339Nano
+	if n == f.undated {
+		layout = "2006-01-02T15:04:05-0700"
+	}
 	did := n
 	if f.dids > 0 {
 		did %= f.dids
 	}
 	return fmt.Sprintf(`{%s,"did":"did:plc:%d","cid":"c%d","createdAt":%q,"operation":{"type":"plc_operation",`+
 		`"verificationMethods":{"atproto":%q},"services":{"atproto_pds":{"type":%q,"endpoint":"https://%d.example"}}}}`,
-		position, did, n, at.Format(time.RFC3339Nano), keyText, hostServiceType, n)
+		position, did, n, at.Format(layout), keyText, hostServiceType, n)
 }
 
 func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -98,6 +104,9 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case "/export":
 			f.polls++
 			status = cmp.Or(f.status, f.exportStatus)
+			if f.failingAfter != 0 && r.FormValue("after") == fmt.Sprint(f.failingAfter) {
+				status, f.failingAfter = http.StatusBadGateway, 0
+			}
 		case "/export/stream":
 			f.streams++
 			f.ops += f.atDial

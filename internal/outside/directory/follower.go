@@ -47,7 +47,7 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 		s.resume(position{}, 0)
 		if x.id == saved.Directory {
 			s.resume(saved.position, saved.Floor)
-			s.emitted, s.newest = saved.position, saved.Millis
+			s.settled, s.newest = saved.position, saved.Millis
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
@@ -136,7 +136,7 @@ func (f *follower) trailing() bool { return f.source.newest < f.newest }
 // flush emits the backlog.
 func (f *follower) flush() {
 	s := f.source
-	if s.at == s.emitted && len(f.backlog) == 0 {
+	if s.at == s.settled && !s.unsaved && len(f.backlog) == 0 {
 		return
 	}
 	// A wait for the log is no silence of the directory's.
@@ -151,7 +151,7 @@ func (f *follower) flush() {
 	s.forget()
 	f.emit(Update{Changes: changesOf(entries), Cursor: s.cursor().encode()})
 
-	s.emitted, f.newest, f.backlog, f.status.Proven = s.at, s.newest, map[string]entry{}, true
+	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.at, false, s.newest, map[string]entry{}, true
 	if f.link != nil {
 		f.link.excuse(began, time.Now())
 	}
@@ -170,7 +170,7 @@ func changesOf(entries []entry) (changes []Change) {
 func (f *follower) use(next *source) {
 	f.closeLink()
 	f.poll.cancel()
-	f.source.resume(f.source.emitted, f.source.floor)
+	f.source.resume(f.source.settled, f.source.floor)
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()

@@ -74,7 +74,7 @@ func (c *Client) identity(endpoint string, key sig.Key) model.Identity {
 type entry struct {
 	Change
 	seq       int64 // 0 in the older format, which pages by time
-	millis    int64
+	millis    int64 // 0 if it is unreadable, which only a feed with seqs can do without
 	cid       string
 	nullified bool // a later entry overrules it
 	order     int  // among the entries that a follower has taken
@@ -84,7 +84,7 @@ func (c *Client) readEntry(line []byte) (entry, error) {
 	var exported struct {
 		DID, CID  string
 		Seq       int64
-		CreatedAt time.Time
+		CreatedAt string
 		Nullified any // false, true, or the CID that overruled it
 		Operation struct {
 			Type                string
@@ -96,11 +96,15 @@ func (c *Client) readEntry(line []byte) (entry, error) {
 	if err := decode(line, &exported); err != nil {
 		return entry{}, err
 	}
-	if exported.DID == "" || (exported.Seq <= 0 && exported.CreatedAt.IsZero()) {
+	var millis int64
+	if created, err := time.Parse(time.RFC3339, exported.CreatedAt); err == nil {
+		millis = created.UnixMilli()
+	}
+	if exported.DID == "" || exported.Seq <= 0 && millis == 0 {
 		return entry{}, fmt.Errorf("%.80q is not an operation", line)
 	}
 	e := entry{
-		Change: Change{DID: exported.DID, Identity: model.Unusable}, seq: exported.Seq, millis: exported.CreatedAt.UnixMilli(), cid: exported.CID,
+		Change: Change{DID: exported.DID, Identity: model.Unusable}, seq: exported.Seq, millis: millis, cid: exported.CID,
 		nullified: exported.Nullified != nil && exported.Nullified != false,
 	}
 	op := &exported.Operation

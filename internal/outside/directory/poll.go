@@ -160,7 +160,7 @@ func (f *follower) sought(at position, err error, now time.Time) {
 	}
 	s := f.source
 	s.resume(at, 0)
-	s.emitted, s.seekTo, s.newest = position{}, 0, at.Millis
+	s.settled, s.unsaved, s.seekTo, s.newest = at, at != position{}, 0, at.Millis
 	f.poll.more, f.poll.next = true, at
 }
 

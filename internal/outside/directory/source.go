@@ -25,10 +25,13 @@ var errPlaceLost = errors.New("its feed lacks an operation that it has shown")
 type source struct {
 	*exporter
 	pager
-	at, emitted position
-	seekTo      int64 // if not 0, at must first be found from this time
-	newest      int64 // the latest time on any of its entries
-	absent      bool
+	at position
+	// settled is the place up to which nothing is left to emit: the last that was emitted, or found by time.
+	settled position
+	unsaved bool  // no cursor has been emitted since it was found
+	seekTo  int64 // if not 0, at must first be found from this time
+	newest  int64 // the latest time on any of its entries
+	absent  bool
 	// seam is where a new stream took over, until a poll has shown that the feed is still the same there.
 	seam position
 
@@ -56,7 +59,7 @@ func (s *source) advance(e *entry) bool {
 	_, seen := s.recent[e.cid]
 	switch {
 	case e.seq > s.at.Seq:
-		s.at = e.position()
+		s.at = position{Seq: e.seq, Millis: cmp.Or(e.millis, s.at.Millis)}
 	case e.seq == 0 && !seen:
 		s.at = position{Millis: max(s.at.Millis, e.millis)}
 		s.recent[e.cid], e.MayRepeat = e.millis, e.millis <= s.forgotten
@@ -98,5 +101,5 @@ func (s *source) cursor() cursor {
 // startsWith reports whether a page begins with the operation at a place in a feed with seqs.
 // A directory that was put back from a backup gives its seqs out again.
 func startsWith(page []entry, at position) bool {
-	return len(page) > 0 && page[0].seq == at.Seq && (page[0].millis == at.Millis || at.Millis == 0)
+	return len(page) > 0 && page[0].seq == at.Seq && (page[0].millis == at.Millis || page[0].millis == 0 || at.Millis == 0)
 }

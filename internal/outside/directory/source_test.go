@@ -2,8 +2,10 @@ package directory
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +96,28 @@ func missedByTheFence(t *testing.T, unlimited bool) error {
 func TestStalledStreamHidesNothing(t *testing.T) {
 	bubble(t, "with no limit on polls", func(t *testing.T) { require.NoError(t, missedByTheFence(t, true)) })
 	bubble(t, "within the public limit", func(t *testing.T) { testkit.OpenBug(t, "K17", missedByTheFence(t, false)) })
+}
+
+func TestOneFailedPageDoesNotSendTheSearchBackToTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ops = 50_000
+		first := &fakeFeed{ops: ops, failingAfter: ops - 62}
+		r := follow(t, start(t, first, &fakeFeed{status: http.StatusBadGateway}), Before(genesis.Add(ops*time.Minute)))
+		r.requireOps(t, ops-60, ops)
+		require.Zero(t, first.failingAfter, "the page has failed")
+	})
+}
+
+func TestAnUnreadableTimeHoldsUpNoFeedWithSeqs(t *testing.T) {
+	for name, stream := range map[string]bool{"polls": false, "stream": true} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 1, undated: 2, stream: stream}
+			r := follow(t, start(t, feed), "")
+			for n := int64(1); n <= 3; n++ {
+				feed.change(func() { feed.ops = n })
+				r.keepWanting(2 * checkGap)
+				r.requireOps(t, 1, n)
+			}
+		})
+	}
 }
