@@ -9,7 +9,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/jetstream"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // sendRead returns once the edge has read a message, since it answers a ping only after that.
@@ -68,4 +70,43 @@ func TestAConsumerThatOwesItsHelloIsListedAndCanBeClosed(t *testing.T) {
 	require.Eventually(t, func() bool { return len(w.Consumers()) == 1 }, deadline, poll)
 	require.Equal(t, 1, w.Disconnect(netip.MustParsePrefix("127.0.0.1/32"), 0))
 	l.expectFailure("Disconnected", ws.StatusPolicyViolation)
+}
+
+func TestALateHelloDoesNotStartTheFeedInThePast(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t)
+	late := w.listen(t, "/subscribe?requireHello=true", "")
+	w.log.add(4, 10, 100)
+	w.log.trim(30)
+	require.Eventually(t, func() bool { return w.streams.Trimmed.Load() == 30 }, deadline, poll)
+	late.send(ws.NewTextFrame(update(jetstream.Options{})))
+	late.expectFailure("ConsumerTooSlow", ws.StatusPolicyViolation)
+	c := w.connect(t, "", 40)
+	w.log.add(1, 1, 100)
+	c.expectAll()
+}
+
+func TestAFeedWhosePositionHasExpiredGoesOnFromTheHead(t *testing.T) {
+	t.Parallel()
+	e := startLone(t, func(s *setup) { s.maxStuck = deadline })
+	overtaken := e.connect(t, "", 40)
+	e.stores.broken.Store(true)
+	e.log.add(4, 10, 100)
+	e.log.trim(30)
+	e.stores.broken.Store(false)
+	c := e.connect(t, "cursor=35", 35)
+	overtaken.expectError("ConsumerTooSlow")
+	e.log.add(1, 1, 100)
+	c.expectAll()
+}
+
+func TestAQuietShardAloneOnItsEdgeIsToldItsProgress(t *testing.T) {
+	t.Parallel()
+	for _, feed := range []string{"/subscribe", "/"} {
+		w := startWorld(t, func(s *setup) { s.Quiet = 30 * time.Millisecond })
+		l := w.listen(t, fmt.Sprintf("%s?shard=%d/16", feed, (model.ShardKey(w.accounts[0].DID)+1)%16), "")
+		w.emit(t, w.commit(w.accounts[0], 1, 100))
+		want := map[string][]byte{"/subscribe": jetstream.Progress(1, testTimes.Micros(1)), "/": event.ProgressFrame(1)}
+		require.Equal(t, string(want[feed]), string(l.message()))
+	}
 }

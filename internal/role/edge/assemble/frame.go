@@ -31,6 +31,23 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 			slot = slot.Renew()
 			return f.AddFrame(ev)
 		}))
-		return f.Finish(block.Block{After: plan.After, Last: plan.Last, Cover: selection.Cover, Detail: selection.Detail, Redactions: plan.Bounds.Redactions.Made}), err
+		return f.Finish(block.Block{
+			After: plan.After, Last: plan.Last, LastMicros: plan.lastMicros(),
+			Cover: selection.Cover, Detail: selection.Detail, Redactions: plan.Bounds.Redactions.Made,
+		}), err
 	}, err
+}
+
+// lastMicros is the time of the plan's last event, or 0 if only reading that would show it.
+func (p Plan) lastMicros() int64 {
+	if n := len(p.Records); n > 0 {
+		for seq, micros := range p.Records[n-1].Times(p.Bounds.Untimed) {
+			if seq == p.Last {
+				return micros
+			}
+		}
+	} else if p.Last == p.Block.Last {
+		return p.Block.LastWall
+	}
+	return 0
 }

@@ -11,10 +11,11 @@ import (
 )
 
 // Seek returns a position from which a reader misses no op dated at or after micros. At most
-// the first event that follows is older. Expired is set if such an op has expired.
+// the first event that follows is older, and only if it may have such an op. Expired is set if such an op has expired.
 func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int64) (after model.Seq, expired bool, err error) {
 	// Every event above high is later than micros, and found is the last that is known not to be.
-	low, high, found := bounds.Trimmed, bounds.Head, model.Seq(0)
+	// The reader starts after spent, which is found or the seq before it.
+	low, high, found, spent := bounds.Trimmed, bounds.Head, model.Seq(0), model.Seq(0)
 	for low < high {
 		middle := low + (high-low)/2
 		reply, err := a.order(ctx, control.OrderRequest{After: middle, Limit: 1})
@@ -24,15 +25,17 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 		case err != nil:
 			return 0, false, err
 		case reply.Segment == nil:
-			if last := lastInRecords(reply, micros); last > middle {
-				low, found = last, last
+			if last, over := lastInRecords(reply, micros); last > middle {
+				low, found, spent = last, last, over
 			} else {
 				high = bounds.BeforeJumps(middle) // halving a jump would take dozens of calls
 			}
 		case micros < reply.Segment.FirstMicros:
 			high = min(middle, reply.Segment.After)
-		case micros >= reply.Segment.LastMicros:
-			low, found = reply.Segment.Last, reply.Segment.Last
+		case micros >= reply.Segment.EndMicros:
+			low, found, spent = reply.Segment.Last, reply.Segment.Last, reply.Segment.Last
+		case micros >= reply.Segment.LastMicros && len(reply.Segment.Lost) == 0: // otherwise its last seq may be no event's
+			low, found, spent = reply.Segment.Last, reply.Segment.Last, reply.Segment.Last-1
 		default:
 			found, err = a.lastInSegment(ctx, reply, micros)
 			if errors.Is(err, extent.ErrGone) {
@@ -41,25 +44,28 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 				return 0, false, err
 			}
 			low = max(low, found)
-			high = low
+			high, spent = low, found-1
 		}
 	}
 	if found <= bounds.Trimmed {
 		return low, micros < bounds.TrimmedMicros, nil
 	}
-	return found - 1, false, nil
+	return spent, false, nil
 }
 
-// lastInRecords returns the last event of a reply that is no later than micros, or 0.
-func lastInRecords(reply *control.OrderReply, micros int64) (last model.Seq) {
+// lastInRecords returns the last event of a reply that is no later than micros, or 0, and a seq up to which every op is older.
+func lastInRecords(reply *control.OrderReply, micros int64) (last, spent model.Seq) {
 	for _, record := range reply.Records {
 		for seq, at := range record.Times(reply.Bounds.Untimed) {
 			if at <= micros {
-				last = seq
+				last, spent = seq, seq-1
 			}
 		}
+		if end := record.EndMicros(reply.Bounds.Untimed); end > 0 && end <= micros {
+			spent = last
+		}
 	}
-	return last
+	return last, spent
 }
 
 // lastInSegment is lastInRecords for a segment that also has later events.
@@ -69,6 +75,9 @@ func (a *Assembler) lastInSegment(ctx context.Context, reply *control.OrderReply
 		return 0, err
 	}
 	plans := splitSegment(0, reply, index)
+	if len(plans) == 0 {
+		return 0, extent.ErrGone
+	}
 	plan := plans[min(index.FindWall(micros+1), len(plans)-1)]
 	last = plan.After
 	each, err := a.fetchBlock(ctx, plan, model.Selection{Detail: model.WithoutProofs})

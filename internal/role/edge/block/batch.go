@@ -115,7 +115,7 @@ func (b *Batch) Pass(block *Block) {
 		p.pass(block, last)
 	}
 	if block.Last > p.Through {
-		p.Position = Position{Through: block.Last}
+		p.Position, p.Micros = Position{Through: block.Last}, max(p.Micros, block.LastMicros)
 	}
 }
 

@@ -20,6 +20,9 @@ type Block struct {
 	// Redactions is how many had been made when the events were read. It shows them all.
 	Redactions uint64 `cbor:",omitempty"`
 
+	// LastMicros is the time of the event at Last, whatever its shard, or 0 if that is not known.
+	LastMicros int64 `cbor:",omitempty"`
+
 	// The rest does not travel between edges.
 	Data []byte `cbor:"-"`
 	// Events has an entry for each message, and one of no length for an event that has none.
@@ -65,6 +68,9 @@ func (b *Block) Class() work.Class {
 func (b *Block) Until(last model.Seq) *Block {
 	part := *b
 	part.Last, part.Events = min(last, b.Last), b.Events[:b.FirstAbove(last)]
+	if part.Last < b.Last {
+		part.LastMicros = 0
+	}
 	return &part
 }
 

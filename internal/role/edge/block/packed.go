@@ -40,7 +40,7 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 		stored := model.StoredEvent{Before: frame[:at+len(seqKey)], After: frame[at+len(field):], ShardKey: ev.ShardKey}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions}}
+	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros}}
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
 }

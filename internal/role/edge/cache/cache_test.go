@@ -139,7 +139,7 @@ func TestSeekWaitsForASegmentThatCannotBeReadYet(t *testing.T) {
 		found := time.Now().Add(time.Second)
 		c := cacheOf(t, oneFile{}, func(after model.Seq) *control.OrderReply {
 			if time.Now().Before(found) { // this edge has no archive
-				return &control.OrderReply{Segment: &model.Segment{Last: 2, Archived: true, Contents: model.Contents{FirstMicros: 101, LastMicros: 103}}}
+				return &control.OrderReply{Segment: &model.Segment{Last: 2, Archived: true, Contents: model.Contents{FirstMicros: 101, LastMicros: 103}, EndMicros: 104}}
 			}
 			return &control.OrderReply{Records: []model.OrderRecord{{First: after + 1, Count: 1, Micros: 101 + after}}}
 		})

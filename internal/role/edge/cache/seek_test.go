@@ -32,3 +32,33 @@ func TestSeekDoesNotSearchInsideJumps(t *testing.T) {
 		}
 	})
 }
+
+// The segment has the events 1 to 16 at the times 101 to 116, and lacks 17 to 20.
+func TestSeekAroundTheEndOfASegment(t *testing.T) {
+	row, file := oneSegment(t)
+	row.FirstMicros, row.LastMicros, row.EndMicros = 101, 116, 118
+	givenUp := row
+	givenUp.Last, givenUp.EndMicros, givenUp.Lost = 20, 130, []model.SeqRange{{After: 16, Last: 20}}
+	for name, c := range map[string]struct {
+		row    model.Segment
+		micros int64
+		after  model.Seq
+	}{
+		"its last event may have a later op":     {row, 117, 15},
+		"it is not read for a time after it":     {row, 118, 16},
+		"the event before a loss is not skipped": {givenUp, 116, 15},
+		"a loss before the time is not met":      {givenUp, 130, 20},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cache := cacheOf(t, oneFile{file: file}, func(after model.Seq) *control.OrderReply {
+				if after < c.row.Last {
+					return &control.OrderReply{Segment: &c.row}
+				}
+				return &control.OrderReply{Records: []model.OrderRecord{{First: after + 1, Count: 1, Micros: 200 + after}}}
+			})
+			after, _, err := cache.Seek(t.Context(), control.Bounds{Head: 30}, c.micros)
+			require.NoError(t, err)
+			require.Equal(t, c.after, after, name)
+		})
+	}
+}

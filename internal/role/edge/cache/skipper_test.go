@@ -73,3 +73,21 @@ func TestOnlyBlocksWithoutAWantedAccountAreSkipped(t *testing.T) {
 		require.Len(t, read(0, 1, 3, 5), events, "reading ahead is quicker")
 	})
 }
+
+func TestAPlanDoesNotOutliveASkip(t *testing.T) {
+	row, file := oneSegment(t)
+	synctest.Test(t, func(t *testing.T) {
+		only, err := filter.New(jetstream.Options{WantedDIDs: []string{didOf(6)}})
+		require.NoError(t, err)
+		c := cacheOf(t, oneFile{file: file}, func(model.Seq) *control.OrderReply { return &control.OrderReply{Segment: &row} })
+		plans, _, err := c.config.Assembler.Plans(t.Context(), control.OrderRequest{}, 1)
+		require.NoError(t, err)
+		r := reader(t.Context(), c)
+		r.plan = &plans[0] // as after a probe
+		for _, want := range []model.SeqRange{{After: 0, Last: 4}, {After: 4, Last: 6}} {
+			b, err := r.Get(render.Want{After: want.After, Filter: only, Wait: true}, events)
+			require.NoError(t, err)
+			require.Equal(t, want, model.SeqRange{After: b.After, Last: b.Last})
+		}
+	})
+}

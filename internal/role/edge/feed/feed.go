@@ -61,14 +61,16 @@ func New(config Config) *Feed {
 	return &Feed{config: config, readers: map[*Reader]bool{}}
 }
 
-// Join returns a reader of a selection, which must be closed, and whose ctx must end. An idle feed starts above head.
+// Join returns a reader of a selection, which must be closed, and whose ctx must end. An idle feed starts
+// above head, or above a newer one that the node has heard of. What lies before that is history, for which only its readers wait.
 func (f *Feed) Join(ctx context.Context, head model.Seq, selection model.Selection) *Reader {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.run == nil {
 		ctx, stop := context.WithCancel(context.Background())
 		r := &run{Config: f.config, grown: make(chan struct{}), stop: stop, demand: f.demand}
-		r.last.Store(head)
+		beatReply, _ := f.config.Assembler.Control.LastReply()
+		r.last.Store(max(head, beatReply.Bounds.Head))
 		f.run = r
 		f.runs.Go(func() { r.follow(ctx) })
 	}

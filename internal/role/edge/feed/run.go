@@ -76,6 +76,10 @@ func (r *run) watch(ctx context.Context) {
 	beatReply, _ := r.Assembler.Control.LastReply()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.last.Load() < beatReply.Bounds.Trimmed { // no source can go on from there, and its readers are told so by the cache
+		r.advance(beatReply.Bounds.Head)
+		refitted = true
+	}
 	if refitted {
 		r.closeAllBut()
 	}
@@ -165,14 +169,19 @@ func (r *run) apply(s *stream, update *assemble.Update) error {
 			b.Packed = sync.OnceValues(func() (block.Packed, error) { return b.Pack(b.Cover) })
 		}
 		r.Cache.Append(b)
-		r.last.Store(b.Last)
+		r.advance(b.Last)
 		if n := len(b.Events); n > 0 {
 			r.state.Time = b.Events[n-1].Time
 		}
-		close(r.grown)
-		r.grown = make(chan struct{})
 	}
 	r.reached.Store(max(r.reached.Load(), update.Reached))
 	s.Stream = tree.Stream{Heard: time.Now(), Sent: max(s.Sent, sent), Alive: true}
 	return nil
+}
+
+// advance moves the head, and wakes those who wait there. It needs the mutex.
+func (r *run) advance(last model.Seq) {
+	r.last.Store(last)
+	close(r.grown)
+	r.grown = make(chan struct{})
 }

@@ -27,7 +27,7 @@ func (c *Consumer) notify(kind event.Kind, name, message string) error {
 
 func (c *Consumer) reportsProgress() bool {
 	wanted := c.options.Load()
-	return (c.Form.Records || wanted.DIDs() > 0) && !wanted.NamesKinds()
+	return (c.Form.Records || wanted.DIDs() > 0 || c.Shard.Of > 1) && !wanted.NamesKinds()
 }
 
 // mark is what the consumer resumes by.
