@@ -18,7 +18,7 @@ type Config struct {
 	Listen       string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
 	Retention    time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
 	ArchiveURL   string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
-	RewriteAfter time.Duration `default:"30s" help:"How old events are when they are rewritten into compressed segments."`
+	RewriteAfter time.Duration `default:"30s" help:"The most time that a compressed segment spans, and so about how old events are when they are rewritten."`
 	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
 	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
@@ -34,7 +34,7 @@ type Config struct {
 	// It spares the lookups of new accounts, once 23% of the leader's time, but the public directory takes over
 	// a day to import. Turn it on to carry the whole network (journal/small-machines.md, directory-limits.md).
 	DirectoryMirror bool          `group:"Directory and hosts" help:"Store every identity in the directory. They are imported in the background."`
-	SweepInterval   time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. 0 turns that off."`
+	SweepInterval   time.Duration `group:"Directory and hosts" default:"1h" help:"How often each host's list of accounts is compared with ours, to find what its stream left out. With 0, that is done only at first and after its stream resets."`
 	AllowPrivate    bool          `name:"allow-private-hosts" group:"Directory and hosts" help:"Accept NAME:PORT hosts on private addresses, over plain HTTP. For tests."`
 	PrivateTLS      bool          `group:"Directory and hosts" name:"private-hosts-tls" help:"With --allow-private-hosts, reach NAME:PORT hosts over TLS."`
 

@@ -46,7 +46,7 @@ func dialPatiently(ctx context.Context, network, address string) (net.Conn, erro
 
 // target is the flags of every command.
 type target struct {
-	URL  string `default:"http://127.0.0.1:2470" help:"The public address of any node."`
+	URL  string `default:"http://127.0.0.1:2470" help:"The public address of any node, or for tail of an edge."`
 	JSON bool   `env:"-" help:"Print JSON."`
 
 	out   io.Writer
