@@ -234,7 +234,7 @@ func (h *history) judgeOpsOfSync(a *account, sent *record.Event, d *delivery) {
 	case d.Ops == sent.Ops:
 	case d.Ops != 0:
 		h.blame(Chain, a, "the #sync at seq %d has other ops than its host sent", d.Seq)
-	case sent.Verdict == record.Must && a.hasGap():
+	case sent.Verdict == record.Must && a.isOwed(sent):
 		h.blame(ThrownAway, a, "the #sync at seq %d lacks the ops of %s", d.Seq, describe(sent))
 	}
 }

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,9 @@ import (
 
 func TestBrokenHistories(t *testing.T) {
 	gap := func(w *world) { w.feed[1] = w.sync(w.feed[1]) }
-	mayResync := func(w *world) { w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true}} }
+	mayResync := func(w *world) {
+		w.ledger.Faults = []record.Fault{{Kind: "host/restart_seq", Resync: true, Forfeit: math.MaxUint64}}
+	}
 	for name, c := range map[string]struct {
 		change func(*world)
 		want   []check.Rule
@@ -47,8 +50,12 @@ func TestBrokenHistories(t *testing.T) {
 		"a #sync for a commit": {gap, []check.Rule{check.Resync, check.Lost, check.Timely}},
 		"a #sync for a gap":    {func(w *world) { gap(w); mayResync(w) }, nil},
 		"a #sync behind a gap": {func(w *world) {
-			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true, Gap: true}}
+			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true}}
 			w.feed = slices.Replace(w.feed, 1, 3, w.sync(w.feed[2]))
+		}, []check.Rule{check.ThrownAway}},
+		"a #sync past what its fault cost": {func(w *world) {
+			w.ledger.Faults = []record.Fault{{Kind: "host/restart_seq", Resync: true, Forfeit: w.feed[1].rev}}
+			w.feed = slices.Replace(w.feed, 1, 4, w.sync(w.feed[3]))
 		}, []check.Rule{check.ThrownAway}},
 		"a #sync backwards":    {func(w *world) { mayResync(w); w.feed = append(w.feed, w.sync(w.feed[1])) }, []check.Rule{check.Chain}},
 		"a #sync of a forgery": {func(w *world) { gap(w); mayResync(w); w.ledger.Events[1].Verdict = record.Forged }, []check.Rule{check.Chain}},

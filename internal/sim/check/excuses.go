@@ -77,14 +77,15 @@ func (h *history) cutOff(a *account, e *record.Event) bool {
 	})
 }
 
-// thrownAway reports a commit behind a gap that a #sync at an earlier commit would have saved.
+// thrownAway reports a commit that reached the relay whole, or still could have, and that a #sync passed over.
 func (a *account) thrownAway(e *record.Event, c *chain) bool {
 	_, wasHead := slices.BinarySearch(c.visited, e.Rev)
-	return e.Kind == record.Commit && !wasHead && e.Rev > c.first && a.hasGap()
+	return e.Kind == record.Commit && !wasHead && e.Rev > c.first && a.isOwed(e)
 }
 
-func (a *account) hasGap() bool {
-	return slices.ContainsFunc(a.faults, func(f record.Fault) bool { return f.Gap })
+// isOwed reports that the account's faults call for a #sync, and are no reason to do without this commit.
+func (a *account) isOwed(e *record.Event) bool {
+	return a.mayResync() && !slices.ContainsFunc(a.faults, func(f record.Fault) bool { return e.Rev <= f.Forfeit })
 }
 
 // mayChangeStatus reports whether a fault can call for an #identity or #account of the relay's own.

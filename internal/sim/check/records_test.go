@@ -246,7 +246,7 @@ func TestTheSyncBehindAGapMustBringItsCommitsRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			lines := w.withOps()
-			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true, Gap: true}}
+			w.ledger.Faults = []record.Fault{{Kind: "chain/gap", Resync: true}}
 			e := &w.feed[at]
 			e.kind = "#sync"
 			lines = slices.Insert(lines, 2*at+2, fmt.Appendf(nil, `{"did":%q,"time_us":%d,"cursor":%d,"kind":"sync","sync":{"did":%[1]q,"rev":%[4]q,"seq":%[3]d}}`,

@@ -145,7 +145,7 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 		}
 	}
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(forbidden)), []string{
-		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries", "software/active_status",
+		"forgery/wrong_key", "forgery/high_s", "forgery/altered_record", "forgery/hidden_op", "forgery/wrong_host", "flood/forgeries", "software/active_status", "lag/late_stream",
 		"migrate/unannounced", "migrate/unannounced_same_key", "migrate/old_host_writes", "migrate/at_rest", "endpoint/path_move",
 	})
 }

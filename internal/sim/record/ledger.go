@@ -26,8 +26,8 @@ const (
 type Verdict uint8
 
 const (
-	// Must be delivered, once. If the account has a Fault with Resync set, a commit is also accounted for by
-	// a delivered #sync of the same or a later rev, or by coming before the first of the account's delivered commits.
+	// Must be delivered, once. If the account has a Fault with Resync set, a commit is also accounted for by a #sync that has its ops,
+	// or by coming before the first of the account's delivered commits, or up to a Fault's Forfeit by any later #sync.
 	// The other excuse is a Cutoff that came before the relay could have sequenced the commit, if a #sync or the chain then accounts for it.
 	Must Verdict = iota + 1
 	// May be delivered or dropped.
@@ -81,8 +81,8 @@ type Fault struct {
 	At int64
 	// Resync says that a #sync of the relay's own is excusable for this account.
 	Resync bool
-	// Gap says that the commits behind the break all reached the relay whole, so a #sync excuses only the one that it names.
-	Gap bool
+	// Forfeit is the highest rev that the fault may have kept from the relay, or made it refuse. A #sync may pass over no later commit.
+	Forfeit uint64
 }
 
 // Cutoff is a moment from which no relay can deliver some of an account's true commits.

@@ -47,6 +47,7 @@ var Variants = map[string][]string{
 	"host":      {"join_late", "vanish", "flap", "half_open", "html", "restart_seq", "backup", "replay", "resend_cursor", "huge_seq", "relay", "aliases"},
 	"habit":     {"no_prev_data", "no_obsolete_fields", "path_twice", "incomplete_proof", "float", "invalid_utf8", "clock_behind", "clock_ahead", "clock_jump", "counter_rev"},
 	"software":  {"null_since", "no_prev", "no_export", "slow_export", "clock_step", "active_status"},
+	"lag":       {"late_stream", "stale_head"},
 	"omission":  {"busy_gap", "last_commit", "status", "empty_host"},
 	"forgery":   {"wrong_key", "high_s", "wrong_host", "altered_record", "hidden_op"},
 	"flood":     {"forgeries", "unknown_dids", "crawl_requests"},

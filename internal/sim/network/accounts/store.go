@@ -30,6 +30,8 @@ type Replica struct {
 	Status string
 	// SpellsActive makes its host give the status "active".
 	SpellsActive bool
+	// Cached, if set, is the repository whose head its host names.
+	Cached *repo.Repo
 	// Export, if set, answers getRepo in the host's place.
 	Export func(http.ResponseWriter, pds.Account, repo.Export)
 	// Former marks the replica on a host that the account has left. Unreachable marks a head that no relay can deliver.
@@ -143,7 +145,7 @@ func (s *Store) snapshot(host, account uint32) (pds.Account, bool) {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if r, ok := shard.replicas[place{host, account}]; ok {
-		return pds.Account{Repo: r.Repo, Status: r.Status, SpellsActive: r.SpellsActive, Export: r.Export}, true
+		return pds.Account{Repo: r.Repo, Status: r.Status, SpellsActive: r.SpellsActive, Cached: r.Cached, Export: r.Export}, true
 	}
 	if int(account) >= s.Plan.Accounts() || s.Plan.Home(account) != host || s.Plan.Unborn(account) {
 		return pds.Account{}, false

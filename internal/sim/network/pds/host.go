@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/sim/network/keys"
 	"driftwood.example/driftwood/internal/sim/network/repo"
@@ -22,6 +23,8 @@ type Account struct {
 	Status string
 	// SpellsActive gives an active account the status "active".
 	SpellsActive bool
+	// Cached, if set, stands for Repo in every answer but an export.
+	Cached *repo.Repo
 	// Export, if set, answers getRepo in the host's place.
 	Export func(w http.ResponseWriter, snapshot Account, export repo.Export)
 }
@@ -73,6 +76,7 @@ type Host struct {
 	shared *Shared
 	spool  *spool.Spool
 	deaf   atomic.Bool
+	delay  atomic.Int64 // of its stream, in microseconds
 
 	mu   sync.Mutex
 	mode Mode
@@ -116,6 +120,18 @@ func (h *Host) SetMode(mode Mode) {
 	default:
 		h.interrupt(socket.End)
 	}
+}
+
+// DelayStream has each event go out so long after it was made.
+func (h *Host) DelayStream(d time.Duration) {
+	h.delay.Store(d.Microseconds())
+	h.wake()
+}
+
+func (h *Host) wake() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.wakers.Wake()
 }
 
 // IgnorePings makes the host one that answers none.

@@ -3,6 +3,7 @@ package pds
 import (
 	"net/http"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -26,6 +27,9 @@ func (h *Host) Append(f frame.Frame) {
 	defer h.mu.Unlock()
 	h.expire()
 	h.events = append(h.events, event)
+	if delay := h.delay.Load(); delay > 0 {
+		time.AfterFunc(time.Duration(delay+1)*time.Microsecond, h.wake)
+	}
 	h.wakers.Wake()
 }
 
@@ -191,5 +195,10 @@ func (s *subscriber) pending() ([]stored, socket.Step) {
 		return nil, socket.End
 	}
 	h.sentBelow = max(h.sentBelow, s.next)
-	return h.events[s.next-h.firstSeq:], socket.Continue
+	events := h.events[s.next-h.firstSeq:]
+	if delay := h.delay.Load(); delay > 0 {
+		due := time.Now().UnixMicro() - delay
+		events = events[:sort.Search(len(events), func(i int) bool { return events[i].at > due })]
+	}
+	return events, socket.Continue
 }

@@ -80,8 +80,11 @@ type repoStatus struct {
 	Status string `json:"status,omitempty"`
 }
 
+// named is the repository whose head the host gives.
+func (a Account) named() *repo.Repo { return cmp.Or(a.Cached, &a.Repo) }
+
 func (a Account) status() repoStatus {
-	status := repoStatus{DID: a.Repo.DID, Rev: a.Repo.Rev.String(), Active: a.Status == "", Status: a.Status}
+	status := repoStatus{DID: a.Repo.DID, Rev: a.named().Rev.String(), Active: a.Status == "", Status: a.Status}
 	if status.Active && a.SpellsActive {
 		status.Status = "active"
 	}
@@ -89,7 +92,7 @@ func (a Account) status() repoStatus {
 }
 
 func (h *Host) headCID(a Account) string {
-	head := a.Repo.Head(h.shared.Ring)
+	head := a.named().Head(h.shared.Ring)
 	return head.CID().String()
 }
 
@@ -105,7 +108,7 @@ func (h *Host) getRepoStatus(w http.ResponseWriter, r *http.Request) {
 
 func (h *Host) getLatestCommit(w http.ResponseWriter, r *http.Request) {
 	if account, ok := h.find(w, r, true); ok {
-		writeJSON(w, http.StatusOK, object{"cid": h.headCID(account), "rev": account.Repo.Rev.String()})
+		writeJSON(w, http.StatusOK, object{"cid": h.headCID(account), "rev": account.named().Rev.String()})
 	}
 }
 

@@ -54,9 +54,14 @@ func (a *actor) perform(at time.Duration, part func(*actor)) error {
 
 func (a *actor) strike() {
 	if a.Target != layout.Directory {
-		a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync, Gap: a.script.gap})
+		a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: a.start.Add(a.At).UnixMicro(), Resync: a.script.resync})
 	}
 	a.script.play(a)
+}
+
+// forfeit lets a #sync pass over the commits so far.
+func (a *actor) forfeit() {
+	a.stage.Store.AddFault(record.Fault{Account: a.Account, Kind: a.Name(), At: time.Now().UnixMicro(), Resync: true, Forfeit: uint64(a.snapshot().Rev)})
 }
 
 func (a *actor) host() *pds.Host { return a.stage.Store.Hosts[a.Host] }

@@ -16,8 +16,8 @@ import (
 )
 
 var chainScripts = map[string]script{
-	"chain/gap":          gapped(gap),
-	"chain/rewind":       gapped(rewind),
+	"chain/gap":          broken(gap),
+	"chain/rewind":       broken(rewind),
 	"chain/out_of_order": broken(outOfOrder),
 	"chain/sync":         broken(func(a *actor) { a.commits(1, record.Unsent); a.announceHead(record.Must) }),
 
@@ -31,7 +31,7 @@ var chainScripts = map[string]script{
 	"export/rate_limit":     badExport(2, refuseExport),
 }
 
-// broken is a strike on an account that excuses a resync.
+// broken is a strike on an account after which a relay may need a #sync, and can deliver every commit that was sent.
 func broken(strike func(*actor)) script {
 	return script{target: layout.Account, resync: true, play: struck(strike)}
 }
@@ -81,7 +81,7 @@ type exporter func(a *actor, w http.ResponseWriter, snapshot pds.Account, export
 
 // badExport makes a gap, so that the relay fetches the repository, and spoils its first attempts.
 func badExport(attempts int32, spoil exporter) script {
-	return gapped(func(a *actor) {
+	return broken(func(a *actor) {
 		var asked atomic.Int32
 		a.exportWith(func(a *actor, w http.ResponseWriter, snapshot pds.Account, export repo.Export) {
 			if asked.Add(1) <= attempts {

@@ -69,6 +69,7 @@ func restartSeq(a *actor) {
 	a.commits(before, record.Must)
 	a.sleep(lead)
 	a.down(func() {
+		a.forfeit()
 		a.host().Restart(1)
 		a.writeAfterReset(before)
 	})
@@ -83,6 +84,7 @@ func restoreBackup(a *actor) {
 		a.stage.Store.AddCutoff(record.Cutoff{
 			Account: a.Account, After: uint64(backup.Rev), Through: uint64(a.snapshot().Rev), At: time.Now().UnixMicro(), Erased: true,
 		})
+		a.forfeit()
 		a.host().Restart(seq)
 		a.restore(backup)
 		a.writeAfterReset(sinceBackup)
@@ -100,6 +102,7 @@ func loseLastCommit(a *actor) {
 	a.warmUp()
 	a.down(func() {
 		a.commits(1, record.Must)
+		a.forfeit()
 		a.host().Trim()
 	})
 }

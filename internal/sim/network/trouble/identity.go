@@ -179,12 +179,14 @@ func signUpUnpublished(a *actor) {
 	a.edit(func(s *accounts.Session) { s.Status = "deactivated" })
 	a.sendFirstEvents()
 	a.sleep(cmp.Or(a.Delay, lead))
+	a.forfeit()
 	a.publish(a.hostName(), 0)()
 }
 
 func moveUnpublished(a *actor) {
 	a.warmUp()
 	move{newKey: true, announce: identityFirst, early: true}.play(a)
+	a.forfeit()
 }
 
 func withPath(s script) script {

@@ -14,23 +14,21 @@ import (
 // softwareScripts are the ways of real hosts other than the reference one, and what a stream can leave out.
 var softwareScripts = map[string]script{
 	"software/null_since":    harmless(func(w *accounts.Write) { w.Omit.Since = true }),
-	"software/no_prev":       broken(habit(func(w *accounts.Write) { w.Update, w.Omit.Prev = true, true })),
-	"software/no_export":     gapped(func(a *actor) { a.exportWith(refuseAllExports); busyGap(a) }),
-	"software/slow_export":   gapped(func(a *actor) { a.exportWith(beginLate); busyGap(a) }),
+	"software/no_prev":       refused(habit(func(w *accounts.Write) { w.Update, w.Omit.Prev = true, true })),
+	"software/no_export":     broken(func(a *actor) { a.exportWith(refuseAllExports); busyGap(a) }),
+	"software/slow_export":   broken(func(a *actor) { a.exportWith(beginLate); busyGap(a) }),
 	"software/clock_step":    {target: layout.Account, timed: true, play: struck(stepClockBack)},
 	"software/active_status": {target: layout.Account, timed: true, play: struck(spellActive)},
 
-	"omission/busy_gap":    gapped(busyGap),
+	"omission/busy_gap":    broken(busyGap),
 	"omission/last_commit": {target: layout.Account, resync: true, play: lastly(func(a *actor) { a.commits(1, record.Unsent) })},
 	"omission/status":      {target: layout.Account, play: lastly(loseActivation)},
 	"omission/empty_host":  {target: layout.WholeHost, play: lastly(runEmpty)},
 }
 
-// gapped is a strike after which a relay needs one #sync, and can deliver every later commit.
-func gapped(strike func(*actor)) script {
-	s := broken(strike)
-	s.gap = true
-	return s
+// refused is a strike whose own commits a relay may refuse.
+func refused(strike func(*actor)) script {
+	return broken(func(a *actor) { strike(a); a.forfeit() })
 }
 
 // lastly leaves the account quiet after the strike, so that only its host's list shows what happened.

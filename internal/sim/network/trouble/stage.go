@@ -20,8 +20,6 @@ type script struct {
 	target layout.Target
 	// resync says that a relay may answer with a #sync of its own.
 	resync bool
-	// gap says that the #sync must cost no commit but the one that it names.
-	gap bool
 	// timed says that the victim's honest commits should be as prompt as anyone's.
 	timed bool
 	// prepare, if set, runs before any host is served.
@@ -33,7 +31,7 @@ type script struct {
 
 var scripts = func() map[string]script {
 	all := map[string]script{}
-	for _, group := range []map[string]script{identityScripts, directoryScripts, webScripts, chainScripts, habitScripts, softwareScripts, hostScripts, volumeScripts, greedScripts} {
+	for _, group := range []map[string]script{identityScripts, directoryScripts, webScripts, chainScripts, habitScripts, softwareScripts, hostScripts, volumeScripts, greedScripts, lagScripts} {
 		maps.Copy(all, group)
 	}
 	return all

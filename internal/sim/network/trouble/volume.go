@@ -28,7 +28,7 @@ var volumeScripts = map[string]script{
 	"flood/crawl_requests": {target: layout.Host, play: struck(func(a *actor) { a.sleep(a.For) }), offer: floodCrawlRequests},
 	"import/records":       {target: layout.Account, play: struck(func(a *actor) { importRepo(a, 1) })},
 	"import/batches":       {target: layout.Account, play: struck(func(a *actor) { importRepo(a, maxOps) })},
-	"huge_repo/gap":        {target: layout.Account, resync: true, gap: true, prepare: buildHugeRepo, play: struck(busyGap)},
+	"huge_repo/gap":        {target: layout.Account, resync: true, prepare: buildHugeRepo, play: struck(busyGap)},
 }
 
 func floodForgeries(a *actor) {
