@@ -140,7 +140,7 @@ func (n *Node) openRoles() (err error) {
 		n.repair = repair.New(repair.Config{
 			Dir: n.dir.Path("exports"), Control: n.control, Outbound: n.outbound, Verifier: verifier, Log: n.Log, Metrics: n.metrics,
 			SweepInterval: n.SweepInterval,
-			Progress:      func(host model.HostID) (model.StreamProgress, bool) { return n.ingest.Progress(host) },
+			Streams:       func() repair.Streams { return n.ingest },
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier,

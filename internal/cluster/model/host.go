@@ -20,7 +20,7 @@ type StreamPosition struct {
 	// compare only within an epoch.
 	Epoch  uint32
 	Cursor int64  // every event up to this host seq is settled
-	Digest uint64 // identifies the event at Cursor; 0 if unknown
+	Digest uint64 // identifies the event at Cursor; 0 if unknown. For Live, see Start
 }
 
 // Covers reports whether other is in the same epoch, and no further.
@@ -127,4 +127,5 @@ type StreamProgress struct {
 	// IdleSince is when the reader began to wait on an empty socket; zero if it
 	// is not waiting.
 	IdleSince time.Time
+	StreamPace
 }

@@ -104,13 +104,3 @@ func (in *Ingest) Run(ctx context.Context) error {
 		in.config.Log.Warn("ingest is reading all its hosts again", "cause", err)
 	}
 }
-
-// Progress tells how far a host's stream has come, if this node reads it.
-func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
-	if s := in.current.Load(); s != nil {
-		if h := s.host(id); h != nil {
-			return h.status.progress(), true
-		}
-	}
-	return model.StreamProgress{}, false
-}

@@ -38,8 +38,9 @@ type reader struct {
 	idle     bool                 // none has begun
 
 	// The frame being read.
-	frame   *[]byte
-	charged int64 // to the holder, for it
+	frame    *[]byte
+	arriving time.Time // since when
+	charged  int64     // to the holder, for it
 }
 
 // startReader reads the host for as long as it is assigned.
@@ -58,6 +59,7 @@ func (r *reader) startAt(from, claimed model.StreamPosition) {
 		r.claimed = claimed
 	}
 	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
+	r.status.source.Store(r.source)
 	var evict context.CancelFunc
 	r.reading, evict = context.WithCancel(r.assigned)
 	r.evict.Store(&evict)
@@ -86,6 +88,10 @@ func (r *reader) run() {
 				return
 			}
 			attempt.Evicted, err = true, errEvicted
+		}
+		if errors.Is(err, errRedial) {
+			r.backoff.Replaced()
+			continue
 		}
 		attempt.RetryAfter = outbound.RetryAfter(err)
 		pause := r.backoff.Next(attempt, rand.Float64())
@@ -148,8 +154,8 @@ func (r *reader) connect(ctx context.Context) error {
 	r.conn, r.opened = conn, now
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.pipeline.metrics.connected.Inc()
-	r.status.connect(conn, now)
-	r.tracker.Opened(now.Sub(r.added))
+	r.status.connect(conn, r.tracker.Echoes(), now)
+	r.tracker.Opened(now.Sub(r.added), now)
 	position := r.tracker.Position()
 	if r.from = position; position == r.passed {
 		return nil
@@ -199,7 +205,8 @@ func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
 // grow finds memory for the frame that is arriving. Its first piece counts as part of the connection.
 func (r *reader) grow(begun []byte, size int) ([]byte, error) {
 	if begun == nil {
-		r.status.begin(receiving, time.Now())
+		r.arriving = time.Now()
+		r.status.begin(receiving, r.arriving)
 	} else if err := r.charge(r.reading, int64(size)); err != nil {
 		return nil, err
 	}
@@ -263,6 +270,7 @@ func (r *reader) next(ctx context.Context) error {
 		err = r.unreadable(err)
 	} else {
 		err = r.accept(it, ev, err)
+		r.status.event(ev, r.tracker.Position(), r.arriving.Sub(r.listened), it.Read)
 	}
 	it.Position = r.tracker.Position()
 	sent := model.Traffic{Events: 1, Bytes: int64(len(frame))}
@@ -279,7 +287,7 @@ func (r *reader) next(ctx context.Context) error {
 
 func (r *reader) unreadable(err error) error {
 	r.Refused("", "framing", triage.Describe(err))
-	if r.tracker.Unreadable() == stream.Redial {
+	if r.tracker.Unreadable(time.Now()) == stream.Redial {
 		return err
 	}
 	return nil

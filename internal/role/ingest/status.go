@@ -5,15 +5,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
 )
 
 // status is what others may know of a reader. It is safe for concurrent use.
 type status struct {
+	source atomic.Pointer[triage.Source]
+
 	mu            sync.Mutex
 	report        model.HostReport
 	read, settled model.StreamPosition
@@ -22,6 +27,7 @@ type status struct {
 	activity activity
 	since    time.Time // when the activity began
 	liveness stream.Liveness
+	pace     stream.Pace
 	cut      error // why the watchdog closed conn
 }
 
@@ -34,11 +40,12 @@ const (
 	receiving                 // the rest of a frame
 )
 
-func (s *status) connect(conn *outbound.Stream, now time.Time) {
+func (s *status) connect(conn *outbound.Stream, echoes bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conn, s.cut = conn, nil
 	s.liveness.Opened()
+	s.pace.Open(now, echoes)
 	s.report.Connected, s.report.Since, s.report.NextDial = true, now, time.Time{}
 }
 
@@ -78,6 +85,14 @@ func (s *status) frame(position model.StreamPosition, sent model.Traffic, isEven
 	}
 }
 
+// event records an event with the position after it, so that the pace never speaks of more than has been read.
+func (s *status) event(ev *event.Event, position model.StreamPosition, waited time.Duration, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace.Event(ev, position.Cursor > 0 && position.Cursor != s.read.Cursor, waited, now)
+	s.read, s.activity = position, working
+}
+
 func (s *status) settle(position model.StreamPosition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,9 +119,9 @@ func (s *status) refuse(label string, refusal model.Refusal) {
 func (s *status) progress() model.StreamProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	progress := model.StreamProgress{Epoch: s.read.Epoch, Read: s.read.Cursor, Settled: s.settled.Cursor, Connected: s.report.Connected}
+	progress := model.StreamProgress{Epoch: s.read.Epoch, Read: s.read.Cursor, Settled: s.settled.Cursor, Connected: s.report.Connected, StreamPace: s.pace.StreamPace}
 	if s.settled.Epoch != s.read.Epoch {
-		progress.Settled = model.Live // below any cursor: the earlier epoch is not done
+		progress.Settled = model.Live - 1 // below any cursor: the earlier epoch is not done
 	}
 	if s.activity == listening {
 		progress.IdleSince = s.since

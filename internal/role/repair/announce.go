@@ -32,7 +32,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 	case malformed != nil:
 		return model.Finding{}, fmt.Errorf("getBlocks: %w", malformed)
 	case !policy.Advances(basis, commit.Head):
-		return j.imported(commit.Head), nil
+		return j.imported(commit.Head)
 	default:
 		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, time.Now()); err != nil {
 			return model.Finding{}, fmt.Errorf("the host's head does not verify: %w", err)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -25,11 +26,12 @@ type comparison struct {
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
 	ours      map[uint64]struct{}
 	differing []entry
+	newest    tid.TID // of the revs listed so far, but for those in the future
 }
 
 // run fails only if the host is forgotten.
 func (c *comparison) run() bool {
-	if c.reset && !c.persist(c.awaitCaughtUp) {
+	if c.reset && !c.persist(c.awaitStream) {
 		return false
 	}
 	whole := c.eachPage("", c.comparePage)
@@ -39,18 +41,24 @@ func (c *comparison) run() bool {
 	return c.ctx.Err() == nil
 }
 
-// awaitCaughtUp spares a check of every account that the backlog will bring in step.
-func (c *comparison) awaitCaughtUp() (err error) {
-	now := time.Now()
-	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp; {
-		evidence, err = c.awaitEvidence(c.ctx, now, now, evidence, mostReread)
+// awaitStream spares a check of every account that the stream will bring in step, however late it runs.
+func (c *comparison) awaitStream() error {
+	stream := c.beginWait("", c.newest)
+	for evidence := policy.Behind; ; {
+		var err error
+		if evidence, err = c.awaitEvidence(c.ctx, stream, evidence, mostReread); err != nil || evidence == policy.CaughtUp {
+			return err
+		}
 	}
-	return err
 }
 
 func (c *comparison) comparePage(p *page) bool {
 	var quiet []entry
+	now := time.Now()
 	for _, e := range p.entries {
+		if e.listed.Rev.Time().Before(now) {
+			c.newest = max(c.newest, e.listed.Rev)
+		}
 		switch {
 		case policy.Suspect(&e.ours, e.listed, c.record):
 			c.differing = append(c.differing, e)
@@ -64,20 +72,21 @@ func (c *comparison) comparePage(p *page) bool {
 			c.ours[maphash.String(c.seed, e.ours.DID)] = struct{}{}
 		}
 	}
+	c.locked(func() { c.catchUp.Named(c.newest, now) })
 	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < control.MaxPage || c.persist(c.markDiffering))
 }
 
 func (h *host) isHome(a *model.Account) bool { return a.Identity.Host == h.name }
 
 // markDiffering marks the accounts that differed, unless the stream explains that. On a
-// healthy host most do only because they wrote a moment ago, and then no probe is needed.
+// healthy host most do only because they wrote a moment ago, and then a pause is enough.
 func (c *comparison) markDiffering() error {
 	pause := func() error {
 		wait.Sleep(c.ctx, policy.StreamLag)
 		return nil
 	}
-	for _, await := range []func() error{pause, c.awaitCaughtUp} {
-		if c.reset || len(c.differing) == 0 {
+	for _, await := range []func() error{pause, c.awaitStream} {
+		if len(c.differing) == 0 {
 			break
 		}
 		if err := await(); err != nil {

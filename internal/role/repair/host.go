@@ -74,7 +74,7 @@ func (h *host) locked(use func()) {
 }
 
 func (h *host) connected() bool {
-	progress, ok := h.config.Progress(h.id)
+	progress, ok := h.config.Streams().Progress(h.id)
 	return ok && progress.Connected
 }
 

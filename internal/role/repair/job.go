@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // A waiting job reads its account again at these intervals, and on new evidence.
@@ -109,19 +110,25 @@ func (j *job) reread(ctx context.Context) (err error) {
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	facts, asked := &j.facts, time.Now()
 	j.past.Heard(facts, asked)
-	probeAt := asked
-	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
-		probeAt = asked.Add(policy.MovedOnWithin) // a parked commit is usually proof enough
-	}
+	stream := j.beginWait(j.did, facts.Answer.Rev)
 	for {
 		facts.Now = time.Now()
-		if decision := policy.Judge(facts); decision.Action != policy.Wait {
+		var err error
+		switch decision := policy.Judge(facts); decision.Action {
+		case policy.Wait:
+			j.stage.Store(Waiting)
+			facts.Evidence, err = j.awaitEvidence(ctx, stream, facts.Evidence, min(max(leastReread, time.Since(asked)), mostReread))
+		case policy.AskAgain:
+			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
+			err = j.call(ctx, func(ctx context.Context) error {
+				again, err := j.ask(ctx, j.did)
+				facts.Again = &again
+				return err
+			})
+		default:
 			return decision, nil
 		}
-		j.stage.Store(Waiting)
-		var err error
-		patience := min(max(leastReread, time.Since(asked)), mostReread)
-		if facts.Evidence, err = j.awaitEvidence(ctx, asked, probeAt, facts.Evidence, patience); err == nil {
+		if err == nil {
 			err = j.reread(ctx)
 		}
 		if err != nil {

@@ -16,12 +16,13 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 	"driftwood.example/driftwood/test/atptest"
 )
 
-func TestQuietHost(t *testing.T) {
+func TestEachKindOfCheck(t *testing.T) {
 	w := newWorld(t)
 	healthy, _ := w.add("healthy", 0)
 	lost, _ := w.add("lost", 2)
@@ -40,28 +41,45 @@ func TestQuietHost(t *testing.T) {
 }
 
 func TestBacklogIsNotAGap(t *testing.T) {
-	for name, idleSince := range map[string]time.Time{"draining": {}, "half-open": time.Now()} {
+	hourAgo := time.Now().Add(-time.Hour)
+	for name, behind := range map[string]func(*model.StreamProgress){
+		"draining":  func(p *model.StreamProgress) { p.Advanced, p.Clock = time.Now().Add(time.Hour), hourAgo },
+		"half-open": func(p *model.StreamProgress) { p.Advanced, p.Clock, p.IdleSince = hourAgo, hourAgo, hourAgo },
+		"unjudged":  func(p *model.StreamProgress) { p.Read = 500 },
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			late, account := w.add("late", 1)
 			lost, _ := w.add("lost", 1)
-			w.do(func() { w.hostSeq, w.progress.IdleSince = 500, idleSince })
+			punctual := w.progress
+			w.do(func() { behind(&w.progress) })
 			w.repairer.Watch(w.host)
-			w.await(func() bool { return w.calls["subscribeRepos"] > 0 })
 			require.Never(t, func() bool {
-				job, _ := w.repairer.Job(w.host.ID, lost.DID)
-				return job.Stage != Waiting && job.Stage != Asking
-			}, 1500*time.Millisecond, 10*time.Millisecond)
-
-			w.do(func() { account.Head, w.progress.Read, w.progress.Settled = headOf(late), w.hostSeq, w.hostSeq })
-			w.requireEnd(late, model.InStep)
-			w.await(func() bool {
-				w.progress.Read, w.progress.Settled = w.hostSeq, w.hostSeq
-				return len(w.findings) == 2
+				job, running := w.repairer.Job(w.host.ID, lost.DID)
+				return running && job.Stage != Waiting && job.Stage != Asking
+			}, 2*policy.StreamLag, 10*time.Millisecond)
+			w.await(func() bool { return w.calls["redial"] > 0 == (name == "half-open") })
+			w.do(func() {
+				require.Empty(t, w.findings)
+				account.Head, w.progress = headOf(late), punctual
 			})
+			w.requireEnd(late, model.InStep)
 			w.requireEnd(lost, model.Resynced)
 		})
 	}
+}
+
+func TestAnExportDoesNotOvertakeTheStream(t *testing.T) {
+	w := newWorld(t)
+	repo, account := w.add("busy", 1)
+	w.methods["getRepo"] = func(out http.ResponseWriter, r *http.Request) {
+		repo.Post()
+		account.Parked, account.ParkedRev = 1, repo.Head.Rev // as the stream soon has it
+		w.answer(out, r)
+	}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return len(w.findings) > 0 })
+	require.Nil(t, w.findings[0].Frame)
 }
 
 func TestTroubledExports(t *testing.T) {

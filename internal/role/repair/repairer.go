@@ -31,13 +31,12 @@ import (
 const (
 	nodeJobs         = 4096 // beyond those that each host may always have
 	nodeCalls        = 256
-	nodeProbes       = 512
 	nodeFetches      = 64
 	nodeLargeFetches = 2
 	nodeLearners     = 1024
 	histories        = 1 << 16
 
-	// These spare other people's servers: each sweep dials a host, and each lookup asks the directory.
+	// These spare other people's servers: each sweep calls a host, and each lookup asks the directory.
 	sweepsPerSecond  = 25
 	lookupsPerSecond = 200
 
@@ -59,10 +58,10 @@ type Config struct {
 	Verifier *verify.Verifier
 	// SweepInterval is how often each host's list is compared with ours; 0 for only after a reset of its stream.
 	SweepInterval time.Duration
-	// Progress reports on a host's stream. It must be quick, and safe for concurrent use.
-	Progress func(model.HostID) (model.StreamProgress, bool)
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer // may be nil
+	// Streams is first called once a host is watched, since ingest is made after its Repairer.
+	Streams func() Streams
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
 }
 
 // Repairer is safe for concurrent use.
@@ -74,7 +73,7 @@ type Repairer struct {
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
 
-	jobSlots, callSlots, probeSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
+	jobSlots, callSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
 
 	sweepStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
@@ -96,7 +95,7 @@ func New(config Config) *Repairer {
 	r := &Repairer{
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
-		probeSlots: semaphore.NewWeighted(nodeProbes), fetchSlots: semaphore.NewWeighted(nodeFetches),
+		fetchSlots: semaphore.NewWeighted(nodeFetches),
 		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
 		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(),
@@ -111,7 +110,7 @@ func New(config Config) *Repairer {
 func (r *Repairer) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, sweepScanGap) {
 		for _, h := range r.watched() {
-			if progress, ok := r.config.Progress(h.id); ok {
+			if progress, ok := r.config.Streams().Progress(h.id); ok {
 				h.sweepIfDue(progress, time.Now())
 			}
 		}

@@ -90,7 +90,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		checks: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "driftwood_repair_checks_total", Help: "Checks of marked accounts, by outcome.",
 		}, []string{"outcome"}),
-		probes:      counter("driftwood_repair_probes_total", "Connections made to find the end of a host's stream."),
+		probes:      counter("driftwood_repair_probes_total", "Silent streams that were dialled again, to find their end."),
 		sweeps:      counter("driftwood_repair_sweeps_total", "Comparisons of a host's list of repositories with ours."),
 		exportBytes: counter("driftwood_repair_export_bytes_total", "Bytes of repositories fetched."),
 		jobs: factory.NewGauge(prometheus.GaugeOpts{

@@ -47,8 +47,26 @@ func (j *job) resync(ctx context.Context) error {
 		j.log.Debug("a resync goes by the signed head", "did", j.did, "host", j.name, "cause", err)
 		finding, err = j.fetchHead(ctx)
 	}
+	if err == nil && j.facts.Outruns(&finding) {
+		err = j.holdBack(ctx, &finding)
+	}
 	if err == nil {
 		err = j.conclude(ctx, finding)
+	}
+	return err
+}
+
+// holdBack keeps a head from passing over commits that the stream may yet bring.
+func (j *job) holdBack(ctx context.Context, finding *model.Finding) (err error) {
+	j.stage.Store(Waiting)
+	stream := j.beginWait(j.did, finding.Head.Rev)
+	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp && j.facts.Current.Parked == 0; {
+		if evidence, err = j.awaitEvidence(ctx, stream, evidence, mostRest); err == nil {
+			err = j.reread(ctx)
+		}
+	}
+	if j.facts.Current.Parked > 0 {
+		finding.Frame = nil // the parked commits mend the chain, and the next check sees to the rest
 	}
 	return err
 }
@@ -140,7 +158,7 @@ func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Fi
 			return model.Finding{}, errors.New("the host's export is older than the head that it named")
 		}
 		if hasHead && !policy.Advances(&j.facts.Current, head) {
-			return j.imported(head), nil
+			return j.imported(head)
 		}
 		finding, err = j.prove(ctx, repo)
 		if !errors.Is(err, export.ErrIncomplete) || (hasHead && head.Rev == since) {
@@ -153,11 +171,14 @@ func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Fi
 }
 
 // imported is the finding when a host made up a new rev for an old commit.
-func (j *job) imported(head verify.Head) model.Finding {
-	if head.Commit == j.facts.Current.Head.Commit {
-		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}
+func (j *job) imported(head verify.Head) (model.Finding, error) {
+	switch {
+	case j.facts.Current.Parked > 0:
+		return model.Finding{}, downloadError{errors.New("the host's export is older than commits that it has sent")}
+	case head.Commit == j.facts.Current.Head.Commit:
+		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
 	}
-	return model.Finding{Kind: model.HostRewound, Basis: j.facts.Current}
+	return model.Finding{Kind: model.HostRewound, Basis: j.facts.Current}, nil
 }
 
 func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, error) {

@@ -9,14 +9,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -39,7 +36,6 @@ type world struct {
 	repos              map[string]*atptest.Account
 	accounts           map[string]*model.Account
 	progress           model.StreamProgress
-	hostSeq            int64
 	methods            map[string]http.HandlerFunc // replace the honest ones
 	calls              map[string]int
 	findings           []model.Finding
@@ -52,8 +48,8 @@ func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{
 		t: t, repos: map[string]*atptest.Account{}, accounts: map[string]*model.Account{},
-		methods: map[string]http.HandlerFunc{}, calls: map[string]int{}, hostSeq: 10,
-		progress: model.StreamProgress{Read: 10, Settled: 10, Connected: true, IdleSince: time.Now()},
+		methods: map[string]http.HandlerFunc{}, calls: map[string]int{},
+		progress: model.StreamProgress{Read: 10, Settled: 10, Connected: true},
 	}
 	server := httptest.NewServer(w)
 	t.Cleanup(server.Close)
@@ -64,10 +60,7 @@ func newWorld(t *testing.T) *world {
 	w.repairer = New(Config{
 		Dir: t.TempDir(), Control: client, Outbound: outbound.New(outbound.Config{AllowPrivate: true}),
 		Verifier: verify.New(), Log: slog.New(slog.DiscardHandler),
-		Progress: func(model.HostID) (p model.StreamProgress, ok bool) {
-			w.do(func() { p, w.looks = w.progress, w.looks+1 })
-			return p, true
-		},
+		Streams: func() Streams { return w },
 	})
 	var running sync.WaitGroup
 	running.Go(func() { client.Run(t.Context()) })
@@ -185,10 +178,6 @@ func (w *world) serveControl(network *rpc.Network) {
 
 func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	method := strings.TrimPrefix(r.URL.Path, "/xrpc/com.atproto.sync.")
-	if method == "subscribeRepos" {
-		w.serveStream(out, r)
-		return
-	}
 	w.do(func() {
 		w.calls[method]++
 		if replaced := w.methods[method]; replaced != nil {
@@ -223,22 +212,20 @@ func (w *world) answer(out http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serveStream sends the newest event to a replay that is behind, and a new one to a live reader.
-func (w *world) serveStream(out http.ResponseWriter, r *http.Request) {
-	conn, _, _, err := ws.UpgradeHTTP(r, out)
-	if err != nil {
-		return
+// Progress gives a busy and punctual stream, unless the test has set another.
+func (w *world) Progress(model.HostID) (p model.StreamProgress, ok bool) {
+	w.do(func() { p, w.looks = w.progress, w.looks+1 })
+	if p.Advanced.IsZero() {
+		p.Advanced, p.Clock = time.Now(), time.Now()
 	}
-	defer conn.Close()
-	w.do(func() {
-		w.calls["subscribeRepos"]++
-		cursor, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64)
-		if err != nil {
-			w.hostSeq++
-		}
-		if cursor < w.hostSeq {
-			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(atptest.NewAccount("neighbour").IdentityFrame(w.hostSeq, "")))
-		}
-	})
-	_, _, _ = wsutil.ReadClientData(conn) // answers pings until the probe leaves
+	return p, true
+}
+
+func (w *world) Redial(model.HostID, time.Time) bool {
+	w.do(func() { w.calls["redial"]++ })
+	return true
+}
+
+func (w *world) AwaitJudged(context.Context, model.HostID, string, model.StreamPosition) bool {
+	return false
 }

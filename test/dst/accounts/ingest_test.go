@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -211,7 +212,9 @@ type reader struct {
 	passed, settled   model.StreamPosition
 	connected, paused bool
 	idleSince         time.Time
-	owed              int // bytes that the core has yet to give back
+	pace              stream.Pace
+	redial            bool // repair wants a new connection
+	owed              int  // bytes that the core has yet to give back
 }
 
 func (s *session) newReader(assigned model.Host) *reader {
@@ -235,7 +238,9 @@ func (r *reader) connect() {
 	cursor, restarts := r.tracker.Dial(), h.restarts
 	r.connected, r.idleSince = true, r.clock()
 	defer func() { r.connected, r.idleSince = false, time.Time{} }()
-	r.tracker.Opened(r.clock().Sub(r.added))
+	r.redial = false
+	r.pace.Open(r.clock(), r.tracker.Echoes())
+	r.tracker.Opened(r.clock().Sub(r.added), r.clock())
 	r.pass(nil)
 	switch {
 	case cursor > h.seq && !r.take(&frame{Event: event.Event{Kind: event.Error, Name: "FutureCursor"}}):
@@ -243,7 +248,7 @@ func (r *reader) connect() {
 	case cursor != model.Live && cursor < h.expired && !r.take(&frame{Event: event.Event{Kind: event.Info, Name: "OutdatedCursor"}}):
 		return
 	}
-	for next := h.indexAfter(cursor); restarts == h.restarts; r.sleep(r.between(0, 2*pollInterval)) {
+	for next := h.indexAfter(cursor); restarts == h.restarts && !r.redial; r.sleep(r.between(0, 2*pollInterval)) {
 		for ; next < len(h.stream) && r.now >= h.stalledUntil && !r.paused; next++ {
 			if !r.take(h.stream[next]) {
 				return
@@ -261,6 +266,8 @@ func (r *reader) connect() {
 // take reports whether the connection goes on.
 func (r *reader) take(f *frame) bool {
 	action := r.tracker.Frame(&f.Event, r.clock())
+	cursor, waited := r.tracker.Position().Cursor, r.clock().Sub(cmp.Or(r.idleSince, r.clock()))
+	r.pace.Event(&f.Event, cursor > 0 && cursor != r.passed.Cursor, waited, r.clock())
 	r.idleSince = r.clock()
 	if action != stream.Take {
 		f = nil
@@ -282,7 +289,7 @@ func (r *reader) pass(f *frame) {
 }
 
 func (r *reader) progress() model.StreamProgress {
-	progress := model.StreamProgress{Epoch: r.passed.Epoch, Read: r.passed.Cursor, Settled: r.settled.Cursor, Connected: r.connected, IdleSince: r.idleSince}
+	progress := model.StreamProgress{Epoch: r.passed.Epoch, Read: r.passed.Cursor, Settled: r.settled.Cursor, Connected: r.connected, IdleSince: r.idleSince, StreamPace: r.pace.StreamPace}
 	if r.settled.Epoch != r.passed.Epoch {
 		progress.Settled = model.Live
 	}

@@ -1,15 +1,18 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
 	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -61,20 +64,29 @@ func (p *repairer) startChecks() {
 	}
 }
 
-// awaitEvidence returns once the evidence is better than known, or patience runs out.
-func (p *repairer) awaitEvidence(asked, probeAt time.Time, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
+// ask begins a wait for the stream.
+func (p *repairer) ask(named tid.TID) policy.Question {
+	p.catchUp.Observe(p.progress(), p.clock())
+	return p.catchUp.Ask(named)
+}
+
+// awaitEvidence returns once the evidence is better than known, or patience runs out. A sweep names no account.
+func (p *repairer) awaitEvidence(q policy.Question, did string, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
 	if p.sabotage.noPatience {
 		return policy.CaughtUp, nil
 	}
 	for began, lastConnected := p.now, p.now; ; {
 		p.sleep(repairTick)
 		p.catchUp.Observe(p.progress(), p.clock())
-		if !p.clock().Before(probeAt) {
-			p.probe(asked)
+		evidence := p.catchUp.Explains(q)
+		if did != "" {
+			evidence, p.redial = p.catchUp.Since(q), p.redial || p.catchUp.WantsDial(q)
 		}
-		switch evidence := p.catchUp.Since(asked); {
-		case evidence > known || p.connected && p.now-began >= patience:
+		switch {
+		case evidence > known && p.judged(did):
 			return evidence, nil
+		case p.connected && p.now-began >= patience:
+			return known, nil
 		case p.connected:
 			lastConnected = p.now
 		case p.now-lastConnected > 10*time.Second:
@@ -83,29 +95,14 @@ func (p *repairer) awaitEvidence(asked, probeAt time.Time, known policy.Evidence
 	}
 }
 
-func (p *repairer) probe(asked time.Time) {
-	if probe, ok := p.catchUp.StartProbe(asked, p.clock()); ok {
-		p.spawn(p.ctx, func() {
-			sighting := p.listen(probe)
-			p.catchUp.EndProbe(probe, sighting, 0, p.clock())
-		})
-	}
-}
-
-func (p *repairer) listen(probe policy.Probe) policy.Sighting {
-	h := p.host
-	next, restarts := h.indexAfter(probe.Cursor()), h.restarts
-	for end := p.now + probe.Listen(); h.up() && restarts == h.restarts && probe.Cursor() <= h.seq; p.sleep(repairTick) {
-		for _, f := range h.stream[next:] {
-			if !probe.Replay || f.Seq > probe.Read {
-				return policy.Sighting{Seq: f.Seq, Time: f.Time}
-			}
-		}
-		if p.now >= end {
-			return policy.Sighting{Silent: true}
+func (p *repairer) judged(did string) bool {
+	barrier := &triage.Barrier{Source: p.source, DID: did, UpTo: p.passed}
+	for end := p.now + 10*time.Second; p.now < end; p.sleep(repairTick) {
+		if p.settled == barrier.UpTo || p.core.Passed(barrier) {
+			return true
 		}
 	}
-	return policy.Sighting{}
+	return false
 }
 
 // call asks the host something.
@@ -176,17 +173,19 @@ func (j *job) check() error {
 func (j *job) decide() (decision policy.Decision, err error) {
 	facts, asked := &j.facts, j.clock()
 	j.past.Heard(facts, asked)
-	probeAt := asked
-	if facts.Basis.ParkedRev != 0 && policy.SameStatus(facts.Basis.HostStatus, facts.Answer.Status) {
-		probeAt = asked.Add(policy.MovedOnWithin)
-	}
+	q := j.ask(facts.Answer.Rev)
 	for err == nil {
 		facts.Now = j.clock()
-		decision = policy.Judge(facts)
-		if decision.Action != policy.Wait {
-			break
+		switch decision = policy.Judge(facts); decision.Action {
+		case policy.Wait:
+			facts.Evidence, err = j.awaitEvidence(q, j.did, facts.Evidence, min(max(200*ms, j.clock().Sub(asked)), time.Minute))
+		case policy.AskAgain:
+			j.sleep(max(0, asked.Add(policy.StatusStands).Sub(j.clock())))
+			err = j.call(func() { facts.Again = new(j.host.answer(j.did)) })
+		default:
+			return decision, nil
 		}
-		if facts.Evidence, err = j.awaitEvidence(asked, probeAt, facts.Evidence, min(max(200*ms, j.clock().Sub(asked)), time.Minute)); err == nil {
+		if err == nil {
 			err = j.reread()
 		}
 	}
@@ -212,8 +211,24 @@ func (j *job) conclude(f model.Finding) model.Account {
 
 func (j *job) resync() error {
 	finding, err := j.fetch()
+	if err == nil && j.facts.Outruns(&finding) {
+		err = j.holdBack(&finding)
+	}
 	if err == nil {
 		j.conclude(finding)
+	}
+	return err
+}
+
+func (j *job) holdBack(finding *model.Finding) (err error) {
+	q := j.ask(finding.Head.Rev)
+	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp && j.facts.Current.Parked == 0; {
+		if evidence, err = j.awaitEvidence(q, j.did, evidence, 3*time.Second); err == nil {
+			err = j.reread()
+		}
+	}
+	if j.facts.Current.Parked > 0 {
+		finding.Frame = nil
 	}
 	return err
 }
@@ -236,6 +251,11 @@ func (j *job) fetch() (model.Finding, error) {
 		return model.Finding{}, errors.New("no export")
 	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
 		return model.Finding{}, errors.New("an old export")
+	case basis.Parked > 0 && !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
+		if j.past.NoExportSince = cmp.Or(j.past.NoExportSince, j.clock()); j.clock().Sub(j.past.NoExportSince) < 2*time.Minute {
+			return model.Finding{}, errors.New("an export from before its parked commits")
+		}
+		return model.Finding{Kind: model.Resynced, Basis: *basis, Head: model.Head{Rev: basis.ParkedRev}}, nil
 	case head.Commit == basis.Head.Commit && !basis.OwesSync:
 		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
 	case !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
@@ -270,7 +290,7 @@ func (p *repairer) sweepIfDue() {
 		return
 	}
 	if reset {
-		p.awaitCaughtUp()
+		p.awaitStream(nil)
 	}
 	list := p.readList()
 	for _, l := range list {
@@ -282,8 +302,8 @@ func (p *repairer) sweepIfDue() {
 	p.noteListed(slices.DeleteFunc(slices.Clone(list), func(l listed) bool {
 		return policy.Suspect(&l.before, l.Answer, record) || !policy.Unnoted(&l.before, l.Answer) || l.before.Identity.Host != record.Name
 	}))
-	if !reset && len(differing) > 0 {
-		p.awaitCaughtUp()
+	if len(differing) > 0 {
+		p.awaitStream(list)
 		differing = slices.DeleteFunc(differing, func(l listed) bool {
 			return !policy.StillSuspect(&l.before, new(p.read(l.before.DID)), l.Answer, record)
 		})
@@ -311,10 +331,14 @@ func (p *repairer) sweepIfDue() {
 	p.record.Compared = max(p.record.Compared, record.Position.Epoch)
 }
 
-func (p *repairer) awaitCaughtUp() {
-	asked := p.clock()
+func (p *repairer) awaitStream(list []listed) {
+	var newest tid.TID
+	for _, l := range list {
+		newest = max(newest, l.Rev)
+	}
+	q := p.ask(newest)
 	for evidence := policy.Behind; evidence < policy.CaughtUp; {
-		evidence, _ = p.awaitEvidence(asked, asked, evidence, time.Minute)
+		evidence, _ = p.awaitEvidence(q, "", evidence, time.Minute)
 	}
 }
 

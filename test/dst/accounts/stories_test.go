@@ -106,7 +106,7 @@ func TestStories(t *testing.T) {
 			w.runUntil(w.now + 20*time.Second)
 			a.home.send(last.Event)
 		},
-		"a host loses the event that a probe saw": func(w *world, a *account) {
+		"a host loses events that were held up": func(w *world, a *account) {
 			w.postAndWait(a)
 			h, busy := a.home, w.accounts[hostCount-1]
 			lost := h.write(a)
@@ -116,7 +116,7 @@ func TestStories(t *testing.T) {
 				w.post(busy, 1)
 				w.runUntil(w.now + 100*ms)
 			}
-			// The reader gets none of what follows, and a probe's connection does.
+			// The reader gets none of what follows.
 			read, head := len(h.stream), busy.repo().head
 			h.stalledUntil = w.now + 1500*ms
 			for range 12 {

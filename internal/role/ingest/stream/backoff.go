@@ -53,6 +53,9 @@ func NewBackoff(h model.Host, now time.Time) Backoff {
 // Forgive makes the next dial a trusted one.
 func (b *Backoff) Forgive() { b.wait, b.imported = 0, false }
 
+// Replaced says that a connection was ended by the relay, and not for any failure.
+func (b *Backoff) Replaced() { *b = Backoff{workedEver: true, workedLately: true} }
+
 // Worked reports whether the host has ever given events or held a connection.
 func (b *Backoff) Worked() bool { return b.workedEver }
 

@@ -24,6 +24,7 @@ func fresh(seq int64) *event.Event {
 
 var (
 	outdated = &event.Event{Kind: event.Info, Name: "OutdatedCursor"}
+	expired  = &event.Event{Kind: event.Error, Name: "OutdatedCursor"}
 	future   = &event.Event{Kind: event.Error, Name: "FutureCursor"}
 	tooSlow  = &event.Event{Kind: event.Error, Name: "ConsumerTooSlow"}
 )
@@ -62,8 +63,20 @@ func TestTracker(t *testing.T) {
 		"first events aged out":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
 		"first events are kept":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
 		"live, after a break": {model.StreamPosition{Cursor: model.Live}, []any{
-			dial(model.Live), known(time.Second), dial(model.Live), known(time.Hour), frame{old(70), Take}, dial(69), known(time.Hour),
-		}, 1, 70},
+			dial(model.Live), known(time.Second), dial(0), known(time.Hour), frame{outdated, Skip}, frame{old(69), Skip},
+			dial(69), frame{fresh(70), Take}, frame{old(71), Take}, dial(70), known(time.Hour),
+		}, 1, 71},
+		"live, under another reader": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
+			dial(0), frame{old(69), Skip}, dial(69), frame{future, Redial}, dial(0), frame{fresh(1), Take},
+		}, 0, 1},
+		"a dropped backlog stays dropped": {model.StreamPosition{Epoch: 1, Cursor: model.Live}, []any{
+			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(0), frame{fresh(5), Skip},
+		}, 1, model.Live},
+		"outdated, as an error": {at10, []any{
+			dial(9), frame{expired, Redial}, dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),
+		}, 2, model.Live},
+		"outdated in midstream":   {at10, []any{dial(9), frame{old(11), Take}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
+		"a second poison frame":   {at10, []any{dial(9), junk(Redial), junk(Redial), junk(Redial), junk(Skip), wait(time.Minute), junk(Skip)}, 2, 10},
 		"live":                    {model.StreamPosition{Cursor: model.Live}, []any{dial(model.Live), frame{old(70), Take}, dial(69)}, 0, 70},
 		"host ignores the cursor": {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
 		"reset without an error":  {at10, []any{dial(9), frame{fresh(3), Redial}, dial(0)}, 1, 0},
@@ -86,11 +99,11 @@ func TestTracker(t *testing.T) {
 				case dial:
 					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
 				case known:
-					tracker.Opened(time.Duration(step))
+					tracker.Opened(time.Duration(step), now)
 				case wait:
 					now = now.Add(time.Duration(step))
 				case junk:
-					require.EqualValues(t, step, tracker.Unreadable(), "step %d", i)
+					require.EqualValues(t, step, tracker.Unreadable(now), "step %d", i)
 				case frame:
 					require.Equal(t, step.want, tracker.Frame(step.ev, now), "step %d", i)
 				}

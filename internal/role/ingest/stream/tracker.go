@@ -18,8 +18,11 @@ const (
 	poisonTries = 3
 	// fallenFor is how long new events may carry old seqs before those are the new numbering.
 	fallenFor = 10 * time.Second
+	missedGap = time.Second
 	// newFor is how long after a host is added it cannot have lost an event that we should have read.
 	newFor = 10 * time.Second
+	// clockSlack is how slow an imported host's clock may be. Earlier events do no harm there, as they would after a dropped backlog.
+	clockSlack = 5 * time.Minute
 )
 
 // Action is what to do with a frame.
@@ -45,6 +48,9 @@ type Tracker struct {
 	// tells a replay from a new event under an old seq.
 	newest  time.Time
 	strikes int // unreadable frames since the cursor last moved
+	// passedOver is the last seq that was made before the position's Start.
+	passedOver int64
+	lastMissed time.Time
 
 	// The rest describes the present connection.
 	dialled int64
@@ -69,12 +75,24 @@ func (t *Tracker) Dial() int64 {
 	if !t.joined && t.position.Digest != 0 {
 		t.dialled--
 	}
+	if !t.position.Start().IsZero() {
+		t.dialled = t.passedOver
+	}
 	return t.dialled
 }
 
+// Echoes reports whether the connection has asked for an event that we have.
+func (t *Tracker) Echoes() bool { return t.dialled < t.position.Cursor }
+
 // Opened says that the connection is open, and how long ago the host was added.
-// With no event to resume from, only its list of repositories shows what it did meanwhile.
-func (t *Tracker) Opened(known time.Duration) {
+// With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
+func (t *Tracker) Opened(known time.Duration, now time.Time) {
+	if t.dialled == model.Live {
+		if t.position.Epoch == 0 {
+			now = now.Add(-clockSlack)
+		}
+		t.position = t.position.StartingAt(now)
+	}
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
 	if t.unwatched && t.position.Cursor == model.Live {
 		t.position.Epoch++
@@ -85,17 +103,27 @@ func (t *Tracker) Opened(known time.Duration) {
 func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 	switch {
 	case ev.Kind == event.Error:
-		if ev.Name == "FutureCursor" && !t.joined {
+		switch {
+		case ev.Name == "FutureCursor" && !t.joined:
 			t.restart()
+		case ev.Name == "FutureCursor":
+			t.passedOver = 0
+		case ev.Name == "OutdatedCursor" && t.dialled == 0: // it has no way to ask for its oldest event
+			t.position = model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: model.Live}
+		case ev.Name == "OutdatedCursor": // the protocol has it as an #info
+			t.outdated(now)
 		}
 		return Redial
 	case ev.Kind == event.Info:
-		if ev.Name == "OutdatedCursor" && (!t.joined || t.unwatched) {
-			return t.outdated()
+		if ev.Name == "OutdatedCursor" {
+			return t.outdated(now)
 		}
 		return Skip
 	case ev.Seq <= 0:
 		return Take
+	case t.dialled != model.Live && !ev.Time.IsZero() && ev.Time.Before(t.position.Start()):
+		t.passedOver = ev.Seq
+		return Skip
 	case ev.Seq > t.position.Cursor:
 		// A gap is no fault, even over the cursor: deleting an account erases its events.
 		t.moveTo(ev)
@@ -107,19 +135,33 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 }
 
 // Unreadable takes a message that is no frame. The first few end the connection.
-func (t *Tracker) Unreadable() Action {
+func (t *Tracker) Unreadable(now time.Time) Action {
 	t.strikes++
 	if t.strikes <= poisonTries {
 		return Redial
 	}
-	if t.strikes == poisonTries+1 {
-		t.position.Epoch++
-	}
+	t.missed(now)
 	return Skip
 }
 
-func (t *Tracker) outdated() Action {
-	if t.dialled < t.position.Cursor {
+// missed notes events that were passed over in mid-stream. The comparison waits for longer than missedGap, so one serves for a burst.
+func (t *Tracker) missed(now time.Time) {
+	if now.Sub(t.lastMissed) >= missedGap {
+		t.position.Epoch, t.lastMissed = t.position.Epoch+1, now
+	}
+}
+
+func (t *Tracker) outdated(now time.Time) Action {
+	switch {
+	case t.position.Cursor == model.Live:
+		t.passedOver = 0
+		return Skip // Opened has raised the epoch
+	case t.joined && t.position.Cursor > 0:
+		t.missed(now)
+		return Skip
+	case t.joined && !t.unwatched:
+		return Skip
+	case t.dialled < t.position.Cursor:
 		// Perhaps only the event that we already have is gone, as on any quiet host. No later reader asks for it either.
 		t.position.Digest = 0
 		return Redial

@@ -3,24 +3,23 @@ package policy
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 const (
-	// StreamLag is how long a healthy host may take to put a change on its stream,
-	// in order or not. The reference host polls its own log once a second.
-	StreamLag = 2 * time.Second
-	// mostHostDelay caps the wait for a host whose events arrive with old times,
-	// since its clock may simply be wrong.
-	mostHostDelay = 15 * time.Second
-	// settleTime is how long an event that was read normally takes to settle, with room to spare.
-	settleTime = 2 * time.Second
-	// MovedOnWithin is the longest that a stream with no backlog takes to give MovedOn.
-	MovedOnWithin = StreamLag + 3*settleTime
+	StreamLag = model.StreamLag
+	patience  = model.StreamPatience
+	// overdue is the patience for an event that the host is known to have.
+	overdue = 2 * patience
+	// timeGrain is that of an event's time. A rev has a finer one.
+	timeGrain = time.Millisecond
+	// mostLag is the most that a silent stream is believed to run late. Beyond that, its clock is wrong.
+	mostLag = 12 * time.Hour
+	// skewMemory outlasts the usual time between sweeps, which renew it.
+	skewMemory = 2 * time.Hour
 	// farEnough seqs past a commit, no earlier commit is still expected.
 	farEnough = 1000
-	// mostProbeGap is the longest pause between probes that prove nothing.
-	mostProbeGap = 10 * time.Second
 )
 
 // Evidence says how far the stream has come since a host was asked.
@@ -29,146 +28,119 @@ type Evidence uint8
 const (
 	// Behind promises nothing.
 	Behind Evidence = iota
-	// MovedOn: what closely followed the events read by then has had its turn too.
+	// MovedOn: what closely followed the events read by then has been read too.
 	MovedOn
-	// CaughtUp: all that the host had done by then is settled, or will never come.
+	// CaughtUp: all that the host had done by then has been read, or will never come.
 	CaughtUp
 )
 
-// horizon is a moment that the stream is known to have passed, and the next one
-// that it will have passed once seq is settled.
-type horizon struct {
-	reached, next time.Time
-	seq           int64
+// Question is a moment at which a host answered, and where its stream stood then.
+type Question struct {
+	asked time.Time
+	// named is the time of the rev in the answer, by the host's clock.
+	named time.Time
+	clock time.Time
+	read  int64
 }
 
-func (h *horizon) pending() bool { return h.next.After(h.reached) }
-
-func (h *horizon) settle(settled int64) {
-	if h.pending() && settled >= h.seq {
-		h.reached = h.next
-	}
-}
-
-// Probe is a second, short connection that finds the end of a host's stream.
+// CatchUp tells a host's backlog, and its lateness, from its gaps. The zero value is ready.
 //
-// While our stream is busy, the probe is live, and its first event marks the end.
-// While ours is idle, the probe replays from where ours stands, and its silence
-// shows that nothing is left: idleness alone could be a dead connection.
-type Probe struct {
-	Epoch  uint32
-	Began  time.Time
-	Replay bool
-	Read   int64
-}
-
-// Cursor is where the probe subscribes. A replay starts one early, so that the
-// host shows a sign of life.
-func (p Probe) Cursor() int64 {
-	if p.Replay && p.Read > 0 {
-		return p.Read - 1
-	}
-	return model.Live
-}
-
-// Listen is how long the probe waits for an event.
-func (p Probe) Listen() time.Duration {
-	if p.Replay {
-		return StreamLag / 2
-	}
-	return StreamLag
-}
-
-// Sighting is the outcome of a probe. The zero value is a failure.
-type Sighting struct {
-	// Seq and Time are those of the first event that is new to the probe.
-	Seq  int64
-	Time time.Time
-	// Silent says that the host answered, but sent no such event.
-	Silent bool
-}
-
-// CatchUp tells a host's backlog from its gaps, for all its accounts at once.
-// The zero value is ready.
+// A stream that advances has caught up once it brings an event that was made after the answer.
+// One that does not is dialled again, since only a new connection's silence shows that nothing is left.
 type CatchUp struct {
-	progress          model.StreamProgress
-	movedOn, caughtUp horizon
-	movedOnRead       time.Time // when movedOn.seq was seen to be read
-	probing           bool
-	nextProbe         time.Time
-	fruitless         Spell
+	progress model.StreamProgress
+	now      time.Time
+	// The host had nothing for us at drained, and trial is a later dial that may show the same.
+	drained, trial time.Time
+	// The host's clock was at most slow behind ours at sighted, for it named a rev of that time.
+	slow    time.Duration
+	sighted time.Time
+}
+
+// Ask begins the wait for what a host had done when it named a rev, or none. Observe comes first.
+func (c *CatchUp) Ask(named tid.TID) Question {
+	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, read: c.progress.Read}
+	c.Named(named, c.now)
+	return q
+}
+
+// Named takes in a rev that the host has just named. A recent one tells a late stream from a slow clock.
+func (c *CatchUp) Named(rev tid.TID, now time.Time) {
+	if age := max(0, now.Sub(rev.Time())); age <= c.slow || now.Sub(c.sighted) > skewMemory {
+		c.slow, c.sighted = age, now
+	}
 }
 
 // Observe takes in ingest's progress.
 func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
-	if p.Epoch != c.progress.Epoch {
-		c.movedOn.next, c.caughtUp.next = time.Time{}, time.Time{}
+	c.progress, c.now = p, now
+	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
+		c.trial = p.Opened
 	}
-	c.progress = p
-	c.caughtUp.settle(p.Settled)
-	if p.Connected {
-		c.moveOn(p, now)
+	switch tried := now.Sub(c.trial); {
+	case !c.idle():
+	case p.Begun && p.Opened.After(p.Advanced):
+		c.drained = p.Opened
+	case c.trial.After(p.Advanced) && (tried >= overdue || tried >= patience && !p.Echoes):
+		c.drained = c.trial
 	}
 }
 
-// moveOn does not insist on Settled, which one other account's wait for the
-// directory holds back for half a minute.
-func (c *CatchUp) moveOn(p model.StreamProgress, now time.Time) {
-	h := &c.movedOn
-	switch {
-	case !p.IdleSince.IsZero() && (!h.pending() || p.Read < h.seq):
-		h.next, h.seq, c.movedOnRead = now.Add(-StreamLag), p.Read, now
-	case !h.pending():
-		h.next, h.seq, c.movedOnRead = now.Add(-StreamLag), p.Read+farEnough, time.Time{}
-	case p.Read >= h.seq && c.movedOnRead.IsZero():
-		c.movedOnRead = now
-	case p.Read >= h.seq && now.Sub(c.movedOnRead) >= settleTime:
-		h.settle(p.Read)
-	}
-	h.settle(p.Settled)
+func (c *CatchUp) idle() bool {
+	p := &c.progress
+	return p.Connected && !p.IdleSince.IsZero() && c.now.Sub(p.IdleSince) >= StreamLag
 }
 
-// Since returns the evidence for an answer that came at a moment.
-func (c *CatchUp) Since(asked time.Time) Evidence {
+// Since returns the evidence for an answer. It speaks of what has been read, which may have yet to be judged.
+func (c *CatchUp) Since(q Question) Evidence {
+	p, after := &c.progress, q.asked.Add(StreamLag)
+	advancing, turn := !p.Advanced.Before(after), after.Add(c.lateness())
+	silent := c.idle() && c.isDrained(q) && c.now.Sub(p.Advanced) >= patience
 	switch {
-	case !c.caughtUp.reached.Before(asked):
+	case advancing && p.Clock.After(q.named.Add(StreamLag)) && (p.Clock.After(after) || p.Steady.After(turn)):
 		return CaughtUp
-	case !c.movedOn.reached.Before(asked):
+	case silent && c.now.After(turn) && (q.named.Sub(p.Clock) < timeGrain || c.now.Sub(c.due(q)) >= overdue):
+		return CaughtUp
+	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Read-q.read >= farEnough):
 		return MovedOn
 	}
 	return Behind
 }
 
-// StartProbe returns a probe if one could help an answer from that moment, and
-// none is under way. Report its outcome to EndProbe.
-func (c *CatchUp) StartProbe(asked, now time.Time) (Probe, bool) {
-	p := c.progress
-	idle := !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= StreamLag
-	// If the stream has gone idle before the end that a probe saw, the host may have lost that event.
-	onItsWay := c.caughtUp.pending() && (!idle || p.Read >= c.caughtUp.seq)
-	if c.probing || !p.Connected || onItsWay || c.Since(asked) == CaughtUp ||
-		now.Sub(asked) < StreamLag || now.Before(c.nextProbe) {
-		return Probe{}, false
+// Explains is Since for a sweep, which only has accounts checked. A stream that has nothing more for now is enough for that.
+func (c *CatchUp) Explains(q Question) Evidence {
+	if c.idle() {
+		return CaughtUp
 	}
-	c.probing = true
-	return Probe{Epoch: p.Epoch, Began: now, Replay: idle, Read: p.Read}, true
+	return c.Since(q)
 }
 
-// EndProbe takes in a probe's outcome, and any pause that the host asked for.
-func (c *CatchUp) EndProbe(p Probe, s Sighting, retryAfter time.Duration, now time.Time) {
-	c.probing, c.nextProbe = false, p.Began.Add(StreamLag/2)
-	moment := p.Began.Add(-StreamLag)
-	switch {
-	case p.Epoch != c.progress.Epoch:
-	case p.Replay && s.Silent:
-		c.caughtUp.next, c.caughtUp.seq, c.fruitless = moment, p.Read, Spell{}
-	case !p.Replay && s.Seq != 0:
-		// A live event with an old time shows a host whose own stream runs late.
-		if !s.Time.IsZero() && s.Time.Before(moment) {
-			moment = p.Began.Add(-min(p.Began.Sub(s.Time), mostHostDelay))
-		}
-		c.caughtUp.next, c.caughtUp.seq, c.fruitless = moment, s.Seq, Spell{}
-	default:
-		c.nextProbe = now.Add(max(retryAfter, c.fruitless.Again(now, mostProbeGap)))
+func (c *CatchUp) isDrained(q Question) bool {
+	return c.drained.After(q.asked) && c.drained.After(c.progress.Advanced)
+}
+
+// lateness is how long the stream takes to bring what happens now. What may be only a slow clock counts for little.
+func (c *CatchUp) lateness() time.Duration {
+	lag := c.progress.Lag
+	return max(0, min(lag, patience), lag-c.slow)
+}
+
+// due is when the stream should bring the commit that was named. A wrong clock is in both terms, and cancels out.
+func (c *CatchUp) due(q Question) time.Time {
+	due, latest := q.named.Add(c.progress.Lag), q.asked
+	if lag := c.progress.Lag; lag > 0 && lag <= mostLag {
+		latest = latest.Add(lag)
 	}
+	if due.After(latest) {
+		return latest
+	}
+	return due
+}
+
+// WantsDial reports whether a new connection, in place of the present one, could help a question.
+func (c *CatchUp) WantsDial(q Question) bool {
+	p := &c.progress
+	onTrial := p.Opened.After(p.Advanced) && p.Opened.After(c.drained)
+	expected := c.now.Sub(c.due(q)) < StreamLag && c.now.Sub(p.Advanced) < patience-StreamLag
+	return c.idle() && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
 }

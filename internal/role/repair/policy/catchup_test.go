@@ -6,137 +6,130 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
+	"driftwood.example/driftwood/test/atptest"
 )
 
-func busy(read, settled int64) model.StreamProgress {
-	return model.StreamProgress{Read: read, Settled: settled, Connected: true}
+// scene is a host that writes at a steady pace. At the epoch it names a commit that it has just made.
+type scene struct {
+	gap, late, skew time.Duration
+	// backlog is how far behind the reader begins, just before the answer. It reads ten times as fast as the host wrote.
+	backlog time.Duration
+	// The first connection stalls just before the answer. A later one takes slowStart to begin.
+	stalls    bool
+	slowStart time.Duration
+	lost      bool // the commit is left out, and the stream has nothing after it
+	noEcho    bool
+	noRev     bool // the answer is a status
+	listed    bool // the host has lately named another rev
 }
 
-func idle(read, settled int64) model.StreamProgress {
-	return model.StreamProgress{Read: read, Settled: settled, Connected: true, IdleSince: epoch}
+// play returns when the stream counts as caught up, and whether it has brought what the host had made by the answer.
+func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int) {
+	const step = 100 * time.Millisecond
+	var (
+		c    CatchUp
+		pace stream.Pace
+		q    Question
+	)
+	now := epoch.Add(-s.late - time.Minute - 2*s.gap)
+	if s.backlog > 0 {
+		now = epoch.Add(-step)
+	}
+	next := epoch.Add(-(s.late + s.backlog + time.Minute + 2*s.gap).Truncate(s.gap))
+	read, idleSince, begins := int64(0), now, now
+	pace.Open(now, false)
+	for ; now.Before(epoch.Add(s.late + time.Hour)); now = now.Add(step) {
+		stalled := s.stalls && dials == 0 && now.After(epoch.Add(-time.Second)) || now.Before(begins)
+		if !stalled && pace.Echoes && !pace.Begun {
+			pace.Event(&event.Event{Seq: read}, false, now.Sub(idleSince), now)
+			idleSince = now
+		}
+		reach := now.Add(-max(s.late, s.backlog-9*max(0, now.Sub(epoch))))
+		for ; !stalled && !next.After(reach) && (!s.lost || next.Before(epoch)); next = next.Add(s.gap) {
+			read++
+			pace.Event(&event.Event{Kind: event.Identity, Seq: read, Time: next.Add(s.skew)}, true, now.Sub(idleSince), now)
+			idleSince = now
+		}
+		c.Observe(model.StreamProgress{Read: read, Connected: true, IdleSince: idleSince, StreamPace: pace.StreamPace}, now)
+		switch {
+		case now.Before(epoch):
+		case now.Equal(epoch):
+			q = s.ask(&c)
+		case c.Since(q) == CaughtUp:
+			return now.Sub(epoch), next.After(epoch), dials
+		case c.WantsDial(q):
+			dials, idleSince, begins = dials+1, now, now.Add(s.slowStart)
+			pace.Open(now, !s.noEcho)
+		}
+	}
+	require.Fail(t, "the wait has no end")
+	return
 }
 
-// probed returns the state after a probe at second 3, for an answer at second 0.
-func probed(t *testing.T, progress model.StreamProgress, wantCursor int64, sighting Sighting) *CatchUp {
-	c := new(CatchUp)
-	c.Observe(progress, at(3))
-	_, early := c.StartProbe(epoch, at(1))
-	require.False(t, early, "the host may not have streamed the change yet")
-	probe, ok := c.StartProbe(epoch, at(3))
-	require.True(t, ok)
-	require.Equal(t, wantCursor, probe.Cursor())
-	_, second := c.StartProbe(epoch, at(3))
-	require.False(t, second)
-	c.EndProbe(probe, sighting, 0, at(4))
-	return c
+func (s scene) ask(c *CatchUp) Question {
+	rev := atptest.RevAt(epoch.Add(s.skew))
+	if s.listed {
+		c.Named(rev, epoch)
+	}
+	if s.noRev {
+		rev = tid.TID(0)
+	}
+	return c.Ask(rev)
 }
 
-func caughtUpAfter(c *CatchUp, progress model.StreamProgress) bool {
-	c.Observe(progress, at(5))
-	return c.Since(epoch) == CaughtUp
+func TestCatchUp(t *testing.T) {
+	const second, minute, hour = time.Second, time.Minute, time.Hour
+	for name, test := range map[string]struct {
+		scene
+		within time.Duration
+	}{
+		"busy":                          {scene{gap: second}, 4 * second},
+		"late":                          {scene{gap: second, late: 40 * second}, 45 * second},
+		"hours late":                    {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
+		"quiet and hours late":          {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
+		"late, with a fast clock":       {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
+		"late, with a slow clock":       {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
+		"a status on a late stream":     {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
+		"a status, with a slow clock":   {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
+		"a status behind a backlog":     {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
+		"a backlog, with a slow clock":  {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
+		"stalled":                       {scene{gap: second, stalls: true}, 6 * second},
+		"stalled, and slow to begin":    {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
+		"lost":                          {scene{gap: minute, lost: true}, overdue + second},
+		"lost, with a slow clock":       {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
+		"lost on a late stream":         {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
+		"lost, and a dial brings none":  {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
+		"lost, with no event to repeat": {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			after, brought, dials := test.play(t)
+			require.Equal(t, !test.lost, brought, "after %v", after)
+			require.LessOrEqual(t, after, test.within)
+			if test.lost || test.stalls {
+				require.NotZero(t, dials)
+			}
+			require.LessOrEqual(t, dials, 1+int(test.late/max(test.gap, patience)))
+		})
+	}
 }
 
-func TestBusyStreamMustSettleTheProbesFirstEvent(t *testing.T) {
-	c := probed(t, busy(10, 10), model.Live, Sighting{Seq: 500, Time: at(3)})
-	require.False(t, caughtUpAfter(c, busy(600, 499)))
-	require.True(t, caughtUpAfter(c, busy(600, 500)))
-	require.Equal(t, Behind, c.Since(at(2)), "a later answer needs a later probe")
-}
-
-func TestIdleStreamNeedsASilentReplay(t *testing.T) {
-	c := probed(t, idle(10, 9), 9, Sighting{Silent: true})
-	require.False(t, caughtUpAfter(c, idle(10, 9)))
-	require.True(t, caughtUpAfter(c, idle(10, 10)))
-}
-
-func TestProbesThatProveNothing(t *testing.T) {
-	reset := busy(900, 900)
-	reset.Epoch++
-	require.False(t, caughtUpAfter(probed(t, busy(10, 10), model.Live, Sighting{Seq: 500}), reset), "seqs of another epoch")
-	require.False(t, caughtUpAfter(probed(t, busy(10, 10), model.Live, Sighting{Silent: true}), busy(20, 20)), "a quiet host's backlog")
-	require.False(t, caughtUpAfter(probed(t, idle(10, 10), 9, Sighting{Seq: 11}), idle(10, 10)), "our connection is dead")
-	require.False(t, caughtUpAfter(probed(t, idle(10, 10), 9, Sighting{}), idle(10, 10)), "no answer")
-	require.False(t, caughtUpAfter(probed(t, busy(10, 10), model.Live, Sighting{Seq: 11, Time: at(-5)}), busy(20, 20)), "the host runs late")
-}
-
-func TestWrongClockOnlyDelays(t *testing.T) {
-	c := probed(t, busy(10, 10), model.Live, Sighting{Seq: 11, Time: at(-86400)})
-	c.Observe(busy(11, 11), at(5))
-	require.Equal(t, CaughtUp, c.Since(at(3).Add(-mostHostDelay)))
-}
-
-func TestMovedOn(t *testing.T) {
+func TestAStallDoesNotShowThatTheStreamHasMovedOn(t *testing.T) {
 	var c CatchUp
-	c.Observe(busy(10, 10), at(2))
-	c.Observe(busy(20, 20), at(60))
-	require.Equal(t, Behind, c.Since(epoch), "a paused stream may hold the missing commit")
-	c.Observe(idle(30, 29), at(61))
-	require.Equal(t, Behind, c.Since(epoch))
-	c.Observe(busy(40, 30), at(62))
-	require.Equal(t, MovedOn, c.Since(epoch))
+	p := model.StreamProgress{Read: 10, Connected: true, IdleSince: epoch, StreamPace: model.StreamPace{Advanced: epoch, Clock: epoch}}
+	c.Observe(p, epoch)
+	q := c.Ask(head(9).Rev)
+	c.Observe(p, at(3600))
+	require.Equal(t, Behind, c.Since(q))
+	require.True(t, c.WantsDial(q))
 
-	c.Observe(busy(40, 40), at(70))
-	c.Observe(busy(5000, 40+farEnough), at(71))
-	require.Equal(t, MovedOn, c.Since(at(68)))
-
-	c.Observe(idle(6000, 5000), at(80))
-	c.Observe(idle(6100, 5000), at(81))
-	require.Equal(t, Behind, c.Since(at(78)))
-	c.Observe(idle(6200, 5000), at(82))
-	require.Equal(t, MovedOn, c.Since(at(78)), "another account waits for the directory")
-}
-
-// checksIn counts the checks of an account that is tried whenever it is due.
-func checksIn(span time.Duration, problem string, newMarks bool) (checks int, longestGap time.Duration) {
-	var history History
-	account, last := model.Account{Mark: 1}, epoch
-	for now := epoch; now.Sub(epoch) < span; now = now.Add(250 * time.Millisecond) {
-		if newMarks {
-			account.Mark++
-		}
-		if history.Due(&account, now) {
-			history.Begin(now)
-			history.End(&account, problem, 0, now)
-			checks, longestGap, last = checks+1, max(longestGap, now.Sub(last)), now
-		}
-	}
-	return checks, longestGap
-}
-
-func TestBackoff(t *testing.T) {
-	checks, gap := checksIn(72*time.Hour, "stuck", false)
-	require.Less(t, checks, 120)
-	require.Equal(t, time.Hour, gap)
-
-	checks, gap = checksIn(time.Hour, "", true)
-	require.Less(t, checks, 100, "a resync after every commit")
-	require.Equal(t, time.Minute, gap)
-
-	_, gap = checksIn(20*time.Second, "stuck", false)
-	require.LessOrEqual(t, gap, 5*time.Second, "short trouble is soon over")
-}
-
-func TestHistoryRemembersAnswers(t *testing.T) {
-	var history History
-	hear := func(n int, seconds float64) [2]bool {
-		c := Case{Answer: hostAt(n)}
-		history.Heard(&c, at(seconds))
-		return [2]bool{c.Repeated, c.Changed}
-	}
-	require.Equal(t, [2]bool{false, false}, hear(1, 0))
-	require.Equal(t, [2]bool{false, false}, hear(1, 1))
-	require.Equal(t, [2]bool{true, false}, hear(1, 2))
-	require.Equal(t, [2]bool{false, true}, hear(2, 3))
-	require.Equal(t, [2]bool{true, true}, hear(2, 5))
-}
-
-func TestSpellEndsAndLongFetchesRest(t *testing.T) {
-	history, account := History{Spell: Spell{began: at(-3600), Repeats: 50}}, model.Account{Mark: 1}
-	history.End(&account, "", 5*time.Minute, epoch)
-	account.Mark++
-	require.False(t, history.Due(&account, at(599)))
-	require.True(t, history.Due(&account, at(600)))
-	history.Begin(at(700))
-	require.Zero(t, history.Repeats)
+	p.Read, p.Advanced, p.Clock, p.IdleSince = 11, at(3600), at(1), time.Time{}
+	c.Observe(p, at(3600))
+	require.Equal(t, Behind, c.Since(q), "a commit may follow its successor by that much")
+	p.Read, p.Clock = 12, at(3)
+	c.Observe(p, at(3600))
+	require.Equal(t, MovedOn, c.Since(q))
 }

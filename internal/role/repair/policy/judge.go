@@ -15,6 +15,9 @@ import (
 // inactive, or not at all, before consumers are told so.
 const settlingIn = time.Hour
 
+// StatusStands is how long a host must keep to a status that its stream has not brought, since its calls can trail that.
+const StatusStands = 10 * time.Second
+
 // Answer is what a host said of an account. Only an active one has a head, and
 // Commit is zero if the host gave the rev alone.
 type Answer model.Listed
@@ -40,6 +43,8 @@ type Case struct {
 	Basis, Current model.Account
 	Answer         Answer
 	Evidence       Evidence
+	// Again is a second answer, from just now.
+	Again *Answer
 	// Repeated says that the host gave the same answer at least StreamLag earlier,
 	// and Changed that it has named another rev before.
 	Repeated, Changed bool
@@ -57,6 +62,8 @@ const (
 	Conclude Action = iota + 1
 	// Wait judges the same answer again once the stream has moved on.
 	Wait
+	// AskAgain fills in Case.Again, once the answer is StatusStands old.
+	AskAgain
 	// Resync fetches the repository.
 	Resync
 	// Postpone drops the answer, and asks again after a pause.
@@ -92,6 +99,8 @@ func Judge(c *Case) Decision {
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
+	case c.Current.Parked > 0 && c.Current.ParkedRev > c.Current.Head.Rev:
+		return c.judgeGap() // signed commits outweigh any head that the host names
 	case c.Current.OwesSync && (c.hostIsAt(c.Current.Head) || c.Answer.Rev > c.Basis.Head.Rev):
 		return c.judgeGap()
 	case c.hostIsAt(c.Basis.Head):
@@ -107,6 +116,12 @@ func Judge(c *Case) Decision {
 // Advances reports whether a #sync of a head would tell consumers anything.
 func Advances(a *model.Account, head verify.Head) bool {
 	return head.Rev > a.Head.Rev || a.OwesSync && head.Commit == a.Head.Commit
+}
+
+// Outruns reports whether a finding's #sync is of a head that the stream has not been shown to lack.
+func (c *Case) Outruns(f *model.Finding) bool {
+	named := f.Head.Rev <= c.Answer.Rev || f.Head.Commit == c.Answer.Commit
+	return f.Frame != nil && f.Head.Rev > max(c.Basis.ParkedRev, c.Basis.Head.Rev) && (!named || c.Evidence < CaughtUp)
 }
 
 // Plain drops the reason "active", which some hosts give and which says nothing.
@@ -150,6 +165,10 @@ func (c *Case) judgeStatus() Decision {
 		return postpone("the account has moved, and its new host has not activated it yet")
 	case c.Evidence < CaughtUp:
 		return waitForStream
+	case c.Again == nil:
+		return Decision{Action: AskAgain}
+	case c.Again.Status != c.Answer.Status:
+		return postpone("the host has changed its word on the account's status")
 	}
 	return conclude(model.StatusDiffers)
 }
@@ -184,7 +203,7 @@ func (c *Case) judgeGap() Decision {
 	case c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero():
 		return postpone("the host's head is not signed with the directory's key")
 	case c.Evidence < CaughtUp && c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
-		return overtaken // a new check has the parked commit as its proof, and needs no probe
+		return overtaken // a new check has the parked commit as its proof
 	case c.Evidence < CaughtUp && !streamIsPastGap:
 		return waitForStream
 	}

@@ -40,11 +40,12 @@ func reaches(n int) tweak { return since(func(a *model.Account) { a.Head = head(
 func TestJudge(t *testing.T) {
 	var (
 		movedOn      tweak = func(c *Case) { c.Evidence = MovedOn }
-		caughtUp     tweak = func(c *Case) { c.Evidence = CaughtUp }
+		caughtUp     tweak = func(c *Case) { c.Evidence, c.Again = CaughtUp, &c.Answer }
 		repeated     tweak = func(c *Case) { c.Repeated = true }
 		badlySig     tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
 		later        tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
 		park               = func(a *model.Account) { a.ParkedRev = head(7).Rev }
+		commits            = both(func(a *model.Account) { a.Parked = 1 })
 		inactive           = both(func(a *model.Account) { a.HostStatus = deactivated })
 		headless           = both(func(a *model.Account) { a.Head = model.Head{} })
 		moved              = both(func(a *model.Account) { a.Trouble, a.TroubleAt = model.MovedTo+home.Host, epoch })
@@ -60,48 +61,52 @@ func TestJudge(t *testing.T) {
 		given  []tweak
 		want   Decision
 	}{
-		"same head":                        {hostAt(5), nil, inStep},
-		"same rev, and no commit named":    {Answer{Rev: head(5).Rev}, nil, inStep},
-		"imported under a made-up rev":     {Answer{Rev: head(9).Rev, Commit: head(5).Commit}, nil, inStep},
-		"ahead may be backlog":             {hostAt(7), nil, wait},
-		"ahead, and nothing is parked":     {hostAt(7), []tweak{movedOn}, wait},
-		"ahead, and the stream delivers":   {hostAt(7), []tweak{reaches(7)}, inStep},
-		"busy account runs past":           {hostAt(7), []tweak{caughtUp, reaches(9)}, inStep},
-		"lost last commit":                 {hostAt(7), []tweak{caughtUp, reaches(6)}, resync},
-		"first commit refused":             {hostAt(7), []tweak{headless, caughtUp}, resync},
-		"forgery for a dormant account":    {hostAt(-1e6), []tweak{headless, caughtUp}, inStep},
-		"refused commits, counting revs":   {hostAt(-1e6), []tweak{headless, caughtUp, func(c *Case) { c.Changed = true }}, resync},
-		"parked may be out of order":       {hostAt(7), []tweak{both(park)}, wait},
-		"parked for good":                  {hostAt(7), []tweak{both(park), movedOn}, resync},
-		"parked only after the answer":     {hostAt(7), []tweak{since(park), movedOn}, postponed},
-		"parked, but that gap has closed":  {hostAt(9), []tweak{both(park), movedOn, reaches(7)}, wait},
-		"calls trail the stream":           {hostAt(5), []tweak{both(park)}, postponed},
-		"parked commit was withdrawn":      {hostAt(5), []tweak{both(park), repeated}, inStep},
-		"behind once":                      {hostAt(3), nil, postponed},
-		"behind twice":                     {hostAt(3), []tweak{repeated}, rewound},
-		"another commit at our rev":        {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated}, rewound},
-		"behind, but our head moves":       {hostAt(3), []tweak{repeated, reaches(6)}, postponed},
-		"rev in the future":                {hostAt(1000), []tweak{caughtUp}, postponed},
-		"future has come":                  {hostAt(1000), []tweak{caughtUp, later}, resync},
-		"bad export is not fetched again":  {hostAt(7), []tweak{caughtUp, badlySig}, postponed},
-		"bad export, then a write":         {hostAt(8), []tweak{caughtUp, badlySig}, resync},
-		"bad export, then a new key":       {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
-		"identity changed meanwhile":       {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
-		"the #identity may yet come":       {hostAt(5), []tweak{owesIdentity, movedOn}, wait},
-		"the #identity never came":         {hostAt(5), []tweak{owesIdentity, caughtUp}, conclude(model.Unannounced)},
-		"commits came in its place":        {hostAt(7), []tweak{owesIdentity, since(func(a *model.Account) { a.Parked = 1 })}, conclude(model.Unannounced)},
-		"both inactive":                    {Answer{Status: deactivated}, []tweak{inactive}, inStep},
-		"both inactive, no reason given":   {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
-		"deactivation may be backlog":      {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
-		"lost deactivation":                {Answer{Status: deactivated}, []tweak{caughtUp}, differs},
-		"lost activation comes before gap": {hostAt(7), []tweak{inactive, caughtUp}, differs},
-		"newer status on the stream":       {Answer{Status: deactivated}, []tweak{caughtUp, since(func(a *model.Account) { a.StatusSeq = 9 })}, postponed},
-		"deleted":                          {Answer{Status: model.Deleted}, []tweak{inactive, caughtUp}, differs},
-		"not found, and never relayed":     {Answer{Status: model.Deleted}, []tweak{headless}, inStep},
-		"not found just after a move":      {Answer{Status: model.Deleted}, []tweak{moved, caughtUp}, postponed},
-		"not yet activated after a move":   {Answer{Status: deactivated}, []tweak{moved, caughtUp}, postponed},
-		"never activated after a move":     {Answer{Status: deactivated}, []tweak{moved, caughtUp, later}, differs},
-		"activated unannounced":            {hostAt(5), []tweak{inactive, moved, caughtUp}, differs},
+		"same head":                         {hostAt(5), nil, inStep},
+		"same rev, and no commit named":     {Answer{Rev: head(5).Rev}, nil, inStep},
+		"imported under a made-up rev":      {Answer{Rev: head(9).Rev, Commit: head(5).Commit}, nil, inStep},
+		"ahead may be backlog":              {hostAt(7), nil, wait},
+		"ahead, and nothing is parked":      {hostAt(7), []tweak{movedOn}, wait},
+		"ahead, and the stream delivers":    {hostAt(7), []tweak{reaches(7)}, inStep},
+		"busy account runs past":            {hostAt(7), []tweak{caughtUp, reaches(9)}, inStep},
+		"lost last commit":                  {hostAt(7), []tweak{caughtUp, reaches(6)}, resync},
+		"first commit refused":              {hostAt(7), []tweak{headless, caughtUp}, resync},
+		"forgery for a dormant account":     {hostAt(-1e6), []tweak{headless, caughtUp}, inStep},
+		"refused commits, counting revs":    {hostAt(-1e6), []tweak{headless, caughtUp, func(c *Case) { c.Changed = true }}, resync},
+		"parked may be out of order":        {hostAt(7), []tweak{both(park)}, wait},
+		"parked for good":                   {hostAt(7), []tweak{both(park), movedOn}, resync},
+		"parked only after the answer":      {hostAt(7), []tweak{since(park), movedOn}, postponed},
+		"parked, but that gap has closed":   {hostAt(9), []tweak{both(park), movedOn, reaches(7)}, wait},
+		"calls trail the stream":            {hostAt(5), []tweak{both(park)}, postponed},
+		"parked commit was withdrawn":       {hostAt(5), []tweak{both(park), repeated}, inStep},
+		"same head, but commits are parked": {hostAt(5), []tweak{both(park), commits, repeated, movedOn}, resync},
+		"behind, but commits are parked":    {hostAt(3), []tweak{both(park), commits, repeated, movedOn}, resync},
+		"behind once":                       {hostAt(3), nil, postponed},
+		"behind twice":                      {hostAt(3), []tweak{repeated}, rewound},
+		"another commit at our rev":         {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated}, rewound},
+		"behind, but our head moves":        {hostAt(3), []tweak{repeated, reaches(6)}, postponed},
+		"rev in the future":                 {hostAt(1000), []tweak{caughtUp}, postponed},
+		"future has come":                   {hostAt(1000), []tweak{caughtUp, later}, resync},
+		"bad export is not fetched again":   {hostAt(7), []tweak{caughtUp, badlySig}, postponed},
+		"bad export, then a write":          {hostAt(8), []tweak{caughtUp, badlySig}, resync},
+		"bad export, then a new key":        {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
+		"identity changed meanwhile":        {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
+		"the #identity may yet come":        {hostAt(5), []tweak{owesIdentity, movedOn}, wait},
+		"the #identity never came":          {hostAt(5), []tweak{owesIdentity, caughtUp}, conclude(model.Unannounced)},
+		"commits came in its place":         {hostAt(7), []tweak{owesIdentity, since(func(a *model.Account) { a.Parked = 1 })}, conclude(model.Unannounced)},
+		"both inactive":                     {Answer{Status: deactivated}, []tweak{inactive}, inStep},
+		"both inactive, no reason given":    {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
+		"deactivation may be backlog":       {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
+		"lost deactivation":                 {Answer{Status: deactivated}, []tweak{caughtUp}, differs},
+		"a status is asked for again":       {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = nil }}, Decision{Action: AskAgain}},
+		"the status only trailed":           {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = new(hostAt(5)) }}, postponed},
+		"lost activation comes before gap":  {hostAt(7), []tweak{inactive, caughtUp}, differs},
+		"newer status on the stream":        {Answer{Status: deactivated}, []tweak{caughtUp, since(func(a *model.Account) { a.StatusSeq = 9 })}, postponed},
+		"deleted":                           {Answer{Status: model.Deleted}, []tweak{inactive, caughtUp}, differs},
+		"not found, and never relayed":      {Answer{Status: model.Deleted}, []tweak{headless}, inStep},
+		"not found just after a move":       {Answer{Status: model.Deleted}, []tweak{moved, caughtUp}, postponed},
+		"not yet activated after a move":    {Answer{Status: deactivated}, []tweak{moved, caughtUp}, postponed},
+		"never activated after a move":      {Answer{Status: deactivated}, []tweak{moved, caughtUp, later}, differs},
+		"activated unannounced":             {hostAt(5), []tweak{inactive, moved, caughtUp}, differs},
 	} {
 		account := model.Account{Identity: home, Head: head(5), Mark: 1}
 		c := Case{Basis: account, Current: account, Answer: test.answer, HostAdded: epoch, Now: at(10)}

@@ -1,0 +1,39 @@
+package model
+
+import "time"
+
+// StreamLag is how long a healthy host may take to put a change on its stream,
+// in order or not. The reference host polls its own log once a second.
+const StreamLag = 2 * time.Second
+
+// StreamPatience is how long a host may stall, or take to begin a replay, before its silence counts.
+const StreamPatience = 15 * time.Second
+
+// StreamPace is what a host's events show of its clock, and of how late its stream runs.
+type StreamPace struct {
+	// Opened is when the present connection began. Begun says that it has brought an
+	// event, and Echoes that it has asked for one that we have.
+	Opened        time.Time
+	Begun, Echoes bool
+	// Advanced is when the last new event was read, and Clock when that was made, by the host's clock.
+	Advanced, Clock time.Time
+	// Steady is when an event was last read that was surely no backlog.
+	Steady time.Time
+	// Lag is how old such events are when they come. A slow clock adds to it.
+	Lag time.Duration
+}
+
+// Start is zero, except for a position that is Live and has been dialled. No event has come since then,
+// so the moment stands in for one: a new connection reads from the oldest, and passes over those before it.
+func (p StreamPosition) Start() time.Time {
+	if p.Cursor != Live || p.Digest == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(p.Digest))
+}
+
+// StartingAt gives a Live position its Start.
+func (p StreamPosition) StartingAt(moment time.Time) StreamPosition {
+	p.Digest = uint64(moment.UnixMilli())
+	return p
+}

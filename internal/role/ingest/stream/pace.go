@@ -1,0 +1,64 @@
+package stream
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Pace measures a model.StreamPace. The zero value is ready.
+type Pace struct {
+	model.StreamPace
+	newest time.Time // of the clocks so far; a replayed event says nothing of the lag
+
+	// A backlog gets younger as it is read. Since gained, no event has been much younger than oldest.
+	gained time.Time
+	oldest time.Duration
+}
+
+// Open begins a connection.
+func (p *Pace) Open(now time.Time, echoes bool) { p.Opened, p.Begun, p.Echoes = now, false, echoes }
+
+// Event takes an event for which the reader has waited so long on an empty socket. News says that it moved the cursor.
+func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.Time) {
+	afterLull := p.Begun && waited >= model.StreamLag || waited >= model.StreamPatience && !p.Echoes
+	p.Begun = p.Begun || ev.Seq > 0
+	made := madeAt(ev)
+	age := now.Sub(made)
+	dated := !made.IsZero() && age >= -verify.MaxRevAhead
+	if dated && (news || p.Advanced.IsZero()) {
+		p.Clock = made
+	}
+	if !news {
+		return
+	}
+	p.Advanced = now
+	newest := dated && made.After(p.newest)
+	if p.gained.IsZero() || newest && (p.newest.IsZero() || age < p.oldest-model.StreamLag) {
+		p.gained, p.oldest = now, age
+	}
+	steady := waited >= caughtUpAfter && now.Sub(p.gained) >= model.StreamPatience
+	if steady {
+		p.Steady = now
+	}
+	if newest {
+		p.newest, p.oldest = made, max(p.oldest, age)
+		if steady || afterLull || age < p.Lag {
+			p.Lag = age
+		}
+	}
+}
+
+// madeAt is zero if the event does not tell. Some hosts set the time only as they send, so a commit's
+// rev counts if it is earlier. One that is far earlier is a counter, and no time.
+func madeAt(ev *event.Event) time.Time {
+	if ev.Kind != event.Commit || ev.Rev == 0 {
+		return ev.Time
+	}
+	if rev := ev.Rev.Time(); ev.Time.IsZero() || rev.Before(ev.Time) && ev.Time.Sub(rev) < model.ReplayWindow {
+		return rev
+	}
+	return ev.Time
+}

@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// This file is what repair may know of the hosts' streams, and ask of them.
+
+const barrierPoll, barrierTimeout = 50 * time.Millisecond, 10 * time.Second
+
+var errRedial = errors.New("the connection was silent, and is replaced in case it has stalled")
+
+func (in *Ingest) reading(id model.HostID) *host {
+	if s := in.current.Load(); s != nil {
+		return s.host(id)
+	}
+	return nil
+}
+
+// Progress tells how far a host's stream has come, if this node reads it.
+func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
+	if h := in.reading(id); h != nil {
+		return h.status.progress(), true
+	}
+	return model.StreamProgress{}, false
+}
+
+// Redial replaces the connection that was opened at a moment, and reports whether that was still open and idle.
+func (in *Ingest) Redial(id model.HostID, opened time.Time) bool {
+	h := in.reading(id)
+	return h != nil && h.status.redial(opened)
+}
+
+// redial ends the connection, if it is idle and was opened no later than a moment.
+func (s *status) redial(openedBy time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil || s.cut != nil || s.activity != listening || s.pace.Opened.After(openedBy) {
+		return false
+	}
+	s.cut = errRedial
+	s.conn.Close()
+	return true
+}
+
+// AwaitJudged waits a short while for the receipts of an account's events up to a position, and reports whether all have come.
+func (in *Ingest) AwaitJudged(ctx context.Context, id model.HostID, did string, upTo model.StreamPosition) bool {
+	h := in.reading(id)
+	if h == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	l, answers := h.pipeline.loop, make(chan bool, 1)
+	barrier := &triage.Barrier{Source: h.status.source.Load(), DID: did, UpTo: upTo}
+	for barrier.Source != nil {
+		wait.Send(ctx, l.actions, func(time.Time) { answers <- l.core.Passed(barrier) })
+		if passed, err := wait.Receive(ctx, answers); passed || err != nil || !wait.Sleep(ctx, barrierPoll) {
+			return passed
+		}
+	}
+	return false
+}

@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// offlineAfter is how long a wait outlasts the host's connection.
+const offlineAfter = 10 * time.Second
+
+var errOffline = errors.New("the host's stream is down")
+
+// Streams are the hosts' streams, as ingest reads them. They are safe for concurrent use.
+type Streams interface {
+	// Progress must be quick.
+	Progress(model.HostID) (model.StreamProgress, bool)
+	// Redial replaces the connection that was opened at a moment, and reports whether that was still open.
+	Redial(id model.HostID, opened time.Time) bool
+	// AwaitJudged waits a short while for the receipts of an account's events up to a position, and reports whether all have come.
+	AwaitJudged(ctx context.Context, id model.HostID, did string, upTo model.StreamPosition) bool
+}
+
+// awaited is what a wait for the stream is about.
+type awaited struct {
+	policy.Question
+	// did is the account whose events must have been judged. A sweep has none, and never has the host dialled.
+	did string
+}
+
+func (h *host) beginWait(did string, named tid.TID) (w awaited) {
+	h.observe(func(c *policy.CatchUp) { w = awaited{c.Ask(named), did} })
+	return w
+}
+
+// observe reads the stream's progress under the lock, so that it never goes back.
+func (h *host) observe(use func(*policy.CatchUp)) model.StreamProgress {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	progress, _ := h.config.Streams().Progress(h.id)
+	h.catchUp.Observe(progress, now)
+	use(&h.catchUp)
+	return progress
+}
+
+// awaitEvidence returns once the evidence for an answer is better than known, or patience runs out.
+func (h *host) awaitEvidence(ctx context.Context, w awaited, known policy.Evidence, patience time.Duration) (policy.Evidence, error) {
+	began := time.Now()
+	for lastConnected := began; wait.Sleep(ctx, tick); {
+		var evidence policy.Evidence
+		var dial bool
+		progress := h.observe(func(c *policy.CatchUp) {
+			if w.did == "" {
+				evidence = c.Explains(w.Question)
+			} else {
+				evidence, dial = c.Since(w.Question), c.WantsDial(w.Question)
+			}
+		})
+		if dial && h.config.Streams().Redial(h.id, progress.Opened) {
+			h.metrics.probes.Inc()
+		}
+		switch {
+		case evidence > known && h.judged(ctx, w.did, progress):
+			return evidence, nil
+		case progress.Connected && time.Since(began) >= patience:
+			return known, nil
+		case progress.Connected:
+			lastConnected = time.Now()
+		case time.Since(lastConnected) > offlineAfter:
+			return known, errOffline
+		}
+	}
+	return known, ctx.Err()
+}
+
+// judged does not insist on Settled, which any other account's wait for the directory holds back.
+func (h *host) judged(ctx context.Context, did string, p model.StreamProgress) bool {
+	return p.Settled >= p.Read || h.config.Streams().AwaitJudged(ctx, h.id, did, model.StreamPosition{Epoch: p.Epoch, Cursor: p.Read})
+}

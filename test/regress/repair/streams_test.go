@@ -1,0 +1,125 @@
+//go:build regress
+
+package repair
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALateHostLosesNoCommit(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	a := w.known("late")
+	const count = 150
+	for step := range count {
+		w.host.change(func() { w.host.late = min(time.Duration(step)*time.Second, 25*time.Second) })
+		a.post(1)
+		time.Sleep(200 * time.Millisecond)
+	}
+	a.require(commits(1 + count))
+}
+
+func TestAGapOnALateHostCostsOnlyItsOwnCommit(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("late")
+	w.host.change(func() { w.host.late = 10 * time.Second })
+	a.write()
+	const count = 100
+	for range count {
+		a.post(1)
+		time.Sleep(200 * time.Millisecond)
+	}
+	a.require("commit sync" + commits(count-1))
+}
+
+func TestAStalledStreamIsDialledAgain(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	a := w.known("stalled")
+	w.host.change(func() { w.host.stalled = w.host.dials })
+	a.post(5)
+	a.require(commits(6))
+}
+
+func TestCommitsOutOfOrderOutlastAStall(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("swapped")
+	first := a.write()
+	a.post(1)
+	w.host.change(func() { w.host.late = 8 * time.Second })
+	w.host.stream(first.Frame)
+	a.require(commits(3))
+}
+
+func TestAHostThatTakesOneSubscriptionIsRepaired(t *testing.T) {
+	w := newRelay(t, "--sweep-interval", "2s")
+	var open atomic.Int32
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		defer open.Add(-1)
+		if open.Add(1) > 1 {
+			out.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.host.honest(out, r)
+	})
+	w.relay.Do(t, "hosts", "add", w.host.Name)
+	a := w.known("lost")
+	a.write()
+	a.require("commit sync")
+}
+
+func TestAnImportedHostLosesNothingInARestart(t *testing.T) {
+	w := newRelay(t)
+	earlier, a := w.account("earlier"), w.account("quiet")
+	earlier.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	earlier.post(1)
+	list := filepath.Join(t.TempDir(), "hosts.txt")
+	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
+	w.relay.Do(t, "hosts", "import", list)
+	w.host.awaitDials(t, 1)
+	time.Sleep(2 * time.Second) // nothing shows when the position is saved
+	w.restart(func() { a.post(3) })
+	a.require(commits(3))
+	require.Empty(t, w.feed.History().Of(earlier.DID))
+}
+
+func TestAHostLosesNothingNewAfterItsBacklogIsDropped(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("quiet")
+	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	w.host.awaitDials(t, 2)
+	time.Sleep(2 * time.Second)
+	w.restart(func() { a.post(3) })
+	a.require(commits(4))
+}
+
+func TestAStatusThatTrailsIsNotAnnounced(t *testing.T) {
+	w := newWorld(t)
+	a, neighbour := w.known("returning"), w.known("neighbour")
+	a.sendStatus("deactivated")
+	a.require("commit inactive:deactivated")
+	w.host.stream(a.statusFrame(""))
+	time.Sleep(time.Second)
+	a.setStatus("")
+	for range 15 {
+		neighbour.post(1)
+		time.Sleep(time.Second)
+	}
+	a.post(1)
+	a.require("commit inactive:deactivated active commit")
+}
+
+func TestAHeadThatTrailsDropsNoParkedCommit(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "0")
+	a := w.known("trailing")
+	old := `{"cid":"` + a.Head.Commit.String() + `","rev":"` + a.Head.Rev.String() + `"}`
+	w.host.replace("getLatestCommit", func(out http.ResponseWriter, _ *http.Request) { _, _ = out.Write([]byte(old)) })
+	a.write()
+	a.post(3)
+	a.require("commit sync commit commit")
+}
