@@ -20,7 +20,11 @@ type Section struct {
 func Sections(dst []Section, data []byte) (header []byte, blocks []Section, err error) {
 	_, rest, err := cutSection(data)
 	header = data[:len(data)-len(rest)]
-	for err == nil && len(rest) > 0 {
+	// A sound block has a whole CID. Shorter ones would take many times their size in the list.
+	for room := len(rest) / cid.BinarySize; err == nil && len(rest) > 0; room-- {
+		if room < 0 {
+			return header, dst, fmt.Errorf("%w: its blocks are too short for their CIDs", ErrMalformed)
+		}
 		var block Section
 		if rest, err = block.cut(rest); err == nil {
 			dst = append(dst, block)

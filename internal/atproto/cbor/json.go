@@ -3,14 +3,15 @@ package cbor
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
+	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
-	anycbor "github.com/fxamacker/cbor/v2"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/x448/float16"
 )
 
 // maxJSONDepth is Jetstream's. A much deeper record would overflow the stack of some consumers' parsers.
@@ -24,16 +25,22 @@ var (
 	errNoSuchKind = errors.New("the record has a value that JSON lacks")
 )
 
+// ErrTooLong is one more such reason.
+var ErrTooLong = errors.New("the record would be many times its size in JSON")
+
 // AppendJSON appends a record in the protocol's JSON form. Real records go beyond the data model, so floats
-// are written as numbers, and bytes that are not UTF-8 as U+FFFD. After an error dst has its old length.
-func AppendJSON(dst, record []byte) ([]byte, error) {
+// are written as numbers, and bytes that are not UTF-8 as U+FFFD. It stops once it has written
+// more than limit bytes. After an error dst has its old length.
+func AppendJSON(dst, record []byte, limit int) ([]byte, error) {
 	if !Value(record).IsMap() {
 		return dst, errNotAMap
 	}
-	w := jsonWriter{out: dst, rest: record}
+	w := jsonWriter{out: dst, rest: record, end: len(dst) + limit}
 	err := w.value(1)
 	if err == nil && len(w.rest) > 0 {
 		err = errNotAMap
+	} else if err == nil && len(w.out) > w.end {
+		err = ErrTooLong
 	}
 	if err != nil {
 		return w.out[:len(dst)], err
@@ -41,9 +48,15 @@ func AppendJSON(dst, record []byte) ([]byte, error) {
 	return w.out, nil
 }
 
-type jsonWriter struct{ out, rest []byte }
+type jsonWriter struct {
+	out, rest []byte
+	end       int // the most that out may have
+}
 
 func (w *jsonWriter) value(depth int) error {
+	if len(w.out) > w.end {
+		return ErrTooLong
+	}
 	item := w.rest
 	major, argument, size := head(item)
 	w.rest = item[size:]
@@ -64,7 +77,7 @@ func (w *jsonWriter) value(depth int) error {
 		if major == majorArray {
 			return w.array(int(argument), depth)
 		}
-		return w.object(item, int(argument), depth)
+		return w.object(int(argument), depth)
 	default:
 		return w.scalar(item)
 	}
@@ -93,18 +106,28 @@ func (w *jsonWriter) scalar(item []byte) error {
 
 // unusualNumber writes a float of any width, or an integer beyond 64 signed bits.
 func (w *jsonWriter) unusualNumber(v Value) error {
-	var number any
-	if major, _, size := head(v); major == majorTag || size < 3 || anycbor.Unmarshal(v, &number) != nil {
+	var number float64
+	switch major, bits, size := head(v); {
+	case major == majorTag || size < 3:
+		return errNoSuchKind
+	case major == majorUint:
+		w.out = strconv.AppendUint(w.out, bits, 10)
+		return nil
+	case major == majorNegative:
+		large := new(big.Int).SetUint64(bits)
+		w.out = large.Not(large).Append(w.out, 10)
+		return nil
+	case size == 3:
+		number = float64(float16.Frombits(uint16(bits)).Float32())
+	case size == 5:
+		number = float64(math.Float32frombits(uint32(bits)))
+	default:
+		number = math.Float64frombits(bits)
+	}
+	if math.IsNaN(number) || math.IsInf(number, 0) {
 		return errNoSuchKind
 	}
-	if large, ok := number.(big.Int); ok {
-		number = &large
-	}
-	text, err := json.Marshal(number)
-	if err != nil { // NaN or an infinity
-		return errNoSuchKind
-	}
-	w.out = append(w.out, text...)
+	w.out = jsontext.AppendFloat(w.out, number, 64)
 	return nil
 }
 
@@ -122,8 +145,10 @@ func (w *jsonWriter) array(count, depth int) error {
 	return nil
 }
 
-func (w *jsonWriter) object(item []byte, count, depth int) error {
+func (w *jsonWriter) object(count, depth int) error {
 	w.out = append(w.out, '{')
+	// Keys are noted as they pass: to look for them again would read a nested value once for each level.
+	keys := make([][]byte, 0, 16)
 	var previous []byte
 	sorted := true // and so without repeats
 	for i := range count {
@@ -142,25 +167,19 @@ func (w *jsonWriter) object(item []byte, count, depth int) error {
 			return errBadKey
 		}
 		sorted = sorted && (i == 0 || len(previous) < len(key) || len(previous) == len(key) && bytes.Compare(previous, key) < 0)
-		previous, w.out = key, append(w.out, ':')
+		previous, keys, w.out = key, append(keys, key), append(w.out, ':')
 		if err := w.value(depth + 1); err != nil {
 			return err
 		}
 	}
 	w.out = append(w.out, '}')
-	if !sorted && repeatsAKey(item[:len(item)-len(w.rest)]) {
+	if !sorted && repeatsAKey(keys) {
 		return errBadKey
 	}
 	return nil
 }
 
-func repeatsAKey(v Value) bool {
-	seen := map[string]bool{}
-	for key := range v.Fields() {
-		if seen[string(key)] {
-			return true
-		}
-		seen[string(key)] = true
-	}
-	return false
+func repeatsAKey(keys [][]byte) bool {
+	slices.SortFunc(keys, bytes.Compare)
+	return len(slices.CompactFunc(keys, bytes.Equal)) < len(keys)
 }

@@ -2,7 +2,9 @@ package cbor_test
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
+	"math"
 	"strings"
 	"testing"
 
@@ -23,10 +25,10 @@ func TestJSONOfThePublishedFixtures(t *testing.T) {
 	for _, fixture := range fixtures {
 		record, err := base64.RawStdEncoding.DecodeString(fixture.CBOR)
 		require.NoError(t, err)
-		text, err := cbor.AppendJSON(nil, record)
+		text, err := cbor.AppendJSON(nil, record, 1<<20)
 		require.NoError(t, err)
 		require.JSONEq(t, string(fixture.JSON), string(text))
-		require.Zero(t, testing.AllocsPerRun(10, func() { text, _ = cbor.AppendJSON(text[:0], record) }))
+		require.Zero(t, testing.AllocsPerRun(10, func() { text, _ = cbor.AppendJSON(text[:0], record, 1<<20) }))
 	}
 }
 
@@ -45,11 +47,11 @@ func TestRecordsWithoutAJSONForm(t *testing.T) {
 		"\xa1\x61a\xc1\x01":               "JSON lacks",
 		"\xa1\x61a" + strings.Repeat("\x81", 128) + "\x01": "nested",
 	} {
-		text, err := cbor.AppendJSON([]byte("kept"), []byte(record))
+		text, err := cbor.AppendJSON([]byte("kept"), []byte(record), 1<<20)
 		require.ErrorContains(t, err, cause, "%q", record)
 		require.Equal(t, "kept", string(text))
 	}
-	text, err := cbor.AppendJSON(nil, []byte("\xa2\x61b\x20\x61a\x63\"\n\x00"))
+	text, err := cbor.AppendJSON(nil, []byte("\xa2\x61b\x20\x61a\x63\"\n\x00"), 1<<20)
 	require.NoError(t, err, "keys in another order are still clear")
 	require.Equal(t, `{"b":-1,"a":"\"\n\u0000"}`, string(text))
 }
@@ -58,7 +60,7 @@ func TestAnyBytesGiveValidJSONOrAnError(t *testing.T) {
 	items := []string{"\xa1", "\xa2", "\x82", "\x61a", "\x61b", "\x61\x22", "\x41\x00", "\x01", "\x38", "\xf5", "\xf6", "\xd8\x2a", "\x78", "\xbf"}
 	rapid.Check(t, func(t *rapid.T) {
 		record := "\xa1\x61a" + strings.Join(rapid.SliceOfN(rapid.SampledFrom(items), 1, 6).Draw(t, "items"), "")
-		text, err := cbor.AppendJSON(nil, []byte(record))
+		text, err := cbor.AppendJSON(nil, []byte(record), 1<<20)
 		require.True(t, err != nil || json.Valid(text), "%s", text)
 	})
 }
@@ -73,8 +75,17 @@ func TestRecordsBeyondTheDataModelKeepTheirJSONForm(t *testing.T) {
 		"\x63a\xffb":                           "\"a\ufffdb\"",
 		strings.Repeat("\x81", 127) + "\x01":   strings.Repeat("[", 127) + "1" + strings.Repeat("]", 127),
 	} {
-		text, err := cbor.AppendJSON(nil, []byte("\xa1\x61a"+value))
+		text, err := cbor.AppendJSON(nil, []byte("\xa1\x61a"+value), 1<<20)
 		require.NoError(t, err, "%q", value)
 		require.Equal(t, `{"a":`+want+`}`, string(text))
 	}
+}
+
+func TestFloatsAreWrittenAsTheStandardLibraryDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		number := rapid.Float64().Draw(t, "number")
+		want, _ := json.Marshal(map[string]float64{"a": number})
+		text, _ := cbor.AppendJSON(nil, binary.BigEndian.AppendUint64([]byte("\xa1\x61a\xfb"), math.Float64bits(number)), 1<<20)
+		require.Equal(t, string(want), string(text))
+	})
 }

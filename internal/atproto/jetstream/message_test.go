@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/car"
+	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -140,4 +141,32 @@ func TestTheSyncThatStandsForACommitGivesItsRecordsFirst(t *testing.T) {
 	}
 	require.Contains(t, string(e.Append(nil, 2)), `"time_us":1002,"cursor":7,"kind":"sync"`)
 	require.Equal(t, "#sync", string(e.Topic(2)))
+}
+
+func TestARecordThatSwellsGetsANote(t *testing.T) {
+	list := func(item string, count int) []byte {
+		return append(cbor.AppendArray([]byte("\xa1\x61a"), count), strings.Repeat(item, count)...)
+	}
+	records := []struct {
+		record []byte
+		given  bool
+	}{
+		{list("\xf4", 5000), true}, // a board of flags, within the commit's spare bytes
+		{list("\x40", 500_000), false},
+		{list("\xf4", 5001), false},
+		{list("\x01", 500_000), true},
+		{atptest.Record(strings.Repeat("\"\n", 200_000)), true},
+	}
+	var writes []atptest.Write
+	for i, r := range records {
+		writes = append(writes, atptest.Write{Path: fmt.Sprint("a.b.c/", i), Record: r.record})
+	}
+	for i, text := range messages(t, atptest.NewAccount("alice").Commit(writes...).Frame(1)) {
+		require.Equal(t, records[i].given, !strings.Contains(text, `"record":{},"note":"the record would be many times`), i)
+	}
+}
+
+func TestAnUpdateIsCountedBeforeItIsDecoded(t *testing.T) {
+	_, err := ParseUpdate([]byte(`{"type":"options_update","payload":{"wantedDids":[` + strings.Repeat(`"",`, 300_000) + `""]}}`))
+	require.ErrorContains(t, err, "300001 entries")
 }

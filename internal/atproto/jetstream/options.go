@@ -9,6 +9,9 @@ import (
 // ErrNotJSON means that a client's message is not a JSON object with a type.
 var ErrNotJSON = errors.New("the message is not a JSON object")
 
+// maxEntries leaves room for a full filter with repeats.
+const maxEntries = 1 << 15
+
 // Options is what a client wants. An empty list means all, and a size of 0 any.
 type Options struct {
 	WantedCollections   []string `json:"wantedCollections"`
@@ -16,6 +19,11 @@ type Options struct {
 	MaxMessageSizeBytes int      `json:"maxMessageSizeBytes"`
 	Kinds               []string `json:"-"` // only the second version has them
 }
+
+// skipped is any value, and takes no memory.
+type skipped struct{}
+
+func (*skipped) UnmarshalJSON([]byte) error { return nil }
 
 // ParseUpdate reads a client's message. It returns nil for any type but options_update.
 func ParseUpdate(message []byte) (*Options, error) {
@@ -28,6 +36,11 @@ func ParseUpdate(message []byte) (*Options, error) {
 	}
 	if envelope.Type != "options_update" {
 		return nil, nil
+	}
+	var counted struct{ WantedCollections, WantedDIDs []skipped }
+	_ = json.Unmarshal(envelope.Payload, &counted) // the next step meets any error
+	if entries := len(counted.WantedCollections) + len(counted.WantedDIDs); entries > maxEntries {
+		return nil, fmt.Errorf("options_update has %d entries, far over the limits of a filter", entries)
 	}
 	options := new(Options)
 	if err := json.Unmarshal(envelope.Payload, options); err != nil && envelope.Payload != nil {

@@ -3,25 +3,64 @@ package rpc
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"driftwood.example/driftwood/internal/system/places"
 )
 
-// handshakeTimeout is how long a peer has for TLS and the HTTP/2 preface.
-const handshakeTimeout = 20 * time.Second
+const (
+	// handshakeTimeout is how long a peer has for TLS and the HTTP/2 preface.
+	handshakeTimeout = 20 * time.Second
+	// handshakeGrace is how long it is safe from newer connections, which wait in the kernel meanwhile.
+	handshakeGrace = 500 * time.Millisecond
+)
 
-// cuttingListener closes new connections when ctx ends. A gRPC server that stops
-// waits for those that are still in their handshake.
-type cuttingListener struct {
+// doorway bounds the connections that have yet to prove the secret, and closes new ones when
+// ctx ends. A gRPC server that stops waits for those that are still in their handshake.
+type doorway struct {
 	net.Listener
-	ctx context.Context
+	ctx      context.Context
+	places   *places.Places
+	unproven sync.Map // what to call after its handshake, by net.Conn
 }
 
 // Accept does not wrap the connection, since gRPC sets socket options only on a *net.TCPConn.
-func (l cuttingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		forget := context.AfterFunc(l.ctx, func() { conn.Close() })
-		time.AfterFunc(2*handshakeTimeout, func() { forget() })
+func (d *doorway) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	cut := func() { conn.Close() }
+	leave, err := d.places.Take(d.ctx, cut)
+	if err != nil {
+		cut()
+		return nil, err
+	}
+	forget := context.AfterFunc(d.ctx, cut)
+	timer := time.AfterFunc(2*handshakeTimeout, func() { forget() })
+	d.unproven.Store(conn, func(proven bool) {
+		leave()
+		if !proven {
+			forget()
+			timer.Stop()
+		}
+	})
+	return conn, nil
+}
+
+// admitting is credentials whose handshake ends a connection's time in the doorway.
+type admitting struct {
+	credentials.TransportCredentials
+	doorway *doorway
+}
+
+func (a admitting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secure, peer, err := a.TransportCredentials.ServerHandshake(raw)
+	if done, found := a.doorway.unproven.LoadAndDelete(raw); found {
+		done.(func(bool))(err == nil)
+	}
+	return secure, peer, err
 }

@@ -20,7 +20,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
 // Lane is a separate connection, so that bulk data never delays a heartbeat.
@@ -79,8 +81,11 @@ func New(listener net.Listener, self, secret string, previous ...string) (*Netwo
 		return nil, err
 	}
 	n := &Network{self: self, creds: gathering{credentials.NewTLS(config)}, conns: map[route]*grpc.ClientConn{}}
+	open, cut := context.WithCancel(context.Background())
+	n.cutNew = cut
+	door := &doorway{Listener: listener, ctx: open, places: places.New(files.Shares().Handshakes, handshakeGrace)}
 	n.server = grpc.NewServer(
-		grpc.Creds(n.creds),
+		grpc.Creds(admitting{n.creds, door}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodecV2(wireCodec{}),
 		grpc.UnknownServiceHandler(n.dispatch),
@@ -91,9 +96,7 @@ func New(listener net.Listener, self, secret string, previous ...string) (*Netwo
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	open, cut := context.WithCancel(context.Background())
-	n.cutNew = cut
-	go func() { _ = n.server.Serve(cuttingListener{listener, open}) }() // ends with Close
+	go func() { _ = n.server.Serve(door) }() // ends with Close
 	return n, nil
 }
 

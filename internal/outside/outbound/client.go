@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -17,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
 const (
@@ -52,6 +52,7 @@ type Client struct {
 	dial       dialFunc
 	tls        *tls.Config
 	http       *http.Client
+	large      *places.Places
 }
 
 // New returns a client. It never uses a proxy, which would hide the real
@@ -62,6 +63,7 @@ func New(config Config) *Client {
 		privateTLS: config.PrivateTLS,
 		dial:       guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
 		tls:        cmp.Or(config.TLS, &tls.Config{}),
+		large:      newLargeAnswers(),
 	}
 	calls := files.Shares().Calls
 	c.http = &http.Client{
@@ -99,23 +101,25 @@ func checkRedirect(next *http.Request, via []*http.Request) error {
 // Get returns the body of a 200 answer. Any other status is a *StatusError,
 // and a body of more than limit bytes is ErrTooLarge.
 func (c *Client) Get(ctx context.Context, address string, limit int64) ([]byte, error) {
-	body, _, err := c.get(ctx, address, limit)
-	return body, err
+	var whole []byte
+	err := c.get(ctx, address, limit, func(body []byte, _ http.Header) error {
+		whole = body
+		return nil
+	})
+	return whole, err
 }
 
-func (c *Client) get(ctx context.Context, address string, limit int64) ([]byte, http.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func (c *Client) get(ctx context.Context, address string, limit int64, use func([]byte, http.Header) error) error {
+	ctx, stop := context.WithTimeout(ctx, callTimeout)
+	defer stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	response, err := c.open(ctx, address)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
-	if int64(len(body)) > limit {
-		return nil, nil, fmt.Errorf("%w: over %d bytes", ErrTooLarge, limit)
-	}
-	return body, response.Header, err
+	return c.readBody(ctx, cancel, response.Body, limit, func(body []byte) error { return use(body, response.Header) })
 }
 
 func (c *Client) open(ctx context.Context, address string) (*http.Response, error) {

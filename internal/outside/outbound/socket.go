@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 )
@@ -29,6 +30,10 @@ const (
 	FirstPiece = 8 << 10
 	// growth is how many times larger its memory gets whenever a message has filled it.
 	growth = 4
+	// Frames that the caller never sees, and so cannot pace, are read at wasteRate bytes a second once wasteBurst
+	// is used up. A control frame, or a fragment of under tinyFragment bytes, counts as frameCost.
+	wasteRate, wasteBurst   = 1 << 20, 16 << 20
+	frameCost, tinyFragment = 4 << 10, 64
 )
 
 // Grow returns memory of a larger capacity, size or more, that begins with the message so far.
@@ -54,7 +59,10 @@ type Socket struct {
 	skipping bool
 	skip     int64
 	hasty    bool // between messages, it gives ErrIdle where it would wait
+	waste    *rate.Limiter
 
+	open    context.Context
+	close   context.CancelFunc
 	writing sync.Mutex
 }
 
@@ -73,7 +81,8 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{wire: newReadAheadConn(conn)}
+	s := &Socket{wire: newReadAheadConn(conn), waste: rate.NewLimiter(wasteRate, wasteBurst)}
+	s.open, s.close = context.WithCancel(context.Background())
 	s.conn = s.wire
 	stop := context.AfterFunc(ctx, func() { s.wire.Close() })
 	if u.Scheme == "https" {
@@ -155,6 +164,9 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 func (s *Socket) Receive(grow Grow) (ws.OpCode, []byte, error) {
 	for {
 		header, err := s.readHeader()
+		if err == nil && (header.OpCode.IsControl() || header.Length < tinyFragment && (!header.Fin || s.skipping)) {
+			err = s.waste.WaitN(s.open, frameCost)
+		}
 		if err != nil {
 			return 0, nil, err
 		}
@@ -215,11 +227,15 @@ func (s *Socket) discard(header ws.Header) bool {
 }
 
 func (s *Socket) readHeader() (ws.Header, error) {
-	if s.skip > 0 {
-		if _, err := io.CopyN(io.Discard, s.reader, s.skip); err != nil {
+	for s.skip > 0 {
+		part := min(s.skip, wasteRate)
+		if err := s.waste.WaitN(s.open, int(part)); err != nil {
+			return ws.Header{}, err
+		}
+		if _, err := io.CopyN(io.Discard, s.reader, part); err != nil {
 			return ws.Header{}, lost(err)
 		}
-		s.skip = 0
+		s.skip -= part
 	}
 	s.wire.hasty = s.hasty && s.kind == ws.OpContinuation
 	header, err := ws.ReadHeaderBuffer(headerReader{s}, s.header[:])
@@ -292,4 +308,7 @@ func (s *Socket) write(frame ws.Frame) error {
 func (s *Socket) LastHeard() time.Time { return s.wire.born.Add(time.Duration(s.wire.heard.Load())) }
 
 // Close cuts the connection without waiting, and ends a Receive in progress.
-func (s *Socket) Close() error { return s.wire.Close() }
+func (s *Socket) Close() error {
+	s.close()
+	return s.wire.Close()
+}

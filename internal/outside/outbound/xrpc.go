@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -87,7 +88,7 @@ func (c *Client) LatestCommit(ctx context.Context, host, did string) (tid.TID, c
 func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, string, error) {
 	var answer struct {
 		Cursor string
-		Repos  []repoJSON
+		Repos  listing
 	}
 	query := url.Values{"limit": {pageSize}}
 	if cursor != "" {
@@ -96,14 +97,10 @@ func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, st
 	if err := c.query(ctx, host, "sync.listRepos", query, maxPage, &answer); err != nil {
 		return nil, "", err
 	}
-	repos := make([]Repo, len(answer.Repos))
-	for i, listed := range answer.Repos {
-		repos[i] = listed.repo()
+	if answer.Cursor == cursor { // the listing has stopped moving; an empty page does not say so
+		return answer.Repos, "", nil
 	}
-	if len(repos) == 0 || answer.Cursor == cursor { // the listing has stopped moving
-		return repos, "", nil
-	}
-	return repos, answer.Cursor, nil
+	return answer.Repos, answer.Cursor, nil
 }
 
 // GetRepo starts the download of a repository or, if since is not 0, of its
@@ -137,16 +134,17 @@ func (c *Client) Block(ctx context.Context, host, did string, block cid.CID, pat
 
 // query calls a method of a server that must not be a relay.
 func (c *Client) query(ctx context.Context, host, method string, query url.Values, limit int64, answer any) error {
-	body, header, err := c.get(ctx, c.xrpcURL(host, method, query), limit)
-	if err == nil && isRelay(header.Get("Server")) {
-		err = ErrIsRelay
-	}
-	_, name, _ := strings.Cut(method, ".")
-	if err != nil {
+	err := c.get(ctx, c.xrpcURL(host, method, query), limit, func(body []byte, header http.Header) error {
+		if isRelay(header.Get("Server")) {
+			return ErrIsRelay
+		}
+		if err := json.Unmarshal(body, answer); err != nil {
+			return fmt.Errorf("the answer is not the expected JSON: %w", err)
+		}
+		return nil
+	})
+	if _, name, _ := strings.Cut(method, "."); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
-	}
-	if err := json.Unmarshal(body, answer); err != nil {
-		return fmt.Errorf("%s: the answer is not the expected JSON: %w", name, err)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package edge
 
 import (
 	"fmt"
+	"io"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,4 +111,19 @@ func TestAQuietShardAloneOnItsEdgeIsToldItsProgress(t *testing.T) {
 		want := map[string][]byte{"/subscribe": jetstream.Progress(1, testTimes.Micros(1)), "/": event.ProgressFrame(1)}
 		require.Equal(t, string(want[feed]), string(l.message()))
 	}
+}
+
+func TestAStalledMessageGivesWayToOneThatInflates(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, smallCache) // its inbox has one place
+	stalled, l := w.listen(t, "/subscribe", ""), w.listen(t, "/subscribe", offerDeflate)
+	stalled.send(ws.NewFrame(ws.OpText, false, make([]byte, 100_000)))
+	stalled.send(ws.NewPingFrame(nil))
+	require.Equal(t, ws.OpPong, stalled.frame().Header.OpCode)
+	l.send(deflated(update(jetstream.Options{WantedDIDs: slices.Repeat([]string{w.accounts[0].DID}, 5000)})))
+	l.send(ws.NewPingFrame(nil))
+	require.Equal(t, ws.OpPong, l.frame().Header.OpCode)
+	require.NoError(t, stalled.conn.SetReadDeadline(time.Now().Add(5*time.Second)))
+	_, err := stalled.input.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF, "the second message needed the place")
 }

@@ -52,7 +52,8 @@ type cluster struct {
 	following   model.Following
 	diskFree    int64
 	loseReceipt func(*model.Batch) bool
-	relayed     model.Relayed // of every account
+	relayed     model.Relayed                              // of every account
+	fetch       func(context.Context, *event.Event) []byte // stands in for a host's missing records
 	peers       []model.Node
 	cut         bool // from the directory and the peers
 }
@@ -327,6 +328,9 @@ func (p *pds) awaitCursor(epoch uint32, cursor int64) (claims []model.Claim) {
 	return claims
 }
 
-func (*cluster) CompleteBlocks(_ context.Context, _ model.HostID, ev *event.Event) []byte {
+func (c *cluster) CompleteBlocks(ctx context.Context, _ model.HostID, ev *event.Event) []byte {
+	if c.fetch != nil {
+		return c.fetch(ctx, ev)
+	}
 	return ev.Blocks
 }

@@ -26,7 +26,8 @@ type host struct {
 
 	holder *holding.Holder
 	// evict ends the present reading, which gives back all that the host holds.
-	evict atomic.Pointer[context.CancelFunc]
+	evict      atomic.Pointer[context.CancelFunc]
+	completing completing
 
 	crawls  uint32 // owned by followAssignments
 	crawled chan struct{}
@@ -39,7 +40,10 @@ func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
 		pipeline: s, id: assigned.ID, assignment: assigned.Assignment, name: assigned.Name, added: assigned.Added, stop: stop, crawls: assigned.Crawls,
 		lane: flow.NewLane(assigned.DiskUse), crawled: make(chan struct{}, 1),
 	}
-	h.holder = s.holding.NewHolder(func() { (*h.evict.Load())() })
+	h.holder = s.holding.NewHolder(func() {
+		h.completing.abandon() // first, so that it reaches no commit of the next reading
+		(*h.evict.Load())()
+	})
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Name: assigned.Name, Since: time.Now()}

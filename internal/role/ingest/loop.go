@@ -155,10 +155,7 @@ func (l *loop) startQuestions(ctx context.Context, now time.Time) {
 		l.helpers.Go(func() { l.query(ctx, query) })
 	}
 	for it := l.core.NextIncomplete(); it != nil; it = l.core.NextIncomplete() {
-		l.helpers.Go(func() {
-			blocks := l.config.Watcher.CompleteBlocks(ctx, it.Source.ID, it.Event)
-			wait.Send(ctx, l.actions, func(time.Time) { l.core.Completed(it, blocks) })
-		})
+		l.helpers.Go(func() { l.complete(ctx, it) })
 	}
 	for ; l.lookups < maxLookups; l.lookups++ {
 		lookup := l.core.NextLookup(now)

@@ -18,6 +18,8 @@ import (
 const (
 	// maxListPages ends a listing that never does, at ten million accounts.
 	maxListPages = 10_000
+	// A list ends after so many empty pages in a row, since some hosts give a new cursor for ever.
+	maxEmptyPages = 20
 	// listedPause for each account makes two full pages a second, a fifth of what the reference host allows.
 	listedPause      = 500 * time.Microsecond
 	mostComparePause = 10 * time.Minute
@@ -90,6 +92,7 @@ type page struct {
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
 func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
+	empty := 0
 	for range maxListPages {
 		var p *page
 		read := func() (err error) {
@@ -100,7 +103,10 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
 			return false
 		}
 		cursor = p.next
-		if cursor == "" {
+		if empty++; len(p.entries) > 0 {
+			empty = 0
+		}
+		if cursor == "" || empty == maxEmptyPages {
 			return true
 		}
 		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.entries))*listedPause))

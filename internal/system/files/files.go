@@ -18,8 +18,9 @@ const SocketBytes = 24 << 10
 
 // Budget is the most files that each part of the process may have open.
 type Budget struct {
-	// Database is the sequencer's part of the reserve. The rest is for extents, logs and peers.
-	Database int
+	// Database is the sequencer's part of the reserve, and Handshakes that of connections to the
+	// cluster port that have yet to prove the secret. The rest is for extents, logs and peers.
+	Database, Handshakes int
 	// Requests are connections to the public port that are not consumers.
 	Requests int
 	// Calls are requests to the directory, and as many again to hosts.
@@ -34,7 +35,7 @@ func Divide(limit int, socketMemory int64) Budget {
 	brief := min(max((limit-reserve)/8, 4), 256+limit/64, 1024)
 	streams := max(min(limit-reserve-3*brief, int(socketMemory/SocketBytes)-brief), 8)
 	return Budget{
-		Database: reserve / 2, Requests: brief, Calls: brief,
+		Database: reserve / 2, Handshakes: min(reserve/8, 256), Requests: brief, Calls: brief,
 		Streams: streams, Hosts: streams - min(streams/8, 512), Consumers: streams - streams/4,
 	}
 }

@@ -11,13 +11,14 @@ import (
 // believed, from its end, only as far as trusted proxies wrote it.
 func ClientAddress(r *http.Request, trustedProxies []netip.Prefix) netip.Addr {
 	client, _ := parseAddress(r.RemoteAddr)
-	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-	for _, hop := range slices.Backward(hops) {
-		forwarded, ok := parseAddress(strings.TrimSpace(hop))
-		if !ok || !slices.ContainsFunc(trustedProxies, func(p netip.Prefix) bool { return p.Contains(client) }) {
+	hops := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
+	for slices.ContainsFunc(trustedProxies, func(p netip.Prefix) bool { return p.Contains(client) }) {
+		comma := strings.LastIndexByte(hops, ',')
+		forwarded, ok := parseAddress(strings.TrimSpace(hops[comma+1:]))
+		if !ok {
 			break
 		}
-		client = forwarded
+		client, hops = forwarded, hops[:max(comma, 0)]
 	}
 	return client
 }

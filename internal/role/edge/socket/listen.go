@@ -13,8 +13,9 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/klauspost/compress/flate"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/system/places"
 )
 
 const (
@@ -24,9 +25,12 @@ const (
 	maxSkipped = 16 << 20
 	inputRate  = 256 << 10
 	frameCost  = 1 << 10
-	// A message above smallMessage needs room in the inbox, and must then arrive within largeTimeout.
-	smallMessage = 16 << 10
-	largeTimeout = 15 * time.Second
+	// A message above smallMessage, before or after inflating it, needs a place in the inbox until it has been
+	// parsed. It must arrive within largeTimeout, or within largeGrace if another waits for the place.
+	smallMessage             = 16 << 10
+	largeTimeout, largeGrace = 15 * time.Second, 2 * time.Second
+	// placeBytes is the memory of a place: the message, its inflated form, and what that is parsed into.
+	placeBytes = 4 * MaxMessage
 	// inflateEnd is the flush mark that the protocol leaves out, and a final empty block.
 	inflateEnd = "\x00\x00\xff\xff\x01\x00\x00\xff\xff"
 )
@@ -42,8 +46,11 @@ type Input struct {
 	// Text takes each text message, or why it could not be read. If nil, they are checked and discarded.
 	Text func([]byte, error)
 	// Inbox bounds how many large messages all peers together are sending.
-	Inbox *semaphore.Weighted
+	Inbox *places.Places
 }
+
+// NewInbox returns an inbox that takes about so much memory.
+func NewInbox(bytes int64) *places.Places { return places.New(int(bytes/placeBytes), largeGrace) }
 
 // listener is the state of Listen.
 type listener struct {
@@ -52,8 +59,9 @@ type listener struct {
 	limiter *rate.Limiter
 
 	// These describe the message that is under way.
-	fragmented, wanted, deflated, large bool
-	message                             []byte
+	fragmented, wanted, deflated bool
+	message                      []byte
+	leave                        func() // its place in the inbox, if it has one
 }
 
 // Listen answers pings and reads messages, until the peer closes, breaks the protocol or is cut off.
@@ -113,12 +121,10 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 		_, err := l.input.Discard(int(header.Length))
 		return err
 	}
-	if end > smallMessage && !l.large {
-		if err := l.Inbox.Acquire(ctx, 1); err != nil {
+	if end > smallMessage {
+		if err := l.enterInbox(ctx); err != nil {
 			return err
 		}
-		l.large = true
-		_ = l.conn.SetReadDeadline(time.Now().Add(largeTimeout)) // fails only once closed, and then so does the read
 	}
 	l.message = append(l.message, make([]byte, header.Length)...)
 	if _, err := io.ReadFull(l.input, l.message[start:]); err != nil {
@@ -128,17 +134,37 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 	if !header.Fin {
 		return nil
 	}
-	inflated, err := l.deliver()
+	inflated, err := l.deliver(ctx)
 	return cmp.Or(err, l.limiter.WaitN(ctx, inflated))
 }
 
+func (l *listener) enterInbox(ctx context.Context) (err error) {
+	if l.leave != nil {
+		return nil
+	}
+	// Setting a deadline fails only once closed, and then so does the read.
+	if l.leave, err = l.Inbox.Take(ctx, func() { _ = l.conn.SetReadDeadline(time.Now()) }); err == nil {
+		_ = l.conn.SetReadDeadline(time.Now().Add(largeTimeout))
+	}
+	return err
+}
+
+// inflate stops just beyond a limit.
+func inflate(message []byte, limit int64) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(flate.NewReader(io.MultiReader(bytes.NewReader(message), strings.NewReader(inflateEnd))), limit+1))
+}
+
 // deliver returns how many bytes it inflated, which count against the peer's rate too.
-func (l *listener) deliver() (inflated int, err error) {
+func (l *listener) deliver(ctx context.Context) (inflated int, err error) {
 	defer l.forget()
 	message := l.message
 	if l.deflated {
-		inflater := flate.NewReader(io.MultiReader(bytes.NewReader(message), strings.NewReader(inflateEnd)))
-		message, err = io.ReadAll(io.LimitReader(inflater, MaxMessage+1))
+		if message, err = inflate(l.message, smallMessage); len(message) > smallMessage {
+			if err := l.enterInbox(ctx); err != nil {
+				return 0, err
+			}
+			message, err = inflate(l.message, MaxMessage)
+		}
 		inflated = len(message)
 	}
 	switch {
@@ -162,9 +188,9 @@ func (l *listener) tell(message []byte, failure error) {
 
 // forget drops the message that is under way, and skips whatever is left of it.
 func (l *listener) forget() {
-	if l.large {
-		l.Inbox.Release(1)
+	if l.leave != nil {
+		l.leave()
 		_ = l.conn.SetReadDeadline(time.Time{}) // fails only once closed
 	}
-	l.wanted, l.large, l.message = false, false, nil
+	l.wanted, l.leave, l.message = false, nil, nil
 }

@@ -20,6 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
 // These texts are sent in close frames, which hold 123 bytes.
@@ -66,11 +67,12 @@ type Hub struct {
 	Trimmed atomic.Int64 // the last seq that is known to have expired
 	Sent    atomic.Int64 // bytes, since they were last taken
 
-	filters, pinned, inbox *semaphore.Weighted
-	rejections             *rejections
-	lastID                 atomic.Uint64
-	count                  atomic.Int64
-	offHead                atomic.Int64 // consumers that are stalled, in history or seldom written to
+	filters, pinned *semaphore.Weighted
+	inbox           *places.Places
+	rejections      *rejections
+	lastID          atomic.Uint64
+	count           atomic.Int64
+	offHead         atomic.Int64 // consumers that are stalled, in history or seldom written to
 
 	mu        sync.Mutex
 	consumers map[*Consumer]bool
@@ -80,7 +82,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	return &Hub{
 		Config: config, filters: semaphore.NewWeighted(config.Bytes / 2), pinned: semaphore.NewWeighted(cmp.Or(config.PinnedBytes, config.Bytes/3)),
-		inbox:      semaphore.NewWeighted(max(1, config.Bytes/12/socket.MaxMessage)),
+		inbox:      socket.NewInbox(config.Bytes / 3),
 		rejections: newRejections(), consumers: map[*Consumer]bool{},
 	}
 }

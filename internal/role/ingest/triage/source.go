@@ -56,6 +56,9 @@ type Source struct {
 	failures         debt
 }
 
+// Reader is the one that the source was made with.
+func (s *Source) Reader() Reader { return s.reader }
+
 // ledger lists a host's unfinished items in the order read. Each remembers the
 // position before it, so finished ones take no memory however long one waits.
 type ledger struct {

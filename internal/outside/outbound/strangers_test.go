@@ -1,0 +1,80 @@
+package outbound
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/system/places"
+)
+
+func TestAPageIsBoundedInEntries(t *testing.T) {
+	page := func(entries int) ([]Repo, string, error) {
+		client, host := local(t, answering(200, `{"cursor":"c","repos":[`+strings.TrimSuffix(strings.Repeat("{},", entries), ",")+`]}`))
+		return client.ListRepos(t.Context(), host, "")
+	}
+	_, _, err := page(1_000_000)
+	require.ErrorIs(t, err, ErrTooLarge)
+	for _, entries := range []int{0, 5000} {
+		repos, next, err := page(entries)
+		require.NoError(t, err)
+		require.Len(t, repos, entries)
+		require.Equal(t, "c", next, "an empty page does not end the list")
+	}
+}
+
+func TestALargeAnswerThatStallsGivesWay(t *testing.T) {
+	client, host := local(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(make([]byte, 4*maxAnswer))
+		if r.URL.Path == "/stall" {
+			<-r.Context().Done()
+		}
+	})
+	client.large = places.New(1, 200*time.Millisecond)
+	stalled := make(chan error, 1)
+	go func() {
+		_, err := client.Get(t.Context(), client.HostURL(host)+"/stall", maxPage)
+		stalled <- err
+	}()
+	for len(stalled) == 0 {
+		body, err := client.Get(t.Context(), client.HostURL(host), maxPage)
+		require.True(t, len(body) == 4*maxAnswer || errors.Is(err, errGaveWay), err)
+	}
+	require.ErrorIs(t, <-stalled, errGaveWay)
+}
+
+func TestFramesThatGiveNoMessageAreReadSlowly(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, repeated ws.Frame
+		cost            int
+	}{
+		"pongs":           {ws.NewPongFrame(nil), ws.NewPongFrame(make([]byte, 125)), frameCost},
+		"an endless skip": {ws.NewFrame(ws.OpBinary, false, make([]byte, MaxMessage+1)), ws.NewFrame(ws.OpContinuation, false, make([]byte, 1<<20)), 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var sent atomic.Int64
+			start := time.Now()
+			stream := subscribe(t, func(conn net.Conn) {
+				_ = conn.(*net.TCPConn).SetWriteBuffer(64 << 10)
+				for frame := c.first; ws.WriteFrame(conn, frame) == nil; frame = c.repeated {
+					sent.Add(int64(len(frame.Payload)))
+				}
+			})
+			_ = stream.wire.Conn.(*net.TCPConn).SetReadBuffer(64 << 10)
+			time.AfterFunc(time.Second, func() { stream.Close() })
+			for _, err := stream.Receive(Allocate); errors.Is(err, ErrUnreadable); {
+				_, err = stream.Receive(Allocate)
+			}
+			allowed := (wasteBurst + wasteRate*time.Since(start).Seconds()) / float64(c.cost) * float64(len(c.repeated.Payload))
+			require.Less(t, float64(sent.Load()), allowed+1<<20)
+		})
+	}
+}

@@ -1,0 +1,38 @@
+package places
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheOldestGivesWayOnlyToOneWhoWaitsAndOnlyAfterItsGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, evicted := New(2, time.Second), make(chan int, 9)
+		take := func(ctx context.Context, id int) (waited time.Duration, err error) {
+			start := time.Now()
+			gone, evict := context.WithCancel(t.Context())
+			leave, err := p.Take(ctx, func() { evicted <- id; evict() })
+			if err == nil {
+				context.AfterFunc(gone, leave)
+			}
+			return time.Since(start), err
+		}
+		for id, want := range []time.Duration{0, 0, time.Second, 0} {
+			waited, err := take(t.Context(), id)
+			require.NoError(t, err)
+			require.Equal(t, want, waited)
+		}
+		require.Equal(t, []int{0, 1}, []int{<-evicted, <-evicted})
+
+		hasty, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := take(hasty, 4)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(time.Hour)
+		require.Empty(t, evicted)
+	})
+}
