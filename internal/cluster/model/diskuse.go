@@ -47,8 +47,12 @@ type DiskShare struct {
 	// Free is the room for one copy of new events. It is 0 only if it is not known.
 	Free int64
 	// Recent is how long a host's bytes count against its share.
-	Recent time.Duration
+	Recent  time.Duration
+	Promise RoomPromise `cbor:",omitzero"`
 }
+
+// RoomPromise is so many Bytes of the free room, which a host that keeps more than Large must leave to the others.
+type RoomPromise struct{ Large, Bytes int64 }
 
 // NewDiskShare takes the free room, and how long events stay on the stores. A burst may take a fifth of
 // the room, and a steady host four times what it leaves free.
@@ -56,7 +60,15 @@ func NewDiskShare(free int64, stay time.Duration) DiskShare {
 	return DiskShare{Free: max(free, 1), Recent: max(stay/32, time.Second)}
 }
 
-// Limit is the highest charge that a host may have and still be read.
+// LimitFor is the highest charge that a host may have and still be read.
+func (s DiskShare) LimitFor(use DiskUse) int64 {
+	if s.Free > 0 && use.Bytes > s.Promise.Large {
+		s.Free = max(s.Free-s.Promise.Bytes, 1)
+	}
+	return s.Limit()
+}
+
+// Limit is that of a host that is not large.
 func (s DiskShare) Limit() int64 {
 	if s.Free == 0 {
 		return math.MaxInt64

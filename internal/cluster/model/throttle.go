@@ -34,6 +34,8 @@ func (t Throttle) Shared() bool { return t >= ThrottleBusy }
 // Following is who the feed is for, and from.
 type Following struct {
 	Consumers int
+	// FanOut is how many bytes they take between them for each byte of the feed. A leader of Version4 gives none.
+	FanOut float64 `cbor:",omitempty"`
 	// Delay is how far the median live consumer is behind.
 	Delay time.Duration
 	// Accounts counts those of all hosts.

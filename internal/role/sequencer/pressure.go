@@ -32,6 +32,7 @@ type pressure struct {
 	accounts  int64
 	room      plan.Room // zero until it is known
 	stay      time.Duration
+	promise   model.RoomPromise
 	warning   string
 }
 
@@ -39,13 +40,15 @@ func (p *pressure) share() model.DiskShare {
 	if p.room == (plan.Room{}) || p.stay == 0 {
 		return model.DiskShare{}
 	}
-	return model.NewDiskShare(p.room.Free, p.stay)
+	share := model.NewDiskShare(p.room.Free, p.stay)
+	share.Promise = p.promise
+	return share
 }
 
 func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	beatReply.Following = model.Following{Consumers: p.audience.Consumers, Delay: p.audience.Delay, Accounts: p.accounts}
+	beatReply.Following = model.Following{Consumers: p.audience.Consumers, FanOut: p.audience.FanOut, Delay: p.audience.Delay, Accounts: p.accounts}
 	beatReply.EdgeShare = p.edgeShare
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
 }
@@ -106,29 +109,31 @@ func (o *leadership) recordDiskUse() error {
 	p.mu.Unlock()
 	var changes state.HostChanges
 	var largest []chargedHost
+	var uses []model.DiskUse
 	now, accounts := time.Now(), int64(0)
 	lifetimes := model.Lifetimes{Kept: o.retention(), Recent: share.Recent}
 	grew := func(recorded, reported int64) bool {
 		return reported > recorded && model.DiffersMuch(recorded, reported)
 	}
 	for h := range o.state.Hosts(0) {
-		if h.Banned {
+		if h.DiskUse = h.DiskUse.Later(now, lifetimes); h.Banned {
+			uses = append(uses, model.DiskUse{Bytes: h.DiskUse.Bytes})
 			continue
 		}
 		accounts += h.Accounts
-		h.DiskUse = h.DiskUse.Later(now, lifetimes)
 		if report := o.reports.get(&h); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
 			changes.Stored = append(changes.Stored, hosts.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
 		}
+		uses = append(uses, h.DiskUse)
 		if charge := h.DiskUse.Charge(lifetimes); len(largest) < namedHosts || charge > largest[namedHosts-1].charge {
 			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})
 			slices.SortStableFunc(largest, func(a, b chargedHost) int { return cmp.Compare(b.charge, a.charge) })
 		}
 	}
-	warning := diskWarning(room, share, largest)
+	warning, promise := diskWarning(room, share, largest), room.Promise(uses, o.state.Summary().Now-o.upkeep.Oldest(), stay)
 	p.mu.Lock()
-	p.warning, p.accounts = warning, accounts
+	p.warning, p.accounts, p.promise = warning, accounts, promise
 	p.mu.Unlock()
 	if !warned && warning != "" {
 		o.Log.Warn(warning)

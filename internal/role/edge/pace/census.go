@@ -15,6 +15,8 @@ type Census struct {
 	Live, Late, Laggards, Stalled int
 	// Weight is that of all that read. A consumer's is in proportion to its bytes.
 	Weight int
+	// FanOut sums the appetites of all.
+	FanOut float64
 
 	delays                   []time.Duration // of all that read
 	live                     []weighed
@@ -38,7 +40,7 @@ func (c *Census) Count(t *Timing, weight int, at, head time.Duration, now time.T
 	}
 	since := func(moment time.Time) time.Duration { return now.Sub(cmp.Or(moment, now)) }
 	delay, owed, blocked := t.delay, since(t.owedSince), since(t.busySince)
-	t.delay = 0
+	t.delay, c.FanOut = 0, c.FanOut+t.appetite.Share()
 	if blocked > stalledAfter {
 		c.Stalled++
 		return false

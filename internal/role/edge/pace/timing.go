@@ -30,6 +30,14 @@ type Timing struct {
 	waited time.Duration
 	// lag is in log time. One that grows shows an overload also among those who have never reached the head.
 	lag, bestLag time.Duration
+	appetite     Appetite
+}
+
+// Took notes a stretch of the feed for the consumer's Appetite.
+func (t *Timing) Took(taken, passed float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.appetite.Note(taken, passed)
 }
 
 // AtHead notes that the consumer is owed nothing.

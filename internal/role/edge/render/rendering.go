@@ -108,6 +108,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form) (*block.Block,
 		}
 	}
 	b := w.finish(source, w.subjects)
+	b.Shrink = float64(len(source.Data)) / float64(max(len(b.Data), 1))
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {
 		b.Collections[number] = name

@@ -24,6 +24,7 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		return false, err
 	}
 	seen := c.batch.Seen
+	c.timing.Took(c.batch.Wanted, c.batch.Passed)
 	progress, tail := c.batch.Cut(n)
 	whole, seq := len(tail.Data) == 0, tail.Start.Through+1
 	c.batch.Reset(progress.Place)

@@ -308,3 +308,13 @@ func TestAClearedLaneKeepsNothingEvenWhileTheRelayStands(t *testing.T) {
 		require.True(t, w.queue.Empty())
 	})
 }
+
+func TestACrowdThatWantsLittleDoesNotHoldBackAHost(t *testing.T) {
+	seeded(t, func(w *world, _ []*host) {
+		w.consumers, w.fanOut = 300, 6
+		large := w.add(1, 100, 50_000)
+		w.run(5 * time.Second)
+		w.run(20 * time.Second)
+		require.Less(t, w.p99(large), prompt)
+	})
+}

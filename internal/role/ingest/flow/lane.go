@@ -61,7 +61,7 @@ func (l *Lane) forbidden(p *Pressure, now time.Time, clock time.Duration) model.
 		return model.ThrottleDirectory
 	case l.interval > 0 && l.limitFull-clock > max(time.Second-l.interval, 0):
 		return model.ThrottleRate
-	case l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) > p.Disk.Limit():
+	case l.diskUse(p, now).Charge(p.lifetimes())+int64(l.pending) > p.Disk.LimitFor(l.disk):
 		return model.ThrottleQuota
 	}
 	return 0

@@ -9,6 +9,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -168,7 +169,8 @@ func (q *Queue) serve(l *Lane, items []*triage.Item, now time.Time) ([]*triage.I
 // charge takes bytes that are beyond a host's own pace from the budget, and from the host's share of it.
 func (q *Queue) charge(l *Lane, bytes int) {
 	q.budget.left -= float64(bytes)
-	l.shareFull += time.Duration(float64(bytes*q.pressure.Consumers) / hostFanOut / float64(l.weight(&q.pressure)) * float64(time.Second))
+	fanOut := cmp.Or(q.pressure.FanOut, float64(q.pressure.Consumers))
+	l.shareFull += time.Duration(float64(bytes) * fanOut / hostFanOut / float64(l.weight(&q.pressure)) * float64(time.Second))
 }
 
 // Release takes back the cost of an item. Bytes that are not stored reach no consumer, so they cost no budget.

@@ -36,6 +36,7 @@ type world struct {
 	relay, links, freeing float64
 	trip, fence           time.Duration
 	consumers             int
+	fanOut                float64
 	free                  int64
 
 	stalledUntil, relayBusy, linksBusy time.Time
@@ -114,7 +115,7 @@ func (w *world) run(length time.Duration) {
 func (w *world) report() {
 	w.leastFree, w.free = min(w.leastFree, w.free), w.free+int64(w.freeing*PressureInterval.Seconds())
 	w.pressures = append(w.pressures, Pressure{
-		Following: model.Following{Consumers: w.consumers, Delay: max(w.linksBusy.Sub(w.now), 0)},
+		Following: model.Following{Consumers: w.consumers, FanOut: w.fanOut, Delay: max(w.linksBusy.Sub(w.now), 0)},
 		Disk:      model.NewDiskShare(w.free, 72*time.Hour), Retention: 72 * time.Hour, Nodes: 1,
 	})
 	w.queue.Hear(w.pressures[max(len(w.pressures)-int(hearing/PressureInterval), 0)], w.now)

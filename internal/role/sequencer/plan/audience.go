@@ -15,6 +15,7 @@ const slipAllowance = 6
 func Audience(edges []control.Vitals) (all control.Audience) {
 	for _, edge := range edges {
 		all.Consumers, all.Reading = all.Consumers+edge.Consumers, all.Reading+edge.Reading
+		all.FanOut += cmp.Or(edge.FanOut, float64(edge.Consumers))
 		all.Weight, all.Slip = all.Weight+edge.Weight, max(all.Slip, edge.Slip)
 		if links := edge.Progress.Links; edge.Output > heavyOutput && len(links) > 0 {
 			all.Slip = max(all.Slip, slipAllowance*slices.MinFunc(links, func(a, b control.LinkDelay) int { return cmp.Compare(a.Delay, b.Delay) }).Delay)

@@ -156,7 +156,7 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 
 func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
 	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
-	require.Equal(t, control.Audience{Consumers: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
+	require.Equal(t, control.Audience{Consumers: 22, FanOut: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))
 	require.EqualValues(t, 9, audienceOf(slow, quick, slow).Delay)
 	require.Zero(t, audienceOf(control.Audience{Consumers: 3, Delay: 9}).Delay, "stalled consumers hold nothing back")
 }

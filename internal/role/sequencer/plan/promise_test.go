@@ -1,0 +1,54 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// fill runs hosts on a new disk for three windows. Each would write so many disks' worth in a window, and the stores
+// keep the part onDisk of each byte. It returns how much of that each could write, and the least that was free.
+func fill(wants []float64, onDisk float64) (written []float64, leastFree float64) {
+	const disk, stay, steps = 1e12, 72 * time.Hour, 1000
+	uses, written, leastFree := make([]model.DiskUse, len(wants)), make([]float64, len(wants)), 1
+	var kept [steps]float64
+	var stored float64
+	for step := range 3 * steps {
+		stored, kept[step%steps] = stored-kept[step%steps], 0
+		room, now := Room{Free: int64(disk - stored), Stored: int64(stored)}, time.Unix(0, 0).Add(time.Duration(step)*(stay/steps))
+		share := model.NewDiskShare(room.Free, stay)
+		share.Promise = room.Promise(uses, time.Duration(min(step, steps))*(stay/steps), stay)
+		for i, want := range wants {
+			lifetimes := model.Lifetimes{Kept: stay, Recent: share.Recent}
+			use := uses[i].Later(now, lifetimes)
+			bytes := min(want*disk/steps/onDisk, float64(max(share.LimitFor(use)-use.Charge(lifetimes), 0)), (disk-stored)/onDisk)
+			use.Bytes, use.Recent = use.Bytes+int64(bytes), use.Recent+int64(bytes)
+			uses[i], written[i] = use, written[i]+bytes*onDisk/(3*want*disk)
+			stored, kept[step%steps] = stored+bytes*onDisk, kept[step%steps]+bytes*onDisk
+		}
+		leastFree = min(leastFree, 1-stored/disk)
+	}
+	return written, leastFree
+}
+
+func TestALastingFloodOnANewDiskLeavesTheOthersTheirRoom(t *testing.T) {
+	for _, onDisk := range []float64{1, 0.3} {
+		for _, floods := range [][]float64{{1.5}, {1000}, {5, 5}} {
+			honest := slices.Repeat([]float64{0.01}, 60)
+			written, leastFree := fill(slices.Concat(floods, honest), onDisk)
+			require.InDelta(t, 1, slices.Min(written[len(floods):]), 1e-6, "floods %v, on disk %v", floods, onDisk)
+			require.Positive(t, leastFree)
+		}
+	}
+}
+
+func TestALargeHostThatFitsBesideTheOthersNeverWaits(t *testing.T) {
+	for onDisk, large := range map[float64]float64{1: 0.5, 0.3: 0.3} {
+		written, _ := fill(append(slices.Repeat([]float64{0.01}, 25), large), onDisk)
+		require.InDelta(t, 1, slices.Min(written), 1e-6, onDisk)
+	}
+}
