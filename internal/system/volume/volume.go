@@ -23,16 +23,41 @@ func SyncFolder(fs vfs.FS, path string) error {
 // DraftSuffix marks a file that Replace has yet to finish.
 const DraftSuffix = ".new"
 
-// Replace gives a file new contents, atomically and durably.
+// Replace gives a file new contents, atomically and durably. Of those who replace one file at once, the last to finish counts.
 func Replace(path string, write func(io.Writer) error) error {
-	draft, err := os.OpenFile(path+DraftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
+	var draft *os.File
+	var err error
+	for name := path + DraftSuffix; draft == nil; name += DraftSuffix {
+		if draft, err = claimDraft(name); err != nil {
+			return err
+		}
 	}
-	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+	defer draft.Close() // which unlocks it, so it follows the rename
+	if err = draft.Truncate(0); err == nil {
+		err = errors.Join(write(draft), draft.Sync())
+	}
+	if err != nil {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
 	return errors.Join(os.Rename(draft.Name(), path), SyncFolder(vfs.Default, filepath.Dir(path)))
+}
+
+// claimDraft locks a file, which may be left over from a crash. It returns nil if another has it, or has just renamed it.
+func claimDraft(path string) (*os.File, error) {
+	draft, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(draft.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, errors.Join(&os.PathError{Op: "lock", Path: path, Err: err}, draft.Close())
+	}
+	locked, _ := draft.Stat()
+	named, _ := os.Stat(path)
+	if err != nil || !os.SameFile(locked, named) {
+		return nil, draft.Close()
+	}
+	return draft, nil
 }
 
 // IsFull reports whether err comes from a disk that has no room.
