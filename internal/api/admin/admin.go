@@ -85,7 +85,7 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
 
 		// The reference relay's routes, in its shapes.
 		"GET /admin/pds/list":              everyHost,
-		"POST /admin/pds/requestCrawl":     addHost,
+		"POST /admin/pds/requestCrawl":     a.addHost,
 		"POST /admin/pds/changeLimits":     a.moderate(readLimits, false),
 		"POST /admin/subs/killUpstream":    a.moderate(readKill, false),
 		"POST /admin/pds/block":            a.moderate(onHost(control.BanHost), false),

@@ -13,14 +13,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (a *api) initCluster(c *web.Call) any { return outcome(a.Operator.InitCluster(c.Context())) }
+func (a *api) initCluster(c *web.Call) any { return a.outcome(c, a.Operator.InitCluster(c.Context())) }
 
-func (a *api) skipRecovery(*web.Call) any { return outcome(a.Operator.SkipRecovery()) }
+func (a *api) skipRecovery(c *web.Call) any { return a.outcome(c, a.Operator.SkipRecovery()) }
 
-func outcome(err error) any {
+func (a *api) outcome(c *web.Call, err error) any {
 	if err != nil {
 		return web.Errorf(http.StatusConflict, "Refused", "%s", err)
 	}
+	a.record(c, "this node")
 	return done
 }
 
@@ -70,7 +71,7 @@ func findNode(c *web.Call, name string) model.NodeID {
 		return model.NodeID(number)
 	}
 	var found []model.NodeID
-	for _, n := range c.Control.View().Nodes {
+	for _, n := range web.Ask(c, control.GetStatus, control.None{}).Nodes { // this node's own view may be empty, or old
 		if n.Addr == name {
 			found = append(found, n.ID)
 		}

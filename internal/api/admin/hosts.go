@@ -29,9 +29,10 @@ func listHosts(c *web.Call) any {
 }
 
 // addHost takes any host that is not banned.
-func addHost(c *web.Call) any {
+func (a *api) addHost(c *web.Call) any {
 	host := c.Hostname(web.Body[struct{ Hostname string }](c).Hostname)
 	web.Ask(c, control.CrawlHosts, control.Crawl{Names: []string{host}, ByOperator: true})
+	a.record(c, host)
 	return done
 }
 
