@@ -38,6 +38,9 @@ func windowSummary(w wire.Window) [][]string {
 	if w.Archived > 0 {
 		rows = append(rows, row("Archive", fmt.Sprintf("%s in %s segments; %s more wait on the stores", size(w.ArchivedBytes), count(w.Archived), count(w.Segments-w.Archived))))
 	}
+	if w.UnknownFiles > 0 {
+		rows = append(rows, row("Unknown", fmt.Sprintf("%s in %s files that this state does not know, as after a restore; they are kept for one retention, or until their room is needed", size(w.UnknownBytes), count(w.UnknownFiles))))
+	}
 	if w.Erased < w.Redactions {
 		rows = append(rows, row("Erasing", cmp.Or(w.Erasing, "starting")))
 	}

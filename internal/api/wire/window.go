@@ -15,6 +15,9 @@ type Window struct {
 	Problems       []string `json:"problems,omitempty"`
 	// Lost spans the events at which rewriting has stopped, because no store has them.
 	Lost Seqs `json:"lost,omitzero"`
+	// UnknownFiles were written by another history, such as the one that a restore went back from. Every copy counts.
+	UnknownFiles int   `json:"unknownFiles,omitempty"`
+	UnknownBytes int64 `json:"unknownBytes,omitempty"`
 	// Redactions have been made, and so many of them Erased. Erasing says what the next waits for.
 	Redactions uint64 `json:"redactions"`
 	Erased     uint64 `json:"erased"`

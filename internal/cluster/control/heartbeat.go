@@ -82,6 +82,8 @@ type HeartbeatReply struct {
 	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
 	DiskWarning string              `cbor:",omitempty"`
 	Archive     model.ArchiveStatus `cbor:",omitzero"`
+	// RetentionWarning is set while a lower retention has yet to take effect.
+	RetentionWarning string `cbor:",omitempty"`
 	// DirectoryProblem says why the directory's change feed is not being followed.
 	DirectoryProblem string
 	// Halted is set while the feed is stopped for that reason.

@@ -32,10 +32,28 @@ var (
 	OfferOrphans = rpc.Method[Orphans, []model.ExtentID]{Name: "sequencer.OfferOrphans", Lane: rpc.Bulk}
 )
 
-// Orphans are all the segment files of a store, or of the archive, that the state does not name.
+// Orphans are all the files of a store, or of the archive, that the state does not name.
 type Orphans struct {
 	Store model.NodeID    // 0 for the archive
-	Runs  []model.Segment // of consecutive seqs
+	Runs  []model.Segment // of consecutive seqs, in those that are segments
+	Files []OrphanFile    `cbor:",omitempty"`
+	// Short is how many bytes of room the store wants back.
+	Short int64 `cbor:",omitempty"`
+}
+
+// OrphanFile is one of them.
+type OrphanFile struct {
+	ID   model.ExtentID
+	Size uint32
+	// Problem is why it could not be read, which says nothing of its worth. A Damaged one fails its checksum.
+	Problem string `cbor:",omitempty"`
+	Damaged bool   `cbor:",omitempty"`
+}
+
+// UnknownFiles counts the files that are kept because another history wrote them, with all their copies.
+type UnknownFiles struct {
+	Files int
+	Bytes int64
 }
 
 // TaskRequest is a store's request for work.
@@ -70,7 +88,7 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
-	// Unfinished is set by a store that had to keep some.
+	// Unfinished is set if some must be looked at again.
 	Unfinished bool
 	// Kept says why it could not remove the old versions of deleted objects.
 	Kept string `cbor:",omitempty"`
@@ -139,7 +157,8 @@ type WindowStatus struct {
 	// Problems are why stores could not do their last tasks.
 	Problems []string
 	// Lost spans the events at which rewriting has stopped, because no store has them.
-	Lost model.SeqRange `cbor:",omitzero"`
+	Lost    model.SeqRange `cbor:",omitzero"`
+	Unknown UnknownFiles   `cbor:",omitzero"`
 	// Erasing says what the erasure of redacted events waits for, if any is under way.
 	Erasing string
 	// Unerasable says what keeps it from ending.

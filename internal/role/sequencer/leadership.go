@@ -86,6 +86,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{awaitInterval, o.watchAwaited},
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
+		{tickInterval, o.watchRetention()},
 		{tickInterval, o.upkeep.Free},
 		{tickInterval, o.upkeep.Unpark},
 		{tickInterval, o.upkeep.WatchErasure},

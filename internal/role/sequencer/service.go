@@ -151,6 +151,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Formed = summary.Formed
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.fence.problem()
+		beatReply.RetentionWarning = retentionWarning(summary)
 		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()
 	}

@@ -74,17 +74,6 @@ func (o *leadership) keepTime() func() error {
 	}
 }
 
-// retention is the longest that any sequencer was started with.
-func (o *leadership) retention() time.Duration {
-	retention := o.Self.Retention
-	for _, n := range o.state.Summary().View.Nodes {
-		if n.Voter {
-			retention = max(retention, n.Retention)
-		}
-	}
-	return retention
-}
-
 // watchArchive keeps what heartbeat replies say of the archive.
 func (o *leadership) watchArchive() error {
 	o.archive.Store(new(o.upkeep.ArchiveStatus()))

@@ -88,6 +88,7 @@ func newCluster(tb testing.TB, stores int) *cluster {
 		return &control.HeartbeatReply{Term: 1, Leading: true, View: &view}, nil
 	})
 	control.PlanStore.Handle(c.net, c.plan)
+	control.OfferOrphans.Handle(c.net, func(context.Context, *control.Orphans) (*[]model.ExtentID, error) { return new([]model.ExtentID), nil })
 	c.client = c.follow(c.net)
 	background(tb, c.client.Run)
 	for id := range stores {

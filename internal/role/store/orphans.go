@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -12,39 +13,50 @@ import (
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
 
-// orphans are the whole segments among the copies that the plan has released, as of the last plan.
+// orphans describes the copies that the last plan released, and that could be read. One that is no segment has no runs.
 type orphans map[model.ExtentID][]model.Segment
 
-// withoutOrphans returns the released copies that may be deleted. A state that was put back
-// does not know the segments that were written since, and may have no other copy of their events.
+// withoutOrphans returns the released copies that may be deleted. Only the leader can tell: a state that
+// was put back does not know the files that were written since, and may have no other copy of their events.
 func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (deletable []model.ExtentID) {
-	known, copies := s.orphans, s.disk.Copies()
-	s.orphans = orphans{}
-	offer := &control.Orphans{Store: s.Self}
+	if len(released) == 0 && !s.offered {
+		return nil
+	}
+	known, copies, usage := s.orphans, s.disk.Copies(), s.disk.Usage()
+	s.orphans, s.offered = orphans{}, true
+	offer := &control.Orphans{Store: s.Self, Short: max(model.Workspace(usage.DiskTotal)-usage.Room, 0)}
 	for _, id := range released {
-		runs, err := known[id], error(nil)
-		if runs == nil {
+		file := control.OrphanFile{ID: id, Size: copies[id].Size}
+		runs, described := known[id]
+		var err error
+		if !described {
 			runs, err = s.describe(id, copies[id])
 		}
-		switch {
-		case copies[id].Damaged || errors.Is(err, segment.ErrCorrupt) || (err == nil && len(runs) == 0):
-			deletable = append(deletable, id)
-		case err == nil:
+		switch corrupt := errors.Is(err, segment.ErrCorrupt); {
+		case err == nil || corrupt && !copies[id].Damaged:
 			s.orphans[id], offer.Runs = runs, append(offer.Runs, runs...)
+		case corrupt || errors.Is(err, extent.ErrNoRecord) && !errors.As(err, new(*fs.PathError)):
+			file.Damaged = true
+		default:
+			file.Problem = err.Error()
 		}
-	}
-	if len(known)+len(s.orphans) == 0 {
-		return deletable
+		offer.Files = append(offer.Files, file)
 	}
 	keep, err := control.CallOrGiveUp(ctx, s.Control, control.OfferOrphans, offer)
 	if err != nil {
-		return deletable
+		return nil
 	}
-	for id := range s.orphans {
-		if _, kept := slices.BinarySearch(*keep, id); !kept {
-			deletable = append(deletable, id)
+	var kept int64
+	judgesAll := s.Control.View().Reached(model.Version5) // an older leader sees only the runs
+	for _, file := range offer.Files {
+		if _, found := slices.BinarySearch(*keep, file.ID); found {
+			kept += int64(file.Size)
+		} else if judgesAll || file.Problem == "" {
+			deletable = append(deletable, file.ID)
 		}
 	}
+	s.orphanBytes.Store(kept)
+	s.offered = len(released) > 0
 	return deletable
 }
 
@@ -57,4 +69,14 @@ func (s *Store) describe(id model.ExtentID, ours disk.Copy) ([]model.Segment, er
 			return s.disk.Read(id, offset, limit, disk.Once)
 		})
 	})
+}
+
+// HighestID is that of any file on this store. No jump reaches one that a consumer could not count exactly.
+func (s *Store) HighestID() (highest model.ExtentID) {
+	for id := range s.disk.Copies() {
+		if id < 1<<53 {
+			highest = max(highest, id)
+		}
+	}
+	return highest
 }

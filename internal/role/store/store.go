@@ -54,6 +54,8 @@ type Store struct {
 	workQueue                 *workQueue
 	plan                      *control.StorePlan // used only by FollowPlan, as are the orphans
 	orphans                   orphans
+	offered                   bool // the leader may have a list of them
+	orphanBytes               atomic.Int64
 	losses                    losses
 	metrics                   *metrics
 	stopped                   chan struct{}
@@ -121,8 +123,14 @@ func (s *Store) Keep(id model.ExtentID, file []byte, urgent bool) error {
 	return nil
 }
 
-// Usage returns the present figures.
-func (s *Store) Usage() disk.Usage { return s.disk.Usage() }
+// Usage returns the present figures. Room includes the orphans', which give way to new events.
+func (s *Store) Usage() disk.Usage {
+	usage := s.disk.Usage()
+	if !usage.Full {
+		usage.Room += s.orphanBytes.Load()
+	}
+	return usage
+}
 
 func (s *Store) watchSpace(ctx context.Context) {
 	wasFull := false

@@ -78,6 +78,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 func (m *Machine) tick(t *Tick) {
 	m.ledger.Totals.Now += t.Elapsed
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
+	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)
 	if t.SealIdle {
 		m.members.SealIdle()
@@ -148,6 +149,7 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	if from < model.Version5 && to >= model.Version5 {
 		m.accounts.Recount()
 	}
+	m.members.ReviewRetention(0)
 	m.storeFormat()
 }
 

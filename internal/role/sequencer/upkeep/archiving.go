@@ -118,7 +118,10 @@ func (a *Archiving) Gone(id model.ExtentID) {
 }
 
 // listed reports whether a sweep has been through the whole archive, if there is one.
-func (a *Archiving) listed() bool { return !a.inUse || a.lastFull > 0 || a.unfinished }
+// The state knows of one if it has archived segments, even if no store was given it.
+func (a *Archiving) listed(archived bool) bool {
+	return !a.inUse && !archived || a.lastFull > 0 || a.unfinished
+}
 
 // NextArchiving answers control.NextArchiving.
 func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*control.Task, error) {
@@ -131,6 +134,9 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 		}
 	}
 	l.mu.Lock()
+	if l.orphans.overdue(l.State.Summary()) {
+		l.archiving.fullAfter = l.archiving.sweeps
+	}
 	task := l.archiving.Next(l.State, r, l.Span(), l.Now())
 	l.mu.Unlock()
 	if task.Upload != nil {

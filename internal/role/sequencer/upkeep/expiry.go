@@ -36,6 +36,9 @@ func (l *Leader) Free() error {
 	waiting, _ := l.State.Unsettled()
 	l.hurry.Store(len(stores.Excess(waiting)) > 0)
 	through, err := l.expire(summary)
+	if err == nil {
+		through, err = l.expireForRoom(summary, through)
+	}
 	tick := &state.Tick{Retention: l.Retention(), Trim: through.seq, TrimMicros: through.micros}
 	view := summary.View
 	tick.SealIdle = view.Reached(model.Version3) && view.LacksStores() && slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Full })
@@ -97,6 +100,31 @@ func (l *Leader) expire(summary *state.Summary) (logPoint, error) {
 	expired, err = l.expiredThrough(expired, cutoff, bounds.Untimed)
 	l.expired.Store(&expired)
 	return through, err
+}
+
+// roomPause lets the stores delete what has expired, and say whether they are still full.
+const roomPause = 3 * time.Second
+
+// expireForRoom anticipates a lower retention while a store is full, by one file of the stores at a time.
+func (l *Leader) expireForRoom(summary *state.Summary, through logPoint) (logPoint, error) {
+	lower, full := summary.Retention.Lower, func(n model.Node) bool { return n.Full && !n.Down }
+	if lower == 0 || summary.Now < time.Duration(l.nextForRoom.Load()) || !slices.ContainsFunc(summary.View.Nodes, full) {
+		return through, nil
+	}
+	l.nextForRoom.Store(int64(summary.Now + roomPause))
+	cutoff := summary.Now - lower - MaxTick - trimGrace(lower)
+	for segment := range l.State.SegmentsAbove(through.seq) {
+		if segment.LastTime > cutoff {
+			return through, nil
+		} else if !segment.Archived {
+			return logPoint{segment.Last, segment.EndMicros}, nil
+		}
+	}
+	_, records, _, err := l.State.Order(max(through.seq, summary.Bounds.Spent()), 1)
+	if len(records) == 0 || records[0].Time > cutoff {
+		return through, err
+	}
+	return l.expiredThrough(through, min(cutoff, records[0].Time+l.Span()), summary.Bounds.Untimed)
 }
 
 // expiredThrough reads no store, so nothing that is lost can stop it.

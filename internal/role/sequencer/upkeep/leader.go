@@ -38,13 +38,14 @@ type Leader struct {
 	RewriteAfter time.Duration // 0 for the default
 	Log          *slog.Logger
 
-	writers plan.Writers
-	plans   StorePlans
-	copies  plan.CopyWatch
-	orphans Orphans
-	hurry   atomic.Bool
-	oldest  atomic.Int64             // the log time of the oldest event
-	expired atomic.Pointer[logPoint] // after the last event that is older than the retention
+	writers     plan.Writers
+	plans       StorePlans
+	copies      plan.CopyWatch
+	orphans     Orphans
+	hurry       atomic.Bool
+	nextForRoom atomic.Int64             // the log time before which nothing more expires early
+	oldest      atomic.Int64             // the log time of the oldest event
+	expired     atomic.Pointer[logPoint] // after the last event that is older than the retention
 
 	drafting sync.Mutex // held from the choice of a draft to its commit
 
@@ -97,6 +98,9 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.erasure.Searched(outcome.Redactions, outcome.Searched)
+	if outcome.Swept != nil && outcome.Swept.Through == control.NoEnd && l.orphans.unsettled(l.State.Summary()) {
+		outcome.Swept.Unfinished = true
+	}
 	l.archiving.Swept(outcome.Swept)
 	l.archiving.Gone(outcome.Gone)
 	return &control.None{}, nil
@@ -128,6 +132,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	if warning != "" && len(status.Problems) == 0 {
 		status.Problems = []string{warning}
 	}
+	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
 	slices.Sort(status.Problems)
 	status.Lost = l.stoppedAt()
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
@@ -141,7 +146,11 @@ func (l *Leader) Status() (status control.WindowStatus) {
 func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.plans.settled(l.State.Summary().View) || !l.archiving.listed() {
+	view := l.State.Summary().View
+	if unread := l.orphans.Unread(view); len(unread) > 0 {
+		return nil, errors.New(unread[0])
+	}
+	if !l.plans.settled(view) || !l.archiving.listed(anyArchived(l.State)) {
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil

@@ -13,17 +13,20 @@ import (
 // Orphans are segment files from before a jump that the state does not name, and that hold some of its
 // events in a newer form than it knows of. After a restore they may be the only copies. No seq is used twice,
 // so any file of this cluster has the right event for a seq. An orphan is read in place of the
-// older form until its events are in a new segment, and is then deleted like any other unplaced copy.
+// older form until its events are in a new segment. From then on it is spared or deleted like any other file.
 //
 // The zero value is a new leader's. It is safe for concurrent use.
 type Orphans struct {
 	mu     sync.RWMutex
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
+	spared map[model.NodeID][]control.OrphanFile
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
-func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentID) {
-	bounds := s.Summary().Bounds
+// Erasing is set while an erasure waits for nothing but the deletion of files.
+func (o *Orphans) Offer(s State, offered *control.Orphans, erasing bool) (keep []model.ExtentID) {
+	summary := s.Summary()
+	bounds := summary.Bounds
 	var wanted []model.Segment
 	for _, run := range offered.Runs {
 		// A jump raises the ids as well. This state itself issued any later one, and has given it up.
@@ -36,13 +39,18 @@ func (o *Orphans) Offer(s State, offered *control.Orphans) (keep []model.ExtentI
 		}
 	}
 	slices.Sort(keep)
+	spared := spare(summary, offered, keep, erasing)
+	for _, file := range spared {
+		keep = append(keep, file.ID)
+	}
+	slices.Sort(keep)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.offers == nil {
-		o.offers = map[model.NodeID][]model.Segment{}
+		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}
 	}
-	o.offers[offered.Store] = wanted
-	if len(keep) == 0 {
+	o.offers[offered.Store], o.spared[offered.Store] = wanted, spared
+	if len(wanted) == 0 {
 		delete(o.offers, offered.Store)
 	}
 	return slices.Compact(keep)
@@ -119,7 +127,10 @@ func (o *Orphans) Outdated(s State) *model.Segment {
 
 // OfferOrphans answers control.OfferOrphans.
 func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
-	return new(l.orphans.Offer(l.State, offered)), nil
+	l.mu.Lock()
+	erasing := l.erasure.undeleted != nil && l.erasure.target.Made > l.State.Summary().Bounds.Redactions.Erased
+	l.mu.Unlock()
+	return new(l.orphans.Offer(l.State, offered, erasing)), nil
 }
 
 // readOrphan returns nil unless the first event above after is to be read from an orphan.

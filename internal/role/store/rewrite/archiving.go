@@ -21,7 +21,7 @@ func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.
 	return r.Archive.Upload(ctx, s, file)
 }
 
-// sweep deletes the objects up to a seq that no segment uses, but for the orphans that the leader needs.
+// sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
 func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	garbage, err := r.listGarbage(ctx, sweep.Through)
 	if err != nil {
@@ -33,7 +33,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 			return err
 		}
 	}
-	sweep.Unfinished = len(keep) > 0
+	sweep.Unfinished = len(keep) > 0 && !r.Control.View().Reached(model.Version5) // from then on the leader knows why it keeps them
 	deletes, deleting := errgroup.WithContext(ctx)
 	deletes.SetLimit(bucket.Parallel)
 	for _, object := range garbage {
@@ -82,26 +82,40 @@ func (r *Rewriter) unused(ctx context.Context, objects []model.Segment) (garbage
 }
 
 func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment) (keep []model.ExtentID, err error) {
-	runs := make([][]model.Segment, len(objects))
+	runs, files := make([][]model.Segment, len(objects)), make([]control.OrphanFile, len(objects))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(bucket.Parallel)
-	for i, object := range objects {
+	for i := range objects {
 		reads.Go(func() (err error) {
-			runs[i], err = segment.Runs(object.ID, object.Size, func(span segment.Span) ([]byte, error) {
-				return r.Archive.Read(reading, &object, span.Offset, span.Length)
-			})
-			if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) {
-				return nil
-			}
+			runs[i], files[i], err = r.describe(reading, &objects[i])
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...)})
+	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...), Files: files})
 	if err != nil {
 		return nil, err
 	}
 	return *kept, nil
+}
+
+// describeTries tells a damaged object from a damaged answer.
+const describeTries = 3
+
+func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []model.Segment, file control.OrphanFile, err error) {
+	file = control.OrphanFile{ID: object.ID, Size: object.Size}
+	for range describeTries {
+		runs, err = segment.Runs(object.ID, object.Size, func(span segment.Span) ([]byte, error) {
+			return r.Archive.Read(ctx, object, span.Offset, span.Length)
+		})
+		if !errors.Is(err, segment.ErrCorrupt) && !errors.Is(err, bucket.ErrNotFound) {
+			return runs, file, err
+		}
+	}
+	if file.Damaged = errors.Is(err, segment.ErrCorrupt); !file.Damaged {
+		file.Problem = err.Error()
+	}
+	return nil, file, nil
 }

@@ -85,6 +85,8 @@ type Totals struct {
 	Jumps           []model.Jump         `cbor:",omitempty"`
 	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
+	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since
+	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 }
 

@@ -29,6 +29,7 @@ type Row struct {
 	Session   model.Session // 0 if none is open
 	LastBatch uint64
 	Open      []model.ExtentID
+	Voted     bool `cbor:",omitempty"` // it has lost a vote, since Version5
 }
 
 // RemoveNode drops a member. Unless ForGood is set, it may join again.
@@ -80,6 +81,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 			n = new(Row)
 			m.nodes[node.ID] = n
 		}
+		n.Voted = n.Voted || n.Voter && !node.Voter && m.Reached(model.Version5)
 		n.Node, m.dirty[node.ID] = node, true
 		if node.Down {
 			m.endSession(n)
@@ -88,6 +90,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 	// Only the removal of a node lowers this.
 	m.Totals.SyncCopies = max(m.Totals.SyncCopies, m.possibleSyncCopies())
 	m.Totals.ViewVersion = m.Totals.Applied
+	m.ReviewRetention(0)
 }
 
 func (m *Machine) possibleSyncCopies() int {
@@ -113,7 +116,10 @@ func (m *Machine) Remove(r *RemoveNode) {
 // Disband forgets every member, and so all that a restored state believes of where files are. The
 // stores that return say what they have, and an extent that none has is left without a store.
 func (m *Machine) Disband() {
+	m.reviewRetention(0) // a state of any version takes its voters' along
+	defer m.reviewRetention(0)
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		m.storage.DisownOpen(m.nodes[id].Open)
 		m.Remove(&RemoveNode{ID: id})
 	}
 	m.Totals.SyncCopies = m.possibleSyncCopies()

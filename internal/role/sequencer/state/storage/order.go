@@ -154,6 +154,7 @@ func (m *Machine) Trim(t *Tick) {
 	}
 	m.tendDrafts()
 	m.trimJumps()
+	m.forgetUnknown(max(t.Retention, m.Totals.Retention.Kept))
 }
 
 // dropOrder deletes the order records through a seq, in the state and in chunks.
@@ -175,6 +176,9 @@ func (m *Machine) dropOrder(through model.Seq) {
 func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	t := &m.Totals
 	// Stores may have extents that a state from a backup has yet to issue.
+	if m.Reached(model.Version5) {
+		m.disown(t.LastExtent, model.ExtentID(next))
+	}
 	t.LastExtent = max(t.LastExtent, model.ExtentID(next))
 	if next <= t.Head+1 {
 		return false

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{FirstSeq: 1000})
+	unknown := func(id model.ExtentID) bool { return r.Summary().IsUnknown(id) }
+	require.Equal(t, []bool{false, true, true, false}, []bool{unknown(r.extent), unknown(r.extent + 1), unknown(1000), unknown(1001)})
+	r.must(Command{Tick: &Tick{Elapsed: time.Hour, Retention: time.Hour}})
+	for i := range model.Seq(2 * model.MaxJumps) {
+		r.must(Command{FirstSeq: 2000 + 10*i})
+	}
+	require.True(t, unknown(500), "no number of restarts shortens it")
+	require.Len(t, r.Summary().Unknown, model.MaxJumps)
+	r.must(Command{Tick: &Tick{Elapsed: time.Hour + time.Second, Retention: time.Hour}})
+	require.Empty(t, r.Summary().Unknown)
+}
+
+func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Disband: true})
+	require.True(t, r.Summary().IsUnknown(r.extent))
+}
+
+func TestTheRetentionFallsOnlyOnceItHasStood(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.Version4, model.Version5} {
+		r := newRigAt(t, version)
+		set := func(id model.NodeID, retention time.Duration, voter bool) {
+			r.must(Command{SetNodes: []model.Node{{ID: id, Roles: model.AllRoles, Retention: retention, Voter: voter}}})
+		}
+		keptAfter := func(elapsed time.Duration) time.Duration {
+			r.must(Command{Tick: &Tick{Elapsed: elapsed}})
+			return r.Summary().Retention.Kept
+		}
+		set(1, time.Hour, true)
+		set(2, time.Minute, true)
+		set(3, 72*time.Hour, false)
+		if version == model.Version4 {
+			require.Zero(t, keptAfter(0))
+			r.must(Command{Disband: true})
+			require.Equal(t, time.Hour, keptAfter(time.Hour), "a restore keeps that of an older state too")
+			continue
+		}
+		require.Equal(t, time.Hour, keptAfter(0), "a spare has no say")
+		set(1, time.Hour, false)
+		require.Equal(t, time.Hour, keptAfter(time.Hour), "a voter has, with or without its seat")
+
+		r.must(Command{RemoveNode: &RemoveNode{ID: 1}})
+		keptAfter(0)
+		require.Equal(t, time.Hour, keptAfter(ledger.RetentionDelay-time.Second))
+		set(2, time.Second, true)
+		require.Equal(t, time.Hour, keptAfter(ledger.RetentionDelay-time.Second), "each value must stand by itself")
+		require.Equal(t, time.Second, keptAfter(time.Second))
+		set(2, time.Minute, true)
+		require.Equal(t, time.Minute, r.Summary().Retention.Kept)
+	}
+}

@@ -1,0 +1,87 @@
+package upkeep
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// spare returns those of the offered files that are kept although no event is read from them, by id.
+//
+// A file that this history did not retire is unknown, and is kept for one retention: the state may be the wrong one. It goes
+// sooner for an erasure, or as far as its store is short of room. But what could not be read may hold the window's own events.
+func spare(summary *state.Summary, offered *control.Orphans, wanted []model.ExtentID, erasing bool) (spared []control.OrphanFile) {
+	short := offered.Short
+	for _, file := range slices.SortedFunc(slices.Values(offered.Files), func(a, b control.OrphanFile) int { return cmp.Compare(a.ID, b.ID) }) {
+		_, read := slices.BinarySearch(wanted, file.ID)
+		switch {
+		case read:
+		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
+			spared = append(spared, file)
+		case erasing || !summary.IsUnknown(file.ID):
+		case short > 0 && file.Problem == "":
+			short -= int64(file.Size)
+		default:
+			spared = append(spared, file)
+		}
+	}
+	return spared
+}
+
+// awaitsOrphans reports whether a file is from before a jump, and some events before that are in no segment of this history yet.
+func awaitsOrphans(bounds *control.Bounds, id model.ExtentID) bool {
+	return slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool {
+		return id <= model.ExtentID(j.Next) && bounds.Spent() < bounds.BeforeJumps(j.After)
+	})
+}
+
+// eachSpared visits the spared files of the archive, at 0, and of the members.
+func (o *Orphans) eachSpared(view *model.View, visit func(holder model.Node, file control.OrphanFile)) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for _, holder := range append([]model.Node{{Addr: "the archive"}}, view.Nodes...) {
+		for _, file := range o.spared[holder.ID] {
+			visit(holder, file)
+		}
+	}
+}
+
+// Unread says, for each holder that is up, why a file that may hold events of the window cannot be read.
+func (o *Orphans) Unread(view *model.View) (problems []string) {
+	told := map[model.NodeID]bool{}
+	o.eachSpared(view, func(holder model.Node, file control.OrphanFile) {
+		if file.Problem != "" && !holder.Down && !told[holder.ID] {
+			told[holder.ID] = true
+			problems = append(problems, fmt.Sprintf("%s has a file that may hold events of the window, and cannot be read: %s", holder.Addr, file.Problem))
+		}
+	})
+	return problems
+}
+
+// Unknown counts the files that are kept only because the state does not know them.
+func (o *Orphans) Unknown(view *model.View) (unknown control.UnknownFiles) {
+	o.eachSpared(view, func(_ model.Node, file control.OrphanFile) {
+		unknown.Files, unknown.Bytes = unknown.Files+1, unknown.Bytes+int64(file.Size)
+	})
+	return unknown
+}
+
+// unsettled reports that the archive has a file that the window needs for now, or may need.
+func (o *Orphans) unsettled(summary *state.Summary) bool {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return len(o.offers[0]) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
+		return file.Problem != "" || file.Damaged && awaitsOrphans(&summary.Bounds, file.ID)
+	})
+}
+
+// overdue reports that the archive has a file whose time is up.
+func (o *Orphans) overdue(summary *state.Summary) bool {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool { return !summary.IsUnknown(file.ID) })
+}

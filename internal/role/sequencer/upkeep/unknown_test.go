@@ -1,0 +1,44 @@
+package upkeep
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
+	s := &restoredState{}
+	s.summary.View = &model.View{Nodes: []model.Node{{ID: 1, Roles: model.Store}}}
+	s.summary.Bounds = control.Bounds{Rewritten: 30, Head: 1005, Jumps: []model.Jump{{After: 45, Next: 1000}}}
+	s.summary.Unknown = []ledger.UnknownIDs{{After: 9, Last: 1000}}
+	offered := &control.Orphans{
+		Store: 1, Runs: []model.Segment{{ID: 10, After: 30, Last: 50}, {ID: 13, After: 50, Last: 60}},
+		Files: []control.OrphanFile{
+			{ID: 1001, Problem: "EIO"}, {ID: 8}, // retired by this history
+			{ID: 10, Size: 100},                                                     // has the window's events
+			{ID: 11, Size: 100, Problem: "EIO"}, {ID: 12, Size: 100, Damaged: true}, // may have them
+			{ID: 15, Size: 100}, {ID: 14, Size: 100}, {ID: 13, Size: 100},
+		},
+	}
+	var orphans Orphans
+	keeps := func(short int64, erasing bool) []model.ExtentID {
+		offered.Short = short
+		return orphans.Offer(s, offered, erasing)
+	}
+	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0, false))
+	require.Equal(t, control.UnknownFiles{Files: 5, Bytes: 500}, orphans.Unknown(s.summary.View))
+	require.Len(t, orphans.Unread(s.summary.View), 1)
+	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101, false))
+	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30, true))
+
+	s.summary.Bounds.Rewritten = 45
+	require.Equal(t, []model.ExtentID{11}, keeps(1<<30, false))
+	require.Empty(t, keeps(0, true))
+	s.summary.Unknown = nil
+	require.Empty(t, keeps(0, false))
+	require.Empty(t, orphans.Unread(s.summary.View))
+}
