@@ -10,6 +10,8 @@ import (
 type restoreCommand struct {
 	Data   string   `required:"" type:"path" placeholder:"DIR" help:"A stopped sequencer's data folder or, with a backup, a new one."`
 	Backup *os.File `arg:"" optional:"" help:"A file from 'driftwood backup'. Without it, the folder's own state goes on."`
+
+	FormerVoter bool `help:"Accept the state of a node that had lost its vote, and give up all that came after that."`
 }
 
 func (restoreCommand) Help() string {
@@ -21,12 +23,13 @@ func (restoreCommand) Help() string {
   3. Run this for one node: that voter, if there is no backup.
   4. Start the other nodes, new ones in place of the lost, and then that one.
 
-A lost node that turns up later must not start before its step 2, or it can
-lead a second feed.`
+The restored node waits until every --join address has answered that it has no
+state. Each step is safe to repeat. A lost node that turns up later needs its
+step 2.`
 }
 
 func (c *restoreCommand) Run() error {
-	if err := node.Restore(c.Data, c.Backup); err != nil {
+	if err := node.Restore(c.Data, c.Backup, c.FormerVoter); err != nil {
 		return fmt.Errorf("cannot restore %s: %w", c.Data, err)
 	}
 	_, err := fmt.Println("Restored. Start the other nodes, and then this one.")

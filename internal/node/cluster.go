@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/node/founding"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -24,13 +25,20 @@ const (
 // hello asks a node who it is, and which cluster it is in.
 var hello = rpc.Method[introduction, greeting]{Name: "node.Hello"}
 
-type introduction struct{ Version model.ClusterVersion }
+type introduction struct {
+	Version  model.ClusterVersion
+	Restored string `cbor:",omitempty"` // the caller's address, if its state is to found a group
+}
 
 type greeting struct {
-	Node    model.Node
-	Cluster uint64 // 0 for none yet
-	Version model.ClusterVersion
-	err     error
+	Node     model.Node
+	Cluster  uint64 // 0 for none yet
+	Version  model.ClusterVersion
+	Standing founding.Standing
+	// Restored are the addresses of the restored nodes that it knows of, and Seen is its highest seq. Only such a node is told them.
+	Restored []string  `cbor:",omitempty"`
+	Seen     model.Seq `cbor:",omitempty"`
+	err      error
 }
 
 func (g greeting) failed() bool { return g.err != nil }
@@ -39,7 +47,7 @@ func (g greeting) failed() bool { return g.err != nil }
 func (n *Node) settleMode() error {
 	record, clustered := n.dir.Record(), n.ClusterListen != ""
 	n.self = model.Node{ID: record.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
-	if !clustered && record.Clustered && record.Cluster != 0 {
+	if !clustered && record.Clustered && record.Cluster != 0 && n.entrance.own.Kind != founding.Restored {
 		return fmt.Errorf("%s belongs to a member of a cluster: start it with --cluster-listen and --join, as before", n.Data)
 	}
 	if err := n.dir.Update(func(r *datadir.Record) { r.Clustered = clustered }); err != nil || clustered {
@@ -61,18 +69,27 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	return &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion}, n.admit(caller.Version)
+	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion}
+	var restored []string
+	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
+		g.Restored, g.Seen = restored, n.highestSeen()
+	}
+	return g, n.admit(caller.Version)
 }
 
 // greetPeers says hello to every --join address.
 func (n *Node) greetPeers(ctx context.Context) []greeting {
+	return n.greet(ctx, n.Join, &introduction{Version: model.NewestVersion})
+}
+
+func (n *Node) greet(ctx context.Context, addrs []string, intro *introduction) []greeting {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	greetings := make([]greeting, len(n.Join))
+	greetings := make([]greeting, len(addrs))
 	var calls sync.WaitGroup
-	for i, addr := range n.Join {
+	for i, addr := range addrs {
 		calls.Go(func() {
-			if g, err := hello.Call(ctx, n.net, addr, &introduction{model.NewestVersion}); err == nil {
+			if g, err := hello.Call(ctx, n.net, addr, intro); err == nil {
 				greetings[i] = *g
 			} else {
 				greetings[i].err = fmt.Errorf("%s: %w", addr, err)
@@ -166,6 +183,9 @@ func (n *Node) InitCluster(ctx context.Context) error {
 
 // SkipRecovery lets this node's voter vote without hearing from the others.
 func (n *Node) SkipRecovery() error {
+	if waits, err := n.skipSilentPeers(); waits {
+		return err
+	}
 	service := n.sequencer.Load()
 	if service == nil || service.Waiting() == "" {
 		return errors.New("this node is not a voter that waits for others")

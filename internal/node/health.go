@@ -36,6 +36,8 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
+	case beatReply.RetentionWarning != "" && !beatReply.Halted && !view.LacksStores():
+		warning = beatReply.RetentionWarning
 	case beatReply.Halted:
 		warning = "the feed waits for the directory, while history is served: " + beatReply.DirectoryProblem
 	case beatReply.DirectoryProblem != "":
@@ -77,6 +79,9 @@ func (n *Node) sequencerIsShort() bool {
 }
 
 func (n *Node) whyNoLeader() error {
+	if err := n.whyNotStarted(); err != nil {
+		return err
+	}
 	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
 		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -55,9 +56,10 @@ type Node struct {
 	repair    *repair.Repairer
 	sequencer atomic.Pointer[sequencer.Service]
 
-	dir     *datadir.Dir
-	resting atomic.Bool
-	founded atomic.Bool // this process began the log, so there is no older copy of it
+	dir      *datadir.Dir
+	entrance entrance
+	resting  atomic.Bool
+	founded  atomic.Bool // this process began the log, so there is no older copy of it
 }
 
 // Open claims the node's folder and ports. Run must follow.
@@ -67,7 +69,7 @@ func Open(config Config) (n *Node, err error) {
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{n.listen, n.settleMode, n.openArchive, n.openRoles} {
+	for _, step := range []func() error{n.listen, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -160,12 +162,12 @@ func (n *Node) openRoles() (err error) {
 	return nil
 }
 
-func (n *Node) openSequencer() (*sequencer.Service, error) {
+func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 	record := n.dir.Record()
 	n.founded.Store(record.Founders != nil)
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
-		Founders: record.Founders, ForceAlone: record.ForceAlone, FirstSeq: max(n.FirstSeq, record.FirstSeq),
+		Founders: record.Founders, ForceAlone: found, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,
@@ -174,7 +176,10 @@ func (n *Node) openSequencer() (*sequencer.Service, error) {
 		return nil, err
 	}
 	// The log now holds the effect of both. Done again, they could fork the cluster.
-	err = n.dir.Update(func(r *datadir.Record) { r.Founders, r.ForceAlone = nil, false })
+	err = n.dir.Update(func(r *datadir.Record) { r.Founders = nil })
+	if found && err == nil {
+		err = errors.Join(n.dir.NoteUse(time.Now()), n.dir.Update(func(r *datadir.Record) { r.ForceAlone = false }))
+	}
 	n.sequencer.Store(service)
 	return service, err
 }

@@ -13,7 +13,8 @@ import (
 // recordView keeps in the folder what the next start must know before it hears from the cluster.
 func (n *Node) recordView(ctx context.Context) error {
 	return n.onChange(ctx, time.Second, func() error {
-		if _, led := n.control.LastReply(); !led {
+		beatReply, led := n.control.LastReply()
+		if !led {
 			return nil // the view may come from a voter whose disk is old
 		}
 		view := n.control.View()
@@ -26,6 +27,9 @@ func (n *Node) recordView(ctx context.Context) error {
 		err := n.dir.Update(func(r *datadir.Record) {
 			if r.Format = max(r.Format, view.ClusterVersion); voters != nil {
 				r.Voters = voters
+			}
+			for _, jump := range beatReply.Bounds.Jumps {
+				r.Jumped = max(r.Jumped, jump.Next)
 			}
 		})
 		if err != nil {

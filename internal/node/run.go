@@ -61,8 +61,10 @@ func (n *Node) Run(ctx context.Context) error {
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
 	if err := n.awaitCluster(ctx); err != nil {
 		fail(err)
+	} else if found, err := n.awaitEntrance(ctx); err != nil {
+		fail(err)
 	} else if ctx.Err() == nil {
-		n.startRoles(front, intake, core)
+		n.startRoles(front, intake, core, found)
 	}
 
 	<-ctx.Done()
@@ -76,14 +78,15 @@ func (n *Node) Run(ctx context.Context) error {
 	return errors.Join(context.Cause(failed), n.close())
 }
 
-func (n *Node) startRoles(front, intake, core *stage) {
+func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	if n.Roles.Has(model.Sequencer) {
-		service, err := n.openSequencer()
+		service, err := n.openSequencer(found)
 		if err != nil {
 			core.fail(err)
 			return
 		}
 		core.start(service.Run)
+		core.start(n.stampState)
 	}
 	core.start(func(ctx context.Context) error { n.control.Run(ctx); return nil })
 	core.start(n.probes.Run)

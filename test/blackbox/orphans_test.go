@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
@@ -57,15 +57,15 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			n.Stop(t)
 			require.NoError(t, os.RemoveAll(state))
 			require.NoError(t, os.Rename(outdated, state))
+			_, err := harness.Run(t, nil, "restore", "--data", n.Data)
+			require.NoError(t, err)
 			n.Start(t)
-			harness.Await(t, func() error {
-				if held(future) {
-					return errors.New("the lost events are still held")
-				}
-				return nil
-			})
+			awaitWindow(t, n, func(c wire.Cluster) bool { return c.Window.UnknownFiles > 0 })
+			require.True(t, held(future))
+			n.Do(t, "accounts", "redact", newcomer.DID, "--yes") // which deletes every file that the state does not know
+			require.False(t, held(future))
 			restart(t, n)
-			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(saved) }))
+			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(saved) })[:len(saved)])
 			require.True(t, held(innocent) && !held(secret))
 			harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
 		})

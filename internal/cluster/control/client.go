@@ -135,3 +135,10 @@ func (c *Client) toLeader(ctx context.Context) (string, context.Context, context
 		}
 	}
 }
+
+// Meet adds an address at which to look for the cluster.
+func (c *Client) Meet(addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seeds = append(model.Without(c.seeds, addr), addr)
+}

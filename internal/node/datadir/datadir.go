@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,9 +47,14 @@ type Record struct {
 	Clustered bool `json:"clustered"`
 	// Voters are those that the node last knew of.
 	Voters []consensus.Member `json:"voters,omitempty"`
-	// ForceAlone is left by the restore command for the next start, as FirstSeq was before Version3.
-	FirstSeq   model.Seq `json:"firstSeq,omitempty"`
-	ForceAlone bool      `json:"forceAlone,omitempty"`
+	// Used is the last Stamp.Used that this node has stored.
+	Used time.Time `json:"used,omitzero"`
+	// Jumped is the highest seq that the node has seen its cluster jump to.
+	Jumped model.Seq `json:"jumped,omitempty"`
+	// FirstSeq is above every seq of which the last restore found a trace.
+	FirstSeq model.Seq `json:"firstSeq,omitempty"`
+	// ForceAlone is the Stamp.Restore of programs before Version5.
+	ForceAlone bool `json:"forceAlone,omitempty"`
 }
 
 // Dir is a data folder that no other process is using. It is safe for concurrent use.
@@ -140,15 +146,19 @@ func (d *Dir) Update(change func(*Record)) error {
 	if change(&next); reflect.DeepEqual(&next, d.Record()) {
 		return nil
 	}
-	err := volume.Replace(d.Path(recordName), func(w io.Writer) error {
-		text := json.NewEncoder(w)
-		text.SetIndent("", "  ")
-		return text.Encode(&next)
-	})
+	err := saveJSON(d.Path(recordName), &next)
 	if err == nil {
 		d.record.Store(&next)
 	}
 	return err
+}
+
+func saveJSON(path string, value any) error {
+	return volume.Replace(path, func(w io.Writer) error {
+		text := json.NewEncoder(w)
+		text.SetIndent("", "  ")
+		return text.Encode(value)
+	})
 }
 
 // Close releases the folder.

@@ -1,9 +1,20 @@
 package core
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
 
 // Committed is the last entry that the disk, or a machine that has applied so far, shows to be committed.
 func (s Stored) Committed(applied uint64) uint64 { return max(s.State.Commit, s.Base.Index, applied) }
+
+// Votes reports whether a node is a voter in any membership that may be the last committed one.
+func (s Stored) Votes(id model.NodeID) bool {
+	return slices.ContainsFunc(historyOf(s).since(s.State.Commit), func(m Membership) bool { return has(m.Voters, id) })
+}
 
 // Certain returns the entries after applied that a new group may keep. Lost voters may have
 // committed others in place of the rest, and acted on them. An only member's disk alone commits.

@@ -1,0 +1,112 @@
+// Package founding decides whether a node may start its sequencer on the state in its folder. A state
+// that starts wrongly can lead a second history. The package does no I/O: the node asks its peers.
+package founding
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Kind is what a node has. Nodes send it to each other.
+type Kind uint8
+
+const (
+	// Unstated is the answer of an older program.
+	Unstated Kind = iota
+	// Nothing is an empty state, or none, on a node that follows no leader.
+	Nothing
+	// Restored is a state that is to found a group.
+	Restored
+	// Outdated is a state that is older than the rest of its data folder.
+	Outdated
+	// Unusable is another cluster's state, or one whose restore was cut short.
+	Unusable
+	// Follower is a state without a vote, or a node that follows a leader.
+	Follower
+	// Voter is a state with a vote, and nothing known against it.
+	Voter
+)
+
+// Standing is a node's account of its state.
+type Standing struct {
+	Kind Kind
+	// Entries is how many a Restored state has committed.
+	Entries uint64 `cbor:",omitempty"`
+}
+
+// Peer is a node, or an address that did not answer.
+type Peer struct {
+	ID   model.NodeID // 0 if it did not answer
+	Addr string
+	Standing
+}
+
+// Step is what a node does next.
+type Step uint8
+
+const (
+	// Wait asks again.
+	Wait Step = iota
+	// WaitForSilent is Wait, but an operator who knows those nodes to be lost may go on.
+	WaitForSilent
+	// Start opens the state as it is.
+	Start
+	// Found makes the state the only member of a new group.
+	Found
+	// Yield sets the state aside, and starts empty.
+	Yield
+)
+
+// Decide returns the next step of a node, and its reason, given all peers that it should have heard.
+func Decide(self Peer, peers []Peer) (Step, string) {
+	switch self.Kind {
+	case Restored:
+		return decideRestored(self, peers)
+	case Outdated:
+		// Recovery then keeps it from voting for any log that is behind that voter's.
+		if addrsOf(peers, func(p Peer) bool { return p.Kind == Voter }) == "" {
+			return Wait, "sequencer/ is an older copy than the rest of the data folder, and no other voter has a current one: " +
+				"stop the node, and put the right one back (is its disk mounted?) or, to go back to this one, run driftwood restore"
+		}
+	case Unusable:
+		return Wait, "sequencer/ belongs to another cluster, or a restore into it was cut short: " +
+			"stop the node, and put the right one back, run driftwood restore, or delete it if other voters have theirs"
+	}
+	return Start, ""
+}
+
+// decideRestored lets a state found a group only once it is the only one left. Of two that were restored, the one that is behind yields.
+func decideRestored(self Peer, peers []Peer) (Step, string) {
+	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Follower || p.Kind == Voter })
+	ahead := addrsOf(peers, func(p Peer) bool {
+		return p.Kind == Restored && cmp.Or(cmp.Compare(p.Entries, self.Entries), cmp.Compare(p.ID, self.ID)) > 0
+	})
+	rivals := addrsOf(peers, func(p Peer) bool { return p.Kind == Restored })
+	silent := addrsOf(peers, func(p Peer) bool { return p.Kind == Unstated })
+	switch {
+	case kept != "":
+		return Wait, fmt.Sprintf("this node was restored, but the cluster lives on at %s: stop every node there and delete its sequencer/ "+
+			"or, if this restore was a mistake, stop this node and delete its own", kept)
+	case ahead != "":
+		return Yield, fmt.Sprintf("%s was restored too, from a state that is no older", ahead)
+	case rivals != "":
+		return Wait, fmt.Sprintf("this node was restored, and waits for %s, which was restored too, to set its state aside", rivals)
+	case silent != "":
+		return WaitForSilent, fmt.Sprintf("this node was restored, and waits to hear from %s that it has no state: start it with this program "+
+			"or, if it is lost for good, run driftwood cluster skip-recovery --yes here", silent)
+	}
+	return Found, ""
+}
+
+func addrsOf(peers []Peer, match func(Peer) bool) string {
+	var addrs []string
+	for _, p := range peers {
+		if match(p) {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	return strings.Join(addrs, ", ")
+}

@@ -1,0 +1,230 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/node/founding"
+	"driftwood.example/driftwood/internal/role/sequencer"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// stampInterval is how much older than its folder a copy of a running sequencer's state can be unnoticed.
+const stampInterval = time.Minute
+
+// entrance is where a node waits until it may start its sequencer.
+type entrance struct {
+	sync.Mutex
+	own      founding.Standing
+	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
+	step     founding.Step
+	reason   string // why it waits, if it does
+	skip     bool   // an operator says that the silent nodes are lost
+}
+
+// lookAtState compares the sequencer's folder with the rest of the data folder.
+func (n *Node) lookAtState() error {
+	n.entrance.own, n.entrance.restored = founding.Standing{Kind: founding.Nothing}, map[string]bool{}
+	if !n.Roles.Has(model.Sequencer) {
+		return nil
+	}
+	stamp, err := n.dir.Stamp()
+	record, folder := n.dir.Record(), n.dir.Path(datadir.SequencerFolder)
+	restored, outdated := stamp.Restore.Founds() || record.ForceAlone, stamp.Used.Before(record.Used)
+	switch {
+	case err != nil:
+		return err
+	case stamp.Restore == datadir.Unfinished || stamp.Cluster != 0 && stamp.Cluster != record.Cluster:
+		n.entrance.own.Kind = founding.Unusable
+		return nil
+	case !restored && !outdated && !stamp.Used.IsZero() && sequencer.Exists(folder): // the usual start, which need not read the log twice
+		n.entrance.own.Kind = founding.Follower
+		return nil
+	}
+	contents, err := sequencer.Inspect(folder, record.Node)
+	switch {
+	case err != nil && restored:
+		return err
+	case err == nil && contents.Entries == 0: // no mark may outlive its state
+		return n.unstamp()
+	case restored:
+		n.entrance.own = founding.Standing{Kind: founding.Restored, Entries: contents.Entries}
+	case outdated:
+		n.entrance.own.Kind = founding.Outdated
+	default: // if it is damaged, opening it says what to do
+		n.entrance.own.Kind = founding.Follower
+	}
+	return nil
+}
+
+// unstamp is for a sequencer's folder that is empty.
+func (n *Node) unstamp() error {
+	if err := n.dir.RemoveStamp(); err != nil {
+		return err
+	}
+	return n.dir.Update(func(r *datadir.Record) { r.ForceAlone = false })
+}
+
+// standing is what the node tells its peers. It notes the caller's address, if that was restored, and returns all such.
+// So one that is in nobody's --join is found all the same, by its rivals too.
+func (n *Node) standing(restoredCaller string) (own founding.Standing, restored []string) {
+	e := &n.entrance
+	e.Lock()
+	defer e.Unlock()
+	if restoredCaller != "" {
+		e.restored[restoredCaller] = true
+		n.control.Meet(restoredCaller)
+	}
+	_, led := n.control.LastReply()
+	switch service := n.sequencer.Load(); {
+	case service != nil && service.Votes():
+		own.Kind = founding.Voter
+	case led || service != nil && !service.Empty():
+		own.Kind = founding.Follower
+	default:
+		own = e.own
+	}
+	return own, slices.Sorted(maps.Keys(e.restored))
+}
+
+// awaitEntrance returns once the node may start its roles, and whether its sequencer is to found a group.
+func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
+	e := &n.entrance
+	own, _ := n.standing("")
+	self := founding.Peer{ID: n.self.ID, Addr: n.self.Addr, Standing: own}
+	if step, _ := founding.Decide(self, nil); step == founding.Start {
+		return false, nil
+	}
+	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
+		peers, seen := n.askPeers(ctx, own.Kind == founding.Restored)
+		step, reason := founding.Decide(self, peers)
+		e.Lock()
+		if step == founding.WaitForSilent && e.skip {
+			step, reason = founding.Found, ""
+		}
+		e.step, e.reason = step, reason
+		e.Unlock()
+		switch {
+		case ctx.Err() != nil:
+		case step == founding.Start:
+			return false, nil
+		case step == founding.Found:
+			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters = max(r.FirstSeq, seen+1), nil })
+		case step == founding.Yield:
+			return false, n.yield(reason)
+		case reason != logged:
+			logged = reason
+			n.Log.Warn(reason)
+		}
+	}
+	return false, nil
+}
+
+// askPeers also returns the highest seq of which this node or any peer has a trace.
+func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Peer, seen model.Seq) {
+	intro := introduction{Version: model.NewestVersion}
+	if restored {
+		intro.Restored = n.self.Addr
+	}
+	seen = n.highestSeen()
+	for asked := map[string]bool{n.self.Addr: true}; ; {
+		_, named := n.standing("")
+		addrs := slices.DeleteFunc(slices.Concat(n.Join, named), func(addr string) bool {
+			defer func() { asked[addr] = true }()
+			return asked[addr]
+		})
+		if len(addrs) == 0 {
+			return peers, seen
+		}
+		for i, g := range n.greet(ctx, addrs, &intro) {
+			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() {
+				continue
+			}
+			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen)
+			for _, addr := range g.Restored {
+				n.standing(addr)
+			}
+		}
+	}
+}
+
+// highestSeen also counts the ids of files, which each jump raises to its seq.
+func (n *Node) highestSeen() model.Seq {
+	seen := n.dir.Record().Jumped
+	if n.store != nil {
+		seen = max(seen, model.Seq(n.store.HighestID()))
+	}
+	return seen
+}
+
+func (n *Node) yield(reason string) error {
+	if err := n.dir.SetStamp(datadir.Stamp{Restore: datadir.Unfinished}); err != nil {
+		return err
+	}
+	aside, err := sequencer.SetAside(n.dir.Path(datadir.SequencerFolder))
+	if err != nil {
+		return err
+	}
+	n.Log.Warn("this node joins with an empty state, because "+reason, "delete_when_all_is_well", aside)
+	if err := n.unstamp(); err != nil {
+		return err
+	}
+	n.entrance.Lock()
+	defer n.entrance.Unlock()
+	n.entrance.own, n.entrance.reason = founding.Standing{Kind: founding.Nothing}, ""
+	return nil
+}
+
+// whyNotStarted says what is wrong with this node's state, if anything is.
+func (n *Node) whyNotStarted() error {
+	e := &n.entrance
+	e.Lock()
+	defer e.Unlock()
+	service := n.sequencer.Load()
+	switch {
+	case e.reason != "":
+		return errors.New(e.reason)
+	case service != nil && service.Empty() && e.own.Kind == founding.Nothing && !n.dir.Record().Used.IsZero():
+		return errors.New("no leader can be reached, and this node's sequencer/ is empty: start the voters or the restored node; " +
+			"if there are none, stop this node, and put sequencer/ back (is its disk mounted?) or run driftwood restore")
+	}
+	return nil
+}
+
+// skipSilentPeers reports whether the node waits at its entrance, and why it must go on doing so.
+func (n *Node) skipSilentPeers() (waits bool, err error) {
+	e := &n.entrance
+	e.Lock()
+	defer e.Unlock()
+	if e.skip = e.step == founding.WaitForSilent; !e.skip && e.reason != "" {
+		err = errors.New(e.reason)
+	}
+	return e.reason != "", err
+}
+
+// stampState notes that the state is in use: once it has followed a leader, then at intervals, and as the node stops.
+func (n *Node) stampState(ctx context.Context) error {
+	var last time.Time
+	stamp := func() {
+		last = time.Now()
+		if err := n.dir.NoteUse(last); err != nil {
+			n.Log.Warn("cannot stamp the sequencer's folder", "problem", err)
+		}
+	}
+	err := n.onChange(ctx, helloInterval, func() error {
+		if _, led := n.control.LastReply(); led && n.sequencer.Load().Follows() && time.Since(last) > stampInterval {
+			stamp()
+		}
+		return nil
+	})
+	if !last.IsZero() {
+		stamp()
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+//go:build regress
+
+package restore
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// backUpExtents returns events that the backup knows to be in extents, and that are by now only in segments.
+func (w *world) backUpExtents(settled func(wire.Cluster) bool) (saved harness.History, backup string) {
+	w.with(slowRewrite).found()
+	saved, backup = w.flow(w.nodes[0]), w.backup()
+	w.with(quickRewrite).restart()
+	w.awaitFiles(settled)
+	return saved, backup
+}
+
+func TestASegmentThatCannotBeReadAfterARestoreIsKept(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	saved, backup := w.backUpExtents(allRewritten)
+	w.goBack(n, backup)
+	// A folder in a file's place has a size, and fails every read, also for root.
+	file, aside := w.files(n)[0], t.TempDir()+"/segment"
+	require.NoError(t, os.Rename(file, aside))
+	require.NoError(t, os.Mkdir(file, 0o700))
+	w.start(n)
+	status := w.awaitStatus(n, func(c wire.Cluster) bool {
+		require.DirExists(t, file)
+		return strings.Contains(strings.Join(c.Window.Problems, ""), "may hold events of the window")
+	})
+	require.Zero(t, status.Window.Lost)
+	w.stop(n)
+	require.NoError(t, os.Remove(file))
+	require.NoError(t, os.Rename(aside, file))
+	w.start(n)
+	w.requireGoesOn(saved)
+}
+
+func TestWrongAnswersOfTheBucketAfterARestoreDeleteNothing(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...)
+	saved, backup := w.backUpExtents(allArchived)
+	w.goBack(w.nodes[0], backup)
+	var wrong atomic.Int64
+	server.SetFault(fakebucket.RefuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool {
+		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".segment") && wrong.Add(1) <= 7
+	}))
+	w.start(w.nodes...)
+	w.awaitStatus(w.nodes[0], func(c wire.Cluster) bool {
+		require.Zero(t, c.Window.Lost)
+		return allArchived(c)
+	})
+	require.Greater(t, wrong.Load(), int64(7))
+	w.requireGoesOn(saved)
+}
+
+func onStoresAndInABucket(t *testing.T, test func(w *world, held func() []string, settled func(wire.Cluster) bool), env ...string) {
+	t.Run("on the stores", func(t *testing.T) {
+		t.Parallel()
+		w := newWorld(t, 1, env...).found()
+		test(w, func() []string { return w.files(w.nodes[0]) }, allRewritten)
+	})
+	t.Run("in a bucket", func(t *testing.T) {
+		t.Parallel()
+		server := fakebucket.Start(t)
+		w := newWorld(t, 1, append(archiveEnv(server), env...)...).found()
+		test(w, func() []string { return w.objects(server) }, allArchived)
+	})
+}
+
+func hasUnknown(c wire.Cluster) bool { return c.Window.UnknownFiles > 0 }
+
+func TestARestoreFromTheWrongBackupCanBeUndone(t *testing.T) {
+	t.Parallel()
+	onStoresAndInABucket(t, func(w *world, held func() []string, settled func(wire.Cluster) bool) {
+		n := w.nodes[0]
+		w.flow(n)
+		w.awaitFiles(settled)
+		older := w.backup()
+		saved := w.flow(n)
+		w.awaitFiles(settled)
+		newer, files := w.backup(), held()
+		w.goBack(n, older)
+		w.start(n)
+		w.flow(n)
+		w.awaitStatus(n, func(c wire.Cluster) bool {
+			require.Subset(w.t, held(), files)
+			return hasUnknown(c) && settled(c)
+		})
+		require.Contains(w.t, n.Do(w.t, "cluster", "status"), "does not know")
+		w.goBack(n, newer)
+		w.start(n)
+		w.requireGoesOn(saved)
+	})
+}
+
+// leaveUnknown returns a file that the running state does not know.
+func (w *world) leaveUnknown(held func() []string, settled func(wire.Cluster) bool) string {
+	n := w.nodes[0]
+	w.flow(n)
+	w.awaitFiles(settled)
+	backup := w.backup()
+	w.post()
+	n.AwaitCursor(w.t, w.host.URL, w.host.Sent().Last().Seq)
+	w.awaitFiles(settled)
+	files := held()
+	w.goBack(n, backup)
+	w.start(n)
+	w.awaitStatus(n, hasUnknown)
+	return files[len(files)-1]
+}
+
+func TestUnknownFilesGoAfterOneRetention(t *testing.T) {
+	t.Parallel()
+	onStoresAndInABucket(t, func(w *world, held func() []string, settled func(wire.Cluster) bool) {
+		w.leaveUnknown(held, settled)
+		w.awaitStatus(w.nodes[0], func(c wire.Cluster) bool { return !hasUnknown(c) && len(held()) == 0 })
+	}, "DRIFTWOOD_RETENTION=20s")
+}
+
+func TestAnErasureReachesUnknownFiles(t *testing.T) {
+	t.Parallel()
+	onStoresAndInABucket(t, func(w *world, held func() []string, settled func(wire.Cluster) bool) {
+		unknown := w.leaveUnknown(held, settled)
+		require.Contains(w.t, held(), unknown)
+		w.nodes[0].Do(w.t, "accounts", "redact", w.account.DID, "--yes")
+		require.NotContains(w.t, held(), unknown)
+	})
+}
