@@ -178,6 +178,9 @@ func (n *Node) InitCluster(ctx context.Context) error {
 		}
 		founders = append(founders, g.Node)
 	}
+	if err := n.reserve(ctx, founders); err != nil {
+		return err
+	}
 	return n.enter(datadir.NewID(), founders)
 }
 
@@ -201,6 +204,8 @@ func (n *Node) heartbeat() control.Heartbeat {
 		usage := n.store.Usage()
 		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
 		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room}
+	} else if n.formerStore != nil {
+		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}
 	reply, _ := n.control.LastReply()
 	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, !reply.Leading && !n.founded.Load()

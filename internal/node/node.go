@@ -56,6 +56,8 @@ type Node struct {
 	repair    *repair.Repairer
 	sequencer atomic.Pointer[sequencer.Service]
 
+	formerStore *store.Store // nil unless the node has given up that role
+
 	dir      *datadir.Dir
 	entrance entrance
 	resting  atomic.Bool
@@ -121,13 +123,8 @@ func (n *Node) openRoles() (err error) {
 	if err != nil {
 		return fmt.Errorf("--plc-url or --plc-feed-url: %w", err)
 	}
-	if n.Roles.Has(model.Store) {
-		n.store, err = store.Open(store.Config{
-			Dir: n.dir.Path("extents"), Self: n.self.ID, Net: n.net, Control: n.control, MaxBytes: n.MaxDisk, Log: n.Log, Metrics: n.metrics,
-		})
-		if err != nil {
-			return err
-		}
+	if err := n.openStore(); err != nil {
+		return err
 	}
 	if n.Roles.Has(model.Edge) {
 		n.edge = edge.New(edge.Config{
@@ -159,6 +156,7 @@ func (n *Node) openRoles() (err error) {
 	}
 	control.Beat.Handle(n.net, n.answerBeat)
 	hello.Handle(n.net, n.answerHello)
+	reserveCall.Handle(n.net, new(reservation).answer(n))
 	return nil
 }
 

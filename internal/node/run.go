@@ -100,6 +100,8 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	if n.store != nil {
 		core.start(n.store.Run)
 		intake.start(n.rewriteLog)
+	} else if n.formerStore != nil {
+		core.start(n.formerStore.Run)
 	}
 	if n.edge != nil {
 		front.start(n.edge.Run)

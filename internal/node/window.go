@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/extent"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -21,8 +23,23 @@ func (n *Node) openArchive() error {
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
-	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster}
+	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster, State: archiveState{n}}
 	return nil
+}
+
+type archiveState struct{ *Node }
+
+func (n archiveState) InUse() (id uint64, known bool) {
+	reply, _ := n.control.LastReply()
+	return reply.Archive.InUse, reply.Leading
+}
+
+func (n archiveState) Witnesses(ctx context.Context) ([]model.Segment, error) {
+	witnesses, err := control.CallOrGiveUp(ctx, n.control, control.ArchiveWitnesses, &control.None{})
+	if err != nil {
+		return nil, err
+	}
+	return *witnesses, nil
 }
 
 // rewriteLog does the store's share of rewriting. It reads the log as an edge does, so a segment holds what a replay gave.

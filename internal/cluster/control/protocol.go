@@ -132,6 +132,10 @@ type StoreReport struct {
 	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
 	// Unplaced are the copies below that plan's Issued which it left out, in rising order.
 	Unplaced []model.ExtentID `cbor:"Strays,omitempty"`
+	// Tight is set while it has no room for a copy that it was given.
+	Tight bool `cbor:",omitempty"`
+	// Salvaged are the copies that lack records which no store gave, each with the stores whose other records it has.
+	Salvaged map[model.ExtentID][]model.NodeID `cbor:",omitempty"`
 }
 
 // StorePlan lists every extent whose Stores or Whole names the store. It may
@@ -140,6 +144,8 @@ type StorePlan struct {
 	Extents []model.Extent
 	Issued  model.ExtentID   // the next id to be issued
 	Keep    []model.ExtentID // in rising order
+	// Surplus are the other reported ones that are still in use. Each may go once all its Stores have read their copies.
+	Surplus []model.Extent `cbor:",omitempty"`
 	Tag     uint64
 	// Urgent are the drafts that may take the workspace.
 	Urgent []model.ExtentID `cbor:",omitempty"`

@@ -28,6 +28,8 @@ var (
 	FinishTask = rpc.Method[Outcome, None]{Name: "sequencer.FinishTask", Lane: rpc.Bulk}
 	// Garbage returns those of the archive's objects that no segment uses. They give only ID, Last and Size.
 	Garbage = rpc.Method[[]model.Segment, []model.Segment]{Name: "sequencer.Garbage", Lane: rpc.Bulk}
+	// ArchiveWitnesses returns the oldest and the newest segment that are in the archive, if any is.
+	ArchiveWitnesses = rpc.Method[None, []model.Segment]{Name: "sequencer.ArchiveWitnesses", Lane: rpc.Bulk}
 	// OfferOrphans returns, in rising order, those of the files that must be kept for now.
 	OfferOrphans = rpc.Method[Orphans, []model.ExtentID]{Name: "sequencer.OfferOrphans", Lane: rpc.Bulk}
 )
@@ -67,6 +69,10 @@ type TaskRequest struct {
 	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
 	Lost    model.SeqRange `cbor:",omitzero"`
+	// Damaged is set if each of those fails its checksum on some store, so that no file is merely misplaced.
+	Damaged bool `cbor:",omitempty"`
+	// Unanswered is set while an upload that the store gave up on may still reach the bucket.
+	Unanswered bool `cbor:",omitempty"`
 }
 
 // Task has at most one of Write, Search, Upload and Sweep.

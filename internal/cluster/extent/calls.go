@@ -15,9 +15,11 @@ var (
 	ErrFull = rpc.NewError("the store's disk is full")
 	// ErrWrongStore means that another node now has the store's address.
 	ErrWrongStore = rpc.NewError("another store has this address")
-	// ErrNoRecord means that a store has no sound record at the place asked for.
+	// ErrNoRecord means that a store's file is missing, ends before the record, or fails its checksum there.
 	ErrNoRecord = rpc.NewError("the store does not hold the record")
-	// ErrGone means that every store that should have a record has said that it has not, or has been written off.
+	// ErrDamaged is the last of those. A Reader gives it together with ErrNoRecord.
+	ErrDamaged = rpc.NewError("the store's copy of the record is damaged")
+	// ErrGone means that every store that should have a record has answered ErrNoRecord, or has been written off.
 	ErrGone = errors.New("it is gone")
 )
 

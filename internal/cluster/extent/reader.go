@@ -164,7 +164,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			}
 			if a.via == "" { // the store's own answer is the one to report
 				failures = append(failures, fmt.Errorf("store %s: %w", a.store.ID, a.err))
-				if errors.Is(a.err, ErrNoRecord) || errors.Is(a.err, ErrWrongStore) || a.store.Down && a.store.Draining {
+				if errors.Is(a.err, ErrNoRecord) || a.store.Down && a.store.WrittenOff {
 					mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store.ID })
 				}
 			}
@@ -200,5 +200,8 @@ func (r *Reader) ask(ctx context.Context, to route, request ReadRequest, lane rp
 	request.Store, request.Upkeep = to.store.ID, r.upkeep
 	start := time.Now()
 	reply, err := call.Call(ctx, r.net, cmp.Or(to.via, to.store.Addr), &request)
+	if errors.Is(err, ErrDamaged) { // a call carries one sentinel
+		err = fmt.Errorf("%w: %w", ErrNoRecord, err)
+	}
 	return answer{to, reply, err, time.Since(start)}
 }

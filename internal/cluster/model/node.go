@@ -64,11 +64,13 @@ type Node struct {
 	Down      bool          // not heard from lately
 	Resting   bool          // it is handing its work over before it stops
 	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
-	Stranded  bool          // unused, but the logs of the first release hold it
 	Full      bool          // its store takes no more data
 	Failing   bool          // its store's disk has not completed a write for long
 	Draining  bool          // an operator is emptying it
 	Voter     bool
+	// WrittenOff is set if an operator drained the node while it was down, or an empty one took its address. Until it
+	// returns, readers do not wait for its copies. Every release decodes the field, under the name of one that is unused.
+	WrittenOff bool `cbor:"Stranded"`
 	// Degraded says how the node lags behind its peers, if it does. Relieved are the roles that others then do for it.
 	Degraded string `cbor:",omitempty"`
 	Relieved Roles  `cbor:",omitempty"`
@@ -79,8 +81,11 @@ func (n Node) Takes(role Roles) bool {
 	return (n.Roles &^ n.Relieved).Has(role) && !n.Down && !n.Resting && !n.Draining && (role != Ingest || !n.BadClock) && (role != Store || !n.Failing)
 }
 
-// Serves reports whether the copies on the node can be counted on.
-func (n Node) Serves() bool { return !n.Down && !n.Failing }
+// Serves reports whether the copies on the node can be counted on. One that has given up the role only hands its copies over.
+func (n Node) Serves() bool { return n.Roles.Has(Store) && !n.Down && !n.Failing }
+
+// Leaves reports whether any copies on the node are to move to others.
+func (n Node) Leaves() bool { return n.Draining || !n.Roles.Has(Store) }
 
 // View is the cluster's membership at one moment. It is never modified.
 type View struct {

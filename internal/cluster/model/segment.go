@@ -46,6 +46,7 @@ func (r SeqRange) Includes(other SeqRange) bool {
 type LostError struct {
 	SeqRange
 	GivenUp bool // by an operator, so that a segment lists them as lost
+	Damaged bool // each fails its checksum on some store
 }
 
 func (e LostError) Error() string {

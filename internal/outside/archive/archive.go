@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -26,6 +27,7 @@ const (
 type Bucket interface {
 	fmt.Stringer
 	Put(ctx context.Context, name string, data []byte) error
+	Unanswered() bool
 	RefusesDamage(ctx context.Context, name string) bool
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	Delete(ctx context.Context, name string) error
@@ -37,6 +39,7 @@ type Bucket interface {
 type Archive struct {
 	Bucket  Bucket
 	Cluster func() uint64
+	State   State // for Watch and Identify
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
@@ -46,11 +49,16 @@ func (a *Archive) name(s *model.Segment) string {
 	return fmt.Sprintf(nameFormat, a.Cluster(), cmp.Or(s.FileLast, s.Last), s.ID)
 }
 
-// Read returns a range of a segment.
+// Read returns a range of a segment. It gives bucket.ErrNotFound only if the bucket still shows the
+// marker, since a server that has lost its own database can answer so for every object.
 func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uint32) ([]byte, error) {
 	data, err := a.Bucket.Get(ctx, a.name(s), int64(offset), int64(length))
 	if err == nil && len(data) != int(length) {
-		return nil, fmt.Errorf("%s%s is shorter than it was written", a.Bucket, a.name(s))
+		return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrShort)
+	} else if errors.Is(err, bucket.ErrNotFound) {
+		if _, doubt := a.readMarker(ctx); doubt != nil {
+			return nil, fmt.Errorf("%s%s is not found, but the bucket may be at fault: %s", a.Bucket, a.name(s), doubt.Error())
+		}
 	}
 	return data, err
 }
@@ -78,6 +86,9 @@ func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) err
 	}
 	return nil
 }
+
+// Unanswered reports whether an upload that was given up on may still arrive. The archive may be nil.
+func (a *Archive) Unanswered() bool { return a != nil && a.Bucket.Unanswered() }
 
 // Delete removes a segment's object, if it has one.
 func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -20,7 +21,89 @@ func open(t *testing.T, server *fakebucket.Server, cluster uint64) *archive.Arch
 	fakebucket.Setenv(t, server.URL)
 	b, err := bucket.Open(t.Context(), "s3://archive/relay")
 	require.NoError(t, err)
-	return &archive.Archive{Bucket: b, Cluster: func() uint64 { return cluster }}
+	return &archive.Archive{Bucket: b, Cluster: func() uint64 { return cluster }, State: new(state)}
+}
+
+type state struct {
+	inUse    uint64
+	archived []model.Segment
+}
+
+func (s *state) InUse() (uint64, bool) { return s.inUse, true }
+
+func (s *state) Witnesses(context.Context) ([]model.Segment, error) { return s.archived, nil }
+
+// inUse returns an archive that has the only copy of a segment, and its id.
+func inUse(t *testing.T, server *fakebucket.Server) (*archive.Archive, *model.Segment, uint64) {
+	a, segment := open(t, server, 1), model.Segment{ID: 1, Last: 1}
+	id, err := a.Identify(t.Context(), true)
+	require.NoError(t, err)
+	require.NoError(t, a.Upload(t.Context(), &segment, []byte("whole")))
+	a.State = &state{id, []model.Segment{segment}}
+	return a, &segment, id
+}
+
+func denyOnce(suffix string) fakebucket.Fault {
+	var done atomic.Bool
+	return fakebucket.RefuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, suffix) && !done.Swap(true) })
+}
+
+func TestThePrefixWithTheSegmentsKeepsItsID(t *testing.T) {
+	for name, harm := range map[string]func(*fakebucket.Server, archive.Bucket) error{
+		"denied once": func(s *fakebucket.Server, _ archive.Bucket) error { s.SetFault(denyOnce("driftwood.json")); return nil },
+		"deleted":     func(_ *fakebucket.Server, b archive.Bucket) error { return b.Delete(t.Context(), "driftwood.json") },
+		"overwritten": func(_ *fakebucket.Server, b archive.Bucket) error {
+			return b.Put(t.Context(), "driftwood.json", []byte(`{"format":2,"cluster":"0000000000000001","id":"7"}`))
+		},
+	} {
+		server := fakebucket.Start(t)
+		a, _, id := inUse(t, server)
+		require.NoError(t, harm(server, a.Bucket))
+		for _, reader := range []*archive.Archive{a, open(t, server, 1)} { // the second goes by the marker alone
+			found, err := reader.Identify(t.Context(), reader == a)
+			require.NoError(t, err, name)
+			assert.Equal(t, id, found, name)
+		}
+	}
+}
+
+func TestAPrefixWithoutTheSegmentsIsNotTakenForTheArchive(t *testing.T) {
+	a, _, id := inUse(t, fakebucket.Start(t))
+	server := fakebucket.Start(t)
+	wrong := open(t, server, 1)
+	wrong.State = a.State
+	_, err := wrong.Identify(t.Context(), true)
+	require.ErrorContains(t, err, "correct --archive")
+	assert.False(t, server.Holds(t, []byte("cluster")))
+
+	other, err := open(t, server, 1).Identify(t.Context(), true)
+	require.NoError(t, err)
+	found, err := wrong.Identify(t.Context(), true)
+	require.NoError(t, err)
+	assert.Equal(t, other, found)
+	assert.NotEqual(t, id, found)
+}
+
+func TestOneDenialDoesNotFreeAnotherClustersPrefix(t *testing.T) {
+	server := fakebucket.Start(t)
+	inUse(t, server)
+	server.SetFault(denyOnce("driftwood.json"))
+	_, err := open(t, server, 2).Identify(t.Context(), true)
+	require.ErrorContains(t, err, "belongs to cluster")
+}
+
+func TestABucketThatDeniesEverythingHasNotLostASegment(t *testing.T) {
+	server := fakebucket.Start(t)
+	a, segment, _ := inUse(t, server)
+	server.SetFault(fakebucket.Refuse(http.StatusNotFound, "NoSuchKey"))
+	_, err := a.Read(t.Context(), segment, 0, 5)
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, bucket.ErrNotFound)
+
+	server.SetFault(nil)
+	require.NoError(t, a.Delete(t.Context(), segment))
+	_, err = a.Read(t.Context(), segment, 0, 5)
+	assert.ErrorIs(t, err, bucket.ErrNotFound)
 }
 
 func TestAPrefixIsClaimedWithoutAConditionalWrite(t *testing.T) {

@@ -43,37 +43,99 @@ func (a *Archive) Access() model.ArchiveAccess {
 	return model.ArchiveAccess{Problem: a.Bucket.String() + " has not answered yet", Lasting: true}
 }
 
-// Watch keeps Access current until ctx ends. A node that writes also claims a new prefix.
+// State is what the cluster's state says of its archive.
+type State interface {
+	// InUse is the archive's id once it has the only copy of a segment, and else 0. Without a leader it is not known.
+	InUse() (id uint64, known bool)
+	// Witnesses are some of those segments.
+	Witnesses(context.Context) ([]model.Segment, error)
+}
+
+// Watch keeps Access current until ctx ends. A node that writes also claims a new prefix, and mends the marker.
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
-	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+	var inUse uint64
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
+		before := inUse
+		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && time.Since(worked) < watchInterval {
+			continue
+		}
 		look, cancel := context.WithTimeout(ctx, watchTimeout)
 		id, err := a.Identify(look, writes)
 		cancel()
 		if err != nil {
 			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt})
-			pause = retryInterval
 			continue
 		}
 		a.access.Store(&model.ArchiveAccess{ID: id})
-		worked, pause = time.Now(), watchInterval
+		worked = time.Now()
 	}
 }
 
-// Identify returns the archive's id, and refuses another cluster's prefix. With claim it marks a new one as ours.
+// Identify returns the archive's id, and refuses another cluster's prefix. With writes it keeps the marker right.
 //
-// Not all servers can write conditionally, so two stores may both write the marker. Each reads it
-// again afterwards, and the leader waits until all name the same id, which is then the last one written.
-func (a *Archive) Identify(ctx context.Context, claim bool) (uint64, error) {
-	ours := marker{Format: formatVersion, Cluster: fmt.Sprintf("%016x", a.Cluster()), ID: rand.Uint64() | 1}
-	text, err := a.Bucket.Get(ctx, markerName, 0, maxMarker)
-	if claim && errors.Is(err, bucket.ErrNotFound) {
-		text, _ = json.Marshal(ours) // it has no field that can fail
-		if err := a.Bucket.Put(ctx, markerName, text); err != nil {
-			return 0, err
-		}
-		text, err = a.Bucket.Get(ctx, markerName, 0, maxMarker)
+// Once a segment is archived the id is the state's, and the prefix that holds the segments has it, whatever
+// its marker says. Before that a store draws one. Not all servers can write conditionally, so two may both do
+// so. Each reads the marker again afterwards, and the leader waits until all name the same id.
+func (a *Archive) Identify(ctx context.Context, writes bool) (uint64, error) {
+	id, err := a.readMarker(ctx)
+	missing := errors.Is(err, bucket.ErrNotFound)
+	switch inUse, known := a.State.InUse(); {
+	case err != nil && !missing, id != 0 && id == inUse:
+	case inUse != 0:
+		return a.recognize(ctx, id, inUse, writes)
+	case missing && known && writes:
+		return a.claim(ctx)
 	}
+	return id, err
+}
+
+// recognize identifies a prefix by its segments, given what its marker says, or 0 if it has none.
+func (a *Archive) recognize(ctx context.Context, marked, inUse uint64, writes bool) (uint64, error) {
+	witnesses, err := a.State.Witnesses(ctx)
+	if err == nil && len(witnesses) == 0 {
+		err = errors.New("the archived segments have just expired")
+	}
+	for i := 0; i < len(witnesses) && err == nil; i++ {
+		_, err = a.Bucket.Get(ctx, a.name(&witnesses[i]), 0, 1)
+	}
+	switch absent := errors.Is(err, bucket.ErrNotFound); {
+	case absent && marked != 0:
+		return marked, nil
+	case absent:
+		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse))
+	case err != nil:
+		return 0, fmt.Errorf("%s%s is not the cluster's marker, and its segments cannot be looked for: %w", a.Bucket, markerName, err)
+	case writes:
+		_ = a.Bucket.Put(ctx, markerName, a.marker(inUse)) // the next look tries again
+	}
+	return inUse, nil
+}
+
+func (a *Archive) claim(ctx context.Context) (uint64, error) {
+	// Some servers deny an object that they have, and this one may be another cluster's.
+	for object, err := range a.Bucket.List(ctx, markerName) {
+		if err != nil {
+			return 0, err
+		} else if object.Name == markerName {
+			return a.readMarker(ctx)
+		}
+	}
+	if err := a.Bucket.Put(ctx, markerName, a.marker(rand.Uint64()|1)); err != nil {
+		return 0, err
+	}
+	return a.readMarker(ctx)
+}
+
+func (a *Archive) clusterName() string { return fmt.Sprintf("%016x", a.Cluster()) }
+
+func (a *Archive) marker(id uint64) []byte {
+	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id}) // it has no field that can fail
+	return text
+}
+
+func (a *Archive) readMarker(ctx context.Context) (uint64, error) {
+	text, err := a.Bucket.Get(ctx, markerName, 0, maxMarker)
 	if err != nil {
 		return 0, err
 	}
@@ -83,8 +145,8 @@ func (a *Archive) Identify(ctx context.Context, claim bool) (uint64, error) {
 		return 0, fmt.Errorf("%s%s was not written by driftwood: choose another prefix", a.Bucket, markerName)
 	case found.Format > formatVersion:
 		return 0, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", a.Bucket, found.Format, formatVersion)
-	case found.Cluster != ours.Cluster:
-		return 0, fmt.Errorf("%s belongs to cluster %.16q, and this is %q: choose another prefix", a.Bucket, found.Cluster, ours.Cluster)
+	case found.Cluster != a.clusterName():
+		return 0, fmt.Errorf("%s belongs to cluster %.16q, and this is %q: choose another prefix", a.Bucket, found.Cluster, a.clusterName())
 	}
 	return found.ID, nil
 }

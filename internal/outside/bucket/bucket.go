@@ -35,8 +35,12 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-// ErrNotFound means that the bucket answered, and has no such object.
-var ErrNotFound = errors.New("no such object")
+var (
+	// ErrNotFound means that the bucket answered, and has no such object.
+	ErrNotFound = errors.New("no such object")
+	// ErrShort means that an object ends before the range that was asked for.
+	ErrShort = errors.New("the object is shorter than it was written")
+)
 
 const (
 	answerTimeout = 10 * time.Second
@@ -49,6 +53,7 @@ const (
 type Bucket struct {
 	client       *s3.Client
 	name, prefix string
+	doubt        *doubt
 }
 
 // Object is one entry of a listing. Its name is without the prefix.
@@ -80,10 +85,12 @@ func Open(ctx context.Context, address string) (*Bucket, error) {
 		return nil, fmt.Errorf("reading the AWS settings: %w", err)
 	}
 	// A server of one's own seldom has a DNS name for each bucket.
+	writes := &doubt{HTTPClient: settings.HTTPClient}
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.HTTPClient = writes
 		o.UsePathStyle, o.APIOptions = o.BaseEndpoint != nil, append(o.APIOptions, omitExtras)
 	})
-	return &Bucket{client: client, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
+	return &Bucket{client: client, doubt: writes, name: u.Host, prefix: strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, nil
 }
 
 // omitExtras leaves out what no server needs and Google's refuses: a signed Accept-Encoding, and the parameter x-id.
@@ -119,6 +126,8 @@ func (b *Bucket) failure(action, name string, err error) error {
 	}
 	if answered(err, "NoSuchKey") {
 		err = ErrNotFound
+	} else if answered(err, "InvalidRange") {
+		err = ErrShort
 	} else if refusal, ok := errors.AsType[smithy.APIError](err); ok { // its text may name accounts and keys, and health is public
 		err = fmt.Errorf("the server answers %.60q", refusal.ErrorCode())
 	}

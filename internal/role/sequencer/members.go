@@ -71,7 +71,7 @@ func (o *leadership) drain(ctx context.Context, change *control.NodeChange) (*co
 	if !member {
 		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
 	}
-	n.Draining = !change.Undo
+	n.Draining, n.WrittenOff = !change.Undo, !change.Undo && n.Down
 	if n.Draining {
 		if reason := plan.Indispensable(view, n); reason != "" {
 			return nil, fmt.Errorf("%w: without %s %s; add a node first", control.ErrUnsafe, n.Addr, reason)

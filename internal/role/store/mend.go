@@ -3,13 +3,15 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store/disk"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -37,18 +39,24 @@ func (s *Store) MendNext(ctx context.Context, now time.Time) (idle <-chan struct
 		return idle, nil
 	}
 	// A copy that is not whole may still have the records that all others lack.
-	sources := slices.DeleteFunc(slices.Concat(e.Whole, e.Stores), func(id model.NodeID) bool { return id == s.Self })
-	fetch := func(offset, limit uint32) ([]byte, error) {
-		records, err := s.peers.Records(ctx, sources, e.ID, offset, limit)
-		s.metrics.repaired.Add(float64(len(records)))
-		return records, err
-	}
+	sources := model.Without(e.Holders(), s.Self)
 	for whole := false; !whole && err == nil; {
-		whole, err = s.disk.Mend(e, urgent, fetch)
+		whole, err = s.disk.Mend(e, urgent, s.fetcher(ctx, e.ID, sources))
 		err = cmp.Or(err, ctx.Err())
+	}
+	if errors.Is(err, extent.ErrNoRecord) || errors.Is(err, extent.ErrGone) {
+		err = cmp.Or(s.salvage(ctx, e, urgent, sources), err)
 	}
 	if s.workQueue.finish(e.ID, err, now) < mendPauses.Most {
 		return nil, nil
 	}
 	return nil, fmt.Errorf("extent %d: %w", e.ID, err)
+}
+
+func (s *Store) fetcher(ctx context.Context, id model.ExtentID, sources []model.NodeID) disk.Fetch {
+	return func(offset, limit uint32) ([]byte, error) {
+		records, err := s.peers.Records(ctx, sources, id, offset, limit)
+		s.metrics.repaired.Add(float64(len(records)))
+		return records, err
+	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -29,7 +30,9 @@ func (s *Store) followPlans(ctx context.Context) {
 // FollowPlan reports to the sequencer once. It deletes what the answer releases, and queues what is to be mended.
 func (s *Store) FollowPlan(ctx context.Context) error {
 	s.disk.Recount()
-	report := Review(s.Self, s.plan, s.disk.Copies()).Report
+	before := Review(s.Self, s.plan, s.disk.Copies())
+	report := before.Report
+	report.Salvaged, report.Tight = s.salvages.report(before.Mend), s.Usage().Tight
 	if s.Control.View().Reached(model.Version3) { // an older leader would send only what has changed
 		report.Has = s.plan.Tag
 	}
@@ -46,7 +49,9 @@ func (s *Store) FollowPlan(ctx context.Context) error {
 	findings := Review(s.Self, s.plan, copies)
 	s.losses.review(s.Self, s.plan, copies, time.Now())
 	s.workQueue.set(findings)
-	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, s.plan.Keep)))
+	keep := slices.Concat(s.plan.Keep, s.surplus.hold(s.plan.Surplus))
+	slices.Sort(keep)
+	s.remove(ctx, s.withoutOrphans(ctx, Released(report.Unplaced, findings.Report.Unplaced, keep)))
 	return nil
 }
 

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/role/store/disk"
@@ -37,9 +39,43 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 		return nil, err
 	}
 	records, err := s.disk.Read(request.Extent, request.Offset, request.Limit, caching)
-	if err != nil {
+	if errors.Is(err, extent.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: extent %d at offset %d", extent.ErrDamaged, request.Extent, request.Offset)
+	} else if err != nil {
 		return nil, err
 	}
 	s.metrics.read.WithLabelValues(lane).Add(float64(len(records)))
 	return (&extent.ReadReply{Records: records}).Narrow(request)
+}
+
+func (s *Store) serveCheck(ctx context.Context, request *extent.ReadRequest) (*struct{}, error) {
+	err := s.accept(request.Store)
+	for offset := uint32(0); offset < request.Limit && err == nil; {
+		err = s.inUpkeepTurn(ctx, func() error {
+			records, err := s.disk.Read(request.Extent, offset, min(scrubStep, request.Limit-offset), disk.Uncached)
+			s.metrics.scrubbed.Add(float64(len(records)))
+			offset += uint32(len(records))
+			return err
+		})
+	}
+	return &struct{}{}, err
+}
+
+func (s *Store) serveNextSound(ctx context.Context, request *extent.ReadRequest) (next *uint32, err error) {
+	if err := s.accept(request.Store); err != nil {
+		return nil, err
+	}
+	next = new(uint32)
+	return next, s.inUpkeepTurn(ctx, func() (err error) {
+		*next, err = s.disk.NextSound(request.Extent, request.Offset)
+		return err
+	})
+}
+
+func (s *Store) inUpkeepTurn(ctx context.Context, read func() error) error {
+	if err := s.upkeepTurns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.upkeepTurns.Release(1)
+	return read()
 }

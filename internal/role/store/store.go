@@ -57,6 +57,8 @@ type Store struct {
 	offered                   bool // the leader may have a list of them
 	orphanBytes               atomic.Int64
 	losses                    losses
+	salvages                  salvages
+	surplus                   surplus
 	metrics                   *metrics
 	stopped                   chan struct{}
 	troubled                  atomic.Pointer[time.Time] // when the first probe since the last good one began
@@ -65,6 +67,8 @@ type Store struct {
 // Peers reads other stores' copies. An *extent.Reader is one.
 type Peers interface {
 	Records(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, limit uint32) ([]byte, error)
+	NextSound(ctx context.Context, store model.NodeID, id model.ExtentID, offset uint32) (uint32, error)
+	Check(ctx context.Context, store model.NodeID, e model.Extent) error
 }
 
 // Open counts the copies on disk and begins to answer calls.
@@ -94,6 +98,8 @@ func New(d *disk.Disk, peers Peers, config Config) *Store {
 	extent.AppendCall.Handle(config.Net, s.serveAppends)
 	extent.LiveRead.Handle(config.Net, s.serveLiveRead)
 	extent.BulkRead.Handle(config.Net, s.serveBulkRead)
+	extent.CheckCall.Handle(config.Net, s.serveCheck)
+	extent.NextSoundCall.Handle(config.Net, s.serveNextSound)
 	return s
 }
 
@@ -105,6 +111,7 @@ func (s *Store) Run(ctx context.Context) error {
 	workers.Go(func() { s.probeDisk(ctx) })
 	workers.Go(func() { s.followPlans(ctx) })
 	workers.Go(func() { s.scrub(ctx) })
+	workers.Go(func() { s.checkSurplus(ctx) })
 	for range menders {
 		workers.Go(func() { s.mendCopies(ctx) })
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
@@ -36,8 +37,14 @@ func (w *world) archiveOf(s *store) *archive.Archive {
 	if w.bucket == nil {
 		return nil
 	}
-	return &archive.Archive{Bucket: client{w.bucket, s}, Cluster: func() uint64 { return 1 }}
+	return &archive.Archive{Bucket: client{w.bucket, s}, Cluster: func() uint64 { return 1 }, State: archiveState{w}}
 }
+
+type archiveState struct{ *world }
+
+func (w archiveState) InUse() (uint64, bool) { return 0, true }
+
+func (w archiveState) Witnesses(context.Context) ([]model.Segment, error) { return nil, nil }
 
 func (b *memoryBucket) refuses() bool { return b.refusing && b.world.faulty }
 
@@ -58,6 +65,8 @@ func (c client) Put(_ context.Context, name string, data []byte) error {
 	}
 	return c.store.interrupt("uploaded")
 }
+
+func (client) Unanswered() bool { return false }
 
 func (client) RefusesDamage(context.Context, string) bool { return false }
 

@@ -197,7 +197,8 @@ func (s *store) followPlan() {
 	ctx, process := s.world.t.Context(), s.Store
 	s.doing = "copying"
 	defer func() { s.doing = "" }()
-	_ = process.FollowPlan(ctx) // it fails once the store has been removed
+	_ = process.FollowPlan(ctx)   // it fails once the store has been removed
+	_ = process.CheckSurplus(ctx) // a copy that fails is kept
 	for idle := (<-chan struct{})(nil); idle == nil; {
 		idle, _ = process.MendNext(ctx, s.world.leader.now()) // the next plan finds it again
 	}
@@ -209,6 +210,26 @@ func (s *store) Records(_ context.Context, from []model.NodeID, id model.ExtentI
 		return nil, rpc.ErrUnreachable
 	}
 	return s.world.records(from, id)(offset, limit)
+}
+
+// NextSound implements store.Peers.
+func (s *store) NextSound(_ context.Context, peer model.NodeID, id model.ExtentID, offset uint32) (uint32, error) {
+	if s.flaw == cutOff || s.world.store(peer) == nil {
+		return 0, rpc.ErrUnreachable
+	}
+	return s.world.store(peer).disk.NextSound(id, offset)
+}
+
+// Check implements store.Peers.
+func (s *store) Check(_ context.Context, peer model.NodeID, e model.Extent) error {
+	for offset := uint32(0); offset < e.Length; {
+		records, err := s.world.records([]model.NodeID{peer}, e.ID)(offset, e.Length-offset)
+		if err != nil {
+			return err
+		}
+		offset += uint32(len(records))
+	}
+	return nil
 }
 
 func (s *store) files() (files [][]byte) {

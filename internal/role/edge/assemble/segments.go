@@ -34,6 +34,8 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 	case a.archive != nil:
 		if data, err = a.archive.Read(ctx, s, offset, length); errors.Is(err, bucket.ErrNotFound) {
 			err = fmt.Errorf("%w: %w", extent.ErrGone, err)
+		} else if errors.Is(err, bucket.ErrShort) {
+			err = fmt.Errorf("%w: %w", segment.ErrCorrupt, err)
 		}
 	default:
 		err = errNoArchive
@@ -44,6 +46,9 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 func inSegment(s *model.Segment, err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, segment.ErrCorrupt) { // no other copy would differ
+		err = fmt.Errorf("%w: %w", extent.ErrGone, err)
 	}
 	return fmt.Errorf("segment %d, of seqs %d to %d: %w", s.ID, s.After+1, s.Last, err)
 }
@@ -64,7 +69,7 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 	}
 	index, err := segment.ParseIndex(start)
 	if err == nil && (index.Size != s.Size || (len(s.Lost) == 0 && index.FindSeq(max(s.Last, s.FileLast)) != len(index.Blocks)-1)) {
-		err = errors.New("another segment is in its place")
+		err = fmt.Errorf("%w: another is in its place", segment.ErrCorrupt)
 	} else if err == nil {
 		a.indexes.Add(s.ID, index)
 	}
@@ -105,6 +110,9 @@ func (a *Assembler) Mentions(ctx context.Context, s *model.Segment, stores []mod
 		return false, err
 	}
 	_, blocks, err := a.matching(ctx, s, stores, redacted.hasKey)
+	if errors.Is(err, extent.ErrGone) { // writing it again shows what is lost
+		return true, nil
+	}
 	return len(blocks) > 0, err
 }
 

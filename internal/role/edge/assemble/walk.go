@@ -26,7 +26,7 @@ const (
 // It notes the lost ones in the draft. Unless they were given up or lie within skip, it then fails
 // with a range that spans them, and goes on for as far as the last loss does, so that it can be given up at once.
 func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.SeqRange, visit func(segment.Event) error) error {
-	var span model.SeqRange
+	span := model.LostError{Damaged: true}
 	for after := draft.After; after < draft.Last; {
 		plans, bounds, err := a.Plans(ctx, control.OrderRequest{After: after, Limit: walkRecords}, walkBytes)
 		if err == nil && (len(plans) == 0 || bounds.Redactions.Made < draft.Redactions) {
@@ -48,7 +48,7 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.S
 				span.After = lost.After
 			}
 			if !lost.GivenUp {
-				span.Last = lost.Last
+				span.Last, span.Damaged = lost.Last, span.Damaged && lost.Damaged
 			}
 			lost.Last = min(lost.Last, draft.Last)
 			draft.NoteLost(lost.SeqRange)
@@ -58,7 +58,7 @@ func (a *Assembler) Walk(ctx context.Context, draft *model.Segment, skip model.S
 		}
 	}
 	if span.Last > 0 && !skip.Includes(model.SeqRange{After: span.After, Last: min(span.Last, draft.Last)}) {
-		return model.LostError{SeqRange: span}
+		return span
 	}
 	return nil
 }

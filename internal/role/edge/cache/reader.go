@@ -123,6 +123,7 @@ func (s *search) get(want render.Want) (*block.Block, error) {
 		return nil, err
 	}
 	s.plan = &plan
+	defer func() { s.plan = nil }() // a block that is skipped does not use it up
 	return s.build(want)
 }
 

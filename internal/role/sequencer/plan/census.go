@@ -56,7 +56,7 @@ func Indispensable(view *model.View, leaving model.Node) string {
 			need = view.SyncCopies
 		}
 		left := model.Count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Takes(role) })
-		if leaving.Roles.Has(role) && left < need {
+		if leaving.Roles.Has(role) && left < need && !Superseded(view, leaving) {
 			return fmt.Sprintf("the cluster would have %d working %s nodes, and needs %d", left, role, need)
 		}
 	}

@@ -14,6 +14,10 @@ type Stores struct {
 	Lost map[model.NodeID]bool  // down for so long that their copies are made again
 	Free map[model.NodeID]int64 // bytes
 	Room map[model.NodeID]int64 // the part of Free that new events may take
+	// Tight stores have no room for a further copy, though they may have some for new events.
+	Tight map[model.NodeID]bool
+	// Spent are the stores whose sound records are all on enough others, for the extents that cannot be made whole.
+	Spent map[model.ExtentID][]model.NodeID
 	// Workspace is the least that any store keeps for rewriting, or 0 if that is unknown.
 	Workspace int64
 }
@@ -108,7 +112,7 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 	for _, n := range s.View.Nodes {
 		nodes[n.ID] = n
 	}
-	spare, turn := s.roomiest(), 0
+	spare, turn := slices.DeleteFunc(s.roomiest(), func(id model.NodeID) bool { return s.Tight[id] }), 0
 	for _, e := range extents {
 		if len(e.Holders()) == 0 {
 			continue // there is nothing to copy, until a store reports it as unplaced
@@ -117,8 +121,8 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 		var good, poor []model.NodeID
 		for _, id := range e.Holders() {
 			switch n := nodes[id]; {
-			case !n.Roles.Has(model.Store) || n.Draining:
-			case s.Lost[id] || n.Failing || (n.Full && !slices.Contains(e.Whole, id)):
+			case n.Leaves():
+			case s.Lost[id] || n.Failing || ((n.Full || s.Tight[id]) && !slices.Contains(e.Whole, id)):
 				poor = append(poor, id)
 			default:
 				good = append(good, id)
@@ -131,10 +135,15 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 			}
 		}
 		want := append(good, poor...)
+		// A copy goes only once all that stay can be served, so a dead store's drain must not wait for another dead one.
+		if slices.ContainsFunc(e.Whole, func(id model.NodeID) bool { return nodes[id].Draining && nodes[id].Down }) && len(good) >= max(s.View.SyncCopies, 1) {
+			want = good
+		}
 		want = want[:min(len(want), model.Copies)]
 		if model.Count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
 			// Any of the old stores may have one of the synced copies of some record.
-			want = (&model.Extent{Whole: want, Stores: e.Stores}).Holders()
+			unspent := slices.DeleteFunc(slices.Clone(e.Stores), func(id model.NodeID) bool { return slices.Contains(s.Spent[e.ID], id) })
+			want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
 		}
 		if len(want) >= max(s.View.SyncCopies, 1) && !model.SameItems(want, e.Stores) {
 			placements = append(placements, state.Placement{Extent: e.ID, Stores: want})

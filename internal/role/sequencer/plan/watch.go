@@ -40,7 +40,8 @@ type CopyWatch struct {
 // Due reports whether there is work. It goes on doing so until Done.
 func (w *CopyWatch) Due(stores Stores, catalog catalog.Catalog) bool {
 	var changed []model.Extent
-	if stores.View == w.placed.View && maps.Equal(stores.Lost, w.placed.Lost) {
+	if stores.View == w.placed.View && maps.Equal(stores.Lost, w.placed.Lost) && maps.Equal(stores.Tight, w.placed.Tight) &&
+		maps.EqualFunc(stores.Spent, w.placed.Spent, model.SameItems) {
 		for e := range catalog.SealedSince(w.version) {
 			changed = append(changed, *e)
 		}

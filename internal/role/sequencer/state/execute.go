@@ -83,6 +83,7 @@ func (m *Machine) tick(t *Tick) {
 	if t.SealIdle {
 		m.members.SealIdle()
 	}
+	m.members.EndLeftSessions()
 	m.storage.TendExtents(t)
 }
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// fullSweepInterval bounds the life of an object that was uploaded just as its segment was replaced.
-	fullSweepInterval = time.Hour
+	// Full sweeps bound the life of an object that arrived after its segment was replaced.
+	// They are close together after an erasure, and the pause then doubles.
+	firstSweepInterval, fullSweepInterval = time.Minute, time.Hour
 	// sweeping is the lease on the sweep. No segment has this id.
 	sweeping model.ExtentID = 0
 )
@@ -34,8 +35,9 @@ type Archiving struct {
 	fullAfter        uint64 // a full sweep with a higher number is wanted
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
-	unfinished       bool   // the last full sweep kept orphans, or old versions
-	kept             string // why it kept old versions
+	fullPause        time.Duration // 0 for the longest
+	unfinished       bool          // the last full sweep kept orphans, or old versions
+	kept             string        // why it kept old versions
 	uploadNext       bool
 }
 
@@ -46,7 +48,10 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 		a.lastRequest = map[model.NodeID]uint64{}
 	}
 	a.requests++
-	a.lastRequest[r.Node], a.inUse = a.requests, a.inUse || r.Archives
+	a.inUse = a.inUse || r.Archives
+	if !r.Unanswered {
+		a.lastRequest[r.Node] = a.requests
+	}
 	a.leases.release(r.Node, summary.View, now)
 	if r.Archive == 0 {
 		return task
@@ -77,8 +82,8 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 }
 
 func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.Duration, now time.Time) *control.Sweep {
-	if now.Sub(a.fullAt) > fullSweepInterval {
-		a.fullAt, a.fullAfter = now, a.sweeps
+	if now.Sub(a.fullAt) > cmp.Or(a.fullPause, fullSweepInterval) {
+		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(2*a.fullPause, fullSweepInterval)
 	}
 	through := trimmed
 	switch {
@@ -146,6 +151,17 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 		task.Stores = l.storesOf(*task.Upload)
 	}
 	return &task, nil
+}
+
+// ArchiveWitnesses answers control.ArchiveWitnesses.
+func (l *Leader) ArchiveWitnesses(context.Context, *control.None) (*[]model.Segment, error) {
+	var ends []model.Segment
+	for segment := range l.State.SegmentsAbove(0) {
+		if segment.Archived {
+			ends = append(ends[:min(len(ends), 1)], segment)
+		}
+	}
+	return &ends, nil
 }
 
 func anyArchived(s State) bool {

@@ -61,7 +61,7 @@ func measure(b *testing.B, w *window, events model.Seq) {
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
 	report(b, "ms/search-plan", time.Millisecond, 1, func() {
-		erasure.Step(w, &archiving, 0)
+		erasure.Step(w, &archiving, noVitals, 0)
 		for _, search := erasure.Next(w, 1, time.Now()); len(search) > 0; _, search = erasure.Next(w, 1, time.Now()) {
 			matches := map[model.ExtentID]bool{}
 			for _, s := range search {

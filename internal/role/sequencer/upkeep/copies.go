@@ -20,6 +20,7 @@ const maxPlacements = 1000 // in one entry
 // PlaceCopies finds stores for the extents that lack some, and removes the nodes that are replaced and empty.
 func (l *Leader) PlaceCopies() error {
 	stores, catalog := l.Stores(), l.State.Catalog()
+	stores.Spent, stores.Tight = l.plans.spent(l.State), l.plans.tight()
 	if !l.copies.Due(stores, catalog) {
 		return nil
 	}
@@ -105,22 +106,24 @@ type sentPlan struct {
 	// answered is the plan that the store's last report compared its disk with, or 0 if that was not this leader's.
 	answered uint64
 	// offered has, for each of its unplaced copies, the plan that followed its first report of it.
-	offered map[model.ExtentID]uint64
+	offered  map[model.ExtentID]uint64
+	salvaged map[model.ExtentID][]model.NodeID
+	tight    bool
 }
 
 // Answer returns a store's next plan, and placements that take back the unplaced copies which
 // the cluster needs. The machine must be current, and include the report.
 func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*control.StorePlan, []state.Placement) {
-	keep, takenBack := s.judgeUnplaced(machine, r)
+	keep, surplus, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
-	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Tag: s.next(r)}
+	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Surplus: surplus, Tag: s.next(r)}
 	for e := range catalog.PlacedOn(r.Node) {
 		next.Extents = append(next.Extents, *e)
 	}
 	return next, takenBack
 }
 
-func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, takenBack []state.Placement) {
+func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreReport) (keep []model.ExtentID, surplus []model.Extent, takenBack []state.Placement) {
 	checked := s.checks(r.Node) // first, so that the extents show what those checks found
 	var extents []model.Extent
 	for _, id := range r.Unplaced {
@@ -128,7 +131,15 @@ func (s *StorePlans) judgeUnplaced(machine *state.Machine, r *control.StoreRepor
 			extents = append(extents, e)
 		}
 	}
-	return plan.Unplaced(machine.Summary().View, checked, r.Node, extents)
+	keep, takenBack = plan.Unplaced(machine.Summary().View, checked, r.Node, extents)
+	if len(takenBack) > 0 {
+		spent := s.spent(machine)
+		takenBack = slices.DeleteFunc(takenBack, func(p state.Placement) bool { return slices.Contains(spent[p.Extent], r.Node) })
+	}
+	return keep, slices.DeleteFunc(extents, func(e model.Extent) bool {
+		_, kept := slices.BinarySearch(keep, e.ID)
+		return kept
+	}), takenBack
 }
 
 // checks returns, as of now, whether a holder has looked at its disk since a store first reported an unplaced copy.
@@ -143,13 +154,23 @@ func (s *StorePlans) checks(store model.NodeID) func(holder model.NodeID, unplac
 	}
 }
 
+func (s *StorePlans) tight() map[model.NodeID]bool {
+	tight := map[model.NodeID]bool{}
+	for id, sent := range s.last.Range {
+		if sent.(sentPlan).tight {
+			tight[id.(model.NodeID)] = true
+		}
+	}
+	return tight
+}
+
 // settled reports whether each store that serves has had a plan, reported the files that
 // are not in it, had those taken back or offered them as orphans, and reported again.
 func (s *StorePlans) settled(view *model.View) bool {
 	const rounds = 4
 	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
 		last, ok := s.last.Load(n.ID)
-		return n.Roles.Has(model.Store) && n.Serves() && (!ok || last.(sentPlan).rounds < rounds)
+		return n.Serves() && (!ok || last.(sentPlan).rounds < rounds)
 	})
 }
 
@@ -164,7 +185,7 @@ func (s *StorePlans) had(r *control.StoreReport) sentPlan {
 // next notes the plan that answers a report, and returns its tag.
 func (s *StorePlans) next(r *control.StoreReport) uint64 {
 	had := s.had(r)
-	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}}
+	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight}
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
 	}

@@ -127,7 +127,9 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 		return &control.Task{}, err
 	}
 	cut := NewCut(l.State.Summary(), l.Span(), l.Stores().SegmentBytes(r.FrameBytes))
-	cut.Hurry = l.hurry.Load()
+	if cut.Hurry = l.hurry.Load(); cut.Hurry {
+		l.giveUpDamage()
+	}
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := l.order(ctx, cut.Segment.Last, limit)
 		if err != nil {
@@ -167,5 +169,5 @@ func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &control.Task{Write: &result.Segment, Skip: l.skip, Urgent: urgent}, nil
+	return &control.Task{Write: &result.Segment, Skip: l.losses.skip, Urgent: urgent}, nil
 }

@@ -105,7 +105,7 @@ func (e *Erasure) Reported(node model.NodeID, plan uint64, dropped []model.Exten
 
 // Step moves a pass on, given the number of the last plan that was sent to
 // any store. It returns how many redactions are erased, or 0 if that is no news.
-func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased uint64) {
+func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) control.Vitals, lastPlan uint64) (erased uint64) {
 	summary := s.Summary()
 	if redactions := summary.Bounds.Redactions; redactions.Erased >= e.target.Made {
 		*e = Erasure{}
@@ -121,7 +121,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, lastPlan uint64) (erased u
 		}
 		e.undeleted, e.afterPlan, e.afterRequest = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.requests
 	}
-	e.waiting = e.stillOnDisk(s, summary, archiving)
+	e.waiting = e.stillOnDisk(s, summary, archiving, vitals)
 	if e.waiting != "" {
 		return 0
 	}
@@ -148,18 +148,21 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 	return ""
 }
 
-func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving) string {
+func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, vitals func(model.NodeID) control.Vitals) string {
 	for _, n := range summary.View.Nodes {
+		own := vitals(n.ID)
+		former := own.Stored > 0 || n.Down && own.Version == 0 // it has given up the role, or may have
 		switch left, answered := e.undeleted[n.ID]; {
-		case !n.Roles.Has(model.Store):
+		case !n.Roles.Has(model.Store) && !former:
 		case !answered || len(left) > 0:
 			return "waiting for the store " + n.Addr + " to delete its old copies"
-		case archiving.lastRequest[n.ID] <= e.afterRequest:
-			return "waiting for the store " + n.Addr + " to end its upload"
+		case n.Roles.Has(model.Store) && archiving.lastRequest[n.ID] <= e.afterRequest:
+			return "waiting for the store " + n.Addr + " to end its upload, which takes a minute if the bucket has not answered"
 		}
 	}
 	if e.sweepAfter == nil {
 		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps
+		archiving.fullAt, archiving.fullPause = archiving.sweptAt, firstSweepInterval
 	}
 	if (archiving.inUse || anyArchived(s)) && archiving.lastFull <= *e.sweepAfter {
 		return "waiting for old objects to be deleted from the archive"
@@ -181,6 +184,9 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 	replace, search := l.erasure.Next(l.State, r.Node, l.Now())
 	target := l.erasure.target
 	l.mu.Unlock()
+	if replace == nil && len(search) == 0 {
+		replace = abandoned(l.State)
+	}
 	if replace == nil {
 		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil
 	}
@@ -190,7 +196,7 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 // WatchErasure records when the bytes of redacted events have left every disk.
 func (l *Leader) WatchErasure() error {
 	l.mu.Lock()
-	erased := l.erasure.Step(l.State, &l.archiving, l.plans.sent.Load())
+	erased := l.erasure.Step(l.State, &l.archiving, l.Vitals, l.plans.sent.Load())
 	l.mu.Unlock()
 	if erased == 0 || l.unerasedEdge(erased) != "" {
 		return nil

@@ -49,11 +49,11 @@ type Leader struct {
 
 	drafting sync.Mutex // held from the choice of a draft to its commit
 
-	mu         sync.Mutex
-	erasure    Erasure
-	archiving  Archiving
-	problems   map[problemKey]control.TaskRequest // the last ones
-	lost, skip model.SeqRange                     // as a store last found it, and as an operator gave it up
+	mu        sync.Mutex
+	erasure   Erasure
+	archiving Archiving
+	problems  map[problemKey]control.TaskRequest // the last ones
+	losses    losses
 }
 
 const rewriting, archiving = "rewrite", "archive"
@@ -71,9 +71,7 @@ func (l *Leader) admit(r *control.TaskRequest, work string) bool {
 		l.problems = map[problemKey]control.TaskRequest{}
 	}
 	l.problems[problemKey{r.Node, work}] = *r
-	if first := l.stoppedAt(); r.Lost.Last > 0 && (first.Last == 0 || r.Lost.After <= first.After) {
-		l.lost = r.Lost
-	}
+	l.losses.note(l.State, r, work, l.Now())
 	_, member := l.State.Summary().View.Node(r.Node)
 	return member
 }
@@ -124,7 +122,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, r := range l.problems {
-		givenUp := r.Lost.Last > 0 && l.skip.Includes(r.Lost)
+		givenUp := r.Lost.Last > 0 && l.losses.skip.Includes(r.Lost)
 		if n, member := summary.View.Node(key.node); member && !n.Down && r.Problem != "" && !givenUp {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}
@@ -133,8 +131,11 @@ func (l *Leader) Status() (status control.WindowStatus) {
 		status.Problems = []string{warning}
 	}
 	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
+	if damage := l.plans.damageProblem(l.State); damage != "" {
+		status.Problems = append(status.Problems, damage)
+	}
 	slices.Sort(status.Problems)
-	status.Lost = l.stoppedAt()
+	status.Lost = l.losses.stoppedAt(l.State, l.Now())
 	if l.erasure.sweepAfter != nil && l.erasure.waiting != "" { // it has done all else
 		status.Unerasable = l.archiving.kept
 	}
@@ -154,27 +155,6 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil
-}
-
-// stoppedAt is the loss that keeps the log from being rewritten, if one does. The caller holds mu.
-func (l *Leader) stoppedAt() model.SeqRange {
-	bounds := l.State.Summary().Bounds
-	if l.lost.After < bounds.Spent() || l.skip.Includes(l.lost) {
-		return model.SeqRange{}
-	}
-	return l.lost
-}
-
-// GiveUp holds for this leader only, and a store skips only what it finds lost again.
-func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	lost := l.stoppedAt()
-	if lost.Last == 0 {
-		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
-	}
-	l.skip = lost
-	return &lost, nil
 }
 
 const maxOrderPage = 4096

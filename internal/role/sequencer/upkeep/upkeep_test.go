@@ -79,7 +79,7 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 
 	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
 	var erasure Erasure
-	require.Zero(t, erasure.Step(w, &archiving, 0))
+	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
 	_, search := erasure.Next(w, 1, now)
 	require.Len(t, search, 3)
 	erasure.Searched(1, map[model.ExtentID]bool{search[1].ID: true, search[2].ID: true})
@@ -90,7 +90,7 @@ func TestASegmentThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 		}
 	}
 	require.Len(t, replacements, 2)
-	require.Zero(t, erasure.Step(w, &archiving, 0))
+	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
 	require.Equal(t, "1 segments to search, 2 to write again", erasure.waiting)
 }
 
@@ -120,3 +120,5 @@ func TestASegmentThatIsGoneIsNotUploadedUntilACopyTurnsUp(t *testing.T) {
 	w.apply(state.Command{Copies: &control.StoreReport{Node: 2, Whole: ids}})
 	require.Equal(t, control.Task{Upload: &segments[0]}, next())
 }
+
+func noVitals(model.NodeID) (none control.Vitals) { return none }

@@ -42,6 +42,7 @@ type entry struct {
 	// show bytes that the disk lacks and that no later sync would write.
 	poisoned bool
 	removed  bool
+	writers  int // how many have the file open for writing
 }
 
 // Disk is a folder of copies. It is safe for concurrent use.
@@ -64,40 +65,46 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 	if err := volume.SyncFolder(files, files.PathDir(dir)); err != nil {
 		return nil, err
 	}
-	names, err := files.List(dir)
+	ids, err := d.list()
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		if err := d.count(name); err != nil {
-			return nil, err
-		}
+	for _, id := range ids {
+		e, _ := d.ensure(id)
+		size, err := d.fileSize(id)
+		d.resize(e, size)
+		e.Damaged = err != nil // one bad file must not keep the others from being served
 	}
 	return d, d.Measure()
 }
 
-func (d *Disk) count(name string) error {
-	stem, suffix, _ := strings.Cut(name, ".v")
-	id, idErr := strconv.ParseUint(stem, 10, 64)
-	version, versionErr := strconv.Atoi(suffix)
-	if idErr != nil || versionErr != nil {
-		return nil // not ours, such as lost+found
+// list names the copies in the folder. It gives them even with the error for a file of a newer format.
+func (d *Disk) list() (ids []model.ExtentID, err error) {
+	names, err := d.fs.List(d.dir)
+	for _, name := range names {
+		stem, suffix, _ := strings.Cut(name, ".v")
+		id, idErr := strconv.ParseUint(stem, 10, 64)
+		version, versionErr := strconv.Atoi(suffix)
+		switch path := d.fs.PathJoin(d.dir, name); {
+		case idErr != nil || versionErr != nil: // not ours, such as lost+found
+		case version > formatVersion:
+			err = fmt.Errorf("%s has format %d, and this program reads only format %d: run a newer driftwood", path, version, formatVersion)
+		case path == d.path(model.ExtentID(id)):
+			ids = append(ids, model.ExtentID(id))
+		}
 	}
-	path := d.fs.PathJoin(d.dir, name)
-	if version > formatVersion {
-		return fmt.Errorf("%s has format %d, and this program reads only format %d: run a newer driftwood", path, version, formatVersion)
+	return ids, err
+}
+
+// fileSize is 0 for a file that is missing.
+func (d *Disk) fileSize(id model.ExtentID) (uint32, error) {
+	info, err := d.fs.Stat(d.path(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
-	e := &entry{id: model.ExtentID(id)}
-	if path != d.path(e.id) {
-		return nil
-	}
-	d.entries[e.id] = e
-	if info, err := d.fs.Stat(path); err == nil {
-		d.resize(e, uint32(info.Size()))
-	} else {
-		e.Damaged = true // one bad file must not keep the others from being served
-	}
-	return nil
+	return uint32(info.Size()), nil
 }
 
 func (d *Disk) path(id model.ExtentID) string {
@@ -115,27 +122,30 @@ func (d *Disk) Copies() map[model.ExtentID]Copy {
 	return copies
 }
 
-// Recount marks the copies whose files have vanished or shrunk, which a scrub can take days to reach.
+// Recount marks the copies whose files have vanished or shrunk, which a scrub can take days to reach,
+// and takes up those that were put back. It must not run beside Remove.
 func (d *Disk) Recount() {
-	for id, known := range d.Copies() {
-		var size int64
-		if info, err := d.fs.Stat(d.path(id)); err == nil {
-			size = info.Size()
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			continue
+	copies := d.Copies()
+	ids, _ := d.list() // the next call tries again
+	for _, id := range ids {
+		if _, known := copies[id]; !known {
+			copies[id] = Copy{}
 		}
-		if size < int64(known.Size) {
-			d.noteShrunk(id, uint32(size))
+	}
+	for id, known := range copies {
+		if size, err := d.fileSize(id); err == nil && size != known.Size {
+			d.noteSize(id, known.Size, size)
 		}
 	}
 }
 
-func (d *Disk) noteShrunk(id model.ExtentID, size uint32) {
+func (d *Disk) noteSize(id model.ExtentID, before, size uint32) {
+	e, _ := d.ensure(id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if e := d.entries[id]; e != nil {
+	if shrunk := size < before; shrunk || e.writers == 0 && e.Size == before {
 		d.resize(e, size)
-		e.Damaged, e.Sound = true, 0
+		e.Damaged, e.Sound = e.Damaged || shrunk, 0
 	}
 }
 

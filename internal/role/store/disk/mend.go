@@ -1,8 +1,12 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"math"
 
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -20,7 +24,7 @@ type Fetch func(offset, limit uint32) ([]byte, error)
 func (d *Disk) Mend(wanted model.Extent, urgent bool, fetch Fetch) (whole bool, err error) {
 	e, _ := d.ensure(wanted.ID)
 	if before := d.state(e); before.Sound < wanted.Length {
-		if err := d.mendAt(e, before, wanted, urgent, fetch); err != nil {
+		if _, err := d.MendAt(wanted, before.Sound, urgent, fetch); err != nil {
 			return false, err
 		}
 	}
@@ -33,40 +37,78 @@ func (d *Disk) Mend(wanted model.Extent, urgent bool, fetch Fetch) (whole bool, 
 	return whole, nil
 }
 
-func (d *Disk) mendAt(e *entry, before entry, wanted model.Extent, urgent bool, fetch Fetch) error {
-	offset := before.Sound
-	limit := min(wanted.Length-offset, extent.ReadSize)
+// MendAt is the step of Mend, for the record at an offset and some that follow. It returns where they end.
+func (d *Disk) MendAt(wanted model.Extent, offset uint32, urgent bool, fetch Fetch) (end uint32, err error) {
+	e, _ := d.ensure(wanted.ID)
+	before, limit := d.state(e), min(wanted.Length-offset, extent.ReadSize)
 	records, err := d.Read(e.id, offset, limit, Once)
 	fetched := err != nil
 	if fetched {
-		if wanted.Length > before.Size && !d.Fits(wanted.Length-before.Size, urgent) {
-			return extent.ErrFull
+		if wanted.Length > before.Size && !d.admitCopy(wanted.Length-before.Size, urgent) {
+			return 0, extent.ErrFull
 		}
-		if records, err = fetchSound(before, limit, fetch); err != nil {
-			return err
+		if records, err = fetchSound(e.id, offset, limit, fetch); err != nil {
+			return 0, err
 		}
 	}
 	out, err := d.openOutput(e)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer out.file.Close()
+	defer out.close()
 	if fetched || before.poisoned {
 		if err := out.write(offset, records); err != nil {
-			return err
+			return 0, err
 		}
 		defer evict(out.file, offset, uint32(len(records)))
 	}
-	return out.sync(offset, offset+uint32(len(records)))
+	end = offset + uint32(len(records))
+	return end, out.sync(offset, end)
 }
 
-func fetchSound(e entry, limit uint32, fetch Fetch) ([]byte, error) {
-	records, err := fetch(e.Sound, limit)
+func fetchSound(id model.ExtentID, offset, limit uint32, fetch Fetch) ([]byte, error) {
+	records, err := fetch(offset, limit)
 	if err != nil {
 		return nil, err
 	}
-	if records, err = extent.SoundPrefix(e.id, e.Sound, records); len(records) == 0 {
-		return nil, errors.Join(fmt.Errorf("fetched no record of extent %d at offset %d", e.id, e.Sound), err)
+	if records, err = extent.SoundPrefix(id, offset, records); len(records) == 0 {
+		return nil, errors.Join(fmt.Errorf("fetched no record of extent %d at offset %d", id, offset), err)
 	}
 	return records, nil
+}
+
+// NextSound returns the offset of the first sound record at or after an offset, or extent.NoOffset.
+// A header is valid only in its own place, so it can be found behind any damage.
+func (d *Disk) NextSound(id model.ExtentID, offset uint32) (uint32, error) {
+	for {
+		_, err := d.Read(id, offset, extent.HeaderSize, Once)
+		if !errors.Is(err, extent.ErrNoRecord) {
+			return offset, err
+		}
+		if offset, err = d.nextHeader(id, offset+1); err != nil || offset == extent.NoOffset {
+			return offset, err
+		}
+	}
+}
+
+func (d *Disk) nextHeader(id model.ExtentID, offset uint32) (uint32, error) {
+	file, err := d.fs.Open(d.path(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return extent.NoOffset, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for rest := bufio.NewReaderSize(io.NewSectionReader(file, int64(offset), math.MaxUint32), checkStep); ; offset++ {
+		header, err := rest.Peek(extent.HeaderSize)
+		if errors.Is(err, io.EOF) {
+			return extent.NoOffset, nil
+		} else if err != nil {
+			return 0, err
+		}
+		if _, err := extent.ParseHeader(id, offset, [extent.HeaderSize]byte(header)); err == nil {
+			return offset, nil
+		}
+		_, _ = rest.Discard(1) // it is buffered
+	}
 }

@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,33 +25,55 @@ const (
 	Uncached
 )
 
-// Read returns whole, sound records from the one at offset on: at least one,
-// and otherwise at most limit bytes. If it has none it returns extent.ErrNoRecord.
-// Any damage that it meets shows in Copies.
+// Read returns whole, sound records from the one at offset on: at least one, and otherwise at most limit bytes.
+// It returns extent.ErrNoRecord only if the file is missing, ends before the record, or fails a checksum there,
+// and then extent.ErrCorrupt too. Any other error says nothing of what the file holds. Each fault shows in Copies.
 func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([]byte, error) {
-	d.mu.Lock()
-	e := d.entries[id]
-	d.mu.Unlock()
-	var size uint32
-	if e != nil {
-		size = d.state(e).Size
+	e, known := d.find(id)
+	if offset >= known.Size {
+		return nil, d.lack(known, fmt.Errorf("it has %d bytes of extent %d", known.Size, id))
 	}
-	if offset >= size {
-		return nil, fmt.Errorf("%w: it has %d bytes of extent %d", extent.ErrNoRecord, size, id)
+	records, err := d.readFile(id, offset, min(limit, extent.ReadSize), known.Size-offset, caching)
+	if errors.Is(err, extent.ErrCorrupt) && caching != Uncached { // only the page cache may be wrong
+		return d.Read(id, offset, limit, Uncached)
 	}
-	records, err := d.readFile(id, offset, min(limit, extent.ReadSize), size-offset, caching)
-	if isDamage(err) {
+	if isFault(err) {
 		d.noteDamage(e, offset+uint32(len(records)))
-		err = fmt.Errorf("%w: %w", extent.ErrNoRecord, err)
 	}
-	if len(records) == 0 {
-		return nil, fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)
+	if len(records) > 0 {
+		return records, nil
 	}
-	return records, nil
+	err = fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)
+	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, d.lack(known, err)
+	}
+	return nil, err
 }
 
-// isDamage tells a fault of the file from a shortage in the process, such as of descriptors.
-func isDamage(err error) bool {
+// find returns a copy's entry, which may be nil, and a snapshot of it.
+func (d *Disk) find(id model.ExtentID) (*entry, entry) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.entries[id]; e != nil {
+		return e, *e
+	}
+	return nil, entry{id: id}
+}
+
+// lack makes a cause an extent.ErrNoRecord, unless the file may have more than was counted, as when it is being put back.
+func (d *Disk) lack(known entry, cause error) error {
+	if known.writers == 0 {
+		if size, err := d.fileSize(known.id); err != nil {
+			return err
+		} else if size > known.Size {
+			return fmt.Errorf("%s has grown, and is yet to be counted", d.path(known.id))
+		}
+	}
+	return fmt.Errorf("%w: %w", extent.ErrNoRecord, cause)
+}
+
+// isFault tells a fault of the file from a shortage in the process, such as of descriptors.
+func isFault(err error) bool {
 	var passing interface{ Temporary() bool }
 	return err != nil && (!errors.As(err, &passing) || !passing.Temporary())
 }
@@ -68,7 +92,7 @@ func (d *Disk) readFile(id model.ExtentID, offset, limit, available uint32, cach
 	data, readErr := readAt(file, offset, min(max(limit, extent.HeaderSize), available), caching)
 	records, err := extent.SoundPrefix(id, offset, data)
 	if err != nil || readErr != nil || len(records) > 0 {
-		return records, errors.Join(err, readErr)
+		return records, cmp.Or(err, readErr)
 	}
 	if len(data) < extent.HeaderSize {
 		return nil, io.ErrUnexpectedEOF
@@ -80,7 +104,7 @@ func (d *Disk) readFile(id model.ExtentID, offset, limit, available uint32, cach
 	}
 	data, readErr = readAt(file, offset, first.Length, caching)
 	records, err = extent.SoundPrefix(id, offset, data)
-	return records, errors.Join(err, readErr)
+	return records, cmp.Or(err, readErr)
 }
 
 func readAt(file vfs.File, offset, length uint32, caching Caching) ([]byte, error) {

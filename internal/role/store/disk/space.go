@@ -19,13 +19,15 @@ type Usage struct {
 	DiskFree, DiskTotal, Stored int64
 	Room                        int64 // what new events may still take
 	Full                        bool
+	Tight                       bool // it has refused a further copy, and still has no room for that
 }
 
 // space accounts for room. DiskFree is an estimate between measurements.
 type space struct {
 	Usage
-	limit   int64 // on Stored; 0 for none
-	refused int64 // the size of the record that did not fit
+	limit       int64 // on Stored; 0 for none
+	refused     int64 // the size of the record that did not fit
+	refusedCopy int64 // the same for a further copy
 }
 
 func (s *space) add(n int64) {
@@ -62,6 +64,7 @@ func (s *space) admit(n int64) error {
 
 func (s *space) measured(free, total int64) {
 	s.DiskFree, s.DiskTotal = free, total
+	s.Tight = s.Tight && !s.fitsCopy(s.refusedCopy)
 	switch room := s.room(); {
 	case room <= 0:
 		s.Full = true
@@ -95,7 +98,20 @@ func (d *Disk) Fits(n uint32, urgent bool) bool {
 	if urgent {
 		return 2*int64(n) <= d.space.unused(volume.Reserve(d.space.DiskTotal)/2)
 	}
-	return int64(n) <= d.space.room()-d.space.margin()
+	return d.space.fitsCopy(int64(n))
+}
+
+func (s *space) fitsCopy(n int64) bool { return n <= s.room()-s.margin() }
+
+// admitCopy is Fits for a further copy. A refusal shows in Usage, so that the leader places the copy elsewhere.
+func (d *Disk) admitCopy(n uint32, urgent bool) bool {
+	if d.Fits(n, urgent) {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.space.Tight, d.space.refusedCopy = true, int64(n)
+	return false
 }
 
 // Usage returns the present figures, as if the disk were no larger than the limit.

@@ -28,14 +28,27 @@ type output struct {
 
 func (d *Disk) openOutput(e *entry) (*output, error) {
 	o := &output{disk: d, entry: e}
+	d.addWriters(e, 1)
 	var err error
 	if o.file, err = d.fs.OpenReadWrite(d.path(e.id), vfs.WriteCategoryUnspecified); err != nil {
+		d.addWriters(e, -1)
 		return nil, o.poison(err)
 	}
 	if d.state(e).removed { // it was just made anew, and nothing would count it
-		return nil, errors.Join(errRemoved, o.file.Close(), d.Remove(e.id))
+		return nil, errors.Join(errRemoved, o.close(), d.Remove(e.id))
 	}
 	return o, nil
+}
+
+func (o *output) close() error {
+	o.disk.addWriters(o.entry, -1)
+	return o.file.Close()
+}
+
+func (d *Disk) addWriters(e *entry, n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.writers += n
 }
 
 // write puts parts one after another at an offset. Readers see them only once all are there.
@@ -185,4 +198,4 @@ func (a *Appender) Sync() (uint32, error) {
 }
 
 // Close releases the file, without syncing it.
-func (a *Appender) Close() error { return a.out.file.Close() }
+func (a *Appender) Close() error { return a.out.close() }

@@ -71,10 +71,11 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
 			access := r.Archive.Access()
 			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
+			request.Unanswered = r.Archive.Unanswered()
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
-		request.Problem, request.Lost = "", lost.SeqRange
+		request.Problem, request.Lost, request.Damaged = "", lost.SeqRange, lost.Damaged
 		switch {
 		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
 			request.Problem, pause = err.Error(), failurePauses.Next(pause)

@@ -30,6 +30,8 @@ type Row struct {
 	LastBatch uint64
 	Open      []model.ExtentID
 	Voted     bool `cbor:",omitempty"` // it has lost a vote, since Version5
+	// Replaced is set when a new node takes its address, which can be before it is known to be down.
+	Replaced bool `cbor:",omitempty"`
 }
 
 // RemoveNode drops a member. Unless ForGood is set, it may join again.
@@ -72,6 +74,7 @@ func (m *Machine) All() (all []model.Node) {
 const maxSyncCopies = 2
 
 func (m *Machine) SetNodes(nodes []model.Node) {
+	var joined []model.Node
 	for _, node := range nodes {
 		if slices.Contains(m.Policy.Removed, node.ID) {
 			continue
@@ -79,7 +82,10 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 		n := m.nodes[node.ID]
 		if n == nil {
 			n = new(Row)
-			m.nodes[node.ID] = n
+			m.nodes[node.ID], joined = n, append(joined, node)
+		}
+		if !node.Down && (n.Down || n.Addr != node.Addr) { // it has returned
+			n.Replaced = false
 		}
 		n.Voted = n.Voted || n.Voter && !node.Voter && m.Reached(model.Version5)
 		n.Node, m.dirty[node.ID] = node, true
@@ -87,14 +93,33 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 			m.endSession(n)
 		}
 	}
+	if m.Reached(model.Version5) {
+		m.writeOffReplaced(joined)
+	}
 	// Only the removal of a node lowers this.
 	m.Totals.SyncCopies = max(m.Totals.SyncCopies, m.possibleSyncCopies())
 	m.Totals.ViewVersion = m.Totals.Applied
 	m.ReviewRetention(0)
 }
 
+// writeOffReplaced gives up the members whose addresses new ones have taken. A member that only moves replaces none.
+func (m *Machine) writeOffReplaced(joined []model.Node) {
+	for _, n := range m.nodes {
+		taken := slices.ContainsFunc(joined, func(successor model.Node) bool { return successor.Addr == n.Addr && successor.ID != n.ID })
+		if taken && n.Addr != "" || n.Replaced {
+			n.Replaced, n.WrittenOff, m.dirty[n.ID] = true, n.Down, true
+		}
+	}
+}
+
+// possibleSyncCopies counts a store and its successor as one.
 func (m *Machine) possibleSyncCopies() int {
-	stores := model.Count(m.All(), func(n model.Node) bool { return n.Roles.Has(model.Store) })
+	stores := 0
+	for _, n := range m.nodes {
+		if n.Roles.Has(model.Store) && !n.Replaced {
+			stores++
+		}
+	}
 	return min(max(stores, 1), maxSyncCopies)
 }
 
@@ -180,6 +205,15 @@ func (m *Machine) InSession(id model.NodeID, session model.Session) *Row {
 		return n
 	}
 	return nil
+}
+
+// EndLeftSessions ends those of the nodes that have given up the role ingest, which would leave their extents open for good.
+func (m *Machine) EndLeftSessions() {
+	for _, n := range m.nodes {
+		if n.Session != 0 && !n.Roles.Has(model.Ingest) && m.Reached(model.Version5) {
+			m.endSession(n)
+		}
+	}
 }
 
 // EndSessions ends every node's.

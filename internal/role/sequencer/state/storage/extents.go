@@ -100,8 +100,7 @@ func (m *Machine) ForgetStore(id model.NodeID) {
 // dropSurplus lets other copies go once every store that should have one does, and can serve it.
 func (m *Machine) dropSurplus(e *Row) {
 	doubtful := func(id model.NodeID) bool {
-		n := m.Node(id)
-		return !slices.Contains(e.Whole, id) || (n != nil && !n.Serves())
+		return !slices.Contains(e.Whole, id) || (m.Node(id) != nil && !m.serves(id))
 	}
 	if len(e.Whole) > len(e.Stores) && len(e.Stores) > 0 && !slices.ContainsFunc(e.Stores, doubtful) {
 		e.Whole = e.Stores

@@ -115,6 +115,9 @@ func (m *Machine) tendDrafts() {
 
 func (m *Machine) serves(id model.NodeID) bool {
 	n := m.Node(id)
+	if n != nil && !m.Reached(model.Version5) { // a node without the role counted too
+		return !n.Down && !n.Failing
+	}
 	return n != nil && n.Serves()
 }
 

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/store"
+)
+
+// openStore opens the store of a node that has the role, or once had it. A former store takes nothing new and counts
+// as no copy. It goes on serving its files and following the plan, so that they are moved, erased and deleted.
+func (n *Node) openStore() (err error) {
+	config := store.Config{Dir: n.dir.Path("extents"), Self: n.self.ID, Net: n.net, Control: n.control, MaxBytes: n.MaxDisk, Log: n.Log}
+	if n.Roles.Has(model.Store) {
+		config.Metrics = n.metrics
+		n.store, err = store.Open(config)
+		return err
+	}
+	if _, err := os.Stat(config.Dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if n.formerStore, err = store.Open(config); err == nil && n.formerStore.Usage().Stored > 0 {
+		n.Log.Warn("this node is no store any more, and is handing over its files: keep extents/ until cluster status shows that it stores nothing")
+	}
+	return err
+}

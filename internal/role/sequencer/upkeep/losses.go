@@ -1,0 +1,122 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// recentLoss is longer than a store pauses between two tries, and takes for one.
+const recentLoss = 45 * time.Second
+
+// losses follows the first runs of lost events that keep segments from being written. It holds for
+// one leader only, and a store skips only what it finds lost again. The zero value is a new leader's.
+type losses struct {
+	inExtents, inSegment loss
+	skip                 model.SeqRange // what was given up
+}
+
+// loss is as a store last found it.
+type loss struct {
+	model.SeqRange
+	segment     model.ExtentID // 0 for events in extents
+	damaged     bool
+	first, last time.Time // when it was reported
+}
+
+func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Time) {
+	known, found := &l.inExtents, loss{SeqRange: r.Lost, damaged: r.Damaged, first: now, last: now}
+	if work != rewriting {
+		known, found.segment = &l.inSegment, segmentAfter(s, r.Lost.After)
+	}
+	switch stands := l.stands(s, known, now); {
+	case !l.stands(s, &found, now), stands && found.After > known.After:
+		return
+	case stands && found.After == known.After:
+		found.first = known.first
+	}
+	*known = found
+}
+
+// stands is false once the events have been given up, written or trimmed.
+func (l *losses) stands(s State, lost *loss, now time.Time) bool {
+	return lost.Last > 0 && !l.skip.Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
+		lost.segment == segmentAfter(s, lost.After) && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
+}
+
+// stoppedAt is the loss that the operator is asked about. Rewriting comes first, since the feed depends on it.
+func (l *losses) stoppedAt(s State, now time.Time) model.SeqRange {
+	for _, lost := range []*loss{&l.inExtents, &l.inSegment} {
+		if l.stands(s, lost, now) {
+			return lost.SeqRange
+		}
+	}
+	return model.SeqRange{}
+}
+
+// segmentAfter is the id of the segment that holds the first event above after, or 0.
+func segmentAfter(s State, after model.Seq) model.ExtentID {
+	for segment := range s.SegmentsAbove(after) {
+		return segment.ID
+	}
+	return 0
+}
+
+// GiveUp answers control.GiveUp.
+func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost := l.losses.stoppedAt(l.State, l.Now())
+	if lost.Last == 0 {
+		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
+	}
+	l.losses.skip = lost
+	return &lost, nil
+}
+
+// giveUpDamage is for when room runs short behind events that fail their checksums, so that they do not stop
+// the feed. It leaves to the operator a file that is only missing, and waits for any store that may have a copy.
+func (l *Leader) giveUpDamage() {
+	span, away := l.Span(), slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool {
+		return n.Roles.Has(model.Store) && n.Down && !n.WrittenOff
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lost := &l.losses.inExtents; l.losses.stands(l.State, lost, l.Now()) && lost.damaged && !away && lost.last.Sub(lost.first) >= span {
+		l.losses.skip = lost.SeqRange
+		l.Log.Error("room runs short, so events that are damaged on every store are given up", "seqs", lost.SeqRange)
+	}
+}
+
+// abandoned returns the first segment that is whole only on stores that are written off, if it is not being written again.
+// Trying that saves what the others have of it, or shows the operator what to give up, so that those stores can be removed.
+func abandoned(s State) *model.Segment {
+	summary, ids := s.Summary(), map[model.ExtentID]bool{}
+	mayReturn := func(id model.NodeID) bool {
+		n, _ := summary.View.Node(id)
+		return !n.WrittenOff
+	}
+	for _, n := range summary.View.Nodes {
+		if !n.WrittenOff {
+			continue
+		}
+		for e := range s.Catalog().PlacedOn(n.ID) {
+			if !slices.ContainsFunc(e.Whole, mayReturn) {
+				ids[e.ID] = true
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	for segment := range s.SegmentsAbove(0) {
+		if ids[segment.ID] && !replacing(summary.Drafts, segment.ID) {
+			return &segment
+		}
+	}
+	return nil
+}

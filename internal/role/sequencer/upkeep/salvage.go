@@ -1,0 +1,65 @@
+package upkeep
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// salvage is a copy that lacks records which no store gave, and has all others of some stores.
+type salvage struct {
+	extent model.Extent
+	store  model.Node
+	from   []model.NodeID
+}
+
+// salvages yields those that stores which serve last reported, of extents that are placed on them and whole nowhere.
+func (s *StorePlans) salvages(machine State) iter.Seq[salvage] {
+	return func(yield func(salvage) bool) {
+		for _, n := range machine.Summary().View.Nodes {
+			last, ok := s.last.Load(n.ID)
+			if !ok || !n.Serves() {
+				continue
+			}
+			for id, from := range last.(sentPlan).salvaged {
+				if e, _ := machine.Extent(id); e.PlacedOn(n.ID) && len(e.Whole) == 0 && !yield(salvage{e, n, from}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// spent names the leaving stores that have nothing more to give of an extent which cannot be made whole.
+func (s *StorePlans) spent(machine State) map[model.ExtentID][]model.NodeID {
+	view, takers, spent := machine.Summary().View, map[[2]uint64]int{}, map[model.ExtentID][]model.NodeID{}
+	for c := range s.salvages(machine) {
+		for _, from := range c.from {
+			if giver, _ := view.Node(from); giver.Leaves() && !c.store.Leaves() {
+				key := [2]uint64{uint64(c.extent.ID), uint64(from)}
+				if takers[key]++; takers[key] == max(view.SyncCopies, 1) {
+					spent[c.extent.ID] = append(spent[c.extent.ID], from)
+				}
+			}
+		}
+	}
+	return spent
+}
+
+// damageProblem names the extents of which every holder has said that it lacks some record, or is "".
+func (s *StorePlans) damageProblem(machine State) string {
+	damaged := map[model.ExtentID]bool{}
+	for c := range s.salvages(machine) {
+		if !slices.ContainsFunc(c.extent.Stores, func(id model.NodeID) bool { return id != c.store.ID && !slices.Contains(c.from, id) }) {
+			damaged[c.extent.ID] = true
+		}
+	}
+	if len(damaged) == 0 {
+		return ""
+	}
+	first := slices.Min(slices.Collect(maps.Keys(damaged)))
+	return fmt.Sprintf("%d files are damaged or missing on every store, the first being extents/%012d.v1: put a good copy back, if there is one", len(damaged), first)
+}

@@ -1,0 +1,158 @@
+//go:build regress
+
+package stores
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestANodeThatGivesUpTheRoleHandsItsCopiesOverAndErasesThem(t *testing.T) {
+	w := newWorld(t)
+	head := w.add()
+	saved := w.save(3, 500)
+	secret := w.send(1, 500)
+	w.relayed()
+	w.restart(head, noStore)
+	w.await(func(c wire.Cluster) bool { return c.Unavailable > 0 })
+
+	store := w.add(storeOnly)
+	w.await(emptied(head))
+	harness.RequireReplay(t, saved, head)
+	head.Do(t, "accounts", "redact", w.author.DID, "--yes")
+	require.False(t, holds(head, secret) || holds(store, secret))
+}
+
+func TestTheLastGoodCopyIsNotDeletedAsSurplus(t *testing.T) {
+	w := newWorld(t)
+	head, away := w.add(noStore), w.add(storeOnly)
+	others := []*harness.Node{w.add(storeOnly), w.add(storeOnly)}
+	saved := w.save(200, 60_000) // the stores then rest for some seconds between their checks
+	name := files(away)[0]
+	away.Stop(t)
+	others = append(others, w.add(storeOnly))
+	w.await(emptied(away))
+	for _, n := range others {
+		w.flip(n, name, 40)
+	}
+	away.Start(t)
+	w.eventually("the surplus to go", func() bool { return len(files(away)) == 0 || size(name) < 0 || hasTakenBack(w, away) })
+	w.restart(head)
+	harness.AwaitHealth(t, head)
+	harness.RequireReplay(t, saved, head)
+}
+
+func hasTakenBack(w *world, n *harness.Node) bool {
+	for _, m := range w.await(func(wire.Cluster) bool { return true }).Nodes {
+		if m.Addr == n.ClusterAddr {
+			return m.Extents > 0
+		}
+	}
+	return false
+}
+
+func TestTheRecordsBehindABadOneAreMovedToo(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=4s")
+	head, old := w.add(noStore), w.add(storeOnly)
+	w.save(100, 60_000)
+	name := files(old)[0]
+	w.flip(old, name, size(name)/5)
+	want, err := os.ReadFile(name)
+	require.NoError(t, err)
+	w.await(hasProblem("damaged or missing on every store"))
+
+	successors := []*harness.Node{w.add(storeOnly), w.add(storeOnly)}
+	head.Do(t, "cluster", "remove", old.ClusterAddr)
+	old.AwaitEnd(t)
+	for _, n := range successors {
+		got, err := os.ReadFile(filepath.Join(n.Data, "extents", filepath.Base(name)))
+		require.NoError(t, err)
+		behind := len(want) / 4
+		require.True(t, len(got) == len(want) && string(got[behind:]) == string(want[behind:]))
+	}
+}
+
+func TestCopiesAvoidAStoreThatHasNoRoomForThem(t *testing.T) {
+	w := newWorld(t)
+	w.add(noStore)
+	leaving := w.add(storeOnly)
+	w.add(storeOnly)
+	w.add(storeOnly)
+	for range 4 {
+		w.save(100, 60_000)
+	}
+	w.add(storeOnly, "DRIFTWOOD_MAX_DISK=8MiB")
+	w.add(storeOnly)
+	w.first.Do(t, "cluster", "drain", leaving.ClusterAddr)
+}
+
+func TestADeadStoreIsRemovedWhileAnotherIsDead(t *testing.T) {
+	w := newWorld(t)
+	w.add(noStore)
+	stores := []*harness.Node{w.add(storeOnly), w.add(storeOnly), w.add(storeOnly)}
+	saved := w.save(3, 500)
+	w.add(storeOnly)
+	stores[0].Kill()
+	stores[1].Kill()
+	w.first.Do(t, "cluster", "remove", stores[0].ClusterAddr)
+	harness.RequireReplay(t, saved, w.first)
+}
+
+func TestTheOnlyStoreIsReplacedAndWhatItHadIsGivenUp(t *testing.T) {
+	w := newWorld(t)
+	head, store := w.add(noStore), w.add(storeOnly)
+	w.save(3, 500)
+	w.destroy(store)
+	store.Start(t)
+	w.send(1, 500)
+	w.await(func(c wire.Cluster) bool { return c.Head == 4 && c.SyncCopies == 1 })
+
+	// The lost store stays a member, and holds up any erasure, for as long as segments are on it alone.
+	head.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	w.await(func(c wire.Cluster) bool {
+		if hasLost(c) {
+			_, _ = head.Try(t, "cluster", "skip-lost", "--yes") // the row may be gone by now
+		}
+		return c.Window.Erased == 1 && len(c.Nodes) == 2
+	})
+}
+
+func TestInitOnEveryNodeAtOnceCreatesOneCluster(t *testing.T) {
+	w := newWorld(t)
+	for range 10 {
+		nodes := []*harness.Node{harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL), harness.NewNode(t, w.directory.URL)}
+		harness.Link(nodes...)
+		for _, n := range nodes {
+			n.Start(t)
+		}
+		for _, n := range nodes {
+			n.AwaitOutput(t, "waiting for a cluster")
+		}
+		var created atomic.Int32
+		var calls sync.WaitGroup
+		for _, n := range nodes {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, n.URL+"/admin/cluster/init", nil)
+			require.NoError(t, err)
+			request.SetBasicAuth("admin", n.Password)
+			calls.Go(func() {
+				if answer, err := http.DefaultClient.Do(request); err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK {
+					created.Add(1)
+				}
+			})
+		}
+		calls.Wait()
+		require.EqualValues(t, 1, created.Load())
+		for _, n := range nodes {
+			n.Kill()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+//go:build regress
+
+package stores
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// requireNotCalledLost replays until the relay gives up, which it must do without a cursor to go on from.
+func (w *world) requireNotCalledLost(after int64) {
+	w.Helper()
+	w.await(func(wire.Cluster) bool { return true })
+	harness.Subscribe(w.T, w.first.URL, after).AwaitRefusal(w.T, "1011")
+}
+
+func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) {
+	w := newWorld(t)
+	head, old := w.add(noStore), w.add(storeOnly)
+	saved := w.save(100, 60_000)
+	for range 2 { // they take the role, and are too small for the copies
+		w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
+	}
+	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
+	old.Kill()
+	w.restart(head)
+	w.requireNotCalledLost(saved[50].Seq)
+
+	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
+	harness.Subscribe(t, head.URL, saved[50].Seq).AwaitRefusal(t, "go on from cursor")
+	old.Start(t)
+	w.await(func(c wire.Cluster) bool { return c.Unavailable == 0 })
+	w.restart(head)
+	harness.AwaitHealth(t, head)
+	harness.RequireReplay(t, saved, head)
+}
+
+func TestFilesThatCannotBeOpenedAreNotLostAndThosePutBackAreSeen(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	saved := w.save(3, 500)
+	n.Stop(t)
+	paths, aside := files(n), t.TempDir()
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(aside, filepath.Base(path))))
+		require.NoError(t, os.Symlink(path, path)) // not even root can open a loop
+	}
+	n.Start(t)
+	w.requireNotCalledLost(saved[0].Seq)
+
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	harness.Subscribe(t, n.URL, saved[0].Seq).AwaitRefusal(t, fmt.Sprint("go on from cursor ", saved.Last().Seq))
+
+	for _, path := range paths {
+		require.NoError(t, os.Rename(filepath.Join(aside, filepath.Base(path)), path))
+	}
+	harness.AwaitHealth(t, n)
+	harness.RequireReplay(t, saved, n)
+}
+
+func TestOneDamagedEventDoesNotStopTheFeed(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=3s", "DRIFTWOOD_MAX_DISK=16MiB")
+	w.withBucket()
+	n := w.add()
+	w.send(1, 500)
+	w.relayed()
+	w.flip(n, files(n)[0], 100)
+	w.await(hasLost)
+	w.send(300, 60_000)
+	w.await(func(c wire.Cluster) bool { return c.Head == 301 && archived(c) })
+	harness.Subscribe(t, n.URL, 1).Await(t, "the sound events", func(h harness.History) bool { return len(h) == 300 })
+}
