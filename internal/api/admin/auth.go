@@ -5,9 +5,14 @@ import (
 	"crypto/subtle"
 	"errors"
 	"net/http"
+	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/api/port"
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/role/edge/admit"
@@ -17,7 +22,43 @@ import (
 const (
 	guesses    = 10
 	guessEvery = 5 * time.Second
+	// Loopback is never locked out, so that no stranger can keep the operator out. But it may be a
+	// proxy that nobody has declared, so each wrong password from there holds up the next try.
+	loopbackPause = 25 * time.Millisecond
 )
+
+// Tries take turns, those from loopback and all others, so that many at once get no more than one after another.
+var loopbackTurn, othersTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+
+var errLockedOut = web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery)
+
+// forwarded reports that a proxy has said that it passes the request on.
+func forwarded(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, func(name string) bool { return r.Header.Get(name) != "" })
+}
+
+// charge counts a try if it is a wrong guess. An error refuses it even if it is right, or the answer would tell.
+func (a *api) charge(r *http.Request, wrong bool) error {
+	client, turn := admit.ClientAddress(r, a.TrustedProxies), othersTurn
+	local := client.IsLoopback() && (!forwarded(r) || slices.ContainsFunc(a.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(client) }))
+	if local {
+		turn = loopbackTurn
+	}
+	if turn.Acquire(r.Context(), 1) != nil {
+		return errLockedOut
+	}
+	defer turn.Release(1)
+	switch group := admit.AddressGroup(client); {
+	case local && wrong:
+		time.Sleep(loopbackPause)
+	case local:
+	case a.guesses.Spent(group):
+		return errLockedOut
+	case wrong:
+		a.guesses.Allow(group)
+	}
+	return nil
+}
 
 // guard lets through the admin password, or the cluster token if one is given.
 func (a *api) guard(next http.Handler, token func() string) http.Handler {
@@ -29,20 +70,22 @@ func (a *api) guard(next http.Handler, token func() string) http.Handler {
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		user, password, _ := r.BasicAuth()
 		bearer, hasBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		client := admit.ClientAddress(r, a.TrustedProxies)
-		switch {
-		case crossSite.Check(r) != nil:
+		if crossSite.Check(r) != nil {
 			refuse(w, r, web.Errorf(http.StatusForbidden, "Forbidden", "another site may not call the admin API"))
-		case a.guesses.Spent(admit.AddressGroup(client)): // even if it is right, or the answer would tell
-			refuse(w, r, web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery))
-		case user == "admin" && matches(password, a.AdminPassword), hasBearer && token != nil && matches(bearer, token()):
+			return
+		}
+		triedToken := hasBearer && token != nil
+		right := user == "admin" && matches(password, a.AdminPassword) || triedToken && matches(bearer, token())
+		// A token where none opens anything guesses at nothing. The commands send theirs before the password.
+		guess := triedToken && token() != "" || !hasBearer && r.Header.Get("Authorization") != ""
+		switch err := a.charge(r, guess && !right); {
+		case err != nil:
+			refuse(w, r, err)
+		case right:
+			defer port.Spare(r)()
 			next.ServeHTTP(w, r)
 		default:
-			// Loopback is spared, so that no stranger can lock the operator out.
-			if r.Header.Get("Authorization") != "" && !client.IsLoopback() {
-				a.guesses.Allow(admit.AddressGroup(client))
-			}
-			refuse(w, r, a.turnAway(w, hasBearer && token != nil))
+			refuse(w, r, a.turnAway(w, triedToken))
 		}
 	})
 }

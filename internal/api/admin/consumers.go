@@ -27,6 +27,9 @@ func addressRange(c *web.Call, text string) netip.Prefix {
 	}
 	addresses, err := netip.ParsePrefix(text)
 	c.Require(err == nil, "%.80q is not an IP address, or a range such as 192.0.2.0/24", text)
+	if mapped := addresses.Addr(); mapped.Is4In6() && addresses.Bits() >= 96 { // consumers' addresses are never written so
+		addresses = netip.PrefixFrom(mapped.Unmap(), addresses.Bits()-96)
+	}
 	return addresses.Masked()
 }
 

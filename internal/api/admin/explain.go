@@ -26,6 +26,7 @@ func (a *api) explain(c *web.Call) any {
 	e := evidence(c, c.Hostname(subject))
 	if e.Host != nil {
 		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
+		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID})
 	} else if did := a.resolveHandle(c, e.HostName); did != "" {
 		return a.explainAccount(c, did)
 	}
@@ -57,6 +58,16 @@ func (a *api) explainAccount(c *web.Call, did string) any {
 	if e.Host != nil && account.Mark != 0 {
 		e.Repair = a.survey.Repair(c.Context(), e.Host.Host, account.DID)
 	}
+	if c.OK() {
+		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{DID: account.DID})
+	}
+	if answer := explain.Account(account, e); !answer.Flowing || !c.OK() {
+		return answer
+	}
+	// Only the host can tell of a commit that its stream has left out. Its silence changes nothing.
+	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
+	defer cancel()
+	e.HostRev, _, _ = a.Outbound.LatestCommit(ctx, account.Identity.Host, account.DID)
 	return explain.Account(account, e)
 }
 

@@ -17,7 +17,11 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 		decision.Undo = decision.Undo || undo
 		web.Ask(c, control.Moderate, decision)
 		a.record(c, decision.Subject)
-		return done
+		answer := done
+		if undo && c.OK() { // the change is made, whether or not this can be found out
+			_ = c.Attempt(func(c *web.Call) { answer.Caveat = stillInForce(c, decision) })
+		}
+		return answer
 	}
 }
 

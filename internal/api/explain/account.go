@@ -17,6 +17,7 @@ func Account(a *model.Account, e Evidence) wire.Explanation {
 	var f facts
 	status, exists := a.Status(), a.Identity.Exists()
 	f.add(exists || a.TakenDown, "Status", "%s", cmp.Or(status.Reason, map[bool]string{false: "active", true: "inactive"}[status.Inactive]))
+	f.add(a.TakenDown, "Taken down", "by an operator of this relay")
 	f.add(exists, "Host", "%s", a.Identity.Host)
 	f.add(exists, "Signing key", "%s", a.Identity.Key)
 	f.add(!a.Resolved.IsZero(), "Looked up", "%s", e.when(a.Resolved))
@@ -49,12 +50,17 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return e.judgeHomeless(a)
 	case a.Held:
 		return verdict{stopped, "The account is held, because it turned up when " + a.Identity.Host + " had its limit of accounts.", liftLimit(a.Identity.Host)}
+	case e.doubts(a) && e.Doubts.From != a.Identity.Host:
+		return verdict{stopped, "The account's last commit is not relayed: it came from " + e.Doubts.From + ", and the directory names " + a.Identity.Host + ".",
+			"Commits from " + e.Doubts.From + " are refused until the account's DID document names it."}
 	case host.grade == stopped:
 		return verdict{stopped, "The account waits for its host. " + host.state, host.next}
+	case a.Refused && strings.HasSuffix(a.Trouble, "is taken down"):
+		return verdict{delayed, "The account wrote while it was taken down.", e.nextCheck()}
 	case a.Refused:
 		return verdict{stopped, "The account's last event was not relayed: " + a.Trouble + ".", e.afterRefusal(a)}
-	case e.waitsInDoubt(a):
-		return verdict{stopped, "The account's last commit is not relayed: " + e.Host.Report.LastDoubt.Reason + ".",
+	case e.doubts(a) || e.waitsInDoubt(a):
+		return verdict{stopped, "The account's last commit is not relayed: " + cmp.Or(e.Doubts.Newest, e.Host.Report.LastDoubt).Reason + ".",
 			"It waits for half a minute in case the directory is behind, and is then refused."}
 	case a.Mark != 0:
 		if a.Parked > 0 || a.HostStatus.Inactive || a.Rewound || e.Repair != nil && e.Repair.LastError != "" {
@@ -71,6 +77,9 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 		return verdict{delayed, "The account waits for its host. " + host.state, host.next}
 	case e.refusesAll(): // other accounts' refusals keep out no valid event of this one
 		return verdict{flowing, "Nothing holds the account back. " + e.judgeRefusals().state, host.next}
+	case e.lacksCommit(a):
+		return verdict{delayed, fmt.Sprintf("Its host has a commit of rev %s (%s) that the relay lacks. %s", e.HostRev, e.when(e.HostRev.Time()), host.state),
+			"If the host's stream has left it out, the account is resynced at its next commit, or after the next sweep."}
 	case a.Head.Rev == 0:
 		return verdict{flowing, "No commit of the account has arrived yet. " + host.state, "Its first valid commit starts its chain."}
 	}
@@ -80,6 +89,19 @@ func (e Evidence) judgeAccount(a *model.Account) verdict {
 // doubtLasts is a little longer than ingest waits for the directory to change its answer.
 const doubtLasts = 45 * time.Second
 
+// onItsWay is how long a commit may take to arrive.
+const onItsWay = 5 * time.Second
+
+func (e Evidence) lacksCommit(a *model.Account) bool {
+	rev, _ := a.Latest()
+	return rev != 0 && e.HostRev > rev && e.Now.Sub(e.HostRev.Time()) > onItsWay
+}
+
+func (e Evidence) doubts(a *model.Account) bool {
+	return e.Doubts.Newest.Rev > max(a.Head.Rev, a.ParkedRev)
+}
+
+// waitsInDoubt goes by the host's report, which names only one account. It serves where the host's reader cannot be asked.
 func (e Evidence) waitsInDoubt(a *model.Account) bool {
 	doubt := e.Host.Report.LastDoubt
 	return doubt.DID == a.DID && doubt.Rev > max(a.Head.Rev, a.ParkedRev) && e.Now.Sub(doubt.At) < doubtLasts

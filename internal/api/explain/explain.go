@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -20,7 +21,11 @@ type Evidence struct {
 	Host     *control.HostInfo // nil if unknown
 	Repair   *wire.Repair      // of the account in question, if any
 	// Accounts is the first page of the host's, with which a takedown of the host begins. It is only fetched to explain the host.
-	Accounts       []model.Account
+	Accounts []model.Account
+	// Doubts are those that ingest has now of the account in question, or else of the host's accounts.
+	Doubts control.Doubts
+	// HostRev is the account's newest rev as its host gives it, or 0.
+	HostRev        tid.TID
 	Policy         control.Policy
 	HeartbeatReply control.HeartbeatReply
 	View           *model.View

@@ -10,6 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/atptest"
 )
 
 func TestFirstObstacleIsNamed(t *testing.T) {
@@ -49,6 +50,9 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 			w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Reason: "bad signature", Rev: 2}
 		}},
 		{true, "in step", func(w *world) { w.Host.Report.LastDoubt = model.Refusal{At: now, DID: w.DID, Rev: 1} }},
+		{false, "came from other.test, and the directory names " + name, func(w *world) {
+			w.Doubts = control.Doubts{Accounts: 1, Newest: model.Refusal{Rev: 2}, From: "other.test"}
+		}},
 		{false, "too few stores", func(w *world) {
 			w.View = &model.View{SyncCopies: 1, Nodes: []model.Node{{Roles: model.AllRoles, Full: true}}}
 		}},
@@ -75,4 +79,19 @@ func TestFirstObstacleIsNamed(t *testing.T) {
 		require.Equal(t, c.flowing, got.Flowing, c.says)
 		require.Equal(t, w.Host != nil && w.Host.Report.Throttle != 0, got.Delayed, c.says)
 	}
+}
+
+func TestAnAccountThatIsOnlyLateIsSaidToBe(t *testing.T) {
+	const name = "pds.example.com"
+	e := Evidence{Now: time.Unix(1_800_000_000, 0), HostName: name, View: new(model.View), Host: &control.HostInfo{
+		Host: model.Host{Name: name, Node: 1}, Report: model.HostReport{Connected: true},
+	}}
+	a := model.Account{DID: "did:plc:a", Identity: model.Identity{Host: name}, Head: model.Head{Rev: 1}}
+	e.HostRev = atptest.RevAt(e.Now.Add(-time.Minute))
+	got := Account(&a, e)
+	require.True(t, got.Delayed)
+	require.Contains(t, got.State, "that the relay lacks")
+
+	a.Refused, a.Trouble, a.Mark = true, "refused an event: the account is taken down", 1
+	require.Equal(t, "The account wrote while it was taken down.", Account(&a, e).State)
 }

@@ -91,6 +91,27 @@ func admit(consumers *files.Slots, next http.Handler) http.Handler {
 	})
 }
 
+// Spare keeps a request from giving way until done is called. It is for one that has proved to be the operator's, and may be long.
+func Spare(r *http.Request) (done func()) {
+	c, served := r.Context().Value(connKey{}).(*conn)
+	if !served {
+		return func() {}
+	}
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	evicted := c.left.Load()
+	l.leave(c)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !evicted {
+			c.place, c.since, c.received = l.requests.PushBack(c), time.Now(), 0
+			c.left.Store(false)
+		}
+	}
+}
+
 type listener struct {
 	net.Listener
 	places, bytes int
@@ -128,7 +149,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) enter(c *conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.requests.Len() >= l.places {
+	for l.requests.Len() >= l.places {
 		oldest := l.requests.Front().Value.(*conn)
 		if time.Since(oldest.since) < grace {
 			return false

@@ -25,7 +25,10 @@ func serve(t *testing.T, requests int) string {
 	server, listener := New(inner, Config{
 		Requests: requests, Consumers: consumers, Log: slog.New(slog.DiscardHandler),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("Upgrade") != "" {
+			if r.Header.Get("Authorization") != "" {
+				defer Spare(r)()
+				_, _ = io.Copy(io.Discard, r.Body)
+			} else if r.Header.Get("Upgrade") != "" {
 				conn, _, _ := http.NewResponseController(w).Hijack()
 				go func() {
 					defer conn.Close()
@@ -92,4 +95,20 @@ func TestTheLargestRequestsGiveWay(t *testing.T) {
 	requireClosed(t, largest)
 	fmt.Fprint(small, "\r\n")
 	requireLine(t, small, "200")
+}
+
+func TestASparedRequestOutlastsNewerOnes(t *testing.T) {
+	addr := serve(t, 2)
+	long := send(t, addr, "Authorization: x\r\nContent-Length: 1\r\n\r\n")
+	first := send(t, addr, "")
+	for range 3 {
+		send(t, addr, "")
+	}
+	requireClosed(t, first)
+	fmt.Fprint(long, "x")
+	requireLine(t, long, "200")
+	for range 4 {
+		send(t, addr, "")
+	}
+	requireClosed(t, long)
 }

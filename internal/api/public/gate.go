@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
@@ -35,9 +36,17 @@ func newGate(working int64, perSecond, room int) *gate {
 
 func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler {
 	paced := backend.Handle(func(c *web.Call) any {
+		if _, led := c.Control.LastReply(); !led { // no slot is held while a leader is waited for
+			if web.Ask(c, control.ConfirmBounds, control.None{}); !c.OK() {
+				return nil
+			}
+		}
 		ctx, cancel := context.WithTimeout(c.Context(), maxWait)
 		defer cancel()
 		if g.pace.Wait(ctx) != nil || g.working.Acquire(ctx, 1) != nil {
+			if _, led := c.Control.LastReply(); !led {
+				return web.ErrNoLeader
+			}
 			return web.TooMany("requests")
 		}
 		defer g.working.Release(1)

@@ -83,8 +83,10 @@ func (s *Survey) Consumers(ctx context.Context, search string, limit int) (list 
 	parts, silent := askAll(ctx, s, working(model.Edge), askConsumers, math.MaxInt32)
 	matching, search := []wire.Consumer{}, strings.ToLower(strings.TrimSpace(search))
 	for _, part := range parts {
-		list.Connected += len(part.Items)
 		for _, c := range part.Items {
+			if !c.Refused {
+				list.Connected++
+			}
 			if c.LagSeconds >= wire.BehindAfter {
 				list.Behind++
 			}
@@ -147,6 +149,15 @@ func (s *Survey) Repair(ctx context.Context, host model.Host, did string) *wire.
 	return nil
 }
 
+// Doubts asks every ingest node, since any host may speak for an account.
+func (s *Survey) Doubts(ctx context.Context, query control.DoubtQuery) (all control.Doubts) {
+	parts, _ := askAll(ctx, s, working(model.Ingest), control.AskDoubts, query) // the host's report stands in for a silent one
+	for _, part := range parts {
+		all.Add(part)
+	}
+	return all
+}
+
 // Activity describes the last window of time, up to MaxWindow.
 func (s *Survey) Activity(ctx context.Context, window time.Duration) wire.Activity {
 	p := periodEnding(time.Now(), window)
@@ -192,8 +203,11 @@ func first[T any](items []T, limit int, order func(a, b T) int) *wire.Gathered[T
 	return &wire.Gathered[T]{Items: items[:min(len(items), limit)], Total: len(items)}
 }
 
-// furthestBehind counts whole seconds, so that live consumers keep their places.
+// furthestBehind counts whole seconds, so that live consumers keep their places. Those that are refused come first.
 func furthestBehind(a, b wire.Consumer) int {
+	if a.Refused != b.Refused {
+		return map[bool]int{true: -1, false: 1}[a.Refused]
+	}
 	return cmp.Or(cmp.Compare(int64(b.LagSeconds), int64(a.LagSeconds)), a.ConnectedAt.Compare(b.ConnectedAt))
 }
 
@@ -207,7 +221,7 @@ func (s *Survey) ownConsumers(_ context.Context, limit *int) (*wire.Gathered[wir
 		consumers = append(consumers, wire.Consumer{
 			ID: c.ID, Address: c.Address.String(), UserAgent: validText(c.UserAgent), Events: c.Events, ConnectedAt: c.Since.UTC(),
 			Node: s.config.Net.Addr(), Shard: c.Shard, Cursor: c.Cursor, Bytes: c.Bytes, LagEvents: c.LagEvents, LagSeconds: c.LagTime.Seconds(),
-			Form: c.Form, WantedDIDs: c.WantedDIDs, WantedCollections: c.WantedCollections, Problem: c.Problem,
+			Form: c.Form, WantedDIDs: c.WantedDIDs, WantedCollections: c.WantedCollections, Problem: c.Problem, Refused: c.Refused,
 		})
 	}
 	return first(consumers, *limit, furthestBehind), nil

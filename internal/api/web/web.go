@@ -129,6 +129,9 @@ func TooMany(what string) error {
 	return Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many %s: try again later", what)
 }
 
+// ErrNoLeader is the answer while there is none.
+var ErrNoLeader = Errorf(http.StatusServiceUnavailable, wire.Unavailable, "no answer from the cluster's leader: /xrpc/_health says why")
+
 // Ask calls the leader, and gives up with a 503 if there is none. The answer is never nil.
 func Ask[Q, A any](c *Call, method rpc.Method[Q, A], request Q) *A {
 	if !c.OK() {
@@ -138,7 +141,7 @@ func Ask[Q, A any](c *Call, method rpc.Method[Q, A], request Q) *A {
 	defer cancel()
 	reply, err := control.Call(ctx, c.Control, method, &request)
 	if err != nil && ctx.Err() != nil {
-		err = Errorf(http.StatusServiceUnavailable, wire.Unavailable, "no answer from the cluster's leader: /xrpc/_health says why")
+		err = ErrNoLeader
 	}
 	c.err = err
 	return cmp.Or(reply, new(A))

@@ -30,6 +30,8 @@ type Consumer struct {
 	WantedCollections int    `json:"wanted_collections,omitempty"`
 	// Problem says why it is refused, or what holds it back.
 	Problem string `json:"problem,omitempty"`
+	// Refused is set for one that is not connected, but keeps coming back with a cursor that is refused.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // Repair is the check or resync of one account.

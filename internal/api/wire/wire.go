@@ -26,6 +26,8 @@ func (e *Error) Error() string { return e.Message }
 // Done is the answer to a change. The reference relay spells true as a string.
 type Done struct {
 	Success string `json:"success"`
+	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted.
+	Caveat string `json:"caveat,omitempty"`
 }
 
 // List describes each item. It is never nil, so that JSON has a list even if there are none.

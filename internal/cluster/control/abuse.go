@@ -32,6 +32,8 @@ const TrafficWindow, RefusalMemory = 5 * time.Minute, time.Hour
 type Leaders struct {
 	NewAccounts, Events, Bytes []Leader
 	Total                      model.Traffic
+	// Span is the time that they cover, which is less than the window under a new leader. One of Version4 gives none.
+	Span time.Duration `cbor:",omitempty"`
 }
 
 // Leader is a host and its count.
@@ -41,7 +43,11 @@ type Leader struct {
 }
 
 // LiveRate is the mean traffic each second, with backlogs left out. It is zero until it is known.
-type LiveRate struct{ Events, Bytes float64 }
+type LiveRate struct {
+	Events, Bytes float64
+	// WaitsForRoom is set while a host does, which keeps the rate from being measured.
+	WaitsForRoom bool `cbor:",omitempty"`
+}
 
 // LastRefusal is the newer of the reader's and the stored one.
 func (h *HostInfo) LastRefusal() model.Refusal {

@@ -202,7 +202,7 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 		}
 		now := time.Now()
 		for _, it := range sub.batch.Items {
-			if it.Err == nil {
+			if it.Err == nil && !it.Limited {
 				s.metrics.latency.Observe(now.Sub(it.Read).Seconds())
 			}
 		}

@@ -36,10 +36,14 @@ func (o *leadership) watchTraffic() func() error {
 		for id, count := range o.state.TakeArrivals() {
 			recent.Add(id, model.Traffic{NewAccounts: count}, +1)
 		}
-		window.Add(recent, now.Sub(last), o.starved())
+		_, halted := o.fence.problem()
+		short := o.hostsWaitForRoom()
+		window.Add(recent, now.Sub(last), short || halted || o.state.Summary().View.LacksStores()) // what is read then says nothing of hosts' rates
 		last = now
 		leaders := window.Leaders(o.state.HostName)
-		o.traffic.Store(&recentTraffic{leaders, window.LiveRate()})
+		rate := window.LiveRate()
+		rate.WaitsForRoom = short
+		o.traffic.Store(&recentTraffic{leaders, rate})
 		for _, flood := range traffic.Floods(leaders) {
 			key := [2]string{flood.Host, flood.Of}
 			if at, _ := warned.Get(key); now.Sub(at) > control.TrafficWindow {
@@ -51,15 +55,13 @@ func (o *leadership) watchTraffic() func() error {
 	}
 }
 
-// starved reports that hosts wait for the directory or for room, so that what is read says nothing of their rate.
-func (o *leadership) starved() bool {
+func (o *leadership) hostsWaitForRoom() bool {
 	for h := range o.state.Hosts(0) {
 		if cause := o.reports.get(&h).Throttle; h.Node != 0 && (cause == model.ThrottleQuota || cause == model.ThrottleRoom) {
 			return true
 		}
 	}
-	_, halted := o.fence.problem()
-	return halted || o.state.Summary().View.LacksStores()
+	return false
 }
 
 // reviewHosts releases held accounts for which there is room, and stores refusals. Each turn takes a page of both at most.

@@ -77,7 +77,10 @@ func (o *leadership) measurePressure() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.audience = plan.Audience(edges)
-	p.edgeShare = int(math.Ceil(float64(p.audience.Weight) / float64(max(view.Taking(model.Edge), 1))))
+	p.edgeShare = 0 // a lone edge has nowhere to send anyone, however far its figures are ahead of these
+	if taking := view.Taking(model.Edge); taking > 1 {
+		p.edgeShare = int(math.Ceil(float64(p.audience.Weight) / float64(taking)))
+	}
 	p.room = cmp.Or(plan.MeasureRoom(stores, view.SyncCopies), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()
@@ -121,11 +124,13 @@ func (o *leadership) recordDiskUse() error {
 			continue
 		}
 		accounts += h.Accounts
-		if report := o.reports.get(&h); grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
+		report := o.reports.get(&h)
+		if grew(h.DiskUse.Bytes, report.Stored) || grew(h.DiskUse.Recent, report.Recent) {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
 			changes.Stored = append(changes.Stored, hosts.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
 		}
-		uses = append(uses, h.DiskUse)
+		// Between two records a small host's figures decay, though it writes on.
+		uses = append(uses, model.DiskUse{Bytes: max(h.DiskUse.Bytes, report.Stored), Recent: max(h.DiskUse.Recent, report.Recent)})
 		if charge := h.DiskUse.Charge(lifetimes); len(largest) < namedHosts || charge > largest[namedHosts-1].charge {
 			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})
 			slices.SortStableFunc(largest, func(a, b chargedHost) int { return cmp.Compare(b.charge, a.charge) })

@@ -5,8 +5,8 @@ import { get, post } from './api.js';
 import { count, limit } from './format.js';
 
 const once = (outcome, send) => async (values) => {
-  await send(values);
-  return `${outcome} ${values.subject}.`;
+  const { caveat } = await send(values);
+  return caveat ? `Done, but ${caveat}.` : `${outcome} ${values.subject}.`;
 };
 const inQuery = (path) => ({ subject }) => post(path, {}, { host: subject });
 const inBody = (path, field) => ({ subject }) => post(path, { [field]: subject });
@@ -52,11 +52,11 @@ async function disconnect({ subject, node, id }) {
   return consumers ? `Disconnected the consumer at ${subject}.` : `The consumer at ${subject} had left already.`;
 }
 
-async function takeDownAccount({ subject }) {
+const onAnyAccount = (outcome, path) => async ({ subject }) => {
   const known = await get('../xrpc/com.atproto.sync.getRepoStatus', { did: subject }).then(() => true, () => false);
-  await post('repo/takeDown', { did: subject });
-  return `Took down ${subject}.${known ? '' : ' This relay has not seen it: check its spelling.'}`;
-}
+  await post(path, { did: subject });
+  return `${outcome} ${subject}.${known ? '' : ' This relay has not seen it: check its spelling.'}`;
+};
 
 const [host, account, domain, address] = ['Host', 'DID', 'Domain', 'IP address or range'];
 const erased = 'replay as notices of takedown from now on, and their bytes are erased.';
@@ -78,9 +78,9 @@ export const actions = {
   redactHost: { title: 'Redact all accounts', subject: host, final: true, effect: `The host is banned. Its accounts' events ${erased}`, run: eachPage('Redacted', 'repo/redact') },
   banDomain: { title: 'Ban domain', subject: domain, effect: 'No host at or under it is read.', run: once('Banned', inBody('subs/banDomain', 'domain')) },
   unbanDomain: { title: 'Unban domain', subject: domain, effect: 'Hosts that are banned by name stay so.', run: once('Unbanned', inBody('subs/unbanDomain', 'domain')) },
-  takeDown: { title: 'Take down account', subject: account, effect: 'It is announced as taken down, and no more of its commits are relayed.', run: takeDownAccount },
+  takeDown: { title: 'Take down account', subject: account, effect: 'It is announced as taken down, and no more of its commits are relayed.', run: onAnyAccount('Took down', 'repo/takeDown') },
   restore: { title: 'Restore account', subject: account, effect: 'It is resynced if it missed commits. Redacted events do not come back.', run: once('Restored', inBody('repo/reverseTakedown', 'did')) },
-  redact: { title: 'Redact account', subject: account, final: true, effect: `It is taken down. Its events ${erased}`, run: once('Redacted', inBody('repo/redact', 'did')) },
+  redact: { title: 'Redact account', subject: account, final: true, effect: `It is taken down. Its events ${erased}`, run: onAnyAccount('Redacted', 'repo/redact') },
   disconnect: { title: 'Disconnect consumer', subject: address, effect: 'This one connection is closed. The consumer may come back.', run: disconnect },
   banConsumer: { title: 'Ban consumer', subject: address, effect: "Every node closes and refuses its connections. A proxy's address stands for all consumers behind it.", run: once('Banned', inBody('consumers/ban', 'address')) },
   unbanConsumer: { title: 'Unban consumer', subject: address, effect: 'It may connect again.', run: once('Unbanned', inBody('consumers/unban', 'address')) },

@@ -14,7 +14,7 @@ export async function request(path, query = {}, options = {}) {
   const body = await response.json().catch(() => {
     throw new Error(`The answer, with status ${response.status}, is not from a driftwood node. Check the proxy in front of it.`);
   });
-  return { ok: response.ok, body };
+  return { ok: response.ok, status: response.status, body };
 }
 
 async function call(path, query, options) {

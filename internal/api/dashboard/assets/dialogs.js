@@ -14,7 +14,7 @@ function show(dialog, focus) {
 function actionsFor({ subject, facts }) {
   const fact = (wanted) => facts.find(({ name }) => name === wanted)?.value;
   const status = fact('Status');
-  if (subject.startsWith('did:')) return [status === 'takendown' ? 'restore' : 'takeDown', 'redact'];
+  if (subject.startsWith('did:')) return [fact('Taken down') ? 'restore' : 'takeDown', 'redact'];
   if (!status) return ['addHost', 'banHost'];
   if (status === 'banned') return ['unbanHost', 'restoreHost', 'takeDownHost', 'redactHost'];
   return [...(fact('Taken down') ? ['restoreHost'] : []), 'limit', 'banHost', 'removeHost', 'dropBacklog', 'takeDownHost', 'redactHost'];

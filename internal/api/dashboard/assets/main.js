@@ -54,8 +54,8 @@ function poll(ids, every, load, show) {
 
 // Only the public answer has the version, and only the operator's keeps the names in a warning.
 poll([], seldom, () => request('../xrpc/_health'), ({ body }) => { byId('version').textContent = body.version ?? ''; });
-poll([], often, () => request('cluster/health').catch(() => ({ body: {} })), ({ ok, body }) => {
-  const [text, tone] = !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
+poll([], often, () => request('cluster/health').catch(() => ({ body: {} })), ({ ok, status, body }) => {
+  const [text, tone] = [401, 403, 429].includes(status) ? ['password refused', 'bad'] : !ok ? ['not serving', 'bad'] : body.message ? ['serving, with a warning', 'warn'] : ['serving', 'good'];
   Object.assign(byId('health'), { textContent: text, className: `badge ${tone}` });
   healthProblems = body.message ? [`This node: ${body.message}.`] : [];
 });

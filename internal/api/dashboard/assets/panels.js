@@ -67,7 +67,7 @@ export function nodes(cluster) {
     ['Vote', vote],
     ['Roles', (n) => n.roles.join(', '), 'wide'],
     ['Hosts', (n) => count(n.hosts), 'number'],
-    ['Consumers', (n) => count(n.consumers), 'number'],
+    ['Consumers', (n) => count(n.up ? n.consumers : 0), 'number'],
     ['Extents', (n) => count(n.extents), 'number'],
     ['Disk', disk],
   ]);
@@ -85,6 +85,7 @@ export function reach({ nodes: members }) {
 
 export function leaders(all) {
   for (const [kind, format] of Object.entries({ newAccounts: count, events: count, bytes })) {
+    byId(`leading-${kind}`).closest('section').querySelector('h2 small').textContent = all.seconds < 300 ? `in ${duration(Math.ceil(all.seconds))}` : 'in 5 minutes';
     table(`leading-${kind}`, all[kind].hosts, 'None.', [
       ['Host', (l) => explainLink(l.host), 'name'],
       ['Count', (l) => format(l.count), 'number'],
@@ -108,11 +109,11 @@ export function consumers(gathered) {
   const { connected, behind } = gathered;
   note('consumers-note', gathered, 'furthest behind first', connected ? `${count(behind)} of ${count(connected)} behind` : '');
   const manage = (c) => [
-    button('Disconnect', { action: 'disconnect', subject: c.remote_addr, node: c.node, id: c.id }),
+    c.refused ? '' : button('Disconnect', { action: 'disconnect', subject: c.remote_addr, node: c.node, id: c.id }),
     button('Ban', { action: 'banConsumer', subject: c.remote_addr }),
   ];
   table('consumers', gathered.items, connected ? 'No consumer matches.' : 'Nobody is reading the feed.', [
-    ['Lag', (c) => (c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
+    ['Lag', (c) => (c.refused ? badge('refused', 'bad') : c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
     ['Address', (c) => c.remote_addr, 'name'],
     ['Client', (c) => [c.problem, c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
     ['Feed', (c) => c.form ?? '', 'wide'],

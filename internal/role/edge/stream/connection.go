@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
+	"driftwood.example/driftwood/internal/role/edge/render"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
 
@@ -65,8 +66,10 @@ func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds) *admit.
 	if !c.Form.V2 {
 		return nil
 	}
-	trial := Consumer{hub: c.hub, Subscription: c.Subscription}
-	err := trial.seek(ctx, bounds)
+	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent}
+	trial.messages = render.Stream{Form: c.Form, Filter: c.options.Load()}
+	trial.show()
+	err := trial.start(ctx, bounds)
 	named, refused := errors.AsType[*streamError](err)
 	switch {
 	case err == nil:

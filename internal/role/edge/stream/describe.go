@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/edge/admit"
 	"driftwood.example/driftwood/internal/role/edge/filter"
 	"driftwood.example/driftwood/internal/role/edge/pace"
 	"driftwood.example/driftwood/internal/role/edge/render"
@@ -31,11 +32,13 @@ type Description struct {
 	WantedDIDs, WantedCollections int
 	// Problem says why the consumer is refused, or what holds it back if it is behind.
 	Problem string
+	Refused bool // it is not connected, but keeps coming back
 }
 
 // Describe lists the consumers and the repeated refusals, oldest first. Newest gives the head and its log time.
 func (h *Hub) Describe(newest func() (model.Seq, time.Duration)) []Description {
-	consumers, list := h.streaming(), h.rejections.list(time.Now())
+	consumers, view := h.streaming(), h.Control.View()
+	list := slices.DeleteFunc(h.rejections.list(time.Now()), func(d Description) bool { return admit.Banned(view, d.Address) })
 	if len(consumers)+len(list) == 0 {
 		return nil
 	}

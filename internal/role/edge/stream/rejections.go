@@ -69,6 +69,7 @@ func (r *rejections) list(now time.Time) (consumers []Description) {
 	for _, entry := range r.recent.Values() {
 		if entry.repeats > 0 && now.Sub(entry.last) <= rejectionMemory {
 			entry.consumer.Problem = fmt.Sprintf("refused %d times with %s", entry.repeats+1, entry.name)
+			entry.consumer.Refused = true
 			consumers = append(consumers, entry.consumer)
 		}
 	}

@@ -318,3 +318,20 @@ func TestACrowdThatWantsLittleDoesNotHoldBackAHost(t *testing.T) {
 		require.Less(t, w.p99(large), prompt)
 	})
 }
+
+func TestAWaitForAHostsOwnLimitIsNotTheRelays(t *testing.T) {
+	seeded(t, func(w *world, healthy []*host) {
+		healthy[0].Configure(model.Host{Limits: model.Limits{EventsPerSecond: 10}})
+		w.run(3 * time.Second)
+		w.trip = time.Hour
+		w.run(250 * time.Millisecond)
+		limited := 0
+		for _, b := range w.batches {
+			require.Equal(t, b.item.Source == &healthy[0].source, b.item.Limited)
+			if b.item.Limited {
+				limited++
+			}
+		}
+		require.Positive(t, limited)
+	})
+}

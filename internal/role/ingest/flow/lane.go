@@ -127,6 +127,7 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
 	l.items[0], l.items = nil, l.items[1:]
 	it.Extra, it.Admitted = extra, now
+	it.Limited = !l.waiting.IsZero() && !l.throttle.Shared()
 	return it
 }
 

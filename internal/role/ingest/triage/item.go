@@ -27,6 +27,8 @@ type Item struct {
 	// Admitted is when it left the queue of hosts, and Extra says that it was paid for out of the budget.
 	Admitted time.Time
 	Extra    bool
+	// Limited says that it waited there for a limit on its own host, and not for the relay.
+	Limited bool
 	// Err is why the event is refused.
 	Err error
 

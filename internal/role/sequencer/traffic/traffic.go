@@ -28,10 +28,10 @@ func (b ByHost) Add(id model.HostID, t model.Traffic, times int64) {
 
 // Window holds the traffic of about the last control.TrafficWindow.
 type Window struct {
-	buckets []ByHost // oldest first
-	age     time.Duration
-	sum     ByHost
-	live    liveRate
+	buckets   []ByHost // oldest first
+	age, span time.Duration
+	sum       ByHost
+	live      liveRate
 }
 
 // NewWindow returns an empty window.
@@ -39,6 +39,7 @@ func NewWindow() *Window { return &Window{buckets: []ByHost{{}}, sum: ByHost{}} 
 
 // Add takes the traffic of the time since the last call. It is no sign of the live rate if the relay throttled it.
 func (w *Window) Add(recent ByHost, elapsed time.Duration, throttled bool) {
+	w.span = min(w.span+elapsed, control.TrafficWindow)
 	for w.age += elapsed; w.age > control.TrafficWindow/buckets; w.age -= control.TrafficWindow / buckets {
 		w.buckets = append(w.buckets, ByHost{})
 	}
@@ -77,6 +78,7 @@ func (w *Window) Leaders(name func(model.HostID) string) control.Leaders {
 		NewAccounts: w.top(name, func(t model.Traffic) int64 { return t.NewAccounts }),
 		Events:      w.top(name, func(t model.Traffic) int64 { return t.Events }),
 		Bytes:       w.top(name, func(t model.Traffic) int64 { return t.Bytes }),
+		Span:        w.span,
 	}
 	for _, t := range w.sum {
 		leaders.Total = leaders.Total.Plus(t, +1)

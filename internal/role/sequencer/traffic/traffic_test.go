@@ -28,7 +28,7 @@ func TestTenHostsLeadUntilTheirTrafficLeavesTheWindow(t *testing.T) {
 	require.Equal(t, []Flood{{leaders.NewAccounts[0], "new accounts"}}, Floods(leaders))
 
 	w.Add(nil, control.TrafficWindow, false)
-	require.Zero(t, w.Leaders(name))
+	require.Equal(t, control.Leaders{Span: control.TrafficWindow}, w.Leaders(name))
 	require.Empty(t, w.sum)
 }
 

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"cmp"
+	"net/netip"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/outside/hostname"
+)
+
+// stillInForce says what goes on keeping a subject out, once a decision about it has been reversed.
+func stillInForce(c *web.Call, reversed control.Moderation) string {
+	switch reversed.Action {
+	case control.BanHost, control.BanDomain:
+		for _, domain := range policy(c).BannedDomains {
+			if hostname.Under(reversed.Subject, domain) {
+				return reversed.Subject + " stays banned, since the domain " + domain + " is"
+			}
+		}
+	case control.BanConsumer:
+		addresses, _ := netip.ParsePrefix(reversed.Subject) // it was written from one
+		for _, ban := range policy(c).BannedConsumers {
+			if ban.Bits() <= addresses.Bits() && ban.Overlaps(addresses) {
+				return reversed.Subject + " stays banned, since the range " + ban.String() + " is"
+			}
+		}
+	case control.TakeDownAccount:
+		if account := c.Account(reversed.Subject); account.HostStatus.Inactive {
+			return reversed.Subject + " stays inactive: its host says that it is " + cmp.Or(account.HostStatus.Reason, "not active") + ", and only the host can change that"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// AskDoubts asks an ingest node which commits it holds back now, because their accounts' identities speak against them.
+var AskDoubts = rpc.Method[DoubtQuery, Doubts]{Name: "ingest.Doubts", Lane: rpc.Bulk}
+
+// DoubtQuery names an account, whichever hosts speak for it, or else a host.
+type DoubtQuery struct {
+	DID  string
+	Host model.HostID
+}
+
+// Doubts counts the accounts that have such a commit, and gives the one with the highest rev.
+type Doubts struct {
+	Accounts int64
+	Newest   model.Refusal
+	From     string // the host that sent it
+}
+
+// Add counts more of them.
+func (d *Doubts) Add(more Doubts) {
+	if d.Accounts += more.Accounts; more.Newest.Rev > d.Newest.Rev {
+		d.Newest, d.From = more.Newest, more.From
+	}
+}
