@@ -11,8 +11,12 @@ import (
 )
 
 // doubts answers control.AskDoubts.
-func (l *loop) doubts(ctx context.Context, query *control.DoubtQuery) (*control.Doubts, error) {
-	answer := make(chan *control.Doubts, 1)
+func (in *Ingest) doubts(ctx context.Context, query *control.DoubtQuery) (*control.Doubts, error) {
+	s := in.current.Load()
+	if s == nil {
+		return new(control.Doubts), nil
+	}
+	l, answer := s.loop, make(chan *control.Doubts, 1)
 	wait.Send(ctx, l.actions, func(time.Time) {
 		found := new(control.Doubts)
 		l.core.EachDoubt(func(from *triage.Source, doubt model.Refusal) {

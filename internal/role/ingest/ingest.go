@@ -82,10 +82,12 @@ type Ingest struct {
 func New(config Config) *Ingest {
 	hosts, _ := files.Sockets()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
-	return &Ingest{
+	in := &Ingest{
 		config: config, metrics: newMetrics(config.Metrics), newcomers: newcomers{first: semaphore.NewWeighted(1)},
 		problems: rate.NewLimiter(1, 20), refusals: rate.NewLimiter(0.2, 20),
 	}
+	control.AskDoubts.Handle(config.Net, in.doubts)
+	return in
 }
 
 // Run works until ctx ends. It then returns nil.

@@ -31,11 +31,9 @@ type pipeline struct {
 
 func newPipeline(in *Ingest) *pipeline {
 	moving, still := divideMemory(in.config.Memory)
-	s := &pipeline{
+	return &pipeline{
 		Ingest: in, loop: newLoop(in, moving, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
 	}
-	control.AskDoubts.Handle(in.config.Net, s.loop.doubts)
-	return s
 }
 
 // pace is a line of dials. Only the first has reserved its moment, so a host that moves away leaves no wait behind.

@@ -279,8 +279,11 @@ func (r *reader) next(ctx context.Context) error {
 	}
 	r.status.frame(it.Position, sent, it.Event != nil, it.Read)
 	r.pipeline.gauges.hear(r.name, len(frame))
-	if it.Event == nil && it.Position == r.passed {
-		return err
+	if it.Event == nil {
+		if err != nil && it.Position == r.passed {
+			return err
+		}
+		it.Cost += len(frame) // only the queue paces a host, so it is charged for whatever was read
 	}
 	return errors.Join(err, r.pass(ctx, it))
 }

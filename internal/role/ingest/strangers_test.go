@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -122,4 +123,15 @@ func TestAHostThatDeliversKeepsItsSocketFromOneThatHasNeverAnswered(t *testing.T
 
 	pipeline.endTurns(time.Now().Add(2 * idleTurn))
 	newcomer.awaitCursor(0, 1)
+}
+
+func TestFramesThatGiveNoEventCountAgainstTheRate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	frame := p.account("alice").Commit(atptest.Write{Path: "a.b.c/big", Record: atptest.Record(strings.Repeat("x", 100_000))}).Frame(1)
+	p.change(func(h *model.Host) { h.Limits.EventsPerSecond = 1 })
+	p.assign()
+	go p.write(bytes.Repeat(ws.MustCompileFrame(ws.NewBinaryFrame(frame)), 30))
+	c.await("the host is held to its limit", func() bool { return c.reports[p.id].Throttle == model.ThrottleRate })
 }
