@@ -1,6 +1,6 @@
 # Three ways in which an edge could skip events
 
-**Found by** a model-run reading of the code at afaf386. Nobody has shown them on the running program; each has a test of its package.
+**Found by** a model-run reading of the code at afaf386. The first and the third were then shown on the running program, as N15, N34 and N26.
 
 | Where | How it would show | Cause | Fix | Test |
 |---|---|---|---|---|

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/api/web"
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/edge/admit"
 )
 
@@ -36,10 +35,8 @@ func newGate(working int64, perSecond, room int) *gate {
 
 func (g *gate) guard(backend web.Backend, read func(*web.Call) any) http.Handler {
 	paced := backend.Handle(func(c *web.Call) any {
-		if _, led := c.Control.LastReply(); !led { // no slot is held while a leader is waited for
-			if web.Ask(c, control.ConfirmBounds, control.None{}); !c.OK() {
-				return nil
-			}
+		if !c.AwaitLeader() { // before it takes a slot that others wait for
+			return web.ErrNoLeader
 		}
 		ctx, cancel := context.WithTimeout(c.Context(), maxWait)
 		defer cancel()

@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
@@ -131,6 +132,17 @@ func TooMany(what string) error {
 
 // ErrNoLeader is the answer while there is none.
 var ErrNoLeader = Errorf(http.StatusServiceUnavailable, wire.Unavailable, "no answer from the cluster's leader: /xrpc/_health says why")
+
+// AwaitLeader reports whether there is one, within the time that Ask would wait.
+func (c *Call) AwaitLeader() bool {
+	ctx, cancel := context.WithTimeout(c.Context(), leaderWait)
+	defer cancel()
+	for {
+		if _, led := c.Control.LastReply(); led || !wait.Sleep(ctx, 20*time.Millisecond) {
+			return led
+		}
+	}
+}
 
 // Ask calls the leader, and gives up with a 503 if there is none. The answer is never nil.
 func Ask[Q, A any](c *Call, method rpc.Method[Q, A], request Q) *A {

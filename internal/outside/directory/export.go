@@ -33,7 +33,7 @@ const (
 // exporter is a server of the change feed. All of a process's requests to it share its limit.
 type exporter struct {
 	client *Client
-	url    string
+	url    secretURL
 	id     uint32
 
 	budget    *rate.Limiter
@@ -44,7 +44,7 @@ type exporter struct {
 }
 
 func newExporter(c *Client, address string, unlimited bool) *exporter {
-	return &exporter{client: c, url: address, id: crc32.ChecksumIEEE([]byte(address)), budget: rate.NewLimiter(exportRate, exportBurst), unlimited: unlimited}
+	return &exporter{client: c, url: secretURL(address), id: crc32.ChecksumIEEE([]byte(address)), budget: rate.NewLimiter(exportRate, exportBurst), unlimited: unlimited}
 }
 
 // limited reports whether requests must stay within the public directory's limit. A server
@@ -88,7 +88,7 @@ func isAbsent(err error) bool {
 // page reads up to count entries, though older directories ignore the count. Await a turn first.
 func (x *exporter) page(ctx context.Context, class work.Class, after position, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
-	body, err := x.client.trusted.Get(ctx, x.url+"/export?"+query.Encode(), maxPageBytes)
+	body, err := x.client.trusted.Get(ctx, string(x.url)+"/export?"+query.Encode(), maxPageBytes)
 	x.pause.record(err)
 	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
 		x.refused.Store(true)

@@ -169,7 +169,7 @@ func (f *follower) dial(ctx context.Context) {
 
 // readStream runs beside the follower, and touches it only through events.
 func (f *follower) readStream(ctx context.Context, x *exporter, after position) error {
-	socket, err := f.client.trusted.OpenSocket(ctx, x.url+"/export/stream?cursor="+after.String())
+	socket, err := f.client.trusted.OpenSocket(ctx, string(x.url)+"/export/stream?cursor="+after.String())
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func newRefusals(slots int) *refusals {
 		return nil, errors.New("refused")
 	}})
 	sockets, _ := files.Budget{Streams: slots, Hosts: slots}.NewSlots()
-	r.pipeline = newPipeline(New(Config{Sockets: sockets, Watcher: &cluster{watched: map[model.HostID]bool{}}, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}))
+	r.pipeline = newPipeline(New(Config{Net: rpc.NewLone(), Sockets: sockets, Watcher: &cluster{watched: map[model.HostID]bool{}}, Control: control.NewClient(rpc.NewLone(), nil, nil), Outbound: out, Log: slog.New(slog.DiscardHandler)}))
 	r.pipeline.paces = newPaces(1)
 	return r
 }
