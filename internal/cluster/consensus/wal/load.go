@@ -132,6 +132,13 @@ func (l *Log) read(number uint64) (c contents, err error) {
 		if ok {
 			encoded, ok = h.bodyAt(data, at)
 		}
+		if !ok {
+			if data, ok, err = l.mend(data, at); err != nil {
+				return c, err
+			} else if ok {
+				continue
+			}
+		}
 		if !ok && !wasDurable(data, at) {
 			return c, file.SyncData()
 		}
@@ -141,6 +148,28 @@ func (l *Log) read(number uint64) (c contents, err error) {
 		}
 		c.bodies, c.length = append(c.bodies, b), c.length+headerSize+len(encoded)
 	}
+}
+
+// mend returns a segment's bytes with what its echoes repeat, and reports whether that makes a bad record whole. If so, it mends the file too.
+func (l *Log) mend(data []byte, bad position) (_ []byte, whole bool, err error) {
+	mended := echoed(data, bad)
+	if mended == nil {
+		return data, false, nil
+	}
+	h, whole := headerAt(mended, bad)
+	if whole {
+		_, whole = h.bodyAt(mended, bad)
+	}
+	if !whole {
+		return mended, false, nil
+	}
+	file, err := l.fs.OpenReadWrite(l.path(bad.segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	_, err = file.WriteAt(slices.Clone(mended[bad.offset:]), int64(bad.offset))
+	return mended, true, errors.Join(err, file.SyncData())
 }
 
 func (l *Log) replay(stored *core.Stored, number uint64) error {

@@ -35,6 +35,7 @@ type Log struct {
 	// A segment of an earlier run is never written to, as its end may be torn.
 	file            vfs.File
 	length, durable int
+	end             end
 	hasSpare        bool
 
 	state core.State
@@ -76,23 +77,18 @@ func (l *Log) Write(changes []core.Change) error {
 	}
 	needed := l.neededAfter(b.Changes)
 	b.Oldest = needed[0].number
-	record := encodeRecord(position{needed[len(needed)-1].number, l.length}, l.durable, b)
-	if err := writeRecord(l.file, record, l.length, sync); err != nil {
+	at := position{needed[len(needed)-1].number, l.length}
+	record := encodeRecord(at, l.durable, b)
+	written, err := l.end.write(l.file, at, record, sync)
+	if err != nil {
 		return err
 	}
-	l.length += len(record)
+	l.end, l.length = written, l.length+len(record)
 	if sync {
 		l.durable = l.length
 	}
 	l.note(b.Changes, needed)
 	return nil
-}
-
-func writeRecord(file vfs.File, record []byte, offset int, sync bool) error {
-	if _, err := file.WriteAt(record, int64(offset)); err != nil || !sync {
-		return err
-	}
-	return file.SyncData()
 }
 
 // neededAfter returns the segments that still matter once changes are durable.
@@ -155,10 +151,11 @@ func (l *Log) beginSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeRecord(file, record, 0, true), volume.SyncFolder(l.fs, l.dir)); err != nil {
+	written, err := end{}.write(file, position{next.number, 0}, record, true)
+	if err := errors.Join(err, volume.SyncFolder(l.fs, l.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.segments, l.length, l.durable = file, segments, len(record), len(record)
+	l.file, l.end, l.segments, l.length, l.durable = file, written, segments, len(record), len(record)
 	if len(segments) > 1 {
 		l.release(next.number - 1)
 	}

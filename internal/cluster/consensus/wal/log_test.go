@@ -183,21 +183,57 @@ func sealed(t *testing.T) (*vfs.MemFS, *Log) {
 	return fs, log
 }
 
-func TestEveryChangedByteThatWasSyncedIsFound(t *testing.T) {
+func TestEveryChangedByteThatWasSyncedIsFoundOrMended(t *testing.T) {
 	fs, log := sealed(t)
+	_, want := open(t, fs)
 	for _, s := range log.segments {
-		data, err := fs.UnsafeGetFileDataBuffer(log.path(s.number))
+		whole, err := fs.UnsafeGetFileDataBuffer(log.path(s.number))
 		require.NoError(t, err)
-		for i := range data {
+		for i := range whole {
+			changed := fs.CrashClone(vfs.CrashCloneCfg{})
+			data, err := changed.UnsafeGetFileDataBuffer(log.path(s.number))
+			require.NoError(t, err)
 			data[i] ^= 0x10
-			_, stored, err := Open(fs, testDir, testSegment)
-			if s.number == 3 && i >= log.durable {
+			if _, stored, err := Open(changed, testDir, testSegment); err == nil || s.number == 3 && i >= log.durable {
 				require.NoError(t, err, "a torn end is no damage")
-				require.Len(t, stored.Entries, 22)
+				require.Equal(t, want.Entries, plainOf(stored).Entries, "byte %d of segment %d", i, s.number)
 			} else {
 				require.ErrorIs(t, err, ErrDamaged, "byte %d of segment %d", i, s.number)
 			}
-			data[i] ^= 0x10
+		}
+	}
+}
+
+func TestAGarbledBlockIsNeverTakenForATornEnd(t *testing.T) {
+	for seed := range uint64(100) {
+		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		log, _, err := Open(fs, testDir, DefaultSegmentBytes)
+		require.NoError(t, err)
+		entries, lastSynced := 1+random.Uint64N(30), 0
+		for i := range entries {
+			entry := &pb.Entry{Index: new(i + 1), Data: bytes.Repeat([]byte("x"), 1+random.IntN(1<<random.IntN(14)))}
+			lastSynced = log.length
+			require.NoError(t, log.Write([]core.Change{{Entries: []*pb.Entry{entry}, Sync: true}}))
+			for range random.IntN(3) * random.IntN(40) {
+				require.NoError(t, log.Write([]core.Change{{State: &core.State{Commit: i}}}))
+			}
+		}
+		require.NoError(t, log.file.SyncData()) // as after the end of the process alone
+		for block := 0; block < log.length+2*4096; block += 4096 {
+			garbled := fs.CrashClone(vfs.CrashCloneCfg{})
+			data, err := garbled.UnsafeGetFileDataBuffer(log.path(1))
+			require.NoError(t, err)
+			for i := block; i < min(block+4096, len(data)); i++ {
+				data[i] = byte(random.Uint32())
+			}
+			for range 2 { // what is mended stays so
+				if _, stored, err := Open(garbled, testDir, DefaultSegmentBytes); err == nil || block+4096 > lastSynced {
+					require.NoError(t, err, "seed %d, block at %d", seed, block)
+					require.Len(t, stored.Entries, int(entries), "seed %d, block at %d", seed, block)
+				} else {
+					require.ErrorIs(t, err, ErrDamaged)
+				}
+			}
 		}
 	}
 }

@@ -85,8 +85,9 @@ func (h header) encode(at position) []byte {
 	return binary.LittleEndian.AppendUint32(head, at.checksum(head))
 }
 
-func headerAt(segment []byte, at position) (header, bool) {
-	head := segment[at.offset:]
+func headerAt(segment []byte, at position) (header, bool) { return headerIn(segment[at.offset:], at) }
+
+func headerIn(head []byte, at position) (header, bool) {
 	if len(head) < headerSize {
 		return header{}, false
 	}
