@@ -210,7 +210,7 @@ func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 		d.publish(bob, oldHost)
 		d.publish(carol, oldHost)
 		for n := range 2000 {
-			d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":"did:plc:%d"}`, len(d.feed)+1, n))
+			d.feed = append(d.feed, fmt.Sprintf(`{"seq":%d,"did":"did:plc:%d","createdAt":%q}`, len(d.feed)+1, n, time.Now().Add(-d.age).Format(time.RFC3339)))
 		}
 		d.publish(alice, oldHost)
 		d.publish(bob, newHost)
