@@ -236,10 +236,10 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 	if service := n.sequencer.Load(); service != nil {
 		beatReply = service.Beat(beat)
 	}
-	if beatReply.View == nil || beatReply.View.Version < view.Version {
+	if beatReply.View == nil || !beatReply.Leading && beatReply.View.Version < view.Version {
 		beatReply.View = view
 	}
-	if beatReply.View.Version <= beat.ViewVersion {
+	if version := beatReply.View.Version; version == beat.ViewVersion || !beatReply.Leading && version < beat.ViewVersion {
 		beatReply.View = nil
 	}
 	return &beatReply, nil

@@ -162,7 +162,6 @@ func (n *nemesis) mayInterrupt(s *server) {
 func (n *nemesis) crashAll(*server) bool {
 	for _, s := range n.world.servers {
 		s.restartDelay, s.keepsUnsynced = n.world.between(0, 300*ms), false
-		s.mayBeOld = s.mayBeOld || n.world.chance(0.5)
 		s.crash()
 	}
 	return true
@@ -235,7 +234,7 @@ func (n *nemesis) rollBack(s *server) bool {
 	if n.storeLost {
 		old.store = s.disks.store
 	}
-	s.rolledBack, s.mayBeOld = true, true
+	s.rolledBack = true
 	s.disks, n.storeLost, n.amnesiac, n.owed = old, true, s, max(n.world.oracle.committed(), 1)
 	return true
 }

@@ -12,7 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
-const taskInterval, beatInterval = 100 * ms, 100 * ms
+const taskInterval, beatInterval, rollCallTime = 100 * ms, 100 * ms, time.Second
 
 // toLeader runs serve on each server that believes it leads, if the message gets there.
 func (p *process) toLeader(serve func(*sequencer)) {
@@ -30,33 +30,35 @@ func (p *process) toLeader(serve func(*sequencer)) {
 // serves reports whether the node leads, and has made the seq safe in this term.
 func (q *sequencer) serves() bool { return q.Core.Leading() != 0 && q.Core.Leading() == q.resumed }
 
-// resume makes the seq jump unless most voters vouch for their disks.
+// resume makes the seq jump unless most voters vouch for the leader's log.
 func (q *sequencer) resume() {
 	term := q.Core.Leading()
 	if term == 0 || term == q.resuming {
 		return
 	}
-	q.resuming, q.storePlans = term, new(upkeep.StorePlans)
-	voters, sure := q.Core.Status().Voters, 0
-	for _, m := range voters {
-		if s := q.world.serverOf(m.ID); s != nil && !s.mayBeOld {
-			sure++
-		}
+	if term != q.calling {
+		q.calling, q.callEnds = term, q.world.now+rollCallTime
 	}
-	if sure > len(voters)/2 || q.world.sabotage.neverJump {
-		q.resumed = term
+	roll, err := q.Core.Roll(term)
+	if err != nil || !roll.Decided() && q.world.now < q.callEnds {
+		return
+	}
+	q.resuming, q.storePlans = term, new(upkeep.StorePlans)
+	serve := func(state.Result) { q.resumed = term; q.after(0, func() { q.Core.Settle(term) }) }
+	if roll.Vouched() || q.world.sabotage.neverJump {
+		serve(state.Result{})
 		return
 	}
 	summary := q.machine.Summary()
 	q.world.oracle.tally["jump"]++
-	q.propose(state.Command{FirstSeq: plan.SafeSeq(summary.Bounds.Head, q.world.clock())}, func(state.Result) { q.resumed = term })
+	q.propose(state.Command{FirstSeq: plan.SafeSeq(summary.Bounds.Head, q.world.clock())}, serve)
 }
 
 // beat is how a server, voter or not, learns of a leader and of the voters.
 func (q *sequencer) beat() {
 	q.toLeader(func(leader *sequencer) {
 		voters := leader.Core.Status().Voters
-		leader.reply(q.process, func() { q.server.mayBeOld, q.server.disks.lastVoters = false, voters })
+		leader.reply(q.process, func() { q.server.disks.lastVoters = voters })
 	})
 }
 

@@ -68,7 +68,7 @@ func growAndGoBack(join ...int) func(*world) {
 			s.crash()
 		}
 		backup.store = a.disks.store
-		a.disks, a.rolledBack, a.mayBeOld = backup, true, true
+		a.disks, a.rolledBack = backup, true
 	}
 }
 
@@ -118,7 +118,7 @@ func (w *world) runFor(least, most time.Duration) { w.runUntil(w.now + w.between
 // stopAll cuts all power. The servers start again soon, and the messages on their way are gone by then.
 func (w *world) stopAll() {
 	for _, s := range w.servers {
-		s.restartDelay, s.rolledBack, s.mayBeOld = w.between(20*ms, 300*ms), true, true
+		s.restartDelay, s.rolledBack = w.between(20*ms, 300*ms), true
 		s.crash()
 	}
 	for _, r := range w.readers {

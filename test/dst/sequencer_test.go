@@ -31,9 +31,12 @@ type sequencer struct {
 
 	// resuming is the last term that it led, and resumed the last in which it served.
 	resuming, resumed uint64
-	storePlans        *upkeep.StorePlans
-	gate              *gate
-	planner           *planner // nil unless the run is planned
+	// calling is the last term in which it called the roll, until callEnds.
+	calling    uint64
+	callEnds   time.Duration
+	storePlans *upkeep.StorePlans
+	gate       *gate
+	planner    *planner // nil unless the run is planned
 
 	writes   []core.Change
 	tasks    []core.Task

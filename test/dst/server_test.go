@@ -30,8 +30,7 @@ type server struct {
 	keepsUnsynced        bool
 	largestWrite         int // to its log, in bytes of entries
 	rolledBack, broken   bool
-	// mayBeOld is set from a start on a copy, or after a long stop, until a leader answers.
-	mayBeOld, forceAlone bool
+	forceAlone           bool
 
 	process   *process
 	sequencer *sequencer

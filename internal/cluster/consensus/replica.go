@@ -28,7 +28,8 @@ func OpenReplica(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, r.advise(err)
 	}
-	founding := config.ForceAlone || config.Bootstrap && stored.Last().Index == 0
+	first := !config.ForceAlone && config.Bootstrap && stored.Last().Index == 0
+	founding := config.ForceAlone || first
 	if founding {
 		if stored, err = r.found(config, stored); err != nil {
 			return nil, errors.Join(err, r.Log.Close())
@@ -39,6 +40,9 @@ func OpenReplica(config Config) (*Replica, error) {
 	}
 	if founding {
 		r.Core.SkipRecovery()
+	}
+	if first {
+		r.Core.BeginsTheLog()
 	}
 	return r, nil
 }

@@ -91,6 +91,14 @@ func (t *Term) Barrier(ctx context.Context) error {
 	return cmp.Or(err, outcome)
 }
 
+// Roll returns which voters vouch for this leader's log.
+func (t *Term) Roll(ctx context.Context) (core.Roll, error) {
+	return ask(ctx, t.node, func() (core.Roll, error) { return t.node.core.Roll(t.number) })
+}
+
+// Settle says that the log now allows for whatever was lost before this term. Those who then hold it can vouch for a later one.
+func (t *Term) Settle() { t.node.events.Put(func() { t.node.core.Settle(t.number) }) }
+
 // Reconfigure takes one step toward a group of exactly these voters, if there is
 // a safe one, and does not wait. A node joins as a learner and votes once it has
 // caught up. Then others leave; the leader hands over rather than remove itself.

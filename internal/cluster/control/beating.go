@@ -6,12 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// searchInterval replaces HeartbeatInterval while no leader answers.
+	// searchInterval replaces HeartbeatInterval once no leader has answered for searchAfter.
+	searchAfter    = 2 * HeartbeatInterval
 	searchInterval = 25 * time.Millisecond
 	beatTimeout    = time.Second
 )
@@ -63,7 +65,7 @@ func (c *Client) targets() ([]string, time.Duration) {
 	switch silence := time.Since(c.heard); {
 	case silence > cutOffAfter || len(addrs) == 0:
 		addrs = append(addrs, c.seeds...)
-	case silence > 2*HeartbeatInterval:
+	case silence > searchAfter:
 		pause = searchInterval
 	}
 	slices.Sort(addrs)
@@ -75,11 +77,12 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 	defer c.mu.Unlock()
 	changed := beatReply.Removed && !c.removed
 	c.removed = c.removed || beatReply.Removed
-	if beatReply.View != nil && beatReply.View.Version > c.view.Version {
-		c.view, changed = beatReply.View, true
-	}
 	c.outlived = c.outlived || c.contradicts(&beatReply)
-	if beatReply.Leading && (c.leader == nil || beatReply.Term > c.leader.term || beatReply.Term == c.leader.term && !asked.Before(c.asked)) {
+	newest := beatReply.Leading && (c.leader == nil || beatReply.Term > c.leader.term || beatReply.Term == c.leader.term && !asked.Before(c.asked))
+	if view := beatReply.View; view != nil && c.takes(view, addr, newest) {
+		c.view, changed = view, true
+	}
+	if newest {
 		if c.leader == nil || beatReply.Term > c.leader.term {
 			if c.leader != nil {
 				c.leader.end()
@@ -93,4 +96,13 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}
+}
+
+// takes reports whether a view replaces the client's. The leader's always does, even with a lower version, since
+// the other may be from a log that was lost. Those of other nodes only help to find a leader.
+func (c *Client) takes(view *model.View, from string, leadersNewest bool) bool {
+	if leadersNewest {
+		return view.Version != c.view.Version
+	}
+	return view.Version > c.view.Version && (time.Since(c.heard) > searchAfter || from == c.leader.addr)
 }

@@ -113,3 +113,14 @@ func TestNoCallIsMadeOnceItsContextHasEnded(t *testing.T) {
 	_, err := Call(ctx, client, ConfirmBounds, &None{})
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestTheLeadersViewReplacesOneFromALostLog(t *testing.T) {
+	client := NewClient(nil, nil, nil)
+	lost := HeartbeatReply{View: &model.View{Version: 900}}
+	client.absorb("worker", time.Now(), lost)
+	require.EqualValues(t, 900, client.View().Version)
+	client.absorb("leader", time.Now(), HeartbeatReply{Term: 2, Leading: true, View: &model.View{Version: 8}})
+	client.heard = time.Now().Add(time.Hour) // however slowly the test runs
+	client.absorb("worker", time.Now(), lost)
+	require.EqualValues(t, 8, client.View().Version)
+}

@@ -31,7 +31,7 @@ type Vitals struct {
 	// Release names the node's program, and Version is the highest that it can apply.
 	Release string
 	Version model.ClusterVersion
-	// MayBeOld is set until a leader has answered the node, since its folder may be an older copy.
+	// MayBeOld is set until a leader has answered the node, since its folder may be an older copy. Version5 has no use for it.
 	MayBeOld bool
 	// Short is set by a sequencer whose disk is down to its reserve.
 	Short bool `cbor:",omitempty"`
@@ -64,7 +64,7 @@ type Audience struct {
 type HeartbeatReply struct {
 	Term    uint64
 	Leading bool
-	View    *model.View // only if it is newer than the node's
+	View    *model.View // only if it is newer than the node's, or is the leader's and differs
 	Removed bool        // the node is no longer a member
 
 	// The rest is set only by the leader.

@@ -21,8 +21,12 @@ const knockInterval = 100 * time.Millisecond
 // judgeNodes runs apart from watchNodes, which waits for commits that a degraded leader is slow to make.
 func (s *Service) judgeNodes(ctx context.Context) error {
 	for wait.Sleep(ctx, watchInterval) {
+		view := s.state.Summary().View
+		if self, _ := view.Node(s.Self.ID); !self.Voter && s.raft.Status().Leader != s.Self.ID {
+			s.contacts.Reset(time.Now())
+		}
 		contacts, _ := s.contacts.All(time.Now())
-		s.judge.Observe(time.Now(), s.state.Summary().View, contacts)
+		s.judge.Observe(time.Now(), view, contacts)
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -18,37 +18,52 @@ const (
 )
 
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
-// part of the log can have used unless most voters know their disks to be current.
-func (o *leadership) resumeSeq(current bool) error {
+// part of the log can have used unless most voters vouch for this one.
+func (o *leadership) resumeSeq(vouched bool) error {
 	summary := o.state.Summary()
 	next := max(summary.Bounds.Head+1, o.FirstSeq)
-	if !current {
+	if !vouched {
 		next = plan.SafeSeq(next-1, o.now())
 	}
-	if next == summary.Bounds.Head+1 {
-		return nil
+	if next != summary.Bounds.Head+1 {
+		if _, err := o.commit(o.ctx, &state.Command{FirstSeq: next}); err != nil {
+			return err
+		}
+		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", next, "disks_may_be_old", !vouched)
 	}
-	if _, err := o.commit(o.ctx, &state.Command{FirstSeq: next}); err != nil {
-		return err
-	}
-	o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", next, "disks_may_be_old", !current)
+	o.term.Settle()
 	return nil
 }
 
-// rollCall waits to hear the clocks of most members, and reports whether most voters have followed a leader since they started.
-// One of those was then in every quorum. A voter that has just started cannot tell its disk from an older copy, however it looks.
-func (o *leadership) rollCall() (disksAreCurrent bool) {
+// rollCall waits to hear the clocks of most members, and reports whether most voters vouch for this leader's log.
+func (o *leadership) rollCall() (vouched bool) {
+	began := time.Now()
+	o.contacts.BeginTerm(o.state.Summary().View, began)
 	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
 	defer cancel()
-	voters, members := o.raft.Status().Voters, max(len(o.state.Summary().View.Nodes), len(o.Founders))
+	members := max(len(o.state.Summary().View.Nodes), len(o.Founders))
 	for {
+		roll, err := o.term.Roll(o.ctx)
+		if err != nil {
+			return false
+		}
+		if !o.state.Summary().View.Reached(model.Version5) {
+			o.takeWord(roll, began)
+		}
 		contacts, _ := o.contacts.All(time.Now())
-		isHeard := func(voter consensus.Member) bool { return contacts[voter.ID].Node.ID == voter.ID }
-		heard := model.Count(voters, isHeard)
-		sure := model.Count(voters, func(voter consensus.Member) bool { return isHeard(voter) && !contacts[voter.ID].Vitals.MayBeOld })
-		disksAreCurrent = sure > len(voters)/2
-		if (disksAreCurrent || heard == len(voters)) && len(contacts) > members/2 || !wait.Sleep(ctx, rollCallPoll) {
-			return disksAreCurrent
+		if roll.Decided() && plan.CountAlive(contacts) > members/2 || !wait.Sleep(ctx, rollCallPoll) {
+			return roll.Vouched()
+		}
+	}
+}
+
+// takeWord lets a heartbeat of this term stand for a voter's testimony, since a node of Version4 neither gives one nor makes others sure.
+func (o *leadership) takeWord(roll core.Roll, began time.Time) {
+	for id, vouches := range roll.Vouches {
+		if vitals, heard := o.contacts.VitalsSince(id, began); heard {
+			roll.Vouches[id] = vouches || !vitals.MayBeOld
+		} else if !vouches {
+			delete(roll.Vouches, id)
 		}
 	}
 }

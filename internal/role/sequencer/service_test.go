@@ -70,7 +70,7 @@ func TestSealedOrderRecordsAreReadBackAndTrimmed(t *testing.T) {
 	require.Equal(t, model.Sequenced, <-r.send())
 	r.age(40 * time.Minute)
 	r.awaitTrimmed(6)
-	require.Equal(t, []model.Seq{7}, r.orderLog())
+	require.Equal(t, []model.Seq{r.state.Summary().Bounds.Head}, r.orderLog())
 	r.eventually(func() bool { return call(r, control.GetStatus, control.None{}).Extents == 1 })
 }
 

@@ -75,3 +75,6 @@ func (c *Child) Terminate() error {
 		return errors.New("it was still running " + termGrace.String() + " after SIGTERM")
 	}
 }
+
+// Pid is the process's id.
+func (c *Child) Pid() int { return c.process.Pid }

@@ -78,6 +78,7 @@ type Core struct {
 	recovery   recovery
 	leadership leadership
 	compaction compaction
+	witness    witness
 }
 
 // write is a change on its way to the disk, with the messages that wait for it.
@@ -101,6 +102,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		applied: applied,
 		peers:   map[model.NodeID]peer{},
 	}
+	c.witness.note(c.last)
 	if c.installing = applied < stored.Base.Index; c.installing {
 		applied, c.out.Apply = stored.Base.Index, []Task{{Restore: stored.Base.Index}}
 	}
@@ -191,6 +193,7 @@ func (c *Core) store(m *pb.Message, sync bool) {
 		c.last, c.history = positionOf(w.Entries[n-1]), c.history.extend(w.Entries)
 		c.unapplied += sizeOf(w.Entries)
 	}
+	c.witness.note(c.last)
 	if m.GetTerm() != 0 {
 		c.state = State{m.GetTerm(), m.GetVote(), m.GetCommit()}
 		w.State = new(c.state)

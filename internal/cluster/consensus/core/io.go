@@ -67,6 +67,10 @@ type Envelope struct {
 	// Confirmed and Base go with a heartbeat: an entry that the follower has confirmed, and the last that the leader has dropped.
 	Confirmed Position `cbor:",omitzero"`
 	Base      uint64   `cbor:",omitempty"`
+	// Settled goes with a heartbeat too: a follower that has Confirmed lacks nothing that the leader counts on it for.
+	Settled bool `cbor:",omitempty"`
+	// Testimony goes with an acknowledgement of entries.
+	Testimony Testimony `cbor:",omitzero"`
 	// Committed goes with a pre-vote or its answer: the entry of the sender's membership.
 	Committed Position `cbor:",omitzero"`
 	// Lost is the term of a heartbeat whose Confirmed the follower does not have.

@@ -29,6 +29,10 @@ type leadership struct {
 	handing   int    // ticks spent waiting for a successor to catch up
 	// recentCommits holds the commit index of two moments, the older first.
 	recentCommits [2]uint64
+
+	electedWith Position // the last entry of the earlier terms
+	testimonies map[model.NodeID]Testimony
+	settledAt   uint64 // the last index at the call of Settle; 0 before
 }
 
 type barrier struct {
@@ -58,6 +62,7 @@ func (c *Core) followLeadership() {
 	if term != c.leadership.term {
 		c.leadership.close()
 		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
+		c.leadership.electedWith, c.leadership.testimonies = c.last, map[model.NodeID]Testimony{}
 	}
 }
 

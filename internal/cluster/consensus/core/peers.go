@@ -43,6 +43,7 @@ func (c *Core) Receive(e Envelope) {
 	case e.Raft != nil:
 		c.leadersBase = max(c.leadersBase, e.Base)
 		c.receiveRaft(e.Raft)
+		c.takeTestimony(e)
 		c.learnCommit(e.From.ID, e.Committed)
 	}
 }
@@ -114,6 +115,7 @@ func (c *Core) send(m *pb.Message) {
 			e.Confirmed = c.log.position(index)
 		}
 		m.Commit = new(min(m.GetCommit(), e.Confirmed.Index))
+		e.Settled = c.leadership.settledAt != 0 && e.Confirmed.Index >= c.leadership.settledAt
 		c.post(e)
 	default:
 		// Nothing is applied anywhere before it is on the leader's disk, so recovery
@@ -121,7 +123,7 @@ func (c *Core) send(m *pb.Message) {
 		if m.Commit != nil {
 			m.Commit = new(min(m.GetCommit(), c.durableIndex()))
 		}
-		c.post(Envelope{To: c.locate(to), Raft: m})
+		c.post(Envelope{To: c.locate(to), Raft: m, Testimony: c.testimonyWith(m)})
 	}
 }
 

@@ -34,6 +34,7 @@ type Heartbeats struct {
 	mu     sync.Mutex
 	looked time.Time
 	ran    time.Duration
+	since  time.Duration // from when a node with no heartbeat has had reason to call
 	last   map[model.NodeID]heartbeat
 	// By address, when the last message of any kind came, and when a connection was last refused.
 	heard, refused map[string]time.Duration
@@ -89,6 +90,28 @@ func (h *Heartbeats) Forget(id model.NodeID) {
 	delete(h.last, id)
 }
 
+// Reset is for as long as this node is no voter. Nobody then calls it, so no silence means anything.
+func (h *Heartbeats) Reset(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	clear(h.last)
+	h.since = h.advance(now)
+}
+
+// BeginTerm gives a grace to the nodes that are up in the view, and that this one has long not heard:
+// the last leader did hear them, or there was none, so it may be this node that was cut off.
+func (h *Heartbeats) BeginTerm(view *model.View, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ran := h.advance(now)
+	for _, n := range view.Nodes {
+		if last, heard := h.last[n.ID]; !n.Down && (heard && ran-last.at > staleAfter || !heard && ran-h.since > startGrace) {
+			delete(h.last, n.ID)
+			h.since = ran
+		}
+	}
+}
+
 // All returns every contact, and the silence of a node that has never called.
 func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard time.Duration) {
 	h.mu.Lock()
@@ -98,17 +121,23 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 		alive := min(max(last.at, h.heard[last.Node.Addr]), last.at+staleAfter-DownAfter)
 		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Skew: last.skew, Vitals: last.Vitals}
 	}
-	return all, ran - startGrace
+	return all, ran - h.since - startGrace
 }
 
 // Vitals returns a node's last figures.
 func (h *Heartbeats) Vitals(id model.NodeID) control.Vitals {
+	vitals, _ := h.VitalsSince(id, time.Time{})
+	return vitals
+}
+
+// VitalsSince returns a node's figures, if they came after a moment.
+func (h *Heartbeats) VitalsSince(id model.NodeID, since time.Time) (_ control.Vitals, heard bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if last, ok := h.last[id]; ok {
-		return last.Vitals
+	if last, ok := h.last[id]; ok && last.received.After(since) {
+		return last.Vitals, true
 	}
-	return control.Vitals{}
+	return control.Vitals{}, false
 }
 
 // Time is the leader's own, unless that is far from the median of the nodes that are heard.

@@ -43,3 +43,41 @@ func TestWhatCountsAsSilence(t *testing.T) {
 	beat(0, false)
 	require.True(t, after(0, 0, idle).alive())
 }
+
+func TestANewLeaderDeclaresNobodyDownOnOldHeartbeats(t *testing.T) {
+	view := &model.View{Nodes: []model.Node{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}}
+	for name, c := range map[string]struct {
+		unheard time.Duration
+		begin   func(*Heartbeats, time.Time)
+	}{
+		"it was a spare": {time.Second, (*Heartbeats).Reset},
+		"it was cut off": {time.Minute, func(h *Heartbeats, now time.Time) { h.BeginTerm(view, now) }},
+	} {
+		now := time.Unix(1e6, 0)
+		h := NewHeartbeats(now)
+		downAfter := func(d time.Duration) []model.Node {
+			for end := now.Add(d); now.Before(end); now = now.Add(25 * ms) {
+				h.Record(&control.Heartbeat{Node: view.Nodes[0], Clock: now}, now)
+			}
+			contacts, unheard := h.All(now)
+			return Nodes(view, contacts, unheard, nil, new(Judge))
+		}
+		h.Record(&control.Heartbeat{Node: view.Nodes[1], Clock: now}, now)
+		require.NotEmpty(t, downAfter(c.unheard), name)
+		c.begin(h, now)
+		require.Empty(t, downAfter(time.Second), name)
+		require.Len(t, downAfter(startGrace), 2, name)
+	}
+}
+
+func TestANewLeaderKnowsAtOnceThatTheLastOneIsGone(t *testing.T) {
+	now, old := time.Unix(1e6, 0), model.Node{ID: 1, Addr: "a"}
+	h := NewHeartbeats(now)
+	h.Record(&control.Heartbeat{Node: old, Clock: now}, now)
+	for end := now.Add(time.Second); now.Before(end); now = now.Add(25 * ms) {
+		h.All(now)
+	}
+	h.BeginTerm(&model.View{Nodes: []model.Node{old}}, now)
+	contacts, _ := h.All(now)
+	require.Equal(t, time.Second, contacts[1].Silence)
+}

@@ -59,6 +59,11 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 
 func (c Contact) alive() bool { return c.Silence <= DownAfter && !c.Gone }
 
+// CountAlive is how many nodes are heard just now.
+func CountAlive(contacts map[model.NodeID]Contact) int {
+	return model.Count(slices.Collect(maps.Values(contacts)), Contact.alive)
+}
+
 // MayBeGone reports whether a proof that the node's process has ended would save time.
 func (c Contact) MayBeGone() bool {
 	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter

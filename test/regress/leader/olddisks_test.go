@@ -1,0 +1,71 @@
+//go:build regress
+
+package leader
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// W2. The voter that was cut off remembers a heartbeat of the dead one, which vouched for a disk that nobody can now ask.
+func TestNoSeqIsUsedTwiceWhenOneRunningVoterMeetsAnOldDisk(t *testing.T) {
+	w := newWorld(t, alike(3))
+	w.addAuthors(2)
+	w.requireFlow(w.nodes[0])
+	apart, others := w.leader()
+	old, lost := others[0], others[1]
+	old.Kill()
+	putBack := w.snapshot(old)
+	w.start(old)
+	w.awaitHealth(old)
+	w.requireFlow(old)
+
+	w.cut(apart.addr, old.addr, lost.addr)
+	var used int64
+	for range 5 {
+		used = w.requireFlow(old).Last().Seq
+	}
+	lost.Kill()
+	old.Kill()
+	putBack()
+	w.mend()
+	w.start(old)
+	harness.Await(t, func() error { return old.SkipRecovery(t.Context()) })
+	w.awaitHealth(old)
+
+	require.Contains(t, old.Output()+apart.Output(), "the seq jumps")
+	harness.Subscribe(t, old.URL, used).AwaitRefusal(t, "OutdatedCursor")
+}
+
+// S5.
+func TestNodesDropTheViewOfALostLog(t *testing.T) {
+	w := newWorld(t, []string{allRoles, "edge", "edge"})
+	voter, running, stopped := w.nodes[0], w.nodes[1], w.nodes[2]
+	voter.Kill()
+	putBack := w.snapshot(voter)
+	w.start(voter)
+	w.awaitHealth(w.nodes...)
+	stopped.Kill()
+	harness.Await(t, func() error {
+		for _, member := range w.status(running).Nodes {
+			if member.Addr == stopped.addr && len(member.Conditions) > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s is not down", stopped.addr)
+	})
+	for i := range 150 { // each is a new view, and the new log will not have so many entries while the test waits
+		voter.Do(t, "consumers", "ban", fmt.Sprint("192.0.2.", i))
+	}
+
+	voter.Kill()
+	putBack()
+	w.start(voter, stopped)
+	running.AwaitEnd(t)
+	w.start(running)
+	w.awaitHealth(w.nodes...)
+}

@@ -1,0 +1,184 @@
+//go:build regress
+
+// Package leader stages the faults that a leader must see through: old disks, wrong clocks, bad links and stuck nodes.
+package leader
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+const allRoles = "ingest,store,sequencer,edge"
+
+// world is a cluster whose links can fail, and hosts with one account each.
+type world struct {
+	*network
+	directory *harness.Directory
+	nodes     []*node
+	authors   []*author
+}
+
+type node struct {
+	*harness.Node
+	addr  string // at which the others reach it
+	flags []string
+}
+
+type author struct {
+	*atptest.Account
+	host *harness.Host
+	addr string
+	mu   sync.Mutex
+	seq  int64
+}
+
+// newWorld starts a node for each set of roles.
+func newWorld(t *testing.T, roles []string, flags ...string) *world {
+	t.Parallel()
+	w := &world{network: newNetwork(t), directory: harness.NewDirectory(t)}
+	var join []string
+	for _, role := range roles {
+		n := &node{Node: harness.NewNode(t, w.directory.URL)}
+		n.addr = w.proxy(n.ClusterAddr)
+		n.flags = append([]string{"--advertise", n.addr, "--roles", role}, flags...)
+		w.nodes, join = append(w.nodes, n), append(join, n.addr)
+	}
+	for _, n := range w.nodes {
+		n.Join = join
+		w.start(n)
+	}
+	w.nodes[0].Do(t, "cluster", "init")
+	w.awaitHealth(w.nodes...)
+	return w
+}
+
+func alike(count int) []string { return slices.Repeat([]string{allRoles}, count) }
+
+func (w *world) start(nodes ...*node) {
+	for _, n := range nodes {
+		n.Start(w.t, n.flags...)
+		w.own(n.addr, n.Pid())
+	}
+}
+
+func (w *world) awaitHealth(nodes ...*node) {
+	w.t.Helper()
+	for _, n := range nodes {
+		harness.AwaitHealth(w.t, n.Node)
+	}
+}
+
+// awaitUnhealthy waits until a node's health fails with a text.
+func (w *world) awaitUnhealthy(n *node, text string) {
+	w.t.Helper()
+	harness.Await(w.t, func() error {
+		if err := n.Health(w.t.Context()); err == nil || !strings.Contains(err.Error(), text) {
+			return fmt.Errorf("the health of %s is %v, and should fail with %q", n.addr, err, text)
+		}
+		return nil
+	})
+}
+
+func (w *world) addAuthors(count int) {
+	for range count {
+		a := &author{Account: atptest.NewAccount(fmt.Sprint("author", len(w.authors))), host: harness.NewHost(w.t)}
+		a.addr = w.proxy(a.host.Name)
+		w.directory.Publish(a.DID, a.Document("http://"+a.name()))
+		harness.Await(w.t, func() error { return w.nodes[0].RequestCrawl(w.t.Context(), a.name()) })
+		w.authors = append(w.authors, a)
+	}
+}
+
+func (a *author) name() string { return strings.Replace(a.addr, "127.0.0.1", "localhost", 1) }
+
+func (a *author) post(t *testing.T) harness.Event {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.seq++
+	return a.host.Send(t, a.Post().Frame(a.seq), nil)
+}
+
+// keepPosting gives the hosts a light load until the test ends.
+func (w *world) keepPosting() {
+	var posting sync.WaitGroup
+	w.t.Cleanup(posting.Wait)
+	for _, a := range w.authors {
+		posting.Go(func() {
+			for ; w.t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				a.post(w.t)
+			}
+		})
+	}
+}
+
+// requireFlow has every account commit, and returns a node's feed once that has all the commits.
+func (w *world) requireFlow(n *node) (history harness.History) {
+	w.t.Helper()
+	var sent []harness.Event
+	for _, a := range w.authors {
+		sent = append(sent, a.post(w.t))
+	}
+	// A node may close its consumers during a fault, so each try has a connection of its own.
+	harness.Await(w.t, func() error {
+		if err := n.Health(w.t.Context()); err != nil {
+			return err
+		}
+		feed := harness.Subscribe(w.t, n.URL, 0)
+		ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
+		defer cancel()
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			history = feed.History()
+			if !slices.ContainsFunc(sent, func(e harness.Event) bool { return history.Head(e.DID).Rev < e.Rev }) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the feed of %s has %d events, and lacks an account's newest commit", n.addr, len(history))
+	})
+	require.NoError(w.t, history.Check())
+	return history
+}
+
+func (w *world) status(n *node) (cluster admin.Cluster) {
+	w.t.Helper()
+	harness.Await(w.t, func() (err error) { cluster, err = n.Cluster(w.t.Context()); return err })
+	return cluster
+}
+
+// leader returns the node that leads, and the others.
+func (w *world) leader() (*node, []*node) {
+	w.t.Helper()
+	addr := w.status(w.nodes[0]).Leader
+	at := slices.IndexFunc(w.nodes, func(n *node) bool { return n.addr == addr })
+	return w.nodes[at], slices.Concat(w.nodes[:at], w.nodes[at+1:])
+}
+
+func addrs(nodes ...*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.addr)
+	}
+	return all
+}
+
+// snapshot copies the folder of a node that has been killed, and returns what puts the copy back.
+func (w *world) snapshot(n *node) (putBack func()) {
+	saved := w.t.TempDir()
+	require.NoError(w.t, os.CopyFS(saved, os.DirFS(n.Data)))
+	return func() {
+		require.NoError(w.t, os.RemoveAll(n.Data))
+		require.NoError(w.t, os.CopyFS(n.Data, os.DirFS(saved)))
+	}
+}
