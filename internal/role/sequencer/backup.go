@@ -2,10 +2,12 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, control.None]) error {
@@ -18,15 +20,20 @@ func (s *Service) sendState(ctx context.Context, caller *rpc.Pipe[[]byte, contro
 			return err
 		}
 		defer snapshot.Close()
-		_, err = snapshot.WriteTo(pipeWriter{caller})
+		_, err = snapshot.WriteTo(pipeWriter{ctx, caller})
 		return err
 	})
 }
 
+// pipeWriter gives up when its context ends, since the next term cannot begin while a call of this one waits for a slow reader.
 type pipeWriter struct {
-	*rpc.Pipe[[]byte, control.None]
+	ctx  context.Context
+	pipe *rpc.Pipe[[]byte, control.None]
 }
 
 func (w pipeWriter) Write(data []byte) (int, error) {
-	return len(data), w.Send(new(slices.Clone(data)))
+	part, sent := slices.Clone(data), make(chan error, 1)
+	go func() { sent <- w.pipe.Send(&part) }() // it ends with the call
+	err, ended := wait.Receive(w.ctx, sent)
+	return len(data), errors.Join(err, ended)
 }

@@ -60,7 +60,7 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		wait.Send(ctx, proposals, next)
 		return nil
 	})
-	stage(func() error {
+	go stage(func() error {
 		next, err := wait.Receive(ctx, proposals)
 		if err != nil {
 			return err
@@ -73,6 +73,7 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		receipt.Fenced = next.fenced
 		return pipe.Send(&receipt)
 	})
+	<-ctx.Done() // a stage that waits for the caller must not hold up the next term
 	return context.Cause(ctx)
 }
 
