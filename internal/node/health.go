@@ -48,6 +48,8 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "this node's clock has leapt, and does not date events: correct it or, if it is right, restart the node"
 	case self.BadClock:
 		warning = "this node's clock disagrees with its peers', so it reads no hosts"
+	case !model.ClocksAgree(time.Now(), n.control.Now()):
+		warning = "this node's clock is wrong, going by its peers' or the directory's, and does not date events: correct it"
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
 	case beatReply.Archive.Warning != "":

@@ -51,7 +51,7 @@ func (q *sequencer) resume() {
 	}
 	summary := q.machine.Summary()
 	q.world.oracle.tally["jump"]++
-	q.propose(state.Command{FirstSeq: plan.SafeSeq(summary.Bounds.Head, q.world.clock())}, serve)
+	q.propose(*plan.Resume(summary, 0, false, q.world.clock()), serve)
 }
 
 // beat is how a server, voter or not, learns of a leader and of the voters.

@@ -64,6 +64,16 @@ func (c *Client) LastReply() (beatReply HeartbeatReply, recent bool) {
 	return c.beatReply, time.Since(c.heard) < cutOffAfter
 }
 
+// Now is the cluster's time, which this node's clock may be far from.
+func (c *Client) Now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.beatReply.Time.IsZero() {
+		return time.Now()
+	}
+	return c.beatReply.Time.Add(time.Since(c.heard))
+}
+
 // Removed reports whether the cluster has removed this node.
 func (c *Client) Removed() bool {
 	c.mu.Lock()

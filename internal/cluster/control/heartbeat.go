@@ -70,6 +70,8 @@ type HeartbeatReply struct {
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
+	// Time is the cluster's. A leader of Version4 gives none.
+	Time time.Time `cbor:",omitzero"`
 	// Following is what ingest nodes set their budgets by.
 	Following model.Following
 	// EdgeShare is the weight of consumers that each edge would have if all had as much.

@@ -55,6 +55,9 @@ func (s *Service) handleCalls() {
 }
 
 func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
+	if err := o.awaitClock(ctx); err != nil {
+		return nil, err
+	}
 	// Until the first voters are seated, a seq would rest on one disk.
 	err := o.await(ctx, func(s *state.Summary) bool {
 		n, member := s.View.Node(*node)

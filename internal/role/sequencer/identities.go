@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -40,7 +39,7 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 	cursor := ids.o.state.Summary().DirectoryCursor
 	if cursor == "" {
 		// It goes ahead of every lookup's answer, so that no later leader starts later.
-		cursor = directory.Before(time.Now())
+		cursor = directory.Before(ids.o.now())
 		ids.absorb(directory.Update{Cursor: cursor})
 	}
 	room := semaphore.NewWeighted(changesInFlight)

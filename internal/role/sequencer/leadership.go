@@ -37,7 +37,6 @@ type leadership struct {
 	recentStatus recentStatus
 	archive      atomic.Pointer[model.ArchiveStatus]
 	pressure     pressure
-	clock        atomic.Pointer[clockSetting]
 	traffic      atomic.Pointer[recentTraffic]
 }
 
@@ -73,7 +72,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
 		{voterInterval, o.upgrade},
-		{voterInterval, o.setClock},
+		{dateInterval, o.checkClock},
 		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{admitInterval, o.mendHomes()},
@@ -104,7 +103,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 // prepare records what must precede the first batch.
 func (o *leadership) prepare() error {
 	current := o.rollCall()
-	if err := errors.Join(o.setClock(), o.upgrade()); err != nil {
+	if err := errors.Join(o.checkClock(), o.upgrade()); err != nil {
 		return err
 	}
 	summary := o.state.Summary()

@@ -27,6 +27,7 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 		}
 		contacts, _ := s.contacts.All(time.Now())
 		s.judge.Observe(time.Now(), view, contacts)
+		s.compareClocks()
 	}
 	return nil
 }

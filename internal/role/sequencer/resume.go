@@ -7,7 +7,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -21,15 +20,11 @@ const (
 // part of the log can have used unless most voters vouch for this one.
 func (o *leadership) resumeSeq(vouched bool) error {
 	summary := o.state.Summary()
-	next := max(summary.Bounds.Head+1, o.FirstSeq)
-	if !vouched {
-		next = plan.SafeSeq(next-1, o.now())
-	}
-	if next != summary.Bounds.Head+1 {
-		if _, err := o.commit(o.ctx, &state.Command{FirstSeq: next}); err != nil {
+	if jump := plan.Resume(summary, o.FirstSeq, vouched, o.now()); jump != nil {
+		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
 		}
-		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", next, "disks_may_be_old", !vouched)
+		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
 	}
 	o.term.Settle()
 	return nil

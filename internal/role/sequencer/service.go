@@ -74,6 +74,7 @@ type Service struct {
 	raft       *consensus.Node
 	contacts   *plan.Heartbeats
 	judge      plan.Judge
+	clock      plan.Clock
 	metrics    *metrics
 	short      atomic.Bool
 	leadership atomic.Pointer[leadership]
@@ -148,7 +149,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
 		o.pressure.tell(&beatReply)
-		beatReply.Formed = summary.Formed
+		beatReply.Formed, beatReply.Time = summary.Formed, s.now()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.fence.problem()
 		beatReply.RetentionWarning = retentionWarning(summary)

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
@@ -140,20 +139,15 @@ func (h *Heartbeats) VitalsSince(id model.NodeID, since time.Time) (_ control.Vi
 	return control.Vitals{}, false
 }
 
-// Time is the leader's own, unless that is far from the median of the nodes that are heard.
-// Of two clocks the earlier counts, since only a time that is too early can be put right.
-func (h *Heartbeats) Time(own, now time.Time) time.Time {
+// Clocks returns the present time of each node that is heard, but for those that the view has as wrong.
+func (h *Heartbeats) Clocks(view *model.View, now time.Time) (times []time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var times []time.Time
-	for _, last := range h.last {
-		if age := now.Sub(last.received); age < staleAfter {
+	for id, last := range h.last {
+		n, _ := view.Node(id)
+		if age := now.Sub(last.received); age < staleAfter && !n.BadClock {
 			times = append(times, cmp.Or(last.Believed, last.Clock).Round(0).Add(age))
 		}
 	}
-	slices.SortFunc(times, time.Time.Compare)
-	if median := (len(times) - 1) / 2; len(times) > 1 && times[median].Sub(own).Abs() > maxSkew {
-		return times[median]
-	}
-	return own
+	return times
 }

@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 const (
@@ -11,15 +13,56 @@ const (
 	seqEpoch = 1_767_225_600_000_000
 	// seqStride divides seqEpoch, so that a seq which an earlier release put at the Unix time stays there.
 	seqStride = seqEpoch / 16
+	// blindJump is how far the seq jumps when the clock is behind the log: hours of the busiest
+	// feed, yet so little of the clock that a jump from an earlier copy soon passes it.
+	blindJump = int64(time.Minute / time.Microsecond)
 )
 
-// SafeSeq is above every seq that can have followed from a state at head. It is the
-// microseconds since seqEpoch, which rise faster than any feed, and are the same for
-// every copy of the state. A head that is above them adds as many strides as it needs.
-func SafeSeq(head model.Seq, now time.Time) model.Seq {
-	next := now.UnixMicro() - seqEpoch
-	if next <= head {
-		next += ((head-next)/seqStride + 1) * seqStride
+// Resume returns the command with which a term begins, or nil if the seq goes on as it is.
+//
+// Unless the log is vouched for, the seq jumps above all that can have followed from this state: to the
+// microseconds since seqEpoch, which rise faster than any feed, plus some strides. Only a first seq above
+// that adds strides, and nothing takes one away, so every copy of the state jumps higher on a later day.
+func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *state.Command {
+	next, strides := s.Bounds.Head+1, stridesOf(s, now)
+	if vouched && first <= next {
+		return nil
 	}
-	return next
+	if first > next {
+		next, strides = first, max(strides, stridesAbove(first-1, now.UnixMicro()))
+	}
+	if byClock := clockSeq(now.UnixMicro()) + strides*seqStride; !vouched && byClock >= next {
+		next = byClock
+	} else if !vouched {
+		next += blindJump
+	}
+	command := &state.Command{FirstSeq: next}
+	if s.View.Reached(model.Version5) {
+		command.Strides = &strides
+	}
+	return command
+}
+
+func clockSeq(unixMicros int64) model.Seq { return max(0, unixMicros-seqEpoch) }
+
+// stridesAbove is how many strides take the clock's seq above another.
+func stridesAbove(seq model.Seq, unixMicros int64) int64 {
+	if seq == 0 {
+		return 0
+	}
+	return max(0, seq-clockSeq(unixMicros)+seqStride) / seqStride
+}
+
+// stridesOf works the number out for a state that does not record it, from each seq whose time is known.
+func stridesOf(s *state.Summary, now time.Time) (strides int64) {
+	if s.Strides != nil {
+		return *s.Strides
+	}
+	logged := s.NextMicros
+	for _, j := range s.Bounds.Jumps {
+		if logged = max(logged, j.UntilMicros); j.UntilMicros != 0 {
+			strides = max(strides, stridesAbove(j.Next-1, max(j.FromMicros, j.UntilMicros)))
+		}
+	}
+	return max(strides, stridesAbove(s.Bounds.Head, cmp.Or(logged, now.UnixMicro())))
 }

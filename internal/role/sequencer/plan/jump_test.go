@@ -2,34 +2,65 @@ package plan
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
+
+var newYear = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func stateAt(version model.ClusterVersion, head model.Seq) (s state.Summary) {
+	s.View, s.Bounds.Head = &model.View{ClusterVersion: version}, head
+	return s
+}
+
+// resumed is the state once a term has begun.
+func resumed(s state.Summary, first model.Seq, vouched bool, now time.Time) state.Summary {
+	c := Resume(&s, first, vouched, now)
+	s.Bounds.Jumps = append(slices.Clip(s.Bounds.Jumps), model.Jump{After: s.Bounds.Head, Next: c.FirstSeq, FromMicros: s.NextMicros, UntilMicros: now.UnixMicro()})
+	s.Bounds.Head, s.Strides = c.FirstSeq-1, c.Strides
+	return s
+}
 
 func TestNoCopyOfAnyEarlierStateJumpsToASeqThatWasUsed(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 200 {
-		now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-		copies, used := []model.Seq{random.Int64N(1e10) + random.Int64N(2)*5e14}, model.Seq(0)
+	for i := range 600 {
+		now, version := newYear, model.Version4+model.ClusterVersion(i%2)
+		// The clock soon overtakes the third of these.
+		first := 2 + random.Int64N(1e10) + []model.Seq{0, 5e14, clockSeq(now.UnixMicro())}[i%3]
+		copies, used := []state.Summary{resumed(stateAt(version, 0), first, true, now)}, first
 		for range 20 {
 			now = now.Add(time.Millisecond << random.IntN(30))
-			head := copies[random.IntN(len(copies))]
-			next := SafeSeq(head, now)
-			require.Greater(t, next, max(used, head))
-			require.Less(t, next, model.Seq(1e15), "/subscribe takes a cursor from here on for a time")
+			old := copies[random.IntN(len(copies))]
+			s := resumed(old, 0, false, now)
+			require.GreaterOrEqual(t, s.Bounds.Head, max(used, old.Bounds.Head))
+			require.Less(t, s.Bounds.Head, model.Seq(1e15), "/subscribe takes a cursor from here on for a time")
 			ran := time.Millisecond << random.IntN(30)
-			now, used = now.Add(ran), next+random.Int64N(ran.Microseconds()/2)
-			copies = append(copies, used)
+			now, used = now.Add(ran), s.Bounds.Head+1+random.Int64N(ran.Microseconds()/2)
+			s.Bounds.Head, s.NextMicros = used, now.UnixMicro()
+			if version == model.Version5 {
+				s.Bounds.Jumps = nil // they expire
+			}
+			copies = append(copies, s)
 		}
 	}
 }
 
-func TestAJumpStaysAtTheUnixTimeAndSurvivesASlowClock(t *testing.T) {
-	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	require.Equal(t, now.UnixMicro(), SafeSeq(now.UnixMicro()-5, now))
-	require.EqualValues(t, seqStride, SafeSeq(7, time.Unix(0, 0)))
+func TestAJumpStaysAtTheUnixTime(t *testing.T) {
+	require.Equal(t, newYear.UnixMicro(), Resume(new(stateAt(model.Version5, newYear.UnixMicro()-5)), 0, false, newYear).FirstSeq)
+}
+
+func TestAJumpByASlowClockLeavesNoTraceThatABackupWouldLack(t *testing.T) {
+	for _, slow := range []time.Time{newYear.Add(-10 * time.Minute), time.Unix(0, 0)} {
+		backup := resumed(stateAt(model.Version5, 7), 0, false, newYear)
+		s := resumed(backup, 0, false, slow)
+		require.Greater(t, s.Bounds.Head, backup.Bounds.Head+1e7)
+		s = resumed(s, 0, false, newYear.Add(time.Hour))
+		require.Greater(t, resumed(backup, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, s.Bounds.Head)
+	}
 }

@@ -12,12 +12,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-const (
-	// DownAfter leaves time, within two seconds, to dial a dead node's hosts elsewhere.
-	DownAfter = 600 * time.Millisecond
-	// maxSkew is well within the five minutes by which a rev may lie ahead.
-	maxSkew = time.Minute
-)
+// DownAfter leaves time, within two seconds, to dial a dead node's hosts elsewhere.
+const DownAfter = 600 * time.Millisecond
 
 // Nodes returns the nodes whose entry in the view is missing or wrong. A member
 // with no contact has been silent for unheard.
@@ -26,13 +22,13 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	if !slices.ContainsFunc(all, Contact.alive) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	usual := usualSkew(all)
+	skews := skewsOf(all)
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, usual != nil && (c.Skew-*usual).Abs() > maxSkew
+			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, skews.wrong(c.Skew, old.BadClock)
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
 		}
@@ -69,17 +65,25 @@ func (c Contact) MayBeGone() bool {
 	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter
 }
 
-// usualSkew is the median clock, or nil if there are too few to say whose is wrong.
-func usualSkew(contacts []Contact) *time.Duration {
-	if len(contacts) < 3 {
-		return nil
-	}
-	var skews []time.Duration
+// skews are those of the nodes that are heard, in order.
+type skews []time.Duration
+
+func skewsOf(contacts []Contact) (all skews) {
 	for _, c := range contacts {
-		skews = append(skews, c.Skew)
+		if c.alive() {
+			all = append(all, c.Skew)
+		}
 	}
-	slices.Sort(skews)
-	return &skews[len(skews)/2]
+	slices.Sort(all)
+	return all
+}
+
+// wrong judges a clock by the median. Fewer than three cannot say whose is wrong, so a verdict then stands until all agree.
+func (s skews) wrong(skew time.Duration, was bool) bool {
+	if len(s) < 3 {
+		return was && s[len(s)-1]-s[0] > model.MaxSkew
+	}
+	return (skew - s[len(s)/2]).Abs() > model.MaxSkew
 }
 
 // Superseded reports whether a node is down and another now runs at its address.

@@ -36,6 +36,7 @@ type Command struct {
 	Tick         *Tick                `cbor:",omitempty"`
 	SealOrder    *Chunk               `cbor:",omitempty"`
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
+	Strides      *int64               `cbor:",omitempty"` // goes with FirstSeq, from Version5 on
 	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Hosts        *HostChanges         `cbor:",omitempty"`

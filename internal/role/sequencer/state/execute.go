@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -46,6 +48,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.SealOrder != nil:
 		r.Err = m.storage.SealOrder(c.SealOrder)
 	case c.FirstSeq != 0:
+		m.ledger.Totals.Strides = cmp.Or(c.Strides, m.ledger.Totals.Strides)
 		if m.storage.Jump(c.FirstSeq) && m.ledger.Upgraded() {
 			m.members.EndSessions() // an open one may have gone on in a part of the log that is lost
 			m.storage.DoubtPinned()
