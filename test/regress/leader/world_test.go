@@ -82,17 +82,6 @@ func (w *world) awaitHealth(nodes ...*node) {
 	}
 }
 
-// awaitUnhealthy waits until a node's health fails with a text.
-func (w *world) awaitUnhealthy(n *node, text string) {
-	w.t.Helper()
-	harness.Await(w.t, func() error {
-		if err := n.Health(w.t.Context()); err == nil || !strings.Contains(err.Error(), text) {
-			return fmt.Errorf("the health of %s is %v, and should fail with %q", n.addr, err, text)
-		}
-		return nil
-	})
-}
-
 func (w *world) addAuthors(count int) {
 	for range count {
 		a := &author{Account: atptest.NewAccount(fmt.Sprint("author", len(w.authors))), host: harness.NewHost(w.t)}
@@ -110,19 +99,6 @@ func (a *author) post(t *testing.T) harness.Event {
 	defer a.mu.Unlock()
 	a.seq++
 	return a.host.Send(t, a.Post().Frame(a.seq), nil)
-}
-
-// keepPosting gives the hosts a light load until the test ends.
-func (w *world) keepPosting() {
-	var posting sync.WaitGroup
-	w.t.Cleanup(posting.Wait)
-	for _, a := range w.authors {
-		posting.Go(func() {
-			for ; w.t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-				a.post(w.t)
-			}
-		})
-	}
 }
 
 // requireFlow has every account commit, and returns a node's feed once that has all the commits.
@@ -164,13 +140,6 @@ func (w *world) leader() (*node, []*node) {
 	addr := w.status(w.nodes[0]).Leader
 	at := slices.IndexFunc(w.nodes, func(n *node) bool { return n.addr == addr })
 	return w.nodes[at], slices.Concat(w.nodes[:at], w.nodes[at+1:])
-}
-
-func addrs(nodes ...*node) (all []string) {
-	for _, n := range nodes {
-		all = append(all, n.addr)
-	}
-	return all
 }
 
 // snapshot copies the folder of a node that has been killed, and returns what puts the copy back.
