@@ -10,13 +10,22 @@ import (
 // Spent is the seq up to which no event is read from an extent.
 func (b *Bounds) Spent() model.Seq { return max(b.Trimmed, b.Rewritten) }
 
-// Stranding returns the jump that a cursor lies in, if it does.
+// Stranding returns the jump that a cursor lies in, if it does. Of one that Version1 made, only the middle may be known.
 func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
-	i := slices.IndexFunc(b.Jumps, func(j model.Jump) bool { return j.Strands(cursor) })
-	if i < 0 {
-		return model.Jump{}, false
+	for _, jumps := range [][]model.Jump{b.Jumps, b.Untimed.Gaps} {
+		if i := slices.IndexFunc(jumps, func(j model.Jump) bool { return j.Strands(cursor) && j.Next > b.Trimmed }); i >= 0 {
+			return jumps[i], true
+		}
 	}
-	return b.Jumps[i], true
+	return model.Jump{}, false
+}
+
+// Onward is the cursor from which a consumer that a jump has stranded misses nothing.
+func (b *Bounds) Onward(j model.Jump) model.Seq {
+	if slices.Contains(b.Untimed.Gaps, j) { // which may be two jumps, with events between them
+		return j.After
+	}
+	return j.Next - 1
 }
 
 // PastJumps moves a position over the jumps that come next.

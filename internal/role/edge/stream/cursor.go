@@ -48,7 +48,7 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	case err != nil:
 		return err
 	case stranded:
-		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, jump.Next-1)}
+		return &streamError{"OutdatedCursor", fmt.Sprintf("cursor %d is from another relay, or from events that this one has lost: its seqs go from %d to %d; go on from cursor %d", c.Cursor.Value, jump.After, jump.Next, bounds.Onward(jump))}
 	case after > bounds.Head:
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.Cursor.Value, bounds.Head)}
 	case !expired:
