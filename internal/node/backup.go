@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"driftwood.example/driftwood/internal/cluster/control"
-	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // A backup is the sequencer's state in gzip, for its checksum and its marked end. This is its comment.
@@ -23,7 +22,8 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	file, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
-	file.Comment = fmt.Sprintf(backupComment, model.NewestVersion, n.cluster())
+	// The state's version, not the program's: until the cluster's rises, the old program can be put back.
+	file.Comment = fmt.Sprintf(backupComment, max(n.control.View().ClusterVersion, n.dir.Record().Format), n.cluster())
 	for {
 		part, err := leader.Recv()
 		if errors.Is(err, io.EOF) {
