@@ -1,12 +1,15 @@
 package segment
 
 import (
+	"errors"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Runs describes a file of which only the size is known: it returns a segment for each run
 // of consecutive seqs in it. It gives ErrCorrupt for a file that is not a whole segment.
+// If only some blocks cannot be read, it returns the runs in the others with the error.
 func Runs(id model.ExtentID, size uint32, read func(Span) ([]byte, error)) ([]model.Segment, error) {
 	x, err := readIndex(size, read)
 	if err != nil {
@@ -24,6 +27,7 @@ func Runs(id model.ExtentID, size uint32, read func(Span) ([]byte, error)) ([]mo
 		run.Last, run.LastTime, run.LastMicros, run.EndMicros = ev.Seq, ev.Time, ev.Wall, ev.Wall+event.MaxOps
 		return nil
 	}
+	var unread error
 	for _, b := range x.Blocks {
 		if n := len(runs); n > 0 && b.Last == runs[n-1].Last+model.Seq(b.Count) { // it has no hole
 			runs[n-1].Last = b.Last - 1
@@ -34,11 +38,9 @@ func Runs(id model.ExtentID, size uint32, read func(Span) ([]byte, error)) ([]mo
 		if err == nil {
 			err = Decode(records, nil, nil, add)
 		}
-		if err != nil {
-			return nil, err
-		}
+		unread = errors.Join(unread, err)
 	}
-	return runs, nil
+	return runs, unread
 }
 
 func readIndex(size uint32, read func(Span) ([]byte, error)) (*Index, error) {

@@ -36,7 +36,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 		case err == nil || corrupt && !copies[id].Damaged:
 			s.orphans[id], offer.Runs = runs, append(offer.Runs, runs...)
 		case corrupt || errors.Is(err, extent.ErrNoRecord) && !errors.As(err, new(*fs.PathError)):
-			file.Damaged = true
+			file.Damaged, offer.Runs = true, append(offer.Runs, runs...)
 		default:
 			file.Problem = err.Error()
 		}

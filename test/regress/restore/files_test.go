@@ -3,6 +3,7 @@
 package restore
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -139,4 +140,38 @@ func TestAnErasureReachesUnknownFiles(t *testing.T) {
 		w.nodes[0].Do(w.t, "accounts", "redact", w.account.DID, "--yes")
 		require.NotContains(w.t, held(), unknown)
 	})
+}
+
+func TestARestoreOverAGivenUpLossKeepsTheEventsBehindIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, slowRewrite).found()
+	n := w.nodes[0]
+	w.flow(n)
+	w.restart()
+	first := w.files(n)[0]
+	w.flow(n)
+	w.stop(n)
+	second := w.files(n)[1:]
+	w.start(n)
+	all := w.flow(n)
+	w.stop(n)
+	require.NotContains(t, second, first)
+	for _, file := range second {
+		require.NoError(t, os.Remove(file))
+	}
+	w.with("DRIFTWOOD_REWRITE_AFTER=15s").start(n) // so that one segment has all three parts
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	require.Equal(t, 1, w.awaitStatus(n, allRewritten).Window.Segments)
+	backup := w.backup()
+	w.with(quickRewrite).restart()
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+
+	w.goBack(n, backup)
+	w.start(n)
+	harness.AwaitHealth(t, n)
+	w.awaitStatus(n, hasUnknown) // the orphan has been written again
+	replay := n.Do(t, "tail", "--cursor", "0", "-n", "10")
+	require.Contains(t, replay, fmt.Sprint(all.Last().Seq))
+	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }

@@ -53,6 +53,9 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 	}
 	plans := splitRecords(request.After, reply, size)
 	if s := reply.Segment; s != nil {
+		if _, err := untilLost(nil, request.After, s); err != nil { // which needs no file
+			return nil, reply.Bounds, err
+		}
 		index, err := a.index(ctx, s, reply.Stores[s.ID])
 		if err != nil {
 			return nil, reply.Bounds, indexError{err, s.Last}

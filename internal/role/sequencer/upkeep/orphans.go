@@ -137,7 +137,7 @@ func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]m
 func (l *Leader) readOrphan(after model.Seq) *control.OrderReply {
 	orphan, stores := l.orphans.Find(l.State, after)
 	if orphan == nil {
-		return nil
+		return l.readUntilOrphan(after)
 	}
 	bounds := l.State.Summary().Bounds
 	if after < bounds.Trimmed {
@@ -145,4 +145,34 @@ func (l *Leader) readOrphan(after model.Seq) *control.OrderReply {
 	}
 	bounds.Redactions.Erased = 0 // it may have been written by a state that knew of none
 	return &control.OrderReply{Bounds: bounds, Segment: orphan, Stores: map[model.ExtentID][]model.NodeID{orphan.ID: stores}}
+}
+
+// readUntilOrphan ends a segment where an orphan takes over. Its file may be gone, and only what no orphan has is then lost.
+func (l *Leader) readUntilOrphan(after model.Seq) *control.OrderReply {
+	next := l.orphans.nextStart(after)
+	if next == control.NoEnd {
+		return nil
+	}
+	bounds, segments := l.State.Segments(after, 1)
+	if after < bounds.Trimmed || len(segments) == 0 || next >= segments[0].Last || next <= bounds.PastJumps(after) {
+		return nil
+	}
+	s := segments[0]
+	s.Last, s.FileLast = next, s.Last
+	return &control.OrderReply{Bounds: bounds, Segment: &s, Stores: l.storesOf(s)}
+}
+
+// nextStart is the After of the first run that begins later than after, or control.NoEnd.
+func (o *Orphans) nextStart(after model.Seq) model.Seq {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	next := control.NoEnd
+	for _, runs := range o.offers {
+		for _, run := range runs {
+			if run.After > after {
+				next = min(next, run.After)
+			}
+		}
+	}
+	return next
 }

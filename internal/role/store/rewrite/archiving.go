@@ -115,7 +115,7 @@ func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []
 		}
 	}
 	if file.Damaged = errors.Is(err, segment.ErrCorrupt); !file.Damaged {
-		file.Problem = err.Error()
+		file.Problem, runs = err.Error(), nil
 	}
-	return nil, file, nil
+	return runs, file, nil
 }
