@@ -41,6 +41,14 @@ type Orphans struct {
 	Files []OrphanFile    `cbor:",omitempty"`
 	// Short is how many bytes of room the store wants back.
 	Short int64 `cbor:",omitempty"`
+	// Recent are all the archive's objects of the last hour, named or not.
+	Recent []Written `cbor:",omitempty"`
+}
+
+// Written is an object, and its time by the bucket's clock.
+type Written struct {
+	ID model.ExtentID
+	At time.Time
 }
 
 // OrphanFile is one of them.
@@ -96,7 +104,7 @@ type Sweep struct {
 	Through model.Seq
 	// Unfinished is set if some must be looked at again.
 	Unfinished bool
-	// Kept says why it could not remove the old versions of deleted objects.
+	// Kept says why garbage, or its old versions, could not be removed.
 	Kept string `cbor:",omitempty"`
 }
 

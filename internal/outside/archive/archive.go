@@ -13,6 +13,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
@@ -118,13 +119,19 @@ func (a *Archive) parse(name string) (s model.Segment, ours bool) {
 	return s, a.name(&s) == name
 }
 
-// List yields the ID, Last and Size of this cluster's objects, by Last. An error ends it.
-func (a *Archive) List(ctx context.Context) iter.Seq2[model.Segment, error] {
-	return func(yield func(model.Segment, error) bool) {
+// Object is a segment's file, of which only the ID, Last and Size are known.
+type Object struct {
+	model.Segment
+	Modified time.Time
+}
+
+// List yields this cluster's objects, by Last. An error ends it.
+func (a *Archive) List(ctx context.Context) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
 		for object, err := range a.Bucket.List(ctx, a.folder()) {
 			s, ours := a.parse(object.Name)
 			s.Size = uint32(object.Size)
-			if (err != nil || ours) && !yield(s, err) {
+			if (err != nil || ours) && !yield(Object{s, object.Modified}, err) {
 				return
 			}
 		}

@@ -58,8 +58,9 @@ type Bucket struct {
 
 // Object is one entry of a listing. Its name is without the prefix.
 type Object struct {
-	Name string
-	Size int64
+	Name     string
+	Size     int64
+	Modified time.Time
 }
 
 // Open prepares a client for s3://BUCKET/PREFIX. It sends no request.
@@ -210,7 +211,7 @@ func (b *Bucket) List(ctx context.Context, start string) iter.Seq2[Object, error
 				return
 			}
 			for _, o := range page.Contents {
-				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size)}, nil) {
+				if !yield(Object{Name: strings.TrimPrefix(aws.ToString(o.Key), b.prefix), Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)}, nil) {
 					return
 				}
 			}

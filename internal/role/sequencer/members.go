@@ -58,7 +58,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	for _, n := range summary.View.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: census.PerNode[n.ID]})
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: census.PerNode[n.ID] + o.upkeep.OrphansOn(n)})
 	}
 	return status
 }

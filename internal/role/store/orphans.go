@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -35,7 +34,7 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 		switch corrupt := errors.Is(err, segment.ErrCorrupt); {
 		case err == nil || corrupt && !copies[id].Damaged:
 			s.orphans[id], offer.Runs = runs, append(offer.Runs, runs...)
-		case corrupt || errors.Is(err, extent.ErrNoRecord) && !errors.As(err, new(*fs.PathError)):
+		case corrupt || errors.Is(err, extent.ErrNoRecord):
 			file.Damaged, offer.Runs = true, append(offer.Runs, runs...)
 		default:
 			file.Problem = err.Error()

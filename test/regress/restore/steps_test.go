@@ -129,10 +129,12 @@ func TestAFormerVotersStateIsRefused(t *testing.T) {
 	i := slices.IndexFunc(w.nodes, func(n *harness.Node) bool { return n.ClusterAddr == addr })
 	former, other := w.nodes[i], w.nodes[(i+1)%4]
 	w.stop(former)
-	w.awaitStatus(other, voters(3))
+	w.awaitStatus(other, func(c wire.Cluster) bool {
+		return voters(3)(c) && !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Addr == addr && n.Voter })
+	})
 	w.start(former)
 	w.flow(former)
-	w.stop(w.nodes...)
+	w.stop(former)
 	require.ErrorContains(t, w.restore(former), "--former-voter")
 	require.NoError(t, w.restore(former, "--former-voter"))
 }

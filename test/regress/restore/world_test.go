@@ -187,20 +187,22 @@ func voters(count int) func(wire.Cluster) bool {
 	}
 }
 
+func (w *world) health(n *harness.Node, status int, text string) error {
+	answer, err := http.Get(n.URL + "/xrpc/_health")
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if err == nil && (answer.StatusCode != status || !strings.Contains(string(body), text)) {
+		err = fmt.Errorf("health is %d %s", answer.StatusCode, body)
+	}
+	return err
+}
+
 func (w *world) awaitHealth(n *harness.Node, status int, text string) {
 	w.t.Helper()
-	harness.Await(w.t, func() error {
-		answer, err := http.Get(n.URL + "/xrpc/_health")
-		if err != nil {
-			return err
-		}
-		defer answer.Body.Close()
-		body, err := io.ReadAll(answer.Body)
-		if err == nil && (answer.StatusCode != status || !strings.Contains(string(body), text)) {
-			err = fmt.Errorf("health is %d %s", answer.StatusCode, body)
-		}
-		return err
-	})
+	harness.Await(w.t, func() error { return w.health(n, status, text) })
 }
 
 func (w *world) awaitWaiting(n *harness.Node, reason string) {

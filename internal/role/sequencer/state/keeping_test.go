@@ -22,7 +22,7 @@ func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
 	require.True(t, unknown(500), "no number of restarts shortens it")
 	require.Len(t, r.Summary().Unknown, model.MaxJumps)
 	r.must(Command{Tick: &Tick{Elapsed: time.Hour + time.Second, Retention: time.Hour}})
-	require.Empty(t, r.Summary().Unknown)
+	require.False(t, unknown(500) || unknown(2005) || r.Summary().MayHaveUnknown())
 }
 
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {

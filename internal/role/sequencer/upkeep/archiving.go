@@ -14,7 +14,7 @@ import (
 
 const (
 	// Full sweeps bound the life of an object that arrived after its segment was replaced.
-	// They are close together after an erasure, and the pause then doubles.
+	// They are close together at first, to find a rival, and after an erasure, and the pause then doubles.
 	firstSweepInterval, fullSweepInterval = time.Minute, time.Hour
 	// sweeping is the lease on the sweep. No segment has this id.
 	sweeping model.ExtentID = 0
@@ -35,9 +35,9 @@ type Archiving struct {
 	fullAfter        uint64 // a full sweep with a higher number is wanted
 	sweptThrough     model.Seq
 	sweptAt, fullAt  time.Time
-	fullPause        time.Duration // 0 for the longest
-	unfinished       bool          // the last full sweep kept orphans, or old versions
-	kept             string        // why it kept old versions
+	fullPause        time.Duration
+	unfinished       bool   // the last full sweep kept orphans, or old versions
+	kept             string // why it kept old versions
 	uploadNext       bool
 }
 
@@ -82,8 +82,8 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 }
 
 func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.Duration, now time.Time) *control.Sweep {
-	if now.Sub(a.fullAt) > cmp.Or(a.fullPause, fullSweepInterval) {
-		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(2*a.fullPause, fullSweepInterval)
+	if now.Sub(a.fullAt) > a.fullPause {
+		a.fullAt, a.fullAfter, a.fullPause = now, a.sweeps, min(cmp.Or(2*a.fullPause, period), fullSweepInterval)
 	}
 	through := trimmed
 	switch {

@@ -167,11 +167,13 @@ func (s *StorePlans) tight() map[model.NodeID]bool {
 // settled reports whether each store that serves has had a plan, reported the files that
 // are not in it, had those taken back or offered them as orphans, and reported again.
 func (s *StorePlans) settled(view *model.View) bool {
+	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Serves() && !s.hasTold(n.ID) })
+}
+
+func (s *StorePlans) hasTold(store model.NodeID) bool {
 	const rounds = 4
-	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
-		last, ok := s.last.Load(n.ID)
-		return n.Serves() && (!ok || last.(sentPlan).rounds < rounds)
-	})
+	last, ok := s.last.Load(store)
+	return ok && last.(sentPlan).rounds >= rounds
 }
 
 // had is the plan with which a report was made. It is zero if that was not this leader's.

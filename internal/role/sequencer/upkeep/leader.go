@@ -99,6 +99,9 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	if outcome.Swept != nil && outcome.Swept.Through == control.NoEnd && l.orphans.unsettled(l.State.Summary()) {
 		outcome.Swept.Unfinished = true
 	}
+	if outcome.Swept != nil && l.orphans.Rival() {
+		outcome.Swept.Kept = rivalWarning
+	}
 	l.archiving.Swept(outcome.Swept)
 	l.archiving.Gone(outcome.Gone)
 	return &control.None{}, nil
@@ -148,6 +151,9 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	view := l.State.Summary().View
+	if err := unheard(l.State.Summary()); err != nil {
+		return nil, err
+	}
 	if unread := l.orphans.Unread(view); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}

@@ -20,6 +20,7 @@ type Orphans struct {
 	mu     sync.RWMutex
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
 	spared map[model.NodeID][]control.OrphanFile
+	rival  bool // writes to the archive
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
@@ -34,13 +35,17 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing bool) (keep [
 			continue
 		}
 		run.Last, run.Archived = bounds.BeforeJumps(min(run.Last, bounds.Head)), offered.Store == 0
-		if run.Last > max(run.After, bounds.Trimmed) && (run.Last > bounds.Rewritten || olderSegment(s, &run, nil) != nil) {
+		if needed(s, &bounds, &run) {
 			wanted, keep = append(wanted, run), append(keep, run.ID)
 		}
 	}
 	slices.Sort(keep)
 	spared := spare(summary, offered, keep, erasing)
-	for _, file := range spared {
+	rival, kept := hasRival(summary, offered.Recent), spared
+	if rival {
+		kept = offered.Files
+	}
+	for _, file := range kept {
 		keep = append(keep, file.ID)
 	}
 	slices.Sort(keep)
@@ -50,10 +55,18 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing bool) (keep [
 		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}
 	}
 	o.offers[offered.Store], o.spared[offered.Store] = wanted, spared
+	if offered.Store == 0 {
+		o.rival = rival
+	}
 	if len(wanted) == 0 {
 		delete(o.offers, offered.Store)
 	}
 	return slices.Compact(keep)
+}
+
+// needed reports whether the window has some of a run's events only in an older form.
+func needed(s State, bounds *control.Bounds, run *model.Segment) bool {
+	return run.Last > max(run.After, bounds.Trimmed) && (run.Last > bounds.Rewritten || olderSegment(s, run, nil) != nil)
 }
 
 // olderSegment returns the first segment that overlaps a run, is older, and is not being replaced.

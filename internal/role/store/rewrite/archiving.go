@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,13 +24,17 @@ func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.
 
 // sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
 func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
-	garbage, err := r.listGarbage(ctx, sweep.Through)
+	objects, recent, err := r.list(ctx, sweep.Through)
+	if err != nil {
+		return err
+	}
+	garbage, err := r.unused(ctx, objects)
 	if err != nil {
 		return err
 	}
 	var keep []model.ExtentID
 	if sweep.Through == control.NoEnd { // any other meets only expired events
-		if keep, err = r.offerOrphans(ctx, garbage); err != nil {
+		if keep, err = r.offerOrphans(ctx, garbage, recent); err != nil {
 			return err
 		}
 	}
@@ -55,18 +60,22 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	return unasked
 }
 
-func (r *Rewriter) listGarbage(ctx context.Context, through model.Seq) (garbage []model.Segment, err error) {
-	var objects []model.Segment
+// rivalTime is how long after its last upload another writer counts as running.
+const rivalTime = time.Hour
+
+func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model.Segment, recent []control.Written, err error) {
 	for object, err := range r.Archive.List(ctx) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if object.Last > through {
 			break
 		}
-		objects = append(objects, object)
+		if objects = append(objects, object.Segment); time.Since(object.Modified) < rivalTime {
+			recent = append(recent, control.Written{ID: object.ID, At: object.Modified})
+		}
 	}
-	return r.unused(ctx, objects)
+	return objects, recent, nil
 }
 
 // unused asks the leader which of the objects no segment uses.
@@ -81,7 +90,7 @@ func (r *Rewriter) unused(ctx context.Context, objects []model.Segment) (garbage
 	return garbage, nil
 }
 
-func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment) (keep []model.ExtentID, err error) {
+func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment, recent []control.Written) (keep []model.ExtentID, err error) {
 	runs, files := make([][]model.Segment, len(objects)), make([]control.OrphanFile, len(objects))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(bucket.Parallel)
@@ -94,7 +103,7 @@ func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment) (k
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...), Files: files})
+	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...), Files: files, Recent: recent})
 	if err != nil {
 		return nil, err
 	}

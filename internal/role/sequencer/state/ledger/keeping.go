@@ -11,11 +11,24 @@ import (
 type UnknownIDs struct {
 	After, Last model.ExtentID
 	Since       time.Duration // log time
+	At          time.Time     `cbor:",omitzero"` // of the jump that skipped them, if one did
+	// Expired is set one retention later, and their files are then kept no longer.
+	Expired bool `cbor:",omitempty"`
+	// Stores are those that a restore forgot, which may have any file.
+	Stores []model.Node `cbor:",omitempty"`
 }
+
+// Has reports whether an id is one of them.
+func (u UnknownIDs) Has(id model.ExtentID) bool { return u.After < id && id <= u.Last }
 
 // IsUnknown reports whether a file that the state does not name is to be kept all the same.
 func (t *Totals) IsUnknown(id model.ExtentID) bool {
-	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return u.After < id && id <= u.Last })
+	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && u.Has(id) })
+}
+
+// MayHaveUnknown reports whether any id is.
+func (t *Totals) MayHaveUnknown() bool {
+	return len(t.Unknown) > 0 && !t.Unknown[len(t.Unknown)-1].Expired
 }
 
 // RetentionDelay is the time that an operator has to notice a mistaken retention, and a voter to return.

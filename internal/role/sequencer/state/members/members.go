@@ -143,10 +143,16 @@ func (m *Machine) Remove(r *RemoveNode) {
 func (m *Machine) Disband() {
 	m.reviewRetention(0) // a state of any version takes its voters' along
 	defer m.reviewRetention(0)
+	var stores []model.Node
+	var open []model.ExtentID
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
-		m.storage.DisownOpen(m.nodes[id].Open)
+		n := m.nodes[id]
+		if open = append(open, n.Open...); n.Roles.Has(model.Store) && !n.WrittenOff {
+			stores = append(stores, model.Node{ID: id, Addr: n.Addr})
+		}
 		m.Remove(&RemoveNode{ID: id})
 	}
+	m.storage.DisownAtRestore(stores, open)
 	m.Totals.SyncCopies = m.possibleSyncCopies()
 }
 

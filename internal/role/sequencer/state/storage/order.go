@@ -154,7 +154,7 @@ func (m *Machine) Trim(t *Tick) {
 	}
 	m.tendDrafts()
 	m.trimJumps()
-	m.forgetUnknown(max(t.Retention, m.Totals.Retention.Kept))
+	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))
 }
 
 // dropOrder deletes the order records through a seq, in the state and in chunks.
@@ -176,8 +176,8 @@ func (m *Machine) dropOrder(through model.Seq) {
 func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	t := &m.Totals
 	// Stores may have extents that a state from a backup has yet to issue.
-	if m.Reached(model.Version5) {
-		m.disown(t.LastExtent, model.ExtentID(next))
+	if m.Reached(model.Version5) && model.ExtentID(next) > t.LastExtent {
+		m.disown(ledger.UnknownIDs{After: t.LastExtent, Last: model.ExtentID(next), At: m.At.UTC()})
 	}
 	t.LastExtent = max(t.LastExtent, model.ExtentID(next))
 	if next <= t.Head+1 {

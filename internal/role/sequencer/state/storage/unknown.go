@@ -11,29 +11,40 @@ import (
 // A file that the state does not name was retired by one of its commands, unless its id is unknown: another history
 // can have issued it, such as the one that a restore went back from. The list is replaced, never edited.
 
-// disown makes the ids above after, up to last, unknown from now on.
-func (m *Machine) disown(after, last model.ExtentID) {
-	if last <= after {
-		return
-	}
-	unknown := append(slices.Clone(m.Totals.Unknown), ledger.UnknownIDs{After: after, Last: last, Since: m.Totals.Now})
-	if len(unknown) > model.MaxJumps { // to take a retired file for an unknown one only keeps it longer
-		unknown[1].After, unknown[1].Last = min(unknown[0].After, unknown[1].After), max(unknown[0].Last, unknown[1].Last)
+// keptExpired ranges stay listed, to recognize the files of a history that still runs beside this one.
+const keptExpired = 16
+
+// disown makes ids unknown from now on.
+func (m *Machine) disown(ids ledger.UnknownIDs) {
+	ids.Since = m.Totals.Now
+	unknown := append(slices.Clone(m.Totals.Unknown), ids)
+	if len(unknown) > model.MaxJumps {
+		if oldest, next := unknown[0], &unknown[1]; !oldest.Expired { // to take a retired file for an unknown one only keeps it longer
+			next.After, next.Last, next.At = min(oldest.After, next.After), max(oldest.Last, next.Last), time.Time{}
+		}
 		unknown = unknown[1:]
 	}
 	m.Totals.Unknown = unknown
 }
 
-// DisownOpen is for a restore. The history that is lost may have gone on writing to these extents.
-func (m *Machine) DisownOpen(open []model.ExtentID) {
+// DisownAtRestore notes the stores that are forgotten, and the extents to which the history that is lost may have gone on writing.
+func (m *Machine) DisownAtRestore(stores []model.Node, open []model.ExtentID) {
 	for _, id := range open {
-		m.disown(id-1, id)
+		m.disown(ledger.UnknownIDs{After: id - 1, Last: id})
 	}
+	m.disown(ledger.UnknownIDs{After: m.Totals.LastExtent, Last: m.Totals.LastExtent, Stores: stores})
 }
 
-// forgetUnknown lets go of the files whose events would have expired in any history.
-func (m *Machine) forgetUnknown(retention time.Duration) {
-	for t := &m.Totals; len(t.Unknown) > 0 && t.Now-t.Unknown[0].Since > retention; {
-		t.Unknown = t.Unknown[1:]
+// expireUnknown lets go of the files whose events would have expired in any history.
+func (m *Machine) expireUnknown(retention time.Duration) {
+	t := &m.Totals
+	due := model.Count(t.Unknown, func(u ledger.UnknownIDs) bool { return u.Expired || t.Now-u.Since > retention })
+	if due == 0 || t.Unknown[due-1].Expired {
+		return
 	}
+	unknown := slices.Clone(t.Unknown)
+	for i := range unknown[:due] {
+		unknown[i].Expired = true
+	}
+	t.Unknown = unknown[max(due-keptExpired, 0):]
 }

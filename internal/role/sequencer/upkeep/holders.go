@@ -1,0 +1,60 @@
+package upkeep
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+)
+
+// After a jump any store may have events in files that the catalog does not list.
+
+// returnTime is how long after a restore the stores that it forgot are awaited. An operator cannot drain one, since it is no member.
+const returnTime = 5 * time.Minute
+
+// unheard names a store that may have such files, and has not said so.
+func unheard(summary *state.Summary) error {
+	members := summary.View.Nodes
+	for _, unknown := range summary.Unknown {
+		for _, former := range unknown.Stores {
+			back := slices.ContainsFunc(members, func(n model.Node) bool { return n.ID == former.ID || n.Addr == former.Addr })
+			if !back && summary.Now-unknown.Since < returnTime {
+				return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", former.Addr, returnTime)
+			}
+		}
+	}
+	for _, n := range members {
+		if n.Roles.Has(model.Store) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {
+			return fmt.Errorf("some events cannot be read, and the store %s may have them: start it or, if it is lost for good, run cluster drain on it", n.Addr)
+		}
+	}
+	if !slices.ContainsFunc(members, func(n model.Node) bool { return n.Roles.Has(model.Store) }) {
+		return errors.New("some events cannot be read, and no store has joined yet")
+	}
+	return nil
+}
+
+// OrphansOn counts the files of a member that the catalog does not list, and without which events could be lost.
+func (l *Leader) OrphansOn(n model.Node) int {
+	summary := l.State.Summary()
+	if n.Draining && !n.WrittenOff && n.Roles.Has(model.Store) && summary.MayHaveUnknown() && !l.plans.hasTold(n.ID) {
+		return 1 // until it has told this leader
+	}
+	o, files := &l.orphans, map[model.ExtentID]bool{}
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for _, run := range o.offers[n.ID] { // which are stale if it is down
+		if needed(l.State, &summary.Bounds, &run) {
+			files[run.ID] = true
+		}
+	}
+	for _, file := range o.spared[n.ID] {
+		if file.Problem != "" && !n.WrittenOff && awaitsOrphans(&summary.Bounds, file.ID) {
+			files[file.ID] = true
+		}
+	}
+	return len(files)
+}

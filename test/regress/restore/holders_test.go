@@ -1,0 +1,121 @@
+//go:build regress
+
+package restore
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// awaitProblem fails if any events are called lost meanwhile.
+func (w *world) awaitProblem(n *harness.Node, text string) {
+	w.t.Helper()
+	w.awaitStatus(n, func(c wire.Cluster) bool {
+		require.Zero(w.t, c.Window.Lost)
+		return strings.Contains(strings.Join(c.Window.Problems, "\n"), text)
+	})
+}
+
+// newSplit has a node with every role but store, and a store.
+func newSplit(t *testing.T) (w *world, head, store *harness.Node) {
+	w = newWorld(t, 2)
+	head, store = w.nodes[0], w.nodes[1]
+	head.Env, store.Env = append(head.Env, "DRIFTWOOD_ROLES=sequencer,ingest,edge"), append(store.Env, "DRIFTWOOD_ROLES=store")
+	head.Join, store.Join = head.Join[:1], head.Join[:1]
+	return w, head, store
+}
+
+func (w *world) addStore(like *harness.Node) *harness.Node {
+	n := harness.NewNode(w.t, w.directory.URL)
+	n.Env, n.Join = like.Env, like.Join
+	w.start(n)
+	harness.AwaitHealth(w.t, n)
+	return n
+}
+
+func TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved, backup := w.found().flow(head), w.backup()
+	w.goBack(head, backup)
+	w.start(head)
+	w.addStore(store)
+	w.awaitProblem(head, "has not returned since the restore")
+	w.start(store)
+	w.awaitStatus(head, allRewritten)
+	harness.RequireReplay(t, saved, head)
+}
+
+func TestAStoreWithTheOnlyOrphansIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.with(slowRewrite).found()
+	saved, backup := w.flow(head), w.backup()
+	w.with(quickRewrite).restart()
+	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && len(w.files(store)) == c.Window.Segments })
+	orphans := w.files(store)
+	w.goBack(head, backup)
+	w.with(slowRewrite).start(store, head)
+	harness.AwaitHealth(t, w.nodes...)
+	harness.RequireReplay(t, saved, head)
+	w.addStore(store)
+	w.addStore(store)
+
+	head.Do(t, "cluster", "drain", store.ClusterAddr, "--no-wait")
+	w.awaitStatus(head, func(c wire.Cluster) bool {
+		return slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Addr == store.ClusterAddr && n.Extents == len(orphans) })
+	})
+	request, err := http.NewRequest(http.MethodPost, head.URL+"/admin/cluster/remove", strings.NewReader(`{"node":"`+store.ClusterAddr+`"}`))
+	require.NoError(t, err)
+	request.SetBasicAuth("admin", head.Password)
+	request.Header.Set("Content-Type", "application/json")
+	answer, err := http.DefaultClient.Do(request)
+	require.NoError(t, errors.Join(err, answer.Body.Close()))
+	require.Equal(t, http.StatusConflict, answer.StatusCode)
+	head.Do(t, "cluster", "drain", store.ClusterAddr, "--undo")
+
+	w.stop(store, head)
+	w.with(quickRewrite).start(head)
+	w.awaitProblem(head, "may have them")
+	w.start(store)
+	w.awaitStatus(head, allRewritten)
+	head.Do(t, "cluster", "remove", store.ClusterAddr)
+	store.AwaitEnd(t)
+	harness.RequireReplay(t, saved, head)
+}
+
+func TestACopyOfAFolderDeletesNothingOfTheOriginals(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	w.flow(original)
+	w.awaitFiles(allArchived)
+	w.stop(original)
+	twin.Data, twin.Env = w.copyOf(original.Data), original.Env
+	w.start(original, twin)
+	harness.AwaitHealth(t, original, twin)
+	harness.Await(t, func() error {
+		w.post()
+		w.awaitStatus(original, allArchived)
+		return w.health(twin, http.StatusOK, "another relay writes")
+	})
+	saved := w.flow(original)
+	w.awaitStatus(original, allArchived)
+
+	_, err := twin.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, "another relay writes")
+	twin.Kill()
+	w.restart()
+	w.requireGoesOn(saved)
+	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
+}
