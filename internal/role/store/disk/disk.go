@@ -45,6 +45,9 @@ type entry struct {
 	writers  int // how many have the file open for writing
 }
 
+// growing reports that the file may be ahead of Size because of a write. A writer whose file was taken away keeps it open for long.
+func (e *entry) growing() bool { return e.writers > 0 && !e.Damaged }
+
 // Disk is a folder of copies. It is safe for concurrent use.
 type Disk struct {
 	fs  vfs.FS
@@ -143,7 +146,7 @@ func (d *Disk) noteSize(id model.ExtentID, before, size uint32) {
 	e, _ := d.ensure(id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if shrunk := size < before; shrunk || e.writers == 0 && e.Size == before {
+	if shrunk := size < before; shrunk || !e.growing() && e.Size == before {
 		d.resize(e, size)
 		e.Damaged, e.Sound = e.Damaged || shrunk, 0
 	}

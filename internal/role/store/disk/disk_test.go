@@ -214,6 +214,38 @@ func TestRecountFindsFilesThatShrankOrVanishedWithoutARead(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsPutBackIsTakenUpEvenUnderAWriter(t *testing.T) {
+	s, files := newSample(10, 20), vfs.NewMem()
+	d := open(t, files, 0)
+	a := create(t, d)
+	require.NoError(t, errors.Join(s.append(a, 0), s.append(a, 1), files.Rename(path, "/aside")))
+	d.Recount()
+	_, err := d.Read(id, 0, 100, disk.Cached)
+	require.ErrorIs(t, err, extent.ErrNoRecord)
+
+	require.NoError(t, files.Rename("/aside", path))
+	_, err = d.Read(id, 0, 100, disk.Cached)
+	require.NotErrorIs(t, err, extent.ErrNoRecord)
+	d.Recount()
+	require.Equal(t, s.file, served(d))
+}
+
+func TestTheNextSoundRecordIsFoundBehindAnyFlippedByte(t *testing.T) {
+	s := newSample(3, 40, 1, 9)
+	for bad, at := range s.locs {
+		for i := at.Offset; i < at.End(); i++ {
+			files, damaged, want := vfs.NewMem(), slices.Clone(s.file), at.End()
+			if damaged[i] ^= 1; bad == len(s.locs)-1 {
+				want = extent.NoOffset
+			}
+			put(t, files, path, damaged)
+			next, err := open(t, files, 0).NextSound(id, at.Offset)
+			require.NoError(t, err)
+			require.Equal(t, want, next)
+		}
+	}
+}
+
 func TestMendRefusesBadRecords(t *testing.T) {
 	s := newSample(100, 200)
 	d := open(t, vfs.NewMem(), 0)

@@ -62,7 +62,7 @@ func (d *Disk) find(id model.ExtentID) (*entry, entry) {
 
 // lack makes a cause an extent.ErrNoRecord, unless the file may have more than was counted, as when it is being put back.
 func (d *Disk) lack(known entry, cause error) error {
-	if known.writers == 0 {
+	if !known.growing() {
 		if size, err := d.fileSize(known.id); err != nil {
 			return err
 		} else if size > known.Size {
