@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -55,8 +56,17 @@ func stillToMove(n wire.Node, cluster wire.Cluster) string {
 	if n.Voter {
 		text += ", and its vote"
 	}
-	if cluster.Unavailable > 0 {
-		text += fmt.Sprintf("; %s extents wait for a store that is down", count(cluster.Unavailable))
+	var down []string
+	for _, other := range cluster.Nodes {
+		if !other.Up && slices.Contains(other.Roles, "store") && (other.ID != n.ID || cluster.Unavailable > 0) {
+			down = append(down, other.Addr)
+		}
+	}
+	if n.Extents > 0 && len(down) > 0 {
+		text += "; it may wait for " + strings.Join(down, " and ") + " to return, or to be removed"
+	}
+	if cluster.Window.Lost.Last > 0 {
+		text += fmt.Sprintf("; events among %s are lost, and wait for `driftwood cluster skip-lost --yes`", cluster.Window.Lost)
 	}
 	return text
 }
