@@ -34,6 +34,7 @@ type greeting struct {
 	Node     model.Node
 	Cluster  uint64 // 0 for none yet
 	Version  model.ClusterVersion
+	FirstSeq model.Seq `cbor:",omitempty"` // its flag
 	Standing founding.Standing
 	// Restored are the addresses of the restored nodes that it knows of, and Seen is its highest seq. Only such a node is told them.
 	Restored []string  `cbor:",omitempty"`
@@ -59,6 +60,13 @@ func (n *Node) settleMode() error {
 // cluster is the id of the node's cluster, or 0 while it is in none.
 func (n *Node) cluster() uint64 { return n.dir.Record().Cluster }
 
+func (n *Node) group() uint64 {
+	if service := n.sequencer.Load(); service != nil {
+		return service.Group()
+	}
+	return 0
+}
+
 // enter records the node's cluster, once and for good.
 func (n *Node) enter(cluster uint64, founders []model.Node) error {
 	return n.dir.Update(func(r *datadir.Record) {
@@ -69,7 +77,7 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion}
+	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq}
 	var restored []string
 	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
 		g.Restored, g.Seen = restored, n.highestSeen()
@@ -171,14 +179,17 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	case silent != nil:
 		return fmt.Errorf("start every node that --join names, with the same secret, and try again: %w", silent)
 	}
-	founders := []model.Node{n.self}
+	founders, first := []model.Node{n.self}, n.FirstSeq
 	for _, g := range greetings {
 		if g.Version < model.NewestVersion {
 			return fmt.Errorf("%s runs an older driftwood, and a new cluster starts at version %d: upgrade it, and try again", g.Node.Addr, model.NewestVersion)
 		}
-		founders = append(founders, g.Node)
+		founders, first = append(founders, g.Node), max(first, g.FirstSeq)
 	}
 	if err := n.reserve(ctx, founders); err != nil {
+		return err
+	}
+	if err := n.dir.Update(func(r *datadir.Record) { r.FirstSeq = first }); err != nil {
 		return err
 	}
 	return n.enter(datadir.NewID(), founders)
@@ -198,7 +209,7 @@ func (n *Node) SkipRecovery() error {
 }
 
 func (n *Node) heartbeat() control.Heartbeat {
-	beat := control.Heartbeat{Cluster: n.cluster(), Node: n.self}
+	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Node: n.self}
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
@@ -228,6 +239,9 @@ func (n *Node) heartbeat() control.Heartbeat {
 func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
 	if beat.Cluster != n.cluster() {
 		return nil, errors.New("a heartbeat from another cluster")
+	}
+	if own := n.group(); own != 0 && beat.Group != 0 && beat.Group != own {
+		return nil, errors.New("a heartbeat from another history of this cluster")
 	}
 	if err := n.admit(beat.Vitals.Version); err != nil {
 		return nil, err

@@ -146,7 +146,7 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() {
 				continue
 			}
-			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen)
+			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen, g.FirstSeq-1)
 			for _, addr := range g.Restored {
 				n.standing(addr)
 			}

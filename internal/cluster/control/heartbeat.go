@@ -17,6 +17,8 @@ var Beat = rpc.Method[Heartbeat, HeartbeatReply]{Name: "sequencer.Beat"}
 // Heartbeat is a node's account of itself.
 type Heartbeat struct {
 	Cluster uint64
+	// Group names the history of the node's log, if it has one. A restore begins another.
+	Group uint64 `cbor:",omitempty"`
 	// Node's ID, Addr, Roles, Retention, Resting, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node

@@ -51,7 +51,7 @@ type Record struct {
 	Used time.Time `json:"used,omitzero"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.
 	Jumped model.Seq `json:"jumped,omitempty"`
-	// FirstSeq is above every seq of which the last restore found a trace.
+	// FirstSeq is the highest --first-seq of the founders, or above every seq of which the last restore found a trace.
 	FirstSeq model.Seq `json:"firstSeq,omitempty"`
 	// ForceAlone is the Stamp.Restore of programs before Version5.
 	ForceAlone bool `json:"forceAlone,omitempty"`

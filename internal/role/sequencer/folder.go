@@ -105,3 +105,6 @@ func (s *Service) Follows() bool { return s.raft.Status().Leader != 0 && !s.Empt
 func (s *Service) Votes() bool {
 	return slices.ContainsFunc(s.raft.Status().Voters, func(m consensus.Member) bool { return m.ID == s.Self.ID })
 }
+
+// Group names the history of this replica's log, or is 0 while that is empty.
+func (s *Service) Group() uint64 { return s.raft.Status().Group }

@@ -3,7 +3,9 @@
 package restore
 
 import (
+	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestTheStepsAreTakenAgainWithAnotherNode(t *testing.T) {
@@ -219,4 +222,72 @@ func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
 	w.start(n)
 	require.Greater(t, w.flow(n)[len(saved)].Seq, lost.Last().Seq)
 	harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
+}
+
+func TestALostOnlyVoterThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	lost, other := w.nodes[0], w.nodes[1]
+	plain := other.Env
+	other.Env = append(slices.Clone(plain), "DRIFTWOOD_ROLES=store,ingest,edge")
+	saved, backup := w.found().flow(lost), w.backup()
+	w.stop(w.nodes...)
+	other.Env = plain
+	require.NoError(t, w.restore(other, backup))
+	w.start(other)
+	w.awaitWaiting(other, "skip-recovery")
+	other.Do(t, "cluster", "skip-recovery", "--yes")
+	harness.AwaitHealth(t, other)
+
+	w.start(lost)
+	w.awaitWaiting(lost, "has another history")
+	w.flow(other)
+	require.NotContains(t, lost.Output(), "leading")
+	w.stop(lost)
+	w.deleteState(lost)
+	w.start(lost)
+	w.requireGoesOn(saved)
+}
+
+// Nothing that the lost node can reach knows of the restore.
+func TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	lost, fresh := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	w.flow(lost)
+	backup := w.backup()
+	w.stop(lost)
+	require.NoError(t, w.restore(fresh, backup))
+	w.start(fresh)
+	harness.AwaitHealth(t, fresh)
+	w.start(lost)
+	var broken error
+	harness.Await(t, func() error {
+		if w.health(lost, http.StatusOK, "") == nil {
+			broken = errors.New("both nodes lead a feed")
+			return nil
+		}
+		return w.health(lost, http.StatusServiceUnavailable, "another history")
+	})
+	testkit.OpenBug(t, "K21", broken)
+}
+
+func TestTheFirstSeqOfAnyFounderCounts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.nodes[2].Env = append(w.nodes[2].Env, "DRIFTWOOD_FIRST_SEQ=100000000000")
+	require.GreaterOrEqual(t, w.found().flow(w.nodes[0])[0].Seq, int64(100000000000))
+}
+
+func TestChangesAreLoggedAndANodeWithNoViewDeniesNoMember(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.found()
+	head.Do(t, "hosts", "add", w.host.Name)
+	require.Contains(t, head.Output(), `made a change" request=/admin/cluster/init`)
+	require.Contains(t, head.Output(), `made a change" request=/admin/pds/requestCrawl`)
+	w.stop(store, head)
+	w.start(store)
+	_, err := store.Try(t, "cluster", "drain", head.ClusterAddr, "--undo")
+	require.ErrorContains(t, err, "leader")
 }

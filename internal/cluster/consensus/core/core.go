@@ -274,7 +274,7 @@ func (c *Core) step(m *pb.Message) {
 // Status describes the node.
 func (c *Core) Status() Status {
 	status := c.raft.BasicStatus()
-	return Status{Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters), Waiting: c.waitingFor()}
+	return Status{Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters), Waiting: c.waitingFor()}
 }
 
 // check stops on an error that only a bug can cause.

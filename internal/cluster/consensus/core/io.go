@@ -122,6 +122,7 @@ type Output struct {
 
 // Status is a node's view of the group.
 type Status struct {
+	Group  uint64 // as in Membership
 	Term   uint64
 	Leader model.NodeID // 0 if none is known
 	Voters []Member

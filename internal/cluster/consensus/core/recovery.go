@@ -56,6 +56,8 @@ type recovery struct {
 	group   uint64                  // the first that has counted this node in, while its log is empty
 	seeds   map[string]bool         // the seed addresses and the voters that answers name, and whether each has answered
 	named   map[string]model.NodeID // those voters, by address
+	// rivals are the addresses that last answered with the log of another group, such as one that a restore founded.
+	rivals map[string]model.NodeID
 	// enoughAt is when the answers first sufficed, but for the grace; 0 before.
 	enoughAt int
 	fence    uint64
@@ -73,7 +75,7 @@ const (
 )
 
 func (c *Core) startRecovery() {
-	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}, named: map[string]model.NodeID{}}
+	c.recovery = recovery{answers: map[model.NodeID]Answer{}, seeds: map[string]bool{}, named: map[string]model.NodeID{}, rivals: map[string]model.NodeID{}}
 	for _, addr := range c.Seeds {
 		c.recovery.seeds[addr] = false
 	}
@@ -176,6 +178,9 @@ func (c *Core) meetStranger(e Envelope) {
 		c.post(Abstention(e, nil))
 	case e.Answer != nil && e.Answer.Probe.Run == c.Seed:
 		c.noteSeed(*e.Answer)
+		if c.foreign(e.Group) {
+			c.recovery.rivals[e.Answer.Probe.Via] = e.From.ID
+		}
 	case e.Raft != nil && e.To.ID == c.Self.ID && c.now >= c.warnAt:
 		c.warnAt = c.now + forgetTicks
 		c.Log.Error("another sequencer's log has no common history with this one; "+
@@ -204,6 +209,7 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 func (c *Core) noteSeed(answer Answer) {
 	seeds := c.recovery.seeds
 	seeds[answer.Probe.Via] = true
+	delete(c.recovery.rivals, answer.Probe.Via)
 	for _, voter := range without(answer.Voters, c.Self.ID) {
 		if _, known := seeds[voter.Addr]; !known {
 			seeds[voter.Addr], c.recovery.named[voter.Addr] = false, voter.ID
@@ -276,7 +282,7 @@ func (c *Core) answered(id model.NodeID) bool {
 func (c *Core) heardEnough() bool {
 	r := &c.recovery
 	best := c.bestAnswer()
-	if best.Last.Index == 0 {
+	if best.Last.Index == 0 || len(c.rivalsOf(best)) > 0 {
 		return false
 	}
 	fenced := func(id model.NodeID) bool { return c.answered(id) && r.answers[id].Probe.Fence == r.fence }
@@ -309,6 +315,18 @@ func (c *Core) heardEnough() bool {
 	return !needsFence
 }
 
+// rivalsOf returns those that show a log to have been given up: one of its voters, or any whom an only voter must ask.
+func (c *Core) rivalsOf(log Answer) (addrs []string) {
+	newest := history(log.Memberships).newest()
+	for addr, id := range c.recovery.rivals {
+		if has(newest.Voters, id) || newest.soleVoter(c.Self.ID) {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}
+
 func (c *Core) silentSeeds() (silent []string) {
 	for addr, answered := range c.recovery.seeds {
 		if !answered && !c.answered(c.recovery.named[addr]) { // a voter may have moved
@@ -334,6 +352,9 @@ func (c *Core) waitingFor() string {
 			return ""
 		}
 		return fmt.Sprintf("a leader to send the log up to entry %d, which %s has", c.recovery.floor.Index, c.locate(c.recovery.holder))
+	}
+	if rivals := c.rivalsOf(best); len(rivals) > 0 {
+		return "an operator, since " + strings.Join(rivals, ", ") + " has another history: stop whichever node missed a restore, and delete its sequencer/"
 	}
 	var silent []string
 	for _, m := range best.Memberships {
