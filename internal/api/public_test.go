@@ -77,7 +77,7 @@ func TestListReposReadsOnPastEmptyPages(t *testing.T) {
 }
 
 func TestBadInputNamesItsCause(t *testing.T) {
-	r := rigWith(t, model.Account{Identity: home})
+	r := rigWith(t, model.Account{Identity: home, StatusSeq: 1})
 	for target, cause := range map[string]string{
 		"listRepos?limit=0": "limit", "listRepos?limit=1001": "limit", "listRepos?cursor=%ff": "cursor",
 		"listHosts?limit=x": "limit", "listHosts?cursor=-1": "cursor",

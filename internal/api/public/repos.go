@@ -91,7 +91,8 @@ func repoNotFound(why string) error {
 
 func knownAccount(c *web.Call) *model.Account {
 	account := c.Account(c.Query("did"))
-	if !account.TakenDown && !account.Identity.Exists() && account.Head.Rev == 0 {
+	// An identity alone is only the directory's word, and the host may have deleted the account long ago.
+	if rev, _ := account.Latest(); rev == 0 && account.StatusSeq == 0 && !account.TakenDown && !account.Held {
 		c.Check(repoNotFound("this relay does not know the account"))
 	}
 	return account

@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/mst"
 )
 
 // checkOps proves, after undo, that the ops are the whole change from PrevData to the
@@ -21,7 +22,7 @@ func (w *workspace) checkOps(ev *event.Event, whole bool) error {
 			return err
 		}
 	}
-	if ev.Since != 0 {
+	if ev.Since != 0 || before != mst.EmptyRoot { // or it is an account's first
 		ev.PrevData = before
 	}
 	return nil

@@ -1,6 +1,10 @@
 package model
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+)
 
 // StreamLag is how long a healthy host may take to put a change on its stream,
 // in order or not. The reference host polls its own log once a second.
@@ -37,3 +41,6 @@ func (p StreamPosition) StartingAt(moment time.Time) StreamPosition {
 	p.Digest = uint64(moment.UnixMilli())
 	return p
 }
+
+// IsCounter reports a rev from before the protocol, which says nothing of when it was made.
+func IsCounter(rev tid.TID) bool { return rev != 0 && rev.Time().Year() < 2020 }

@@ -152,7 +152,7 @@ func (c *comparison) markAbsent(accounts []model.Account) error {
 		case listed:
 		case policy.Missing(a):
 			missing = append(missing, a.DID)
-		case a.Listed.Rev != 0 && c.began.Sub(a.Resolved) > time.Second: // or it was unknown when its page was read
+		case a.Listed.Rev != 0 && a.StatusSeq == 0 && a.Mark == 0 && c.began.Sub(a.Resolved) > time.Second: // or it was unknown when its page was read
 			gone = append(gone, entry{ours: *a})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/awaited"
@@ -52,4 +53,13 @@ func (o *leadership) checkAwaited(did string, claimants []model.HostID, followed
 		Host: host.ID, DIDs: []string{did}, Reason: "refused an event before the directory named its host",
 	}})
 	return err
+}
+
+// refusedAt returns the rev of an account's first commit that was refused while the state could not note that, or 0.
+func (ids *identities) refusedAt(did, host string) tid.TID {
+	h, known := ids.o.state.Host(host)
+	if !known || !ids.o.state.Summary().View.Reached(model.Version5) {
+		return 0
+	}
+	return ids.awaited.Refused(did, h.ID)
 }

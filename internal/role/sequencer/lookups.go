@@ -50,6 +50,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.mu.Unlock()
 	identity, err := ids.ask(did)
 	stored, readErr := ids.o.state.Accounts([]string{did})
+	refused := ids.refusedAt(did, identity.Host)
 
 	ids.mu.Lock()
 	delete(ids.lookups, did)
@@ -59,7 +60,7 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	var proposed *proposal
 	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
-		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes}}))
+		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Refused: refused}}))
 	}
 	ids.mu.Unlock()
 

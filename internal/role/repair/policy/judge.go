@@ -95,7 +95,7 @@ func Judge(c *Case) Decision {
 		return waitForStream // for the host's own #identity, unless commits wait behind it
 	case c.Current.OwesIdentity:
 		return conclude(model.Unannounced)
-	case !SameStatus(c.Current.HostStatus, c.Answer.Status):
+	case !SameStatus(told(&c.Current), c.Answer.Status):
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
@@ -150,12 +150,13 @@ func (c *Case) hostIsAt(head model.Head) bool {
 // to have been on the stream: whatever marked it was not its own commit. A head
 // that changes is not old, whatever its rev says.
 func (c *Case) dormant() bool {
-	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
+	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && !leftListed(&c.Current, c.Answer) && !mayBeNew(&c.Current, c.Answer) &&
+		c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
 }
 
 func (c *Case) judgeStatus() Decision {
 	a := &c.Current
-	relayed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0
+	relayed := a.Head.Rev != 0 || a.StatusSeq != 0 || a.ParkedRev != 0 || a.Listed.Rev != 0
 	switch {
 	case a.StatusSeq != c.Basis.StatusSeq:
 		return overtaken

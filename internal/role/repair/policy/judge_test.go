@@ -122,23 +122,28 @@ func TestJudge(t *testing.T) {
 
 func TestSuspect(t *testing.T) {
 	host := model.Host{Name: home.Host, Added: at(4)}
-	known := model.Account{Identity: home, Head: head(5)}
+	known, listed := model.Account{Identity: home, Head: head(5)}, model.Account{Identity: home, Listed: hostAt(2).Listed()}
 	for name, test := range map[string]struct {
 		account model.Account
 		listed  Answer
 		want    bool
 	}{
-		"in step":                  {known, hostAt(5), false},
-		"ahead":                    {known, hostAt(6), true},
-		"behind":                   {known, hostAt(3), true},
-		"other status":             {known, Answer{Status: deactivated}, true},
-		"both inactive":            {model.Account{Identity: home, Head: head(5), HostStatus: deactivated}, Answer{Status: deactivated}, false},
-		"already marked":           {model.Account{Identity: home, Head: head(5), Mark: 1}, hostAt(6), false},
-		"moved away":               {model.Account{Identity: model.Identity{Host: "new.example"}, Head: head(5)}, hostAt(6), false},
-		"unknown, and long quiet":  {model.Account{}, hostAt(3), false},
-		"unknown, and wrote":       {model.Account{}, hostAt(5), true},
-		"unknown, and inactive":    {model.Account{}, Answer{Status: deactivated, Rev: head(5).Rev}, false},
-		"status alone, long quiet": {model.Account{Identity: home, StatusSeq: 1}, hostAt(3), false},
+		"in step":                   {known, hostAt(5), false},
+		"ahead":                     {known, hostAt(6), true},
+		"behind":                    {known, hostAt(3), true},
+		"other status":              {known, Answer{Status: deactivated}, true},
+		"both inactive":             {model.Account{Identity: home, Head: head(5), HostStatus: deactivated}, Answer{Status: deactivated}, false},
+		"already marked":            {model.Account{Identity: home, Head: head(5), Mark: 1}, hostAt(6), false},
+		"moved away":                {model.Account{Identity: model.Identity{Host: "new.example"}, Head: head(5)}, hostAt(6), false},
+		"unknown, and long quiet":   {model.Account{}, hostAt(3), false},
+		"unknown, and wrote":        {model.Account{}, hostAt(5), true},
+		"unknown, and inactive":     {model.Account{}, Answer{Status: deactivated, Rev: head(5).Rev}, false},
+		"announced, with a counter": {model.Account{Identity: home, StatusSeq: 1}, Answer{Rev: 3}, true},
+		"rewound, and back":         {model.Account{Identity: home, Head: head(5), Rewound: true}, hostAt(5), true},
+		"listed, and the same":      {listed, hostAt(2), false},
+		"listed, with a new head":   {listed, hostAt(3), true},
+		"listed, and now inactive":  {listed, Answer{Status: deactivated}, true},
+		"status alone, long quiet":  {model.Account{Identity: home, StatusSeq: 1}, hostAt(3), false},
 	} {
 		require.Equal(t, test.want, Suspect(&test.account, test.listed, host), name)
 	}

@@ -3,11 +3,13 @@ package policy
 import "driftwood.example/driftwood/internal/cluster/model"
 
 // Suspect reports whether a host's listing of an account calls for a check. An
-// account with no head here matters only if it wrote after the host was added.
+// account with no head here matters only if it wrote after the host was added, or has changed since we listed it.
 func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	switch {
 	case a.Mark != 0 || a.TakenDown && (a.Identity.Exists() || !a.Resolved.IsZero()): // only one whose host is known is checked when it is restored
 		return false
+	case onlyListed(a) && a.Identity.Host == host.Name && (!SameStatus(a.Listed.Status, listed.Status) || leftListed(a, listed)):
+		return true
 	case a.Head.Rev == 0 && a.StatusSeq == 0:
 		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
 	case a.Identity.Host != host.Name:
@@ -17,7 +19,9 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	case listed.Status.Inactive:
 		return false
 	case a.Head.Rev == 0:
-		return listed.Rev.Time().After(host.Added)
+		return listed.Rev.Time().After(host.Added) || leftListed(a, listed) || mayBeNew(a, listed)
+	case a.Rewound:
+		return true
 	}
 	if listed.Commit.IsZero() {
 		return listed.Rev != 0 && listed.Rev != a.Head.Rev
@@ -27,7 +31,28 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 
 // Missing reports whether an account's absence from its host's list calls for a check.
 func Missing(a *model.Account) bool {
-	return a.Mark == 0 && !a.TakenDown && !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0)
+	return a.Mark == 0 && !a.TakenDown && !told(a).Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0)
+}
+
+// onlyListed reports an account that consumers know from our listRepos alone.
+func onlyListed(a *model.Account) bool { return a.Listed.Rev != 0 && a.StatusSeq == 0 }
+
+// told is the host's status, as consumers have it.
+func told(a *model.Account) model.Status {
+	if onlyListed(a) {
+		return a.Listed.Status
+	}
+	return a.HostStatus
+}
+
+// mayBeNew reports a head whose rev tells no age, of an account that we first heard of from its host's stream.
+func mayBeNew(a *model.Account, now Answer) bool {
+	return model.IsCounter(now.Rev) && a.Listed.Rev == 0 && (a.StatusSeq != 0 || a.Refused)
+}
+
+// leftListed reports that an active account has moved on from the head that we list for it.
+func leftListed(a *model.Account, now Answer) bool {
+	return a.Listed.Rev != 0 && !now.Status.Inactive && now.Rev != 0 && now.Rev != a.Listed.Rev && now.Commit != a.Listed.Commit
 }
 
 // StillSuspect is Suspect after the stream has had its turn. The listing is by then older than what the stream brought.

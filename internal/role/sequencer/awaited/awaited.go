@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -32,6 +33,7 @@ type Accounts struct {
 type refusals struct {
 	hosts     []model.HostID
 	last, due time.Time
+	rev       tid.TID // the lowest
 }
 
 // New returns an empty set.
@@ -55,10 +57,23 @@ func (w *Accounts) Note(claims model.Claims, now time.Time) {
 			w.byDID.Add(c.DID, r)
 		}
 		r.last = now
+		if c.Head.Rev != 0 && (r.rev == 0 || c.Head.Rev < r.rev) {
+			r.rev = c.Head.Rev
+		}
 		if !slices.Contains(r.hosts, c.Host) {
 			r.hosts = append(r.hosts[max(0, len(r.hosts)+1-maxClaimants):], c.Host)
 		}
 	}
+}
+
+// Refused returns the lowest rev that was refused for an account, if a host is among those that spoke for it.
+func (w *Accounts) Refused(did string, host model.HostID) tid.TID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r, known := w.byDID.Peek(did); known && slices.Contains(r.hosts, host) {
+		return r.rev
+	}
+	return 0
 }
 
 // Changed makes an account due, since the change feed has named it.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -97,19 +96,6 @@ func TestFindingClearsOnlyTheMarkThatItSaw(t *testing.T) {
 	require.Equal(t, []string{alice}, r.markedOn(hostA))
 	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
 	require.Empty(t, r.markedOn(hostA))
-}
-
-func TestParkingKeepsTheNewestCommits(t *testing.T) {
-	r := newRig(t)
-	claims := []model.Claim{r.commit(alice, 0, 1)}
-	const last = 2 * model.MaxParked
-	for rev := tid.TID(3); rev <= last; rev++ {
-		claims = append(claims, r.commit(alice, rev-1, rev))
-	}
-	r.submit(claims...)
-	require.EqualValues(t, model.MaxParked, r.get(alice).Parked)
-	r.resync(r.get(alice), last-model.MaxParked)
-	require.Equal(t, head(last), r.get(alice).Head)
 }
 
 func TestAfterAMoveOnlyTheNewHostCounts(t *testing.T) {

@@ -66,6 +66,7 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 		randomHistory(t, r)
 		var at, since, rev tid.TID
 		var status string
+		owed := true // one #sync may repeat the head, for a commit from before the first
 		for _, event := range r.feed() {
 			if event == "alice own identity" {
 				continue
@@ -77,6 +78,10 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 				continue
 			}
 			require.Contains(t, []string{"", `""`}, status, "%s while inactive", event)
+			if owed && rev == at && strings.HasPrefix(event, "alice own sync") {
+				owed = false
+				continue
+			}
 			require.Greater(t, rev, at)
 			at = rev
 		}

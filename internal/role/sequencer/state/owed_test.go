@@ -86,8 +86,10 @@ func TestAChainThatBeginsBehindARefusedCommitGetsASync(t *testing.T) {
 				require.False(t, r.get(alice).OwesSync, "%s: once is enough", name)
 			} else {
 				r.submit(commit, refusal)
+				require.Equal(t, c.want && c.refused == c.since, r.get(alice).OwesSync, "%s: any host can send that", name)
+				require.Equal(t, r.get(alice).OwesSync, r.get(alice).Mark != 0, name)
+				r.submit(from(hostA, refusal))
 				require.Equal(t, c.want, r.get(alice).OwesSync, name)
-				require.Equal(t, c.want, r.get(alice).Mark != 0, name)
 			}
 			if refusalFirst && c.want {
 				want[0] += " as sync"
@@ -130,9 +132,11 @@ func TestAChangeOfIdentityIsAnnouncedOnce(t *testing.T) {
 
 	newHandle := IdentityChange{DID: alice, Identity: r.get(alice).Identity, FromFeed: true}
 	r.must(Command{Identities: &Identities{Changes: []IdentityChange{newHandle}}})
-	require.Equal(t, []string{alice}, r.markedOn(hostB))
+	require.Empty(t, r.markedOn(hostB), "it has no fault")
+	r.must(Command{Tick: &Tick{Elapsed: time.Second, Retention: time.Hour}})
 	r.expect()
-	r.must(Command{Conclude: &model.Finding{Kind: model.Unannounced, Basis: r.get(alice)}})
+	r.must(Command{Tick: &Tick{Elapsed: 4 * time.Second, Retention: time.Hour}})
+	r.must(Command{Tick: &Tick{Elapsed: time.Minute, Retention: time.Hour}})
 	r.expect("alice own identity")
 }
 

@@ -28,7 +28,7 @@ func (m *Machine) setHead(a open, head model.Head) {
 	m.change(a)
 	a.Head, a.Rewound, a.Refused, a.OwesSync, a.Listed = head, false, false, false, model.Listed{}
 	if a.ParkedRev <= head.Rev {
-		a.ParkedRev = 0
+		a.ParkedRev, a.Mislaid = 0, mislaid{}
 	}
 }
 
@@ -97,7 +97,7 @@ func (m *Machine) followMove(a open) {
 	owed := a.Mark != 0 || a.Missed && m.Upgraded()
 	m.moveHome(a, h)
 	a.Rewound = false
-	if a.relayed() {
+	if a.relayed() || m.onlyListed(a) && a.Identity.Deleted() {
 		m.announce(a)
 	}
 	switch {

@@ -55,7 +55,9 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at storage.Spot) mode
 		if a.Identity.Exists() && a.Mark == 0 {
 			m.note(a, "refused an event from "+h.Name+", which the directory does not name")
 		}
-		m.noteUnheard(a, c)
+		if c.Kind != model.ClaimRefusal || m.mayBeFormerHosts(a, c) {
+			m.noteUnheard(a, c)
+		}
 		if c.Kind == model.ClaimRefusal {
 			return model.Noted
 		}
@@ -91,12 +93,15 @@ func (m *Machine) followLostStart(a open, c *model.Claim) {
 }
 
 func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Verdict {
-	if a.hasHead() && c.Head.Rev <= a.Head.Rev {
+	if a.hasHead() && c.Head.Rev <= a.Head.Rev && !m.signsAgain(a, c) {
 		// An old rev in a new event is a replay, or the first sign of a rewind.
 		// A resync may have overtaken it, and it is then the only sign that the account is active again.
 		switch {
 		case c.Head != a.Head && a.LastCommit.precedes(c):
 			m.mark(a, "the host sent a rev that is not above the last one")
+			if c.Head.Rev == a.Unheard && m.Reached(model.Version5) { // the chain began with its successor
+				m.noteUnheard(a, c)
+			}
 		case a.HostStatus.Inactive && a.LastNotice.precedes(c) && m.Upgraded():
 			m.mark(a, "the host sent a commit while the account was inactive")
 		}
@@ -117,7 +122,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.mark(a, "the host sent a commit while the account was inactive")
 		return model.Parked
 	case !m.chains(a, c):
-		m.park(a, c, at)
+		m.parkBehindGap(a, c, at)
 		m.mark(a, "a commit does not chain from the last one relayed")
 		return model.Parked
 	}
@@ -126,11 +131,23 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	return model.Sequenced
 }
 
+// signsAgain reports a #sync of the account's very head under a new signature, as a new host may send.
+func (m *Machine) signsAgain(a open, c *model.Claim) bool {
+	same := c.Kind == model.ClaimSync && c.Head.Rev == a.Head.Rev && c.Head.Root == a.Head.Root
+	isNews := !a.LastCommit.sameStream(c) || a.LastCommit.precedes(c)
+	return same && c.Head.Commit != a.Head.Commit && isNews && m.Reached(model.Version5)
+}
+
 // chains reports whether a claim with a higher rev may follow the head. A #sync
 // always may, since it announces the break, and so may an account's first commit.
 func (m *Machine) chains(a open, c *model.Claim) bool {
-	first := !a.hasHead() && (!a.OwesSync || m.Reached(model.Version3))
+	first := !a.hasHead() && (!a.OwesSync || m.Reached(model.Version3)) && !m.leavesListed(a, c)
 	return c.Kind == model.ClaimSync || first || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
+}
+
+// leavesListed reports a first commit that is newer than the head which we have listed, and does not build on that.
+func (m *Machine) leavesListed(a open, c *model.Claim) bool {
+	return a.Listed.Rev != 0 && c.Head.Rev > a.Listed.Rev && c.Since != 0 && c.Since != a.Listed.Rev && m.Reached(model.Version5)
 }
 
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.Upgraded() }

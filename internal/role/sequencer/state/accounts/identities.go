@@ -3,6 +3,7 @@ package accounts
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -18,6 +19,8 @@ type Identities struct {
 	Cursor  string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
+	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account. It needs Version5.
+	Refused tid.TID `cbor:",omitempty"`
 }
 
 // IdentityChange is ignored for an unknown DID unless Create is set.
@@ -54,6 +57,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		// An operation that leaves host and key alone has changed something else, such as the handle.
 		changed := change.FromFeed || change.Identity != a.Identity
 		m.setIdentity(a, change.Identity, resolved, changed)
+		if ids.Refused != 0 && !a.hasHead() {
+			m.noteUnheard(a, &model.Claim{Head: model.Head{Rev: ids.Refused}})
+		}
 	}
 }
 
@@ -61,11 +67,13 @@ func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, c
 	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
 	m.change(a)
 	a.Identity, a.Resolved = identity, resolved
-	a.OwesIdentity = a.OwesIdentity || changed && a.relayed() && m.Reached(model.Version3)
+	if changed && (a.relayed() && m.Reached(model.Version3) || m.onlyListed(a)) {
+		m.oweIdentity(a)
+	}
 	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.Upgraded()) {
 		m.followMove(a)
 	}
-	if changed && a.OwesIdentity && a.Mark == 0 {
+	if changed && a.OwesIdentity && a.Mark == 0 && !m.Reached(model.Version5) {
 		m.mark(a, "its identity has changed")
 	}
 	if a.TakenDown {

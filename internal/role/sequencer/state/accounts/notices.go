@@ -30,6 +30,9 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 	m.noteNotice(a, c)
 	switch {
 	case !isStatus && a.TakenDown:
+		if m.Reached(model.Version5) {
+			m.oweIdentity(a)
+		}
 		return model.TakenDown
 	case !isStatus:
 		m.storage.Sequence(at)
@@ -48,7 +51,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 		return model.TakenDown
 	}
 	a.StatusSeq = m.storage.Sequence(at)
-	m.setAnnounced(a, c.Status)
+	m.passOn(a, c.Status)
 	m.resume(a)
 	return model.Sequenced
 }
@@ -66,7 +69,9 @@ func (m *Machine) mayBeOld(a open, c *model.Claim) bool {
 	case c.Kind == model.ClaimAccount && last.resetAndOlder(c):
 		return true
 	}
-	return slices.Contains(m.earlierNotices(a), c.Time)
+	earlier := m.earlierNotices(a)
+	forgotten := len(earlier) == rememberedNotices && c.Time < slices.Min(earlier) && m.Reached(model.Version5)
+	return slices.Contains(earlier, c.Time) || forgotten && a.LastNotice.resetAndOlder(c)
 }
 
 func (s sighting) resetAndOlder(c *model.Claim) bool {

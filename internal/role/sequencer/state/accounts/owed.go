@@ -1,26 +1,72 @@
 package accounts
 
 import (
+	"bytes"
+	"time"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
 // Whenever consumers may lack something, the account owes them a #sync or an #identity.
-// It pays with its next commit or, if none comes, at the end of its check. Both date from Version3.
+// It pays with its next commit or, if none comes, at the end of its check or of a grace. Both date from Version3.
 
 // oweSync says that consumers may have dropped what they had of the account.
 func (m *Machine) oweSync(a open) {
-	if a.hasHead() && m.Reached(model.Version3) {
+	if a.hasHead() && m.Reached(model.Version3) || a.Listed.Rev != 0 && m.Reached(model.Version5) {
 		m.change(a).OwesSync, a.Missed = true, true
 	}
 }
 
 func (m *Machine) setAnnounced(a open, status model.Status) {
-	if a.Announced.Gone() && !status.Gone() {
+	if a.Announced.Gone() && !a.Paused && !status.Gone() {
 		m.oweSync(a)
 	}
-	m.change(a).Announced = status
+	m.change(a).Announced, a.Paused = status, false
+}
+
+// passOn notes a host's own #account. The lexicon lets that leave out the reason, which then looks like model.Absent.
+func (m *Machine) passOn(a open, status model.Status) {
+	paused := status == model.Absent && (a.Paused || !a.Announced.Gone()) && m.Reached(model.Version5)
+	m.setAnnounced(a, status)
+	a.Paused = paused
+}
+
+// identityGrace is how long an account's host has to send the #identity for a change in the directory.
+const identityGrace = 5 * time.Second
+
+// paidPerTick keeps a directory's backlog from holding up live events.
+const paidPerTick = 2048
+
+func (m *Machine) oweIdentity(a open) {
+	if !a.OwesIdentity && m.Reached(model.Version5) {
+		m.Write.Visible.Set(append(ledger.Owed.ByNumber(uint64(m.Totals.Now+identityGrace)), a.did...), nil)
+	}
+	m.change(a).OwesIdentity = true
+}
+
+// PayIdentities sends those that no host has sent in time. An account that is taken down pays once it is restored.
+func (m *Machine) PayIdentities() {
+	if !m.Reached(model.Version5) {
+		return
+	}
+	var due [][]byte
+	now := ledger.Number(uint64(m.Totals.Now))
+	m.Check(m.Write.Scan(ledger.Owed.Key(), nil, func(key, _ []byte) (bool, error) {
+		isDue := bytes.Compare(key[:len(now)], now) <= 0
+		if isDue {
+			due = append(due, bytes.Clone(key))
+		}
+		return isDue && len(due) < paidPerTick, nil
+	}))
+	for _, key := range due {
+		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
+		if a := m.account(string(key[len(now):])); !a.TakenDown {
+			m.payIdentity(a)
+		}
+	}
 }
 
 func (m *Machine) payIdentity(a open) {
@@ -44,6 +90,12 @@ func (m *Machine) noteUnheard(a open, c *model.Claim) {
 	}
 }
 
+// mayBeFormerHosts reports whether to believe the rev of a commit that was refused, unverified, from a host that the directory does not name.
+// Once the chain has begun, that must be the very commit that it builds on, and the identity so new that a move may have come between them.
+func (m *Machine) mayBeFormerHosts(a open, c *model.Claim) bool {
+	return !a.hasHead() || !m.Reached(model.Version5) || c.Head.Rev == a.Unheard && m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour
+}
+
 // followsUnheard reports whether a claim is the account's first, and builds on a commit that was refused.
 func (m *Machine) followsUnheard(a open, c *model.Claim) (follows bool) {
 	if !a.hasHead() && m.Reached(model.Version3) {
@@ -56,4 +108,6 @@ func (m *Machine) followsUnheard(a open, c *model.Claim) (follows bool) {
 	return follows
 }
 
-func (m *Machine) recent(rev tid.TID) bool { return rev.Time().After(m.At.Add(-model.ReplayWindow)) }
+func (m *Machine) recent(rev tid.TID) bool {
+	return rev.Time().After(m.At.Add(-model.ReplayWindow)) || model.IsCounter(rev) && m.Reached(model.Version5)
+}

@@ -33,13 +33,38 @@ type parkedCommit struct {
 	Claim model.Claim
 	At    storage.Spot
 
-	// place ends its key. It is the commit's since, or the highest that a missing one can be.
+	// place ends its key. It is the commit's since, or the highest that a missing or impossible one can be.
 	place tid.TID
 }
 
 // park keeps a commit until the head that releases it. A #sync cannot wait
 // that way: the mark brings one from the host if it is needed.
 func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
+	m.parkWithin(a, c, at, true)
+}
+
+func (m *Machine) parkingFull(a open) bool {
+	return a.Parked >= m.maxParked() || m.hosts.ByID(a.Home).Parked >= maxParkedPerHost
+}
+
+// parkBehindGap parks a commit that only a gap holds back. Over a limit, the oldest makes room by going out as a #sync.
+func (m *Machine) parkBehindGap(a open, c *model.Claim, at storage.Spot) {
+	if !m.Reached(model.Version5) || !m.parkingFull(a) {
+		m.park(a, c, at)
+		return
+	}
+	m.parkWithin(a, c, at, false)
+	oldest := m.takeParked(a, func(*parkedCommit) bool { return true })
+	if !m.releasable(a.account, oldest) {
+		m.noteMislaid(a, &oldest.Claim)
+		return
+	}
+	a.OwesSync = a.OwesSync || !m.chains(a, &oldest.Claim)
+	m.accept(a, &oldest.Claim, oldest.At)
+	m.releaseParked(a)
+}
+
+func (m *Machine) parkWithin(a open, c *model.Claim, at storage.Spot, bounded bool) {
 	m.noteUnheard(a, c) // it may never be released
 	m.change(a).ParkedRev = max(a.ParkedRev, c.Head.Rev)
 	if c.Kind != model.ClaimCommit {
@@ -47,19 +72,23 @@ func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
 	}
 	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
 	for i := 0; i < 2 && m.Reached(model.Version3); i++ {
-		m.takeParked(a, func(p *parkedCommit) bool { return m.storage.Row(p.At.Location.Extent) == nil })
+		if p := m.takeParked(a, func(p *parkedCommit) bool { return m.storage.Row(p.At.Location.Extent) == nil }); p != nil {
+			m.noteMislaid(a, &p.Claim)
+		}
 	}
 	place := c.Since
-	if m.fillsSince(c) {
+	if m.fillsSince(c) || place >= c.Head.Rev && m.Reached(model.Version5) {
 		place = c.Head.Rev - 1
 	}
 	if twin := m.firstParked(a, place); twin != nil && twin.place == place {
 		m.unpark(a, twin)
-	} else if a.Parked >= m.maxParked() || m.hosts.ByID(a.Home).Parked >= maxParkedPerHost {
+	} else if bounded && m.parkingFull(a) {
 		oldest := m.firstParked(a, a.ParkedFrom)
 		if oldest == nil {
+			m.noteMislaid(a, c)
 			return
 		}
+		m.noteMislaid(a, &oldest.Claim)
 		m.unpark(a, oldest)
 		a.ParkedFrom = oldest.place
 	}
@@ -110,7 +139,12 @@ func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
 
 // releaseSome accepts no more than limit, and returns stepBytes if that stopped it.
 func (m *Machine) releaseSome(a open, limit int) (more int) {
-	due := func(p *parkedCommit) bool { return p.place <= a.Head.Rev || m.chains(a, &p.Claim) }
+	due := func(p *parkedCommit) bool {
+		if m.Reached(model.Version5) { // the others are left to the account's check
+			return outdated(a.account, p) || m.releasable(a.account, p) && m.chains(a, &p.Claim)
+		}
+		return p.place <= a.Head.Rev || m.chains(a, &p.Claim)
+	}
 	for a.Parked > 0 && limit > 0 {
 		p := m.takeParked(a, due)
 		if p == nil {
@@ -126,13 +160,17 @@ func (m *Machine) releaseSome(a open, limit int) (more int) {
 
 func (m *Machine) releasable(a *account, p *parkedCommit) bool {
 	e := m.storage.Row(p.At.Location.Extent)
-	return p.Claim.Head.Rev > a.Head.Rev && p.Claim.Key == a.Identity.Key && e != nil && !e.Unconfirmed()
+	return !outdated(a, p) && e != nil && !e.Unconfirmed()
+}
+
+func outdated(a *account, p *parkedCommit) bool {
+	return p.Claim.Head.Rev <= a.Head.Rev || p.Claim.Key != a.Identity.Key
 }
 
 func (m *Machine) dropParked(a open) {
 	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
 	}
-	m.change(a).ParkedRev = 0
+	m.change(a).ParkedRev, a.Mislaid = 0, mislaid{}
 }
 
 func parkedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 0) }

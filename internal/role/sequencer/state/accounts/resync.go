@@ -23,7 +23,9 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	}
 	m.payIdentity(a)
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
+	unsigned := f.Kind == model.InStep && !a.HostStatus.Inactive || f.Kind == model.HostRewound
 	switch {
+	case unsigned && a.Parked > 0 && m.Reached(model.Version5): // a host's answer drops no commit that it has signed
 	case f.Kind == model.Resynced && m.Reached(model.Version3):
 		more = m.resync(a, f, sameMark)
 	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
@@ -36,6 +38,9 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 			m.dropParked(a)
 		}
 	case f.Kind == model.StatusDiffers && a.StatusSeq == basis.StatusSeq:
+		if m.onlyListed(a) {
+			m.change(a).Announced = a.Listed.Status
+		}
 		m.setHostStatus(a, f.Status)
 		m.announce(a)
 	case f.Kind == model.HostRewound && sameMark && a.Head == basis.Head:
@@ -64,6 +69,9 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 		return !unconfirmed && (p.Claim.Head.Rev <= f.Head.Rev || p.place <= a.Head.Rev || m.chains(a, &p.Claim))
 	}
 	for range ReleaseStep {
+		if m.readAgain(a) {
+			return 0
+		}
 		// With nothing parked, a head that has moved shows that the stream may yet bring the rest.
 		stuck := a.Head == f.Basis.Head || a.Parked > 0
 		switch p := m.takeParked(a, due); {

@@ -37,6 +37,8 @@ type account struct {
 	DownWith               []string // the names of those hosts, from Version5 on
 	Mark                   uint64
 	Parked                 uint32
+	Mislaid                mislaid
+	Paused                 bool // it is announced as inactive with no reason on its host's own event, and so is not absent
 	ParkedRev              tid.TID
 	ParkedFrom             tid.TID // no parked commit has a lower since
 	Trouble                string
@@ -55,6 +57,11 @@ func (a *account) hasHead() bool { return !a.Head.Commit.IsZero() }
 
 // relayed reports whether consumers have heard of the account.
 func (a *account) relayed() bool { return a.hasHead() || a.StatusSeq != 0 || a.LastNotice.Host != 0 }
+
+// onlyListed reports an account that consumers can have from listRepos, and of which they have had no commit and no status.
+func (m *Machine) onlyListed(a open) bool {
+	return a.Listed.Rev != 0 && a.StatusSeq == 0 && m.Reached(model.Version5)
+}
 
 // status is what consumers should have been told. A rewind is not announced:
 // it ends in a #sync.
@@ -106,7 +113,11 @@ func (a *account) pack(p *codec.Packer) {
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
 	listed, unheard, named := a.Listed.Rev != 0, a.Unheard != 0, len(a.DownWith) > 0
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named)
+	hasMislaid := a.Mislaid != mislaid{}
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named, &a.Paused, &hasMislaid)
+	if hasMislaid {
+		a.Mislaid.pack(p)
+	}
 	if named {
 		names := strings.Join(a.DownWith, " ")
 		p.Text(&names)

@@ -31,6 +31,12 @@ func (m *Machine) Assign(assignments []Assignment) {
 	}
 }
 
+// ReadAgain has the host read from one of its events on, under a new assignment.
+func (m *Machine) ReadAgain(h *Row, seq int64) {
+	h.Position, m.dirty.progress[h] = model.StreamPosition{Epoch: h.Position.Epoch, Cursor: seq - 1}, true
+	m.setReader(h, h.Node)
+}
+
 func (m *Machine) setReader(h *Row, node model.NodeID) {
 	m.changeHost(h) // so that the node that loses it hears too
 	h.Node = node

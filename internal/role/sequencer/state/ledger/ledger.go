@@ -143,6 +143,7 @@ const (
 	Held         Table = 'l' // host id, DID: nothing
 	Marks        Table = 'm' // host id, DID: nothing
 	Nodes        Table = 'n' // node id: nodeRow
+	Owed         Table = 'j' // log time, DID: nothing; an #identity is due then
 	Order        Table = 'o' // last seq: model.OrderRecord
 	Parked       Table = 'p' // DID, 0, since: parkedCommit
 	PolicyRow    Table = 'q' // policy

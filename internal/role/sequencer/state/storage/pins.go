@@ -39,6 +39,12 @@ func (m *Machine) DoubtPinned() {
 
 func (e *Row) Unconfirmed() bool { return e != nil && e.Doubted && len(e.Whole) == 0 }
 
+// Missing reports an extent that is gone, or that no store has confirmed in good time.
+func (m *Machine) Missing(id model.ExtentID) bool {
+	e := m.extents[id]
+	return e == nil || e.Unconfirmed() && m.Totals.Now >= e.ReportsDue
+}
+
 func (m *Machine) AwaitsStores() bool {
 	jumps := m.Totals.Jumps
 	return len(jumps) > 0 && m.At.Sub(time.UnixMicro(jumps[len(jumps)-1].UntilMicros)) < confirmTime

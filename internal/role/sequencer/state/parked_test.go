@@ -1,0 +1,118 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// stream submits claims of hostA with its cursor, under its present assignment.
+func (r *rig) stream(claims ...model.Claim) {
+	h, _ := r.Host(hostNames[hostA])
+	batch := r.batch(claims...)
+	for i := range batch.Claims {
+		batch.Claims[i].Assignment = h.Assignment
+	}
+	batch.Progress = []model.HostProgress{{Host: hostA, Assignment: h.Assignment, Position: model.StreamPosition{Cursor: claims[len(claims)-1].HostSeq}}}
+	r.must(Command{Batch: batch})
+}
+
+func (r *rig) cursor() int64 {
+	h, _ := r.Host(hostNames[hostA])
+	return h.Position.Cursor
+}
+
+// restart is a jump, and the new session after it.
+func (r *rig) restart() {
+	r.jumpTo(r.Summary().Bounds.Head + 1000)
+	r.read = r.Summary().Bounds.Head
+}
+
+func TestAJumpDropsNoParkedCommitBeforeTheStoresHaveAnswered(t *testing.T) {
+	r := newRig(t)
+	r.stream(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4))
+	pinned := r.extent
+	r.restart()
+	r.stream(r.commit(alice, 1, 2))
+	r.must(Command{Copies: &control.StoreReport{Node: node, Whole: []model.ExtentID{pinned}}})
+	r.resync(r.get(alice), 4)
+	r.expect("alice 1>2", "alice 2>3", "alice 3>4")
+}
+
+func TestParkedCommitsThatNoStoreHasAreReadAgain(t *testing.T) {
+	for _, hostHasThem := range []bool{true, false} {
+		r := newRig(t)
+		first, parked := r.commit(alice, 0, 1), []model.Claim{r.commit(alice, 2, 3), r.commit(alice, 3, 4)}
+		r.stream(first, parked[0], parked[1])
+		r.restart()
+		r.must(Command{Tick: &Tick{Elapsed: 10 * time.Second, Retention: time.Hour}})
+		r.resync(r.get(alice), 4)
+		r.expect()
+		require.Equal(t, first.HostSeq, r.cursor())
+		if hostHasThem {
+			r.stream(parked...)
+			r.resync(r.get(alice), 4)
+			r.expect("alice 2>3 as sync", "alice 3>4")
+		} else {
+			r.now = r.ledger.At.Add(confirmTime)
+			r.resync(r.get(alice), 4)
+			r.expect("alice own sync 4")
+		}
+	}
+}
+
+func TestCommitsBeyondTheBoundAreReadAgain(t *testing.T) {
+	r := newRig(t)
+	r.stream(r.commit(alice, 0, 1), r.status(alice, "deactivated"))
+	var claims []model.Claim
+	for rev := range tid.TID(model.MaxParked + 2) {
+		claims = append(claims, r.commit(alice, rev+1, rev+2))
+	}
+	r.stream(append(claims, r.status(alice, ""))...)
+	r.feed()
+	require.EqualValues(t, model.MaxParked, r.get(alice).Parked)
+	last := claims[len(claims)-1].Head.Rev
+	r.resync(r.get(alice), last)
+	require.Equal(t, claims[0].HostSeq-1, r.cursor())
+	r.stream(claims[:2]...)
+	r.resync(r.get(alice), last)
+	feed := r.feed()
+	require.Len(t, feed, len(claims))
+	require.Equal(t, []string{"alice 1>2", "alice 2>3", "alice 3>4"}, feed[:3])
+}
+
+func TestNeitherAnAnswerNorALookupDropsAParkedCommit(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2), r.commit(alice, 1, 3), r.commit(alice, 3, 4))
+	r.resolve(alice, hostA, key1)
+	for _, kind := range []model.FindingKind{model.InStep, model.HostRewound} {
+		r.must(Command{Conclude: &model.Finding{Kind: kind, Basis: r.get(alice)}})
+	}
+	r.resync(r.get(alice), 4)
+	r.expect("alice 0>1", "alice 1>2", "alice 1>3 as sync", "alice 3>4")
+}
+
+func TestACommitThatBuildsOnAFutureRevIsReleased(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 100, 3), r.commit(alice, 3, 4))
+	r.resync(r.get(alice), 4)
+	r.expect("alice 0>1", "alice 100>3 as sync", "alice 3>4")
+}
+
+func TestAGapThatOutgrowsTheBoundDropsNoCommit(t *testing.T) {
+	r := newRig(t)
+	claims := []model.Claim{r.commit(alice, 0, 1)}
+	for rev := range tid.TID(model.MaxParked + 2) {
+		claims = append(claims, r.commit(alice, rev+2, rev+3))
+	}
+	r.submit(claims...)
+	r.resync(r.get(alice), claims[len(claims)-1].Head.Rev)
+	feed := r.feed()
+	require.Len(t, feed, len(claims))
+	require.Equal(t, []string{"alice 0>1", "alice 2>3 as sync", "alice 3>4"}, feed[:3])
+}

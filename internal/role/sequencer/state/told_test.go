@@ -1,0 +1,107 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestConsumersAreToldOfAnAccountThatIsOnlyListed(t *testing.T) {
+	find := func(status model.Status) func(*rig) {
+		return func(r *rig) {
+			r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: status}})
+		}
+	}
+	for name, c := range map[string]struct {
+		listed model.Status
+		change func(*rig)
+		want   []string
+	}{
+		"its next commit": {change: func(r *rig) { r.submit(r.commit(alice, 5, 6)) }, want: []string{"alice 5>6"}},
+		"a backlog":       {change: func(r *rig) { r.submit(r.commit(alice, 3, 4)) }, want: []string{"alice 3>4"}},
+		"a gap":           {change: func(r *rig) { r.submit(r.commit(alice, 6, 7)); r.resync(r.get(alice), 7) }, want: []string{"alice 6>7 as sync"}},
+		"a swap":          {change: func(r *rig) { r.submit(r.commit(alice, 6, 7), r.commit(alice, 5, 6)) }, want: []string{"alice 5>6", "alice 6>7"}},
+		"a deletion":      {change: find(model.Deleted), want: []string{`alice own status "deleted"`}},
+		"an activation":   {listed: model.Status{Inactive: true, Reason: "deactivated"}, change: find(model.Status{}), want: []string{`alice own status ""`}},
+		"a tombstone": {change: func(r *rig) {
+			r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
+		}, want: []string{`alice own status "deleted"`}},
+		"a new key": {change: func(r *rig) {
+			r.resolve(alice, hostA, key2)
+			r.must(Command{Tick: &Tick{Elapsed: time.Minute, Retention: time.Hour}})
+		}, want: []string{"alice own identity"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			listed := model.Listed{Rev: 5, Commit: head(5).Commit, Status: c.listed}
+			r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: listed}}}})
+			c.change(r)
+			r.expect(c.want...)
+		})
+	}
+}
+
+func TestFirstCommitsThatAreDroppedAreToldOf(t *testing.T) {
+	rev := tid.TID(start.UnixMicro()) << 10
+	r := newRig(t)
+	r.submit(r.commit(alice, rev, rev+1), r.commit(alice, 1, rev))
+	require.True(t, r.get(alice).OwesSync, "they changed places")
+
+	const carol = "did:plc:carol"
+	known := IdentityChange{DID: carol, Identity: r.get(alice).Identity, Create: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{known}, Refused: rev}})
+	r.feed()
+	next := r.commit(carol, rev, rev+1)
+	r.submit(next)
+	r.expect(label(next) + " as sync")
+}
+
+func TestAPauseWithNoReasonNeedsNoSync(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	pause := r.status(alice, "")
+	pause.Status.Inactive = true
+	r.submit(pause, r.status(alice, ""), r.commit(alice, 1, 2))
+	require.Equal(t, "alice 1>2", r.feed()[3])
+}
+
+func TestAnIdentityFromDuringATakedownIsMadeUp(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.moderate(control.TakeDownAccount, alice, false)
+	r.submit(r.claim(model.ClaimIdentity, alice))
+	r.must(Command{Tick: &Tick{Elapsed: time.Minute, Retention: time.Hour}})
+	r.moderate(control.TakeDownAccount, alice, true)
+	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+	r.expect("alice 0>1", `alice own status "takendown"`, `alice own status ""`, "alice own identity")
+}
+
+func TestNoIdentityIsRepeatedAfterAReset(t *testing.T) {
+	r := newRig(t)
+	var claims []model.Claim
+	for range 40 {
+		claims = append(claims, r.claim(model.ClaimIdentity, alice))
+	}
+	r.submit(claims...)
+	r.feed()
+	for _, again := range claims {
+		again.Epoch++
+		r.submit(again)
+	}
+	r.expect()
+}
+
+func TestAHeadThatIsSignedAgainGoesOut(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	again := r.claim(model.ClaimSync, alice)
+	again.Head = head(1)
+	again.Head.Commit = head(2).Commit
+	r.submit(again, again)
+	r.expect("alice 0>1", "alice sync 1")
+}
