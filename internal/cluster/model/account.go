@@ -53,6 +53,8 @@ type Account struct {
 	Refused bool `cbor:",omitempty"`
 	// OwesSync and OwesIdentity are set while consumers are yet to get such an event.
 	OwesSync, OwesIdentity bool `cbor:",omitempty"`
+	// Rereading is set while its host is to bring again the parked commits that were lost. It needs Version5.
+	Rereading bool `cbor:",omitempty"`
 	// Miscounted is set if it was deleted before Version2, and its host's count still has it.
 	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each

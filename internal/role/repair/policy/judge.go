@@ -197,7 +197,7 @@ func (c *Case) judgeRewind() Decision {
 }
 
 func (c *Case) judgeGap() Decision {
-	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev
+	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Current.Rereading
 	switch {
 	case c.Answer.Rev.Time().Sub(c.Now) > verify.MaxRevAhead:
 		return postpone("the host's clock is wrong: its head has a rev in the future")

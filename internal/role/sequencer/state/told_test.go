@@ -25,9 +25,14 @@ func TestConsumersAreToldOfAnAccountThatIsOnlyListed(t *testing.T) {
 		"its next commit": {change: func(r *rig) { r.submit(r.commit(alice, 5, 6)) }, want: []string{"alice 5>6"}},
 		"a backlog":       {change: func(r *rig) { r.submit(r.commit(alice, 3, 4)) }, want: []string{"alice 3>4"}},
 		"a gap":           {change: func(r *rig) { r.submit(r.commit(alice, 6, 7)); r.resync(r.get(alice), 7) }, want: []string{"alice 6>7 as sync"}},
-		"a swap":          {change: func(r *rig) { r.submit(r.commit(alice, 6, 7), r.commit(alice, 5, 6)) }, want: []string{"alice 5>6", "alice 6>7"}},
-		"a deletion":      {change: find(model.Deleted), want: []string{`alice own status "deleted"`}},
-		"an activation":   {listed: model.Status{Inactive: true, Reason: "deactivated"}, change: find(model.Status{}), want: []string{`alice own status ""`}},
+		"a gap, and a sweep": {change: func(r *rig) {
+			r.submit(r.commit(alice, 6, 7))
+			r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 7}}}}})
+			r.resync(r.get(alice), 7)
+		}, want: []string{"alice 6>7 as sync"}},
+		"a swap":        {change: func(r *rig) { r.submit(r.commit(alice, 6, 7), r.commit(alice, 5, 6)) }, want: []string{"alice 5>6", "alice 6>7"}},
+		"a deletion":    {change: find(model.Deleted), want: []string{`alice own status "deleted"`}},
+		"an activation": {listed: model.Status{Inactive: true, Reason: "deactivated"}, change: find(model.Status{}), want: []string{`alice own status ""`}},
 		"a tombstone": {change: func(r *rig) {
 			r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, FromFeed: true}}}})
 		}, want: []string{`alice own status "deleted"`}},

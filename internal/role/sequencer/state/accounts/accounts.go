@@ -137,6 +137,9 @@ func (m *Machine) NoteListed(listing *control.Listing) {
 		if h == nil || a.Identity.Host != h.Name || a.hasHead() {
 			continue
 		}
+		if a.Listed.Rev != 0 && a.Mark != 0 && m.Reached(model.Version5) {
+			continue // its check goes by what consumers have been shown
+		}
 		m.change(a).Listed = entry.Listed
 		if entry.Listed.Rev != 0 || a.relayed() || a.Mark != 0 {
 			m.moveHome(a, h)
