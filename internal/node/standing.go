@@ -18,6 +18,9 @@ import (
 // stampInterval is how much older than its folder a copy of a running sequencer's state can be unnoticed.
 const stampInterval = time.Minute
 
+// listTimeout is ample for the objects of a week.
+const listTimeout = 30 * time.Second
+
 // entrance is where a node waits until it may start its sequencer.
 type entrance struct {
 	sync.Mutex
@@ -83,9 +86,9 @@ func (n *Node) standing(restoredCaller string) (own founding.Standing, restored 
 	}
 	_, led := n.control.LastReply()
 	switch service := n.sequencer.Load(); {
-	case service != nil && service.Votes():
-		own.Kind = founding.Voter
-	case led || service != nil && !service.Empty():
+	case led || service != nil && service.Votes():
+		own.Kind = founding.Current
+	case service != nil && !service.Empty():
 		own.Kind = founding.Follower
 	default:
 		own = e.own
@@ -115,6 +118,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 		case step == founding.Start:
 			return false, nil
 		case step == founding.Found:
+			seen = max(seen, n.highestArchived(ctx))
 			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters = max(r.FirstSeq, seen+1), nil })
 		case step == founding.Yield:
 			return false, n.yield(reason)
@@ -128,14 +132,18 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 
 // askPeers also returns the highest seq of which this node or any peer has a trace.
 func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Peer, seen model.Seq) {
-	intro := introduction{Version: model.NewestVersion}
+	intro, known := introduction{Version: model.NewestVersion}, slices.Clone(n.Join)
 	if restored {
 		intro.Restored = n.self.Addr
+	} else {
+		for _, voter := range n.lastVoters() {
+			known = append(known, voter.Addr)
+		}
 	}
 	seen = n.highestSeen()
 	for asked := map[string]bool{n.self.Addr: true}; ; {
 		_, named := n.standing("")
-		addrs := slices.DeleteFunc(slices.Concat(n.Join, named), func(addr string) bool {
+		addrs := slices.DeleteFunc(slices.Concat(known, named), func(addr string) bool {
 			defer func() { asked[addr] = true }()
 			return asked[addr]
 		})
@@ -159,6 +167,22 @@ func (n *Node) highestSeen() model.Seq {
 	seen := n.dir.Record().Jumped
 	if n.store != nil {
 		seen = max(seen, model.Seq(n.store.HighestID()))
+	}
+	return seen
+}
+
+// highestArchived is highestSeen for the bucket. One that is down must not keep a restore from going on.
+func (n *Node) highestArchived(ctx context.Context) (seen model.Seq) {
+	if n.archive == nil {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	for object, err := range n.archive.List(ctx) {
+		if err != nil {
+			n.Log.Warn("cannot look for the highest seq in the archive", "problem", err)
+		}
+		seen = max(seen, object.Last)
 	}
 	return seen
 }

@@ -24,10 +24,10 @@ const (
 	Outdated
 	// Unusable is another cluster's state, or one whose restore was cut short.
 	Unusable
-	// Follower is a state without a vote, or a node that follows a leader.
+	// Follower is a state that is not known to have a vote.
 	Follower
-	// Voter is a state with a vote, and nothing known against it.
-	Voter
+	// Current is a state with a vote and nothing known against it, or any node that follows a leader.
+	Current
 )
 
 // Standing is a node's account of its state.
@@ -67,7 +67,7 @@ func Decide(self Peer, peers []Peer) (Step, string) {
 		return decideRestored(self, peers)
 	case Outdated:
 		// Recovery then keeps it from voting for any log that is behind that voter's.
-		if addrsOf(peers, func(p Peer) bool { return p.Kind == Voter }) == "" {
+		if addrsOf(peers, func(p Peer) bool { return p.Kind == Current }) == "" {
 			return Wait, "sequencer/ is an older copy than the rest of the data folder, and no other voter has a current one: " +
 				"stop the node, and put the right one back (is its disk mounted?) or, to go back to this one, run driftwood restore"
 		}
@@ -80,7 +80,7 @@ func Decide(self Peer, peers []Peer) (Step, string) {
 
 // decideRestored lets a state found a group only once it is the only one left. Of two that were restored, the one that is behind yields.
 func decideRestored(self Peer, peers []Peer) (Step, string) {
-	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Follower || p.Kind == Voter })
+	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Follower || p.Kind == Current })
 	ahead := addrsOf(peers, func(p Peer) bool {
 		return p.Kind == Restored && cmp.Or(cmp.Compare(p.Entries, self.Entries), cmp.Compare(p.ID, self.ID)) > 0
 	})

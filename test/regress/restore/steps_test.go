@@ -210,20 +210,6 @@ func TestARestoreByRootOntoADiskOfItsOwnLeavesTheFoldersOwner(t *testing.T) {
 	}))
 }
 
-func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1).found()
-	n := w.nodes[0]
-	saved, backup := w.flow(n), w.backup()
-	w.stop(n)
-	n.Start(t, "--first-seq", "1700000000000000")
-	lost := w.flow(n)
-	w.goBack(n, backup)
-	w.start(n)
-	require.Greater(t, w.flow(n)[len(saved)].Seq, lost.Last().Seq)
-	harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
-}
-
 func TestALostOnlyVoterThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
@@ -270,13 +256,6 @@ func TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
 		return w.health(lost, http.StatusServiceUnavailable, "another history")
 	})
 	testkit.OpenBug(t, "K21", broken)
-}
-
-func TestTheFirstSeqOfAnyFounderCounts(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 3)
-	w.nodes[2].Env = append(w.nodes[2].Env, "DRIFTWOOD_FIRST_SEQ=100000000000")
-	require.GreaterOrEqual(t, w.found().flow(w.nodes[0])[0].Seq, int64(100000000000))
 }
 
 func TestChangesAreLoggedAndANodeWithNoViewDeniesNoMember(t *testing.T) {

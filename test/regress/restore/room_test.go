@@ -1,0 +1,69 @@
+//go:build regress
+
+package restore
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// fill has a new host write eight segments of one size. It returns them, and a setting with which they fill the store.
+func (w *world) fill() (files []string, full string) {
+	n, before := w.nodes[0], w.files(w.nodes[0])
+	host, account := harness.NewHost(w.t), atptest.NewAccount("large")
+	w.directory.Publish(account.DID, account.Document(host.URL))
+	require.NoError(w.t, n.RequestCrawl(w.t.Context(), host.Name))
+	for i := range 8 {
+		noise := make([]byte, 200_000)
+		_, _ = rand.Read(noise) // it never fails
+		commit := account.Commit(atptest.Write{Path: fmt.Sprint("a.b.c/", i), Record: atptest.Record(fmt.Sprintf("%x", noise))})
+		n.AwaitCursor(w.t, host.URL, host.Send(w.t, commit.Frame(int64(i+1)), nil).Seq)
+		w.awaitStatus(n, allRewritten)
+	}
+	w.awaitFiles(allRewritten)
+	var bytes int64
+	for _, file := range w.files(n) {
+		info, err := os.Stat(file)
+		require.NoError(w.t, err)
+		if bytes += info.Size(); !slices.Contains(before, file) {
+			files = append(files, file)
+		}
+	}
+	return files, fmt.Sprint("DRIFTWOOD_MAX_DISK=", bytes)
+}
+
+func TestUnknownFilesGiveWayToAFullStoreOldestFirst(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.awaitFiles(allRewritten)
+	backup := w.backup()
+	unknown, full := w.fill()
+	w.goBack(n, backup)
+	w.with(full).start(n)
+	w.requireGoesOn(saved)
+	require.NoFileExists(t, unknown[0])
+	require.Subset(t, w.files(n), unknown[4:])
+}
+
+func TestALowerRetentionRelievesAFullStoreAtOnceAndNoFurther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1).found()
+	n := w.nodes[0]
+	files, full := w.fill()
+	w.with(full, shortRetention).restart()
+	trimmed := w.awaitStatus(n, func(c wire.Cluster) bool { return c.Trimmed > 0 })
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.KeptSeconds > trimmed.KeptSeconds+6 || c.Window.Segments == 0 })
+	require.NoFileExists(t, files[0])
+	require.FileExists(t, files[len(files)-1])
+}
