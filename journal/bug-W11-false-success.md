@@ -9,7 +9,7 @@
 | Ban, import, unban: the host was gone | The import left the row marked as made by its ban | The import enrols it |
 | `domains unban` of a subdomain said only "unbanned" while its parent was banned | Nothing looked | It names the ban that still holds, and fails |
 
-A takedown from before version 5 gets a name at the upgrade: that of the host of its last commit if that one is banned and its present host is not, and else its present host.
+A takedown from before version 5 gets a name at the upgrade: that of its row or else of the host of its last commit, if that one is banned, and else its present host. The first version forgot the row, which for L3's victims is the host that they went down with (N63). It also failed a removed host's restore at its last page, if that had none of its accounts.
 So one whose host was unbanned, and which has also moved, still needs `hosts restore` of its new host, as `explain` says.
 
 A strict parser was the simpler fix for tables, but it refuses `5" disk`, which earlier releases took.

@@ -51,6 +51,7 @@ type fakeFeed struct {
 	roundTrip                  time.Duration
 	undated                    int64 // an operation whose time is not RFC 3339
 	failingAfter               int64 // the next page after this seq fails
+	inclusive                  bool  // by time, it gives the operations of the millisecond asked for too, as if their times were finer
 	hidden                     int64 // an operation that /export does not show yet
 	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
@@ -138,6 +139,9 @@ func (f *fakeFeed) page(r *http.Request) string {
 	first := after/f.spacing + 1
 	if f.perMilli > 0 {
 		at, _ := time.Parse(time.RFC3339, r.FormValue("after"))
+		if f.inclusive {
+			at = at.Add(-time.Millisecond)
+		}
 		first, count = max(1, (at.Sub(genesis).Milliseconds()/max(f.stretch, 1)+1)*f.perMilli), pageSize
 	}
 	var lines []string

@@ -29,7 +29,9 @@ type follower struct {
 	sources []*source
 	source  *source // the one in use
 	// newest is the latest time on an emitted entry. A source that has nothing so late is trailing.
-	newest           int64
+	newest int64
+	// forgone is what newest was when a directory said that it had gone back.
+	forgone          int64
 	backlog          map[string]entry // by DID
 	taken            int
 	status, reported Status
@@ -44,9 +46,9 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
-		s.resume(position{}, 0)
+		s.resume(position{}, 0, 0)
 		if x.id == saved.Directory {
-			s.resume(saved.position, saved.Floor)
+			s.resume(saved.position, saved.Floor, saved.Millis)
 			s.settled, s.newest = saved.position, saved.Millis
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
@@ -170,7 +172,7 @@ func changesOf(entries []entry) (changes []Change) {
 func (f *follower) use(next *source) {
 	f.closeLink()
 	f.poll.cancel()
-	f.source.resume(f.source.settled, f.source.floor)
+	f.source.resume(f.source.settled, f.source.floor, f.newest)
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()

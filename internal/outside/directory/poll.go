@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,8 +20,6 @@ const (
 	checkGap = 2 * time.Second
 	// preferGap is how often the first server is tried while another is in use.
 	preferGap = time.Minute
-	// placeTries is how many polls in a row must lack our place before it is sought. A replica may only trail.
-	placeTries = 5
 )
 
 var (
@@ -76,7 +75,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	case f.poll.more:
 		after = f.poll.next
 	case now.Sub(f.poll.readBack) >= checkGap:
-		after, f.poll.readBack = s.behind(manyOps), now
+		after, f.poll.readBack = s.behind(s.depth()), now
 	default:
 		after = s.behind(fewOps)
 	}
@@ -84,12 +83,8 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	go func() {
 		page, err := read(after, pageSize)
 		f.send(ctx, func(now time.Time) {
-			// A stream can be ahead of the polls, and then vouches for what it has brought.
-			if err == nil && at.Seq != 0 && !startsWith(page, at) && (len(page) > 0 || !f.link.brought(at)) {
-				err = errPlaceLost
-			}
-			if err == nil && s.seam == at {
-				s.seam = position{}
+			if err == nil && at.Seq != 0 {
+				err = f.checkPlace(at, page, now)
 			}
 			f.polled(after, page, err, now)
 		})
@@ -159,7 +154,7 @@ func (f *follower) sought(at position, err error, now time.Time) {
 		return
 	}
 	s := f.source
-	s.resume(at, 0)
+	s.resume(at, at.Millis, max(f.newest, f.forgone))
 	s.settled, s.unsaved, s.seekTo, s.newest = at, at != position{}, 0, at.Millis
 	f.poll.more, f.poll.next = true, at
 }
@@ -210,14 +205,24 @@ func (f *follower) failed(err error, now time.Time) {
 	if s.failures == 1 {
 		f.client.log.Warn("cannot read the directory's changes", "url", s.url, "error", err)
 	}
-	if errors.Is(err, errPlaceLost) && s.failures >= placeTries {
-		f.seekAgain()
-	}
 	f.status.Problem = err.Error()
 	f.owe(now)
 	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s && !f.streaming(now) {
 		f.use(next)
 	}
+}
+
+// checkPlace takes a page that must start with the operation at a place. A stream can be ahead of the polls, and then vouches for what it has brought.
+func (f *follower) checkPlace(at position, page []entry, now time.Time) error {
+	s := f.source
+	if len(page) > 0 && page[0].isAt(at) || len(page) == 0 && f.link.brought(at) {
+		s.confirm(at)
+		return nil
+	}
+	if s.lostSince = cmp.Or(s.lostSince, now); len(page) > 0 || now.Sub(s.lostSince) > placePatience {
+		f.seekAgain()
+	}
+	return errPlaceLost
 }
 
 // seekAgain finds our place by time. The source counts as trailing until it has an operation as late as any that was emitted.

@@ -19,6 +19,9 @@ const (
 // difference between two clocks, and what a cache hides from lookups.
 const rewind = time.Hour
 
+// placePatience is how long polls may lack our place before it is sought, since a replica may only trail.
+const placePatience = 5 * time.Second
+
 var errPlaceLost = errors.New("its feed lacks an operation that it has shown")
 
 // source is a follower's place at one exporter.
@@ -33,12 +36,14 @@ type source struct {
 	newest  int64 // the latest time on any of its entries
 	absent  bool
 	// seam is where a new stream took over, until a poll has shown that the feed is still the same there.
-	seam position
+	seam      position
+	lostSince time.Time // since when polls have lacked our place
 
-	// Of a feed that pages by time, the entries after floor are read again. Recent has their times
-	// by CID, except for those up to forgotten, which an earlier follower may have emitted.
-	recent           map[string]int64
-	floor, forgotten int64
+	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
+	recent map[string]int64
+	floor  int64
+	// emittedTo is the time up to which an entry that seems new may have been emitted before this place was taken.
+	emittedTo int64
 
 	failures int
 	retryAt  time.Time
@@ -46,12 +51,10 @@ type source struct {
 	stalled bool
 }
 
-// resume goes on from a place, with no memory of the entries before it.
-func (s *source) resume(at position, floor int64) {
-	s.at, s.seam, s.recent, s.floor, s.forgotten = at, position{}, map[string]int64{}, floor, at.Millis-overlap.Milliseconds()
-	if floor == 0 {
-		s.floor = max(s.forgotten, 1)
-	}
+// resume goes on from a place, with no memory of the entries before it. Newest is the latest time on any that was emitted.
+func (s *source) resume(at position, floor, newest int64) {
+	s.at, s.seam, s.lostSince, s.recent = at, position{}, time.Time{}, map[string]int64{}
+	s.floor, s.emittedTo = cmp.Or(floor, max(at.Millis-overlap.Milliseconds(), 1)), newest-overlap.Milliseconds()
 }
 
 // advance reports whether an entry is new.
@@ -60,13 +63,13 @@ func (s *source) advance(e *entry) bool {
 	switch {
 	case e.seq > s.at.Seq:
 		s.at = position{Seq: e.seq, Millis: cmp.Or(e.millis, s.at.Millis)}
-	case e.seq == 0 && !seen:
+	case e.seq == 0 && !seen && e.millis > s.floor: // a directory with finer times gives the floor's own millisecond too
 		s.at = position{Millis: max(s.at.Millis, e.millis)}
-		s.recent[e.cid], e.MayRepeat = e.millis, e.millis <= s.forgotten
+		s.recent[e.cid] = e.millis
 	default:
 		return false
 	}
-	s.newest = max(s.newest, e.millis)
+	s.newest, e.MayRepeat = max(s.newest, e.millis), e.millis != 0 && e.millis <= s.emittedTo
 	return true
 }
 
@@ -79,16 +82,26 @@ func (s *source) behind(count int) position {
 	return position{Millis: millis}
 }
 
+// depth is how many entries the longer look back covers: two pages at most, since events wait for it.
+func (s *source) depth() int { return min(manyOps, 2*max(s.longest, leastPageLimit)) }
+
 // forget drops the entries that no poll will read again.
 func (s *source) forget() {
 	if s.at.byTime() {
-		s.floor = s.behind(manyOps).Millis
+		s.floor = s.behind(s.depth()).Millis
 		maps.DeleteFunc(s.recent, func(_ string, millis int64) bool { return millis <= s.floor })
 	}
 }
 
 // anchor is the operation with which the next poll of a feed with seqs must begin.
 func (s *source) anchor() position { return cmp.Or(s.seam, s.at) }
+
+// confirm notes that the feed has shown our operation at a place again.
+func (s *source) confirm(at position) {
+	if s.lostSince = (time.Time{}); s.seam == at {
+		s.seam = position{}
+	}
+}
 
 func (s *source) cursor() cursor {
 	c := cursor{Directory: s.id, position: s.at}
@@ -98,8 +111,7 @@ func (s *source) cursor() cursor {
 	return c
 }
 
-// startsWith reports whether a page begins with the operation at a place in a feed with seqs.
-// A directory that was put back from a backup gives its seqs out again.
-func startsWith(page []entry, at position) bool {
-	return len(page) > 0 && page[0].seq == at.Seq && (page[0].millis == at.Millis || page[0].millis == 0 || at.Millis == 0)
+// isAt reports whether this is the operation that we had at a place. A directory that was put back from a backup gives its seqs out again.
+func (e entry) isAt(at position) bool {
+	return e.seq == at.Seq && (e.millis == at.Millis || e.millis == 0 || at.Millis == 0)
 }

@@ -121,3 +121,56 @@ func TestAnUnreadableTimeHoldsUpNoFeedWithSeqs(t *testing.T) {
 		})
 	}
 }
+
+func TestReadingBackRepeatsNoOperation(t *testing.T) {
+	for name, cursor := range map[string]string{"from the start": "", "from a time": Before(genesis.Add(rewind + 700*time.Millisecond))} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 80, perMilli: 1, stretch: 100, inclusive: true, dids: 1}
+			r := follow(t, start(t, feed), cursor)
+			for ops := int64(80); ops < 700; ops += 50 {
+				feed.change(func() { feed.ops = ops })
+				time.Sleep(2 * checkGap)
+				seen, _ := r.sync(t)
+				require.IsIncreasing(t, seen)
+				require.Equal(t, ops, seen[len(seen)-1])
+			}
+		})
+	}
+}
+
+func TestReadingBackTakesFewRequestsWherePagesAreShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 600, perMilli: 1, stretch: 60_000, pageCap: leastPageLimit, roundTrip: 60 * time.Millisecond}
+		r := follow(t, start(t, feed), "")
+		r.sync(t)
+		require.Less(t, r.keepWanting(5*checkGap), 8*feed.roundTrip)
+	})
+}
+
+func TestANewStreamIsNoFenceUntilItsPlaceIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 100, stream: true}
+		r := follow(t, start(t, feed), "")
+		r.awaitStream(t, feed)
+		feed.change(func() { feed.status = http.StatusBadGateway })
+		time.Sleep(2 * checkGap)
+		feed.change(func() { feed.status, feed.exportStatus, feed.redoneFrom = 0, http.StatusBadGateway, 98 })
+		time.Sleep(2 * redialGap.Most)
+		feed.change(func() { feed.ops, feed.madeAt = 101, time.Now() })
+		require.False(t, r.passes(time.Second))
+	})
+}
+
+func TestPlaceThatIsFoundAgainBringsNoOldNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 100}
+		r := follow(t, start(t, feed), "")
+		r.requireOps(t, 1, 100)
+		feed.change(func() { feed.redoneFrom = 100 })
+		seen, _ := r.sync(t)
+		require.Greater(t, len(seen), 101)
+		for i, change := range r.changes[100:] {
+			require.Equal(t, seen[100+i] < 100, change.MayRepeat)
+		}
+	})
+}

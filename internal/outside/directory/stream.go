@@ -42,6 +42,7 @@ type feedStream struct {
 	socket          *outbound.Socket // nil until it is open
 	opened, checked time.Time
 	from, seq       int64
+	rereads         position  // if set, its first operation is to be the one there
 	behind          time.Time // since when it has lacked an operation and brought none
 
 	pings    []time.Time // those with no answer yet
@@ -74,7 +75,7 @@ func (l *feedStream) excuse(from, to time.Time) {
 // streaming reports whether pings serve as round trips.
 func (f *follower) streaming(now time.Time) bool {
 	l := f.link
-	return l != nil && now.Sub(l.checked) < trustFor && l.seq >= f.source.at.Seq && !f.source.stalled && !f.trailing()
+	return l != nil && now.Sub(l.checked) < trustFor && l.seq >= f.source.at.Seq && !f.source.stalled && f.source.lostSince.IsZero() && !f.trailing()
 }
 
 // tendLink dials, pings or gives up, as is due, and returns how soon to call it again.
@@ -146,12 +147,19 @@ func (f *follower) ponged(number uint64, now time.Time) {
 
 func (f *follower) streamed(e entry, now time.Time) {
 	l, s := f.link, f.source
-	l.seq, l.behind = e.seq, time.Time{}
+	if at := l.rereads; at != (position{}) {
+		if l.rereads = (position{}); !e.isAt(at) {
+			f.seekAgain()
+			return
+		}
+		s.confirm(at)
+	}
+	l.seq, l.behind = max(l.seq, e.seq), time.Time{}
 	if e.seq > s.at.Seq && !l.checked.IsZero() {
 		s.stalled = false
 	}
 	// While /export refuses, an operation that was made just now shows that the stream is current.
-	if made := time.UnixMilli(e.millis); s.failures > 0 && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
+	if made := time.UnixMilli(e.millis); s.failures > 0 && s.seam == (position{}) && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
 		l.checked = now
 	}
 	f.take(e)
@@ -161,15 +169,20 @@ func (f *follower) dial(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	x, after := f.source.exporter, f.source.at
 	f.link = &feedStream{close: cancel, from: after.Seq, seq: after.Seq}
+	start := after
+	// While polls fail, the stream must confirm the place itself. A directory refuses that if the operation is a week old.
+	if anchor := f.source.anchor(); f.source.failures > 0 && anchor.Seq != 0 {
+		after, start, f.link.rereads = anchor, anchor.plus(-1), anchor
+	}
 	go func() {
-		err := f.readStream(ctx, x, after)
+		err := f.readStream(ctx, x, start, after)
 		f.send(ctx, func(now time.Time) { f.dropLink(err, now) })
 	}()
 }
 
 // readStream runs beside the follower, and touches it only through events.
-func (f *follower) readStream(ctx context.Context, x *exporter, after position) error {
-	socket, err := f.client.trusted.OpenSocket(ctx, string(x.url)+"/export/stream?cursor="+after.String())
+func (f *follower) readStream(ctx context.Context, x *exporter, start, after position) error {
+	socket, err := f.client.trusted.OpenSocket(ctx, string(x.url)+"/export/stream?cursor="+start.String())
 	if err != nil {
 		return err
 	}
@@ -226,6 +239,6 @@ func (f *follower) dropLink(cause error, now time.Time) {
 	f.redial, f.redials = now.Add(max(outbound.RetryAfter(cause), gap)), f.redials+1
 	if closed, ok := errors.AsType[*outbound.CloseError](cause); ok && closed.Reason == "FutureCursor" {
 		f.seekAgain()
-		f.newest, f.poll.more = 0, true // it has said so itself, so it is no replica that trails
+		f.forgone, f.newest, f.poll.more = max(f.forgone, f.newest), 0, true // it has said so itself, so it is no replica that trails
 	}
 }

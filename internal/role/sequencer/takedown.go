@@ -2,7 +2,7 @@ package sequencer
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -27,23 +27,32 @@ func (o *leadership) takeDownHost(ctx context.Context, r *control.HostTakedown) 
 
 // restoreHost goes through the takedowns and not the host's accounts, since those may have moved.
 func (o *leadership) restoreHost(ctx context.Context, r *control.HostTakedown) (*control.TakenDown, error) {
-	page, err := o.state.Takedowns(&control.Page{After: r.After, Limit: control.MaxPage})
+	dids, next, err := o.downWith(r.Host, r.After)
+	// A host that was removed after its takedown is known only by its accounts.
+	_, known := o.state.Host(r.Host)
+	for ; !known && r.After == "" && len(dids) == 0 && err == nil; dids, next, err = o.downWith(r.Host, next) {
+		if next == "" {
+			return nil, fmt.Errorf("host %s: %w", r.Host, control.ErrNotFound)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	dids := didsOf(slices.DeleteFunc(page.Accounts, func(a model.Account) bool { return !slices.Contains(a.TakenDownWith(), r.Host) }))
 	if r.After != "" && len(dids) > 0 && !wait.Sleep(ctx, pagePause) {
 		return nil, ctx.Err()
 	}
-	reply, err := o.changeTakedowns(ctx, r, dids, page.Next)
-	if err != nil || reply.Next != "" {
+	reply, err := o.changeTakedowns(ctx, r, dids, next)
+	if err != nil || next != "" || !known {
 		return reply, err
 	}
 	_, err = o.commit(ctx, &state.Command{Moderate: &control.Moderation{Action: control.BanHost, Subject: r.Host, Undo: true}})
-	if errors.Is(err, control.ErrNotFound) && len(dids) > 0 { // it was removed after its takedown
-		err = nil
-	}
 	return reply, err
+}
+
+// downWith returns those of a page of the takedowns that went with a host.
+func (o *leadership) downWith(host, after string) (dids []string, next string, err error) {
+	page, err := o.state.Takedowns(&control.Page{After: after, Limit: control.MaxPage})
+	return didsOf(slices.DeleteFunc(page.Accounts, func(a model.Account) bool { return !slices.Contains(a.TakenDownWith(), host) })), page.Next, err
 }
 
 func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedown, dids []string, next string) (*control.TakenDown, error) {

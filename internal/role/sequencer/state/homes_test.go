@@ -134,3 +134,14 @@ func TestAHostThatIsImportedDuringItsBanOutlastsIt(t *testing.T) {
 	require.True(t, known)
 	require.EqualValues(t, 7, h.Position.Cursor)
 }
+
+func TestAStrayThatWentDownWithAStrangerIsRestoredWithIt(t *testing.T) {
+	r := newRigAt(t, model.Version4)
+	r.deleteAndMove()
+	r.add(stranger)
+	r.moderate(control.BanHost, stranger, false)
+	r.must(Command{TakeDown: &HostTakedown{DIDs: r.livingOn(stranger)}})
+	r.must(Command{Upgrade: model.Version5})
+	r.mend()
+	require.Equal(t, []string{stranger}, r.get(alice).DownWith)
+}

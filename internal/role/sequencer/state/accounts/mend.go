@@ -63,15 +63,17 @@ func (m *Machine) astray(a *account) bool {
 	return a.Home != 0 && m.hosts.ByID(a.Home).Name != a.Identity.Host
 }
 
-// nameTakedown prefers the host of the last commit, if that is banned and the present one is not:
-// no commit is relayed after a takedown, so the account has moved since.
+// nameTakedown prefers a host that is still banned: that of the account's row, or else that of its
+// last commit, since none is relayed after a takedown.
 func (m *Machine) nameTakedown(a open) {
 	if !a.WithHost || len(a.DownWith) > 0 {
 		return
 	}
 	name := a.Identity.Host
-	if last, home := m.hosts.ByID(a.LastCommit.Host), m.hosts.Named(name); last != nil && (name == "" || last.Banned && (home == nil || !home.Banned)) {
-		name = last.Name
+	for _, id := range []model.HostID{a.LastCommit.Host, a.Home} {
+		if h := m.hosts.ByID(id); h != nil && (h.Banned || name == "") {
+			name = h.Name
+		}
 	}
 	if name != "" {
 		m.change(a).DownWith = []string{name}
