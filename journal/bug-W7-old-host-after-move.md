@@ -6,10 +6,10 @@
 
 A polled directory lost its last operations and gave their seqs out again. The move lay below our cursor, and an empty page looked like "nothing new". Only the stream's `FutureCursor` was heeded, and that is not sent once the directory has passed our seq again.
 
-Each poll now starts one seq earlier, and must begin with the operation that we have there. If it does not, the round trip does not count. If another operation stands there, or none for 5 s, the place is found by time.
+Each poll now starts with the last operation that a poll has shown, and must show that one and all that the stream has brought since, unchanged. The cursor keeps that place, and a new leader reads on from it. If it does not, the round trip does not count. If another operation stands there, or none for 5 s, the place is found by time.
 Nothing is emitted until the feed has an operation as new as our newest, since a replica that merely trails looks the same, and reading its last hour would move accounts back.
 
-The first version checked only the newest place. Its own test failed: a new stream brought the directory's newer operations before the first poll ended, which moved the place beyond the break. The place at which a stream takes over is now kept until a poll has confirmed it.
+The first version checked only the newest place. Its own test failed: a new stream brought the directory's newer operations before the first poll ended, which moved the place beyond the break. The second checked where each stream took over, and missed a directory that went back under an open stream (N64). Hence the whole trail.
 
 A change that the directory has lost stays in force here until the host that it names again speaks. The feed never shows such a reversal.
 
@@ -18,7 +18,7 @@ A change that the directory has lost stays in force here until the host that it 
 A feed without seqs is read by `createdAt`, and each poll went back 1 s. It now goes back by count: over the last 8 operations at each poll, and the last 500 every 2 s.
 A fixed minute was the other option, and would be 60,000 entries a poll at a busy directory and too little at a quiet one. The cursor keeps how far back that is, so a new leader looks too. What it reads again is news only where it differs from the stored identity, so that an election repeats no `#identity`.
 
-## What the first fix broke (N61, N62, N63)
+## What the first fixes broke (N61, N62, N63)
 
 A model-run check of the fix found four faults in it.
 

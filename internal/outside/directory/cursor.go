@@ -36,7 +36,8 @@ func (p position) String() string {
 type cursor struct {
 	Directory uint32 `json:"directory"`
 	position
-	Floor int64 `json:"floor,omitempty"` // the time after which a late operation is still looked for
+	Polled position `json:"polled,omitzero"` // if earlier, the place after which only the stream has shown operations
+	Floor  int64    `json:"floor,omitempty"` // the time after which a late operation is still looked for
 }
 
 func (c cursor) encode() string {

@@ -46,10 +46,9 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 	f := &follower{client: c, feed: feed, emit: emit, report: report, events: make(chan func(time.Time), pageSize), backlog: map[string]entry{}}
 	for _, x := range c.exporters {
 		s := &source{exporter: x}
-		s.resume(position{}, 0, 0)
+		s.resume(cursor{}, 0)
 		if x.id == saved.Directory {
-			s.resume(saved.position, saved.Floor, saved.Millis)
-			s.settled, s.newest = saved.position, saved.Millis
+			s.resume(saved, saved.Millis)
 			f.source, f.newest, f.status.Proven = s, saved.Millis, saved.position != position{}
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
@@ -138,7 +137,7 @@ func (f *follower) trailing() bool { return f.source.newest < f.newest }
 // flush emits the backlog.
 func (f *follower) flush() {
 	s := f.source
-	if s.at == s.settled && !s.unsaved && len(f.backlog) == 0 {
+	if s.at == s.settled.position && !s.unsaved && len(f.backlog) == 0 {
 		return
 	}
 	// A wait for the log is no silence of the directory's.
@@ -153,7 +152,7 @@ func (f *follower) flush() {
 	s.forget()
 	f.emit(Update{Changes: changesOf(entries), Cursor: s.cursor().encode()})
 
-	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.at, false, s.newest, map[string]entry{}, true
+	s.settled, s.unsaved, f.newest, f.backlog, f.status.Proven = s.cursor(), false, s.newest, map[string]entry{}, true
 	if f.link != nil {
 		f.link.excuse(began, time.Now())
 	}
@@ -172,7 +171,7 @@ func changesOf(entries []entry) (changes []Change) {
 func (f *follower) use(next *source) {
 	f.closeLink()
 	f.poll.cancel()
-	f.source.resume(f.source.settled, f.source.floor, f.newest)
+	f.source.resume(f.source.settled, f.newest)
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()

@@ -67,10 +67,10 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 		}()
 		return heartbeat
 	}
-	at, after, repeats := s.anchor(), s.at, 0
+	at, after, repeats := s.at, s.at, len(s.trail)
 	switch {
 	case at.Seq != 0:
-		after, repeats = at.plus(-1), 1
+		after = s.anchor().plus(-1)
 	case !at.byTime():
 	case f.poll.more:
 		after = f.poll.next
@@ -82,12 +82,7 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	read := f.reader(ctx, repeats)
 	go func() {
 		page, err := read(after, pageSize)
-		f.send(ctx, func(now time.Time) {
-			if err == nil && at.Seq != 0 {
-				err = f.checkPlace(at, page, now)
-			}
-			f.polled(after, page, err, now)
-		})
+		f.send(ctx, func(now time.Time) { f.polled(at, after, page, err, now) })
 	}()
 	return heartbeat
 }
@@ -154,13 +149,18 @@ func (f *follower) sought(at position, err error, now time.Time) {
 		return
 	}
 	s := f.source
-	s.resume(at, at.Millis, max(f.newest, f.forgone))
-	s.settled, s.unsaved, s.seekTo, s.newest = at, at != position{}, 0, at.Millis
+	s.resume(cursor{position: at, Floor: at.Millis}, max(f.newest, f.forgone))
+	s.unsaved, s.seekTo = at != position{}, 0
 	f.poll.more, f.poll.next = true, at
 }
 
-func (f *follower) polled(after position, page []entry, err error, now time.Time) {
+// polled takes the answer to a poll that began when the source was at a place.
+func (f *follower) polled(at, after position, page []entry, err error, now time.Time) {
 	f.poll.cancel()
+	if err == nil && at.Seq != 0 && f.source.contradicts(page) {
+		f.seekAgain()
+		err = errPlaceLost
+	}
 	if err != nil {
 		f.failed(err, now)
 		return
@@ -169,18 +169,25 @@ func (f *follower) polled(after position, page []entry, err error, now time.Time
 	s.absent, f.status.Absent = false, false
 	for _, e := range page {
 		f.take(e)
+		s.polledTo(e.seq)
 	}
 	f.poll.next, f.poll.more = s.next(after, page)
 	switch {
 	case f.poll.more:
 		f.status.CatchingUp, f.status.Problem = f.status.CatchingUp || f.taken-taken > len(page)/2, ""
+	// A stream can be ahead of the polls, and then vouches for what it has brought.
+	case at.Seq != 0 && (len(page) == 0 || s.anchor().Seq < at.Seq && !f.link.brought(at)):
+		if s.lostSince = cmp.Or(s.lostSince, now); now.Sub(s.lostSince) > placePatience {
+			f.seekAgain()
+		}
+		f.failed(errPlaceLost, now)
 	case f.trailing():
 		f.failed(errTrailing, now)
 	default:
 		if s.failures > 0 && !s.lacksStream.Load() {
 			f.redial = now // the stream is probably back too
 		}
-		s.failures = 0
+		s.failures, s.lostSince = 0, time.Time{}
 		f.cover(f.poll.began)
 		if l := f.link; l != nil && l.socket != nil && f.poll.began.After(l.opened) {
 			l.checked = f.poll.began
@@ -210,19 +217,6 @@ func (f *follower) failed(err error, now time.Time) {
 	if next := slices.MinFunc(f.sources, func(a, b *source) int { return a.retryAt.Compare(b.retryAt) }); next != s && !f.streaming(now) {
 		f.use(next)
 	}
-}
-
-// checkPlace takes a page that must start with the operation at a place. A stream can be ahead of the polls, and then vouches for what it has brought.
-func (f *follower) checkPlace(at position, page []entry, now time.Time) error {
-	s := f.source
-	if len(page) > 0 && page[0].isAt(at) || len(page) == 0 && f.link.brought(at) {
-		s.confirm(at)
-		return nil
-	}
-	if s.lostSince = cmp.Or(s.lostSince, now); len(page) > 0 || now.Sub(s.lostSince) > placePatience {
-		f.seekAgain()
-	}
-	return errPlaceLost
 }
 
 // seekAgain finds our place by time. The source counts as trailing until it has an operation as late as any that was emitted.

@@ -30,20 +30,22 @@ type source struct {
 	pager
 	at position
 	// settled is the place up to which nothing is left to emit: the last that was emitted, or found by time.
-	settled position
+	settled cursor
 	unsaved bool  // no cursor has been emitted since it was found
 	seekTo  int64 // if not 0, at must first be found from this time
 	newest  int64 // the latest time on any of its entries
 	absent  bool
-	// seam is where a new stream took over, until a poll has shown that the feed is still the same there.
-	seam      position
-	lostSince time.Time // since when polls have lacked our place
+
+	// Of a feed with seqs, trail has the last place that a poll has shown, and each since then.
+	// The next poll must show them again: a directory that has lost operations gives their seqs to others.
+	trail     []position
+	lostSince time.Time // since when polls have lacked one of them
 
 	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
 	recent map[string]int64
 	floor  int64
-	// emittedTo is the time up to which an entry that seems new may have been emitted before this place was taken.
-	emittedTo int64
+	// An entry up to this seq or this time may have been emitted before the source was resumed.
+	emitted position
 
 	failures int
 	retryAt  time.Time
@@ -51,10 +53,14 @@ type source struct {
 	stalled bool
 }
 
-// resume goes on from a place, with no memory of the entries before it. Newest is the latest time on any that was emitted.
-func (s *source) resume(at position, floor, newest int64) {
-	s.at, s.seam, s.lostSince, s.recent = at, position{}, time.Time{}, map[string]int64{}
-	s.floor, s.emittedTo = cmp.Or(floor, max(at.Millis-overlap.Milliseconds(), 1)), newest-overlap.Milliseconds()
+// resume goes on from a cursor, with no memory of the entries before it. Newest is the latest time on any that was emitted.
+func (s *source) resume(c cursor, newest int64) {
+	s.settled, s.at, s.trail, s.lostSince, s.recent = c, cmp.Or(c.Polled, c.position), nil, time.Time{}, map[string]int64{}
+	s.newest, s.floor = s.at.Millis, cmp.Or(c.Floor, max(c.Millis-overlap.Milliseconds(), 1))
+	s.emitted = position{Seq: c.Seq, Millis: newest - overlap.Milliseconds()}
+	if s.at.Seq != 0 {
+		s.trail = []position{s.at}
+	}
 }
 
 // advance reports whether an entry is new.
@@ -63,14 +69,37 @@ func (s *source) advance(e *entry) bool {
 	switch {
 	case e.seq > s.at.Seq:
 		s.at = position{Seq: e.seq, Millis: cmp.Or(e.millis, s.at.Millis)}
+		s.trail = append(s.trail, s.at)
 	case e.seq == 0 && !seen && e.millis > s.floor: // a directory with finer times gives the floor's own millisecond too
 		s.at = position{Millis: max(s.at.Millis, e.millis)}
 		s.recent[e.cid] = e.millis
 	default:
 		return false
 	}
-	s.newest, e.MayRepeat = max(s.newest, e.millis), e.millis != 0 && e.millis <= s.emittedTo
+	s.newest = max(s.newest, e.millis)
+	e.MayRepeat = e.seq != 0 && e.seq <= s.emitted.Seq || e.millis != 0 && e.millis <= s.emitted.Millis
 	return true
+}
+
+// anchor is the operation with which the next poll of a feed with seqs must begin.
+func (s *source) anchor() position {
+	if len(s.trail) == 0 {
+		return s.at
+	}
+	return s.trail[0]
+}
+
+// contradicts reports entries, read from the anchor on, that are not those of the trail.
+func (s *source) contradicts(entries []entry) bool {
+	shared := min(len(entries), len(s.trail))
+	return !slices.EqualFunc(entries[:shared], s.trail[:shared], entry.isAt)
+}
+
+// polledTo shortens the trail.
+func (s *source) polledTo(seq int64) {
+	for len(s.trail) > 1 && s.trail[1].Seq <= seq {
+		s.trail = s.trail[1:]
+	}
 }
 
 // behind returns the place before the last so many entries of a feed that pages by time.
@@ -93,25 +122,17 @@ func (s *source) forget() {
 	}
 }
 
-// anchor is the operation with which the next poll of a feed with seqs must begin.
-func (s *source) anchor() position { return cmp.Or(s.seam, s.at) }
-
-// confirm notes that the feed has shown our operation at a place again.
-func (s *source) confirm(at position) {
-	if s.lostSince = (time.Time{}); s.seam == at {
-		s.seam = position{}
-	}
-}
-
 func (s *source) cursor() cursor {
 	c := cursor{Directory: s.id, position: s.at}
 	if s.at.byTime() {
 		c.Floor = s.floor
+	} else if len(s.trail) > 1 {
+		c.Polled = s.trail[0]
 	}
 	return c
 }
 
-// isAt reports whether this is the operation that we had at a place. A directory that was put back from a backup gives its seqs out again.
+// isAt reports whether this is the operation that we had at a place.
 func (e entry) isAt(at position) bool {
 	return e.seq == at.Seq && (e.millis == at.Millis || e.millis == 0 || at.Millis == 0)
 }

@@ -174,3 +174,25 @@ func TestPlaceThatIsFoundAgainBringsNoOldNews(t *testing.T) {
 		}
 	})
 }
+
+func TestFeedThatGoesBackUnderAnOpenStreamIsReadAgain(t *testing.T) {
+	for name, restart := range map[string]bool{"by this leader": false, "by the next": true} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 100, stream: true}
+			client := start(t, feed)
+			r := follow(t, client, "")
+			r.awaitStream(t, feed)
+			feed.change(func() { feed.ops = 103 })
+			r.requireOps(t, 1, 103)
+			feed.change(func() { feed.redoneFrom, feed.ops = 102, 104 })
+			before, cursor := r.sync(t)
+			if restart {
+				r.stop()
+				r, before = follow(t, client, cursor), nil
+			}
+			r.keepWanting(2 * checkGap)
+			seen, _ := r.sync(t)
+			require.Subset(t, seen[len(before):], []int64{102, 103})
+		})
+	}
+}

@@ -1,10 +1,10 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -42,8 +42,10 @@ type feedStream struct {
 	socket          *outbound.Socket // nil until it is open
 	opened, checked time.Time
 	from, seq       int64
-	rereads         position  // if set, its first operation is to be the one there
-	behind          time.Time // since when it has lacked an operation and brought none
+	// toReread is what it must bring first, if it began at the anchor. Only then does it prove the place without a poll.
+	toReread []position
+	rereads  bool
+	behind   time.Time // since when it has lacked an operation and brought none
 
 	pings    []time.Time // those with no answer yet
 	pongs    uint64      // the number of the last one
@@ -147,19 +149,20 @@ func (f *follower) ponged(number uint64, now time.Time) {
 
 func (f *follower) streamed(e entry, now time.Time) {
 	l, s := f.link, f.source
-	if at := l.rereads; at != (position{}) {
-		if l.rereads = (position{}); !e.isAt(at) {
+	if len(l.toReread) > 0 {
+		if !e.isAt(l.toReread[0]) {
 			f.seekAgain()
 			return
 		}
-		s.confirm(at)
+		l.toReread = l.toReread[1:]
 	}
 	l.seq, l.behind = max(l.seq, e.seq), time.Time{}
 	if e.seq > s.at.Seq && !l.checked.IsZero() {
 		s.stalled = false
 	}
 	// While /export refuses, an operation that was made just now shows that the stream is current.
-	if made := time.UnixMilli(e.millis); s.failures > 0 && s.seam == (position{}) && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
+	placed := len(l.toReread) == 0 && (l.rereads || !l.checked.IsZero())
+	if made := time.UnixMilli(e.millis); s.failures > 0 && placed && made.After(l.opened) && now.Sub(made).Abs() < checkGap {
 		l.checked = now
 	}
 	f.take(e)
@@ -169,28 +172,25 @@ func (f *follower) dial(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	x, after := f.source.exporter, f.source.at
 	f.link = &feedStream{close: cancel, from: after.Seq, seq: after.Seq}
-	start := after
 	// While polls fail, the stream must confirm the place itself. A directory refuses that if the operation is a week old.
-	if anchor := f.source.anchor(); f.source.failures > 0 && anchor.Seq != 0 {
-		after, start, f.link.rereads = anchor, anchor.plus(-1), anchor
+	if f.link.rereads = f.source.failures > 0; f.link.rereads && after.Seq != 0 {
+		after, f.link.toReread = f.source.anchor().plus(-1), slices.Clone(f.source.trail)
 	}
 	go func() {
-		err := f.readStream(ctx, x, start, after)
+		err := f.readStream(ctx, x, after)
 		f.send(ctx, func(now time.Time) { f.dropLink(err, now) })
 	}()
 }
 
 // readStream runs beside the follower, and touches it only through events.
-func (f *follower) readStream(ctx context.Context, x *exporter, start, after position) error {
-	socket, err := f.client.trusted.OpenSocket(ctx, string(x.url)+"/export/stream?cursor="+start.String())
+func (f *follower) readStream(ctx context.Context, x *exporter, after position) error {
+	socket, err := f.client.trusted.OpenSocket(ctx, string(x.url)+"/export/stream?cursor="+after.String())
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	x.hadStream.Store(true)
-	f.send(ctx, func(now time.Time) {
-		f.link.socket, f.link.opened, f.source.seam = socket, now, cmp.Or(f.source.seam, after)
-	})
+	f.send(ctx, func(now time.Time) { f.link.socket, f.link.opened = socket, now })
 	for {
 		kind, message, err := socket.Receive(outbound.Allocate)
 		if err != nil {
