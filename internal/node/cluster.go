@@ -223,7 +223,9 @@ func (n *Node) heartbeat() control.Heartbeat {
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}
-	beat.Vitals.Short = n.sequencerIsShort()
+	if service := n.sequencer.Load(); service != nil {
+		service.Measure(&beat.Vitals)
+	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
 		beat.Vitals.Throttle = n.ingest.Throttle()

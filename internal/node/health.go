@@ -34,6 +34,8 @@ func (n *Node) Health() (warning string, err error) {
 		return "", errors.New("the disk fails or hangs: repair it, or replace the node")
 	case self.Full || n.sequencerIsShort():
 		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
+	case self.Voter && n.whyNoVote() != nil:
+		return "", n.whyNoVote()
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
 	case beatReply.RetentionWarning != "" && !beatReply.Halted && !view.LacksStores():
@@ -78,6 +80,18 @@ func (n *Node) Health() (warning string, err error) {
 func (n *Node) sequencerIsShort() bool {
 	service := n.sequencer.Load()
 	return service != nil && service.Short()
+}
+
+// whyNoVote keeps a rolling restart from going on while the cluster cannot count on this voter.
+func (n *Node) whyNoVote() error {
+	switch service := n.sequencer.Load(); {
+	case service == nil:
+	case service.Waiting() != "":
+		return fmt.Errorf("this voter has restarted, and waits for %s: restart no other voter until that is done", service.Waiting())
+	case service.Stuck() != "":
+		return fmt.Errorf("this voter is stuck, as %s: repair it, or replace the node", service.Stuck())
+	}
+	return nil
 }
 
 func (n *Node) whyNoLeader() error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Term is one spell of this node as leader. It is safe for concurrent use.
@@ -108,9 +109,12 @@ func (t *Term) Reconfigure(ctx context.Context, want []Member) (done bool, err e
 
 // HandOver returns once leadership has gone to another voter, or fails at once
 // if none is fit to take it. For the only voter it does nothing.
-func (t *Term) HandOver(ctx context.Context) error {
+func (t *Term) HandOver(ctx context.Context) error { return t.HandOverTo(ctx, 0) }
+
+// HandOverTo is HandOver to one voter or, with 0, to any.
+func (t *Term) HandOverTo(ctx context.Context, successor model.NodeID) error {
 	for {
-		if done, err := ask(ctx, t.node, t.node.core.HandOver); done || err != nil {
+		if done, err := ask(ctx, t.node, func() (bool, error) { return t.node.core.HandOverTo(successor) }); done || err != nil {
 			return err
 		}
 		time.Sleep(core.TickInterval / 4)

@@ -76,8 +76,17 @@ func (n *Node) syncMachine(ctx context.Context) error {
 			return fmt.Errorf("syncing the sequencer's state: %w", err)
 		}
 		if ctx.Err() == nil {
-			n.events.Put(func() { n.core.Synced(index) })
+			room := n.room()
+			n.events.Put(func() { n.core.SetRoom(room); n.core.Synced(index) })
 		}
 	}
 	return nil
+}
+
+func (n *Node) room() int {
+	usage, err := n.replica.Inbox.FS.GetDiskUsage(n.replica.Inbox.Dir)
+	if err != nil {
+		return core.AmpleRoom
+	}
+	return int(int64(usage.AvailBytes) - volume.Reserve(int64(usage.TotalBytes)))
 }

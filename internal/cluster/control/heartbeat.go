@@ -37,6 +37,9 @@ type Vitals struct {
 	MayBeOld bool
 	// Short is set by a sequencer whose disk is down to its reserve.
 	Short bool `cbor:",omitempty"`
+	// Stuck says why a sequencer does none of its work, and Hears is how many nodes call it.
+	Stuck string `cbor:",omitempty"`
+	Hears int    `cbor:",omitempty"`
 
 	DiskFree, DiskTotal, Stored int64
 	// Room is what the store may still write.
@@ -107,6 +110,7 @@ type Progress struct {
 	Disk    time.Duration // for a sync
 	Outside time.Duration // for a frame or a connection from beyond the cluster
 	Links   []LinkDelay
+	Leader  model.NodeID `cbor:",omitempty"` // the peer that all its batches go to
 }
 
 // LinkDelay is how much longer than at its best a round trip to a peer takes.

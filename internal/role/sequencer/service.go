@@ -28,6 +28,7 @@ import (
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/memory"
 )
 
 // Config is what a sequencer needs.
@@ -77,6 +78,7 @@ type Service struct {
 	clock      plan.Clock
 	metrics    *metrics
 	short      atomic.Bool
+	hears      atomic.Int64 // members
 	leadership atomic.Pointer[leadership]
 }
 
@@ -87,8 +89,11 @@ func Open(cfg Config) (*Service, error) {
 		return nil, err
 	}
 	raft, err := consensus.Open(consensus.Config{
-		Config: core.Config{Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log},
-		Dir:    logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS,
+		Config: core.Config{
+			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log,
+			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
+		},
+		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: (&state.Command{Disband: true}).Encode(),
 	})
 	if err != nil {
@@ -133,6 +138,14 @@ func (s *Service) HandOver(ctx context.Context) error {
 
 // Waiting says whom this voter must hear from before it may vote, or "".
 func (s *Service) Waiting() string { return s.raft.Status().Waiting }
+
+// Measure fills in the figures of the sequencer role.
+func (s *Service) Measure(vitals *control.Vitals) {
+	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), int(s.hears.Load())
+}
+
+// Stuck says why this sequencer does none of its work, or "".
+func (s *Service) Stuck() string { return s.raft.Status().Stuck }
 
 // SkipRecovery lets this voter vote at once. It is safe only if its disk is current.
 func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }

@@ -48,7 +48,8 @@ func (o *leadership) seatVoters() error {
 		return nil // the view has yet to catch up with the voters
 	}
 	var want []consensus.Member
-	for _, n := range plan.Voters(summary.View, o.stores().Lost) {
+	contacts, _ := o.contacts.All(time.Now())
+	for _, n := range plan.Voters(summary.View, o.stores().Lost, plan.Ailing(contacts, o.RepairAfter)...) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {

@@ -37,19 +37,21 @@ type Budget struct {
 	Sockets    int64 // open connections to hosts and clients
 	Store      int64 // a store's newest payloads and its working buffers
 	Edge       int64 // events that consumers are reading
+	Log        int64 // the entries that a sequencer keeps for voters that are behind
 }
 
 // Divide shares out a total. Parts stop growing where more would gain nothing.
 func Divide(total int64) Budget {
 	b := Budget{
 		Total:      total,
-		Accounts:   min(max(total/5, (total-2*GiB)/5*2), 6*GiB), // 15 M accounts fit on a machine of 16 GiB
+		Accounts:   min(max(min(total/5, total/4-56*MiB), (total-2*GiB)/5*2), 6*GiB), // 15 M accounts fit on a machine of 16 GiB
 		Database:   min(total/16, 256*MiB),
 		Intake:     min(total/8, 512*MiB),
 		Identities: min(total/32, 64*MiB),
 		Sockets:    total / 4,
 		Store:      min(total/32, 256*MiB),
 		Edge:       min(total/8, 384*MiB),
+		Log:        min(total/16, GiB),
 	}
 	// The collector's limit is a soft one, which a burst overshoots.
 	b.Heap = (total - b.Accounts - b.Database - program) / 10 * 9

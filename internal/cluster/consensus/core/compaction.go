@@ -19,6 +19,26 @@ type Retention struct {
 // DefaultRetention covers a restart, or the transfer of a snapshot, at full load.
 var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30}
 
+// Within lowers the limits to what so many bytes of memory hold.
+func (r Retention) Within(bytes int) Retention {
+	r.ForAbsent, r.ForPresent = min(r.ForAbsent, bytes/2), min(r.ForPresent, bytes)
+	return r
+}
+
+// AmpleRoom is assumed of a disk that does not tell its size.
+const AmpleRoom = 1 << 50
+
+// SetRoom reports the bytes that the disk has free above its reserve, or lacks.
+func (c *Core) SetRoom(bytes int) { c.room = bytes }
+
+// affordable lets the log take half of the room that the disk would have without it.
+// A follower that is present is left what one sync covers, or it would never be done with snapshots.
+func (c *Core) affordable() Retention {
+	r, half := c.Retention, max(0, c.room+sizeOf(c.log.entries()))/2
+	r.ForAbsent, r.ForPresent = min(r.ForAbsent, half), min(r.ForPresent, max(half, r.SyncEvery))
+	return r
+}
+
 // syncTicks is the longest that applied entries wait for a sync, which bounds
 // the replay after a crash under light load.
 const syncTicks = 1500
@@ -54,14 +74,15 @@ func (c *Core) Synced(index uint64) {
 }
 
 func (c *Core) neededByFollowers() uint64 {
+	keep := c.affordable()
 	if c.leadership.term == 0 { // it may be the next to lead them
-		return max(c.leadersBase, c.log.tail(c.Retention.ForAbsent))
+		return max(c.leadersBase, c.log.tail(keep.ForAbsent))
 	}
 	needed := c.last.Index
 	for id, p := range c.progress() {
-		limit := c.Retention.ForAbsent
+		limit := keep.ForAbsent
 		if c.reachable(id) {
-			limit = c.Retention.ForPresent
+			limit = keep.ForPresent
 		}
 		needed = min(needed, max(p.Match, c.log.tail(limit)))
 	}

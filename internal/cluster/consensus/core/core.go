@@ -73,12 +73,14 @@ type Core struct {
 	peers       map[model.NodeID]peer
 	warnAt      int // the earliest for another warning of a stranger
 	leadersBase uint64
+	room        int // on the disk, above its reserve
 
 	election   election
 	recovery   recovery
 	leadership leadership
 	compaction compaction
 	witness    witness
+	applying   applying
 }
 
 // write is a change on its way to the disk, with the messages that wait for it.
@@ -101,6 +103,7 @@ func New(config Config, stored Stored, applied uint64) (*Core, error) {
 		history: historyOf(stored),
 		applied: applied,
 		peers:   map[model.NodeID]peer{},
+		room:    AmpleRoom,
 	}
 	c.witness.note(c.last)
 	if c.installing = applied < stored.Base.Index; c.installing {
@@ -226,8 +229,6 @@ func (c *Core) Written(n int) {
 	}
 }
 
-func (c *Core) stalled() bool { return len(c.writes) > 0 && c.now-c.writes[0].issued >= stallTicks }
-
 func (c *Core) apply(m *pb.Message) {
 	task := Task{Entries: m.GetEntries(), done: m.GetResponses()}
 	for _, e := range task.Entries {
@@ -236,11 +237,13 @@ func (c *Core) apply(m *pb.Message) {
 			c.adopt(next)
 		}
 	}
+	c.noteHanded(task.Entries[len(task.Entries)-1].GetIndex())
 	c.out.Apply = append(c.out.Apply, task)
 }
 
 // Applied reports that the state machine has finished a task.
 func (c *Core) Applied(task Task) {
+	c.applying.advanced = c.now
 	if task.Restore != 0 {
 		c.applied, c.installing = task.Restore, false
 		return
@@ -273,8 +276,11 @@ func (c *Core) step(m *pb.Message) {
 
 // Status describes the node.
 func (c *Core) Status() Status {
-	status := c.raft.BasicStatus()
-	return Status{Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters), Waiting: c.waitingFor()}
+	status, waiting := c.raft.BasicStatus(), c.waitingFor()
+	return Status{
+		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
+		Waiting: waiting, Stuck: c.stuckAt(waiting),
+	}
 }
 
 // check stops on an error that only a bug can cause.

@@ -27,7 +27,7 @@ type election struct {
 func (c *Core) restartTimer(least int) {
 	others := without(c.membership.Voters, c.election.lastLeader)
 	turn := slices.IndexFunc(others, func(m Member) bool { return m.ID == c.Self.ID })
-	if turn < 0 || c.now < c.election.restUntil {
+	if turn < 0 || c.now < c.election.restUntil || c.applyStall() >= stallTicks {
 		turn = len(others)
 	}
 	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
@@ -99,7 +99,9 @@ func (c *Core) campaignAlone() bool {
 func (c *Core) able() bool { return c.recovered() && !c.stalled() && !c.installing }
 
 // fit reports whether leadership may be handed to this node.
-func (c *Core) fit() bool { return c.able() && c.now >= c.election.restUntil }
+func (c *Core) fit() bool {
+	return c.able() && c.applyStall() < stallTicks && c.now >= c.election.restUntil
+}
 
 // learnCommit commits an entry that another node knows to be committed. Without a
 // leader, nodes that disagree on who votes could refuse each other for ever.

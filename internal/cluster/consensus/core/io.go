@@ -60,7 +60,7 @@ type Envelope struct {
 	// To.ID is zero in a probe for whoever is at To.Addr.
 	To    Member
 	Group uint64
-	// Fit is set if the sender has recovered, and its disk keeps up.
+	// Fit is set if the sender has recovered, and its disk and state machine keep up.
 	Fit bool
 
 	Raft *pb.Message `cbor:"-"`
@@ -128,6 +128,8 @@ type Status struct {
 	Voters []Member
 	// Waiting says whom the node waits for, until it is sure to have all that it ever confirmed.
 	Waiting string
+	// Stuck says why the node does none of its work.
+	Stuck string
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen

@@ -161,6 +161,9 @@ func (c *Core) tickLeadership() {
 	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
 		c.Log.Warn("the log's disk has stalled; handing over leadership")
 		c.transfer(c.membership.Voters)
+	// An entry that is slow to apply is so everywhere, and by now the others have said that they are unfit.
+	case c.applyStall() >= 2*stallTicks && c.transfer(c.membership.Voters):
+		c.Log.Warn("the state takes no more entries; handing over leadership")
 	case o.closed && c.now < c.election.restUntil:
 		// The hand-over has failed, perhaps on a bad link. Standing again would only repeat it.
 		c.raiseTerm(o.term + 1)
@@ -187,12 +190,15 @@ var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
 
 // HandOver moves leadership to another voter, and has the node stand last
 // for a while. Call it until it is done. The only voter is done at once.
-func (c *Core) HandOver() (done bool, err error) {
+func (c *Core) HandOver() (done bool, err error) { return c.HandOverTo(0) }
+
+// HandOverTo is HandOver to one voter or, with 0, to any.
+func (c *Core) HandOverTo(successor model.NodeID) (done bool, err error) {
 	c.followLeadership()
 	if c.leadership.term == 0 || c.membership.soleVoter(c.Self.ID) {
 		return true, nil
 	}
-	if !c.transfer(c.membership.Voters) {
+	if !c.transfer(slices.DeleteFunc(slices.Clone(c.membership.Voters), func(m Member) bool { return successor != 0 && m.ID != successor })) {
 		return false, ErrNoSuccessor
 	}
 	c.election.restUntil = c.now + restTicks

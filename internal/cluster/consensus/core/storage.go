@@ -64,14 +64,18 @@ func (s *storage) position(index uint64) Position {
 	return Position{term, index}
 }
 
+func (s *storage) entries() []*pb.Entry {
+	if s.lastIndex() == s.baseIndex() {
+		return nil
+	}
+	entries, err := s.Entries(s.baseIndex()+1, s.lastIndex()+1, ^uint64(0))
+	check(err)
+	return entries
+}
+
 // tail returns the lowest index after which the entries fit in so many bytes.
 func (s *storage) tail(bytes int) uint64 {
-	base, index := s.baseIndex(), s.lastIndex()
-	if index == base {
-		return base
-	}
-	entries, err := s.Entries(base+1, index+1, ^uint64(0))
-	check(err)
+	base, index, entries := s.baseIndex(), s.lastIndex(), s.entries()
 	for ; index > base; index-- {
 		bytes -= sizeOf(entries[index-base-1 : index-base])
 		if bytes < 0 {

@@ -57,9 +57,12 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*DB, error) {
 		LBaseMaxBytes:               baseLevel,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		Logger:                      logger{log},
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			logger{log}.Fatalf("%s is damaged: %v. %s", info.Path, info.Details, ifDamaged)
-		}},
+		EventListener: &pebble.EventListener{
+			BackgroundError: logger{log}.failed,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger{log}.Fatalf("%s is damaged: %v. %s", info.Path, info.Details, ifDamaged)
+			},
+		},
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
@@ -220,6 +223,14 @@ func (l logger) Infof(format string, args ...any) { l.log.Debug(fmt.Sprintf(form
 
 func (l logger) Errorf(format string, args ...any) {
 	l.log.Error("state store", "problem", fmt.Sprintf(format, args...))
+}
+
+// failed ends the process if the disk has. Pebble would try again for ever, while every sync, and so the node's end, waited for it.
+func (l logger) failed(err error) {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && !errno.Temporary() && errno != syscall.ENOMEM && !volume.IsFull(err) {
+		l.Fatalf("%v", err)
+	}
+	l.Errorf("%v", err)
 }
 
 // Fatalf must not return. The log is trimmed only after a Sync, so it has all that the store lacks.

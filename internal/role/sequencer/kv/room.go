@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -86,6 +88,9 @@ func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err := fs.withRoom(func() (err error) { file, err = fs.FS.Create(name, category); return err }); err != nil {
 		return nil, err
 	}
+	if strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
+		return &manifest{patientFile: patientFile{file, fs}}, nil
+	}
 	return patientFile{file, fs}, nil
 }
 
@@ -104,4 +109,34 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// manifest outlasts a sync that finds no room, at which Pebble would end the process. It writes
+// what that sync was for again, since the system may have dropped it, or taken it for written.
+type manifest struct {
+	patientFile
+	synced   int64
+	unsynced []byte
+}
+
+func (m *manifest) Write(p []byte) (int, error) {
+	m.unsynced = append(m.unsynced, p...)
+	return m.patientFile.Write(p)
+}
+
+func (m *manifest) Sync() error {
+	failed := false
+	err := m.fs.withRoom(func() (err error) {
+		if failed {
+			_, err = m.WriteAt(slices.Clone(m.unsynced), m.synced) // a write may change its argument
+		}
+		if failed = true; err != nil {
+			return err
+		}
+		return m.File.Sync()
+	})
+	if err == nil {
+		m.synced, m.unsynced = m.synced+int64(len(m.unsynced)), nil
+	}
+	return err
 }

@@ -51,13 +51,64 @@ func TestFullDiskFailsSyncsUntilThereIsRoom(t *testing.T) {
 	}
 }
 
-func TestSyncThatFindsNoRoomEndsTheProcessAndLosesNothingSynced(t *testing.T) {
-	const childDir = "DRIFTWOOD_TEST_FULL_STATE"
+// forgetfulDisk drops what a failed sync was for, as the system may.
+type forgetfulDisk struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+type forgetfulFile struct {
+	vfs.File
+	full   *atomic.Bool
+	synced int64
+}
+
+func (d forgetfulDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.Contains(name, "MANIFEST") {
+		return file, err
+	}
+	return &forgetfulFile{File: file, full: d.full}, nil
+}
+
+func (f *forgetfulFile) Sync() error {
+	info, _ := f.Stat()
+	if f.full.Load() {
+		_, err := f.WriteAt(make([]byte, info.Size()-f.synced), f.synced)
+		return errors.Join(err, syscall.ENOSPC)
+	}
+	f.synced = info.Size()
+	return f.File.Sync()
+}
+
+func TestAManifestOutlastsASyncThatFindsNoRoom(t *testing.T) {
+	disk, dir := forgetfulDisk{vfs.Default, new(atomic.Bool)}, t.TempDir()
+	db, err := Open(disk, dir, slog.Default())
+	require.NoError(t, err)
+	write := db.Begin()
+	write.Blind.Set([]byte("key"), []byte("value"))
+	require.NoError(t, write.Commit())
+	disk.full.Store(true)
+	require.ErrorIs(t, db.Sync(), syscall.ENOSPC)
+	disk.full.Store(false)
+	require.Eventually(t, func() bool { return db.Sync() == nil }, 600*roomPause, roomPause)
+	require.NoError(t, db.Close())
+
+	db, err = Open(vfs.Default, dir, slog.Default())
+	require.NoError(t, err)
+	var found string
+	require.NoError(t, db.Get([]byte("key"), func(value []byte) error { found = string(value); return nil }))
+	require.Equal(t, "value", found)
+	require.NoError(t, db.Close())
+}
+
+func TestAFailedDiskEndsTheProcessAndLosesNothingSynced(t *testing.T) {
+	const childDir = "DRIFTWOOD_TEST_FAILED_STATE"
 	if dir := os.Getenv(childDir); dir != "" {
-		var full atomic.Bool
+		var failed atomic.Bool
 		db, err := Open(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if full.Load() && strings.Contains(op.Path, "MANIFEST") && op.Kind == errorfs.OpFileSync {
-				return syscall.ENOSPC
+			if failed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.EIO
 			}
 			return nil
 		})), dir, slog.Default())
@@ -67,16 +118,16 @@ func TestSyncThatFindsNoRoomEndsTheProcessAndLosesNothingSynced(t *testing.T) {
 			write.Blind.Set([]byte(key), []byte("value"))
 			require.NoError(t, write.Commit())
 			require.NoError(t, db.Sync())
-			full.Store(true)
+			failed.Store(true)
 		}
 		return
 	}
 	dir := t.TempDir()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name(), "-test.timeout", "20s")
 	child.Env = append(os.Environ(), childDir+"="+dir)
 	output, err := child.CombinedOutput()
 	require.EqualError(t, err, "exit status 1")
-	require.Contains(t, string(output), "make room and start the node again")
+	require.Contains(t, string(output), "cannot be written or read")
 
 	db, err := Open(vfs.Default, dir, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

@@ -25,6 +25,8 @@ type Contact struct {
 	Gone    bool          // its port has since refused a connection
 	Skew    time.Duration // its clock less the leader's
 	Vitals  control.Vitals
+	// Ailing is how long its sequencer has been stuck, or short of room.
+	Ailing time.Duration
 }
 
 // Heartbeats holds each node's last heartbeat. Silences count only the time in which this process ran, since
@@ -42,6 +44,7 @@ type Heartbeats struct {
 type heartbeat struct {
 	*control.Heartbeat
 	at, skew time.Duration
+	well     time.Duration // when it was last heard not to ail
 	received time.Time
 }
 
@@ -63,8 +66,11 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 	defer h.mu.Unlock()
 	at := h.advance(now)
 	if last, known := h.last[beat.Node.ID]; !known || !beat.Clock.Before(last.Clock) || at-last.at > control.HeartbeatInterval {
+		if !known || beat.Vitals.Stuck == "" && !beat.Vitals.Short {
+			last.well = at
+		}
 		// Round drops the monotonic reading, which a heartbeat from this process still has.
-		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0)), now}
+		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0)), last.well, now}
 	}
 }
 
@@ -118,7 +124,7 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 	ran, all := h.advance(now), make(map[model.NodeID]Contact, len(h.last))
 	for id, last := range h.last {
 		alive := min(max(last.at, h.heard[last.Node.Addr]), last.at+staleAfter-DownAfter)
-		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Skew: last.skew, Vitals: last.Vitals}
+		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Skew: last.skew, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
 	return all, ran - h.since - startGrace
 }

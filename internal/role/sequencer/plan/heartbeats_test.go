@@ -81,3 +81,22 @@ func TestANewLeaderKnowsAtOnceThatTheLastOneIsGone(t *testing.T) {
 	contacts, _ := h.All(now)
 	require.Equal(t, time.Second, contacts[1].Silence)
 }
+
+func TestASpareTakesTheSeatOfAVoterThatIsStuck(t *testing.T) {
+	view, now := cluster(4, 3), time.Unix(1e6, 0)
+	h := NewHeartbeats(now)
+	seatedAfter := func(d time.Duration, vitals map[model.NodeID]control.Vitals) ids {
+		for end := now.Add(d); now.Before(end); now = now.Add(100 * ms) {
+			for _, n := range view.Nodes {
+				h.Record(&control.Heartbeat{Node: n, Clock: now, Vitals: vitals[n.ID]}, now)
+			}
+		}
+		contacts, _ := h.All(now)
+		return idsOf(Voters(view, nil, Ailing(contacts, 30*time.Second)...))
+	}
+	stuck := map[model.NodeID]control.Vitals{2: {Stuck: "its disk does not take the log"}}
+	require.ElementsMatch(t, ids{1, 2, 3}, seatedAfter(20*time.Second, stuck))
+	require.ElementsMatch(t, ids{1, 3, 4}, seatedAfter(20*time.Second, stuck))
+	stuck[4] = control.Vitals{Short: true}
+	require.ElementsMatch(t, ids{1, 2, 3}, seatedAfter(time.Minute, stuck), "the spare is no better")
+}

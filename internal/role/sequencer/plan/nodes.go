@@ -91,23 +91,37 @@ func Superseded(view *model.View, n model.Node) bool {
 	return n.Down && slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
 }
 
-// Voters chooses up to five voters. One that is lost keeps its seat until another
+// Ailing returns the nodes whose sequencers have been unable to work for longer than patience.
+func Ailing(contacts map[model.NodeID]Contact, patience time.Duration) (ailing []model.NodeID) {
+	for id, c := range contacts {
+		if c.Ailing > patience {
+			ailing = append(ailing, id)
+		}
+	}
+	return ailing
+}
+
+// Voters chooses up to five voters. One that is lost or ails keeps its seat until a better
 // node can take it, so the quorum never shrinks because nodes are down.
-func Voters(view *model.View, lost map[model.NodeID]bool) []model.Node {
+func Voters(view *model.View, lost map[model.NodeID]bool, ailing ...model.NodeID) []model.Node {
 	var candidates []model.Node
 	for _, n := range view.Nodes {
 		if n.Roles.Has(model.Sequencer) && !n.Draining && !Superseded(view, n) && (n.Voter || !n.Down) {
 			candidates = append(candidates, n)
 		}
 	}
-	rank := func(n model.Node) int {
-		switch {
-		case lost[n.ID]:
-			return 2
-		case n.Voter:
-			return 0
+	const spare, unwell, gone = 1, 2, 4
+	rank := func(n model.Node) (rank int) {
+		if lost[n.ID] {
+			return gone
 		}
-		return 1
+		if !n.Voter {
+			rank += spare
+		}
+		if slices.Contains(ailing, n.ID) {
+			rank += unwell
+		}
+		return rank
 	}
 	slices.SortStableFunc(candidates, func(a, b model.Node) int { return cmp.Compare(rank(a), rank(b)) })
 	seats := min(len(candidates), 5)
@@ -116,7 +130,7 @@ func Voters(view *model.View, lost map[model.NodeID]bool) []model.Node {
 	}
 	// Five candidates of which one is lost are a cluster of three with a new spare,
 	// or a cluster of five that waits for one.
-	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && lost[candidates[4].ID] {
+	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && rank(candidates[4]) >= unwell {
 		seats = 3
 	}
 	return candidates[:seats]

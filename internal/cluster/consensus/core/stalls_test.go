@@ -1,0 +1,65 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// runStuck plays a leader whose log is written while its state machine finishes nothing, and returns what it sends.
+func (b *bench) runStuck(ticks int, othersFit bool) (sent []Envelope) {
+	for range ticks {
+		e := message(pb.MsgAppResp, 2, 3, Position{Index: b.last.Index})
+		e.From, e.To, e.Group, e.Fit = member(2), b.Self, testGroup, othersFit
+		b.Receive(e)
+		b.Tick()
+		out := b.Output()
+		b.Written(len(out.Write))
+		sent = append(sent, out.Send...)
+	}
+	return sent
+}
+
+func TestALeaderWhoseStateTakesNoEntriesHandsOver(t *testing.T) {
+	for _, othersFit := range []bool{true, false} {
+		b := elect(t, voters(1, 2, 3))
+		b.acknowledge(2, 3, Testimony{})
+		require.False(t, includes(b.runStuck(stuckTicks, othersFit), pb.MsgTimeoutNow), "it has nothing to apply")
+		require.Empty(t, b.Status().Stuck)
+		b.Propose(3, &Proposal{Data: []byte("a"), Done: func(error) {}})
+		require.False(t, includes(b.runStuck(stallTicks, othersFit), pb.MsgTimeoutNow), "the others may be as slow")
+		require.Equal(t, othersFit, includes(b.runStuck(stuckTicks, othersFit), pb.MsgTimeoutNow))
+		require.Equal(t, "its disk does not take the state", b.Status().Stuck)
+	}
+}
+
+func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {
+	const mib = 1 << 20
+	for name, c := range map[string]struct {
+		present           bool
+		memory, room, log int
+	}{
+		"both are ample":              {false, 1 << 30, AmpleRoom, 40},
+		"memory is short":             {true, 20 * mib, AmpleRoom, 20},
+		"and the voter is away":       {false, 20 * mib, AmpleRoom, 10},
+		"the disk is at its reserve":  {false, 1 << 30, 0, 20},
+		"it is far beyond that":       {false, 1 << 30, -100 * mib, 0},
+		"but the voter is still here": {true, 1 << 30, -100 * mib, 16},
+	} {
+		b := elect(t, voters(1, 2, 3))
+		b.Retention = DefaultRetention.Within(c.memory)
+		b.acknowledge(2, 3, Testimony{})
+		for range 40 {
+			b.Propose(3, &Proposal{Data: make([]byte, mib), Done: func(error) {}})
+			b.settle()
+			b.acknowledge(2, b.last.Index, Testimony{})
+		}
+		if c.present {
+			b.hear(3, message(pb.MsgHeartbeatResp, 3, 3, Position{}))
+		}
+		b.SetRoom(c.room)
+		b.Synced(b.applied)
+		require.InDelta(t, c.log*mib, sizeOf(b.log.entries()), mib, name)
+	}
+}
