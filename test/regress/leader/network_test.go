@@ -4,6 +4,7 @@ package leader
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -21,6 +22,9 @@ type link [2]string
 
 func linkOf(a, b string) link { return link{min(a, b), max(a, b)} }
 
+// ports tell one loopback connection from another.
+type ports struct{ caller, callee int }
+
 // network puts a proxy before every node and host, so that single links can fail.
 type network struct {
 	t *testing.T
@@ -29,10 +33,14 @@ type network struct {
 	// carries is the largest piece that passes a bad link. A connection that meets a larger one hangs until the link is mended.
 	carries map[link]int
 	owners  map[string]int // each node's process
+
+	// The system's table of sockets is slow to read, so that is done only for links that may be bad, and once for many.
+	learning sync.Mutex
+	callers  map[ports]string
 }
 
 func newNetwork(t *testing.T) *network {
-	return &network{t: t, carries: map[link]int{}, owners: map[string]int{}}
+	return &network{t: t, carries: map[link]int{}, owners: map[string]int{}, callers: map[ports]string{}}
 }
 
 // proxy returns an address that leads to another.
@@ -56,17 +64,21 @@ func (n *network) join(caller net.Conn, addr, target string) {
 		return
 	}
 	defer callee.Close()
-	l, done := linkOf(n.callerOf(caller), addr), make(chan struct{}, 2)
-	go func() { n.carry(callee, caller, l); done <- struct{}{} }()
-	go func() { n.carry(caller, callee, l); done <- struct{}{} }()
+	from := sync.OnceValue(func() string {
+		return n.callerOf(ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port})
+	})
+	blocks := func(size int) bool { return n.hasBadLink(addr) && n.blocks(linkOf(from(), addr), size) }
+	done := make(chan struct{}, 2)
+	go func() { n.carry(callee, caller, blocks); done <- struct{}{} }()
+	go func() { n.carry(caller, callee, blocks); done <- struct{}{} }()
 	<-done
 }
 
-func (n *network) carry(to, from net.Conn, l link) {
+func (n *network) carry(to, from net.Conn, blocks func(size int) bool) {
 	for buffer := make([]byte, 64<<10); ; {
 		size, err := from.Read(buffer)
-		if n.blocks(l, size) {
-			for n.blocks(l, size) && n.t.Context().Err() == nil {
+		if blocks(size) {
+			for blocks(size) && n.t.Context().Err() == nil {
 				time.Sleep(10 * time.Millisecond)
 			}
 			return
@@ -84,35 +96,41 @@ func (n *network) blocks(l link, size int) bool {
 	return bad && size > limit
 }
 
-// callerOf finds the node whose process holds the other end of a connection.
-func (n *network) callerOf(conn net.Conn) string {
-	fs, _ := procfs.NewDefaultFS()
-	from, to := conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port
-	for range 20 { // the table of sockets can change while it is read, and a node dials before its start has returned
-		sockets, _ := fs.NetTCP() //nolint:staticcheck // deprecated only for its speed
-		for _, socket := range sockets {
-			if int(socket.LocalPort) == from && int(socket.RemPort) == to {
-				if owner := n.ownerOf(socket.Inode); owner != "" {
-					return owner
-				}
-			}
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-	return ""
-}
-
-func (n *network) ownerOf(inode uint64) string {
+func (n *network) hasBadLink(addr string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for name, pid := range n.owners {
-		if process, err := procfs.NewProc(pid); err == nil {
-			if held, _ := process.FileDescriptorTargets(); slices.Contains(held, fmt.Sprintf("socket:[%d]", inode)) {
-				return name
+	return slices.ContainsFunc(slices.Collect(maps.Keys(n.carries)), func(l link) bool { return slices.Contains(l[:], addr) })
+}
+
+// callerOf finds the node whose process opened a connection.
+func (n *network) callerOf(conn ports) string {
+	n.learning.Lock()
+	defer n.learning.Unlock()
+	// The table can change while it is read, and a node dials before its start has returned.
+	for try := 0; n.callers[conn] == "" && try < 5; try++ {
+		time.Sleep(time.Duration(try) * 20 * time.Millisecond)
+		n.learnSockets()
+	}
+	return n.callers[conn]
+}
+
+func (n *network) learnSockets() {
+	fs, _ := procfs.NewDefaultFS()
+	sockets, _ := fs.NetTCP() //nolint:staticcheck // deprecated only for its speed
+	n.mu.Lock()
+	owners := maps.Clone(n.owners)
+	n.mu.Unlock()
+	for name, pid := range owners {
+		var held []string
+		if process, err := fs.Proc(pid); err == nil {
+			held, _ = process.FileDescriptorTargets() // one that is down holds none
+		}
+		for _, socket := range sockets {
+			if slices.Contains(held, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+				n.callers[ports{int(socket.LocalPort), int(socket.RemPort)}] = name
 			}
 		}
 	}
-	return ""
 }
 
 func (n *network) own(addr string, pid int) {
@@ -122,6 +140,9 @@ func (n *network) own(addr string, pid int) {
 }
 
 func (n *network) narrow(bytes int, end string, others ...string) {
+	n.learning.Lock()
+	n.learnSockets() // so that no sound link waits for it
+	n.learning.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, other := range others {

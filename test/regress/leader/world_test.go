@@ -61,7 +61,7 @@ func newWorld(t *testing.T, roles []string, flags ...string) *world {
 		n.Join = join
 		w.start(n)
 	}
-	w.nodes[0].Do(t, "cluster", "init")
+	harness.Await(t, func() error { _, err := w.nodes[0].Try(t, "cluster", "init"); return err })
 	w.awaitHealth(w.nodes...)
 	return w
 }
