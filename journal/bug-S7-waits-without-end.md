@@ -13,4 +13,6 @@
 
 The leader could have compared a store's room with an extent's length. But a copy under way lowers that room, so it would have moved copies that were about to finish.
 
+A replaced store also kept its place on new segments, as a lost one does while there is no third. That held up every erasure, and showed only in some runs of the first test. A store that is written off now keeps no place.
+
 **Cost.** An `init` that fails halfway keeps another node's from working for 15 s. A cluster that the first bug has struck still needs a second store.

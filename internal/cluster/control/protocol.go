@@ -70,6 +70,8 @@ type AssignmentsReply struct {
 	Version uint64
 	Hosts   []model.Host   // assigned to the node, busiest first
 	Gone    []model.HostID // not assigned to it; may name hosts that it never had
+	// Redactions is how many have been made.
+	Redactions uint64 `cbor:",omitempty"`
 }
 
 // NotStored, as StoredIdentity.Fresh, says that the account is taken down, so its commits must not reach the stores.
@@ -132,6 +134,8 @@ type StoreReport struct {
 	Has   uint64           `cbor:",omitempty"` // the Tag of the last plan that it got
 	// Unplaced are the copies below that plan's Issued which it left out, in rising order.
 	Unplaced []model.ExtentID `cbor:"Strays,omitempty"`
+	// Open are the extents that are not sealed and of which it has bytes, claimed or not.
+	Open []model.ExtentID `cbor:",omitempty"`
 	// Tight is set while it has no room for a copy that it was given.
 	Tight bool `cbor:",omitempty"`
 	// Salvaged are the copies that lack records which no store gave, each with the stores whose other records it has.

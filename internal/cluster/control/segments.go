@@ -74,6 +74,7 @@ type TaskRequest struct {
 	// Archives is set if the store was given an archive, and Archive is its id if it can be used.
 	Archives bool
 	Archive  uint64
+	Stamp    uint64 `cbor:",omitempty"` // as it last read it there
 	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
 	Lost    model.SeqRange `cbor:",omitzero"`

@@ -11,6 +11,12 @@ type ArchiveAccess struct {
 	Problem string `cbor:",omitempty"`
 	// Lasting is set once the other nodes have had time to meet the problem too.
 	Lasting bool `cbor:",omitempty"`
+	// Pending is set until the node has had its first look.
+	Pending bool `cbor:",omitempty"`
+	// Stamp differs between a prefix and its copy, once a store has started on either. It is 0 before Version5.
+	Stamp uint64 `cbor:",omitempty"`
+	// Unstamped is why a store has not written its stamp yet. Until then it uploads nothing.
+	Unstamped string `cbor:",omitempty"`
 }
 
 // Fault says why a node that does not read the cluster's archive does not.
@@ -27,6 +33,8 @@ type ArchiveStatus struct {
 	InUse uint64 `cbor:",omitempty"`
 	// Readable is set while some node can read it.
 	Readable bool `cbor:",omitempty"`
+	// Split is set unless all nodes that are up are known to look at the same place. Nothing there is then changed, or called lost.
+	Split bool `cbor:",omitempty"`
 	// Paused keeps all segments on the stores.
 	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`

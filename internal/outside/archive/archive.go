@@ -40,7 +40,7 @@ type Bucket interface {
 type Archive struct {
 	Bucket  Bucket
 	Cluster func() uint64
-	State   State // for Watch and Identify
+	State   State
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
@@ -50,18 +50,36 @@ func (a *Archive) name(s *model.Segment) string {
 	return fmt.Sprintf(nameFormat, a.Cluster(), cmp.Or(s.FileLast, s.Last), s.ID)
 }
 
-// Read returns a range of a segment. It gives bucket.ErrNotFound only if the bucket still shows the
-// marker, since a server that has lost its own database can answer so for every object.
+// Read returns a range of a segment. It gives bucket.ErrNotFound only if the segment is Absent.
 func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uint32) ([]byte, error) {
 	data, err := a.Bucket.Get(ctx, a.name(s), int64(offset), int64(length))
-	if err == nil && len(data) != int(length) {
+	switch {
+	case err == nil && len(data) != int(length):
 		return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrShort)
-	} else if errors.Is(err, bucket.ErrNotFound) {
-		if _, doubt := a.readMarker(ctx); doubt != nil {
-			return nil, fmt.Errorf("%s%s is not found, but the bucket may be at fault: %s", a.Bucket, a.name(s), doubt.Error())
-		}
+	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrDenied): // as Amazon answers keys that may not list
+		return data, err
 	}
-	return data, err
+	doubt := a.Absent(ctx, s)
+	if errors.Is(doubt, bucket.ErrDenied) {
+		doubt = a.State.Absent(ctx, s)
+	}
+	if doubt != nil {
+		return nil, fmt.Errorf("%s, but it may be there: %s", err.Error(), doubt.Error())
+	}
+	return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrNotFound)
+}
+
+// Absent returns nil if the bucket does not list a segment, and then still shows the marker. One answer
+// proves nothing, since a server that has lost its own database can deny every object.
+func (a *Archive) Absent(ctx context.Context, s *model.Segment) error {
+	for _, err := range a.Bucket.List(ctx, a.name(s)) {
+		return cmp.Or(err, errors.New("the bucket lists it"))
+	}
+	if a.State.Split() {
+		return errors.New("the nodes may have different copies of the prefix")
+	}
+	_, err := a.readMarker(ctx)
+	return err
 }
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }
@@ -69,6 +87,9 @@ func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }
 // Upload returns once the bucket is known to have the same bytes. It reads them back
 // only from a bucket that has not shown that it checks them itself, since reading is dear.
 func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) error {
+	if why := a.Access().Unstamped; why != "" {
+		return errors.New(why)
+	}
 	checked := a.refusesDamage.Load() || a.Bucket.RefusesDamage(ctx, a.folder()+bucket.Probe)
 	a.refusesDamage.Store(checked)
 	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil || checked {

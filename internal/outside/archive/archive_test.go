@@ -31,6 +31,10 @@ type state struct {
 
 func (s *state) InUse() (uint64, bool) { return s.inUse, true }
 
+func (s *state) Split() bool { return false }
+
+func (s *state) Absent(context.Context, *model.Segment) error { return io.EOF }
+
 func (s *state) Witnesses(context.Context) ([]model.Segment, error) { return s.archived, nil }
 
 // inUse returns an archive that has the only copy of a segment, and its id.

@@ -40,34 +40,50 @@ func (a *Archive) Access() model.ArchiveAccess {
 	if access := a.access.Load(); access != nil {
 		return *access
 	}
-	return model.ArchiveAccess{Problem: a.Bucket.String() + " has not answered yet", Lasting: true}
+	return model.ArchiveAccess{Problem: a.Bucket.String() + " has not answered yet", Lasting: true, Pending: true}
 }
 
 // State is what the cluster's state says of its archive.
 type State interface {
 	// InUse is the archive's id once it has the only copy of a segment, and else 0. Without a leader it is not known.
 	InUse() (id uint64, known bool)
+	// Split reports that the nodes are not known to look at the same place.
+	Split() bool
 	// Witnesses are some of those segments.
 	Witnesses(context.Context) ([]model.Segment, error)
+	// Absent is Archive.Absent on a store, whose keys may list.
+	Absent(context.Context, *model.Segment) error
 }
 
 // Watch keeps Access current until ctx ends. A node that writes also claims a new prefix, and mends the marker.
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
+	var unstamped error
+	if writes {
+		unstamped = errors.New("it was not tried")
+	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
 		before := inUse
-		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && time.Since(worked) < watchInterval {
+		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && !a.State.Split() && time.Since(worked) < watchInterval {
 			continue
 		}
 		look, cancel := context.WithTimeout(ctx, watchTimeout)
 		id, err := a.Identify(look, writes)
-		cancel()
 		if err != nil {
+			cancel()
 			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt})
 			continue
 		}
-		a.access.Store(&model.ArchiveAccess{ID: id})
+		if unstamped != nil {
+			unstamped = a.stamp(look)
+		}
+		found := &model.ArchiveAccess{ID: id, Stamp: a.readStamp(look)}
+		cancel()
+		if unstamped != nil {
+			found.Unstamped = unstamped.Error()
+		}
+		a.access.Store(found)
 		worked = time.Now()
 	}
 }

@@ -38,6 +38,8 @@ import (
 var (
 	// ErrNotFound means that the bucket answered, and has no such object.
 	ErrNotFound = errors.New("no such object")
+	// ErrDenied means that the keys may not do this.
+	ErrDenied = errors.New(`the server answers "AccessDenied"`)
 	// ErrShort means that an object ends before the range that was asked for.
 	ErrShort = errors.New("the object is shorter than it was written")
 )
@@ -127,6 +129,8 @@ func (b *Bucket) failure(action, name string, err error) error {
 	}
 	if answered(err, "NoSuchKey") {
 		err = ErrNotFound
+	} else if answered(err, "AccessDenied") {
+		err = ErrDenied
 	} else if answered(err, "InvalidRange") {
 		err = ErrShort
 	} else if refusal, ok := errors.AsType[smithy.APIError](err); ok { // its text may name accounts and keys, and health is public

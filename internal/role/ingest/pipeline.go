@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -27,6 +28,8 @@ type pipeline struct {
 	holding *holding.Pool
 	paces   [stream.Standings]*pace
 	readers sync.WaitGroup
+	// redactions is how many had been made at its first session, or nil before that.
+	redactions *uint64
 }
 
 func newPipeline(in *Ingest) *pipeline {
@@ -80,14 +83,17 @@ func (s *pipeline) evictHolders(ctx context.Context) error {
 	})
 }
 
-var errWentBack = errors.New("the sequencer has gone back, and lacks events that it had confirmed")
+var (
+	errWentBack = errors.New("the sequencer has gone back, and lacks events that it had confirmed")
+	errRedacted = errors.New("its session has ended, and the events on their way may be of an account that has been redacted")
+)
 
 // keepSessions begins one session after another. The end of one voids only its batches, which go again in the next.
 func (s *pipeline) keepSessions(ctx context.Context) error {
 	submitter := &submitter{pipeline: s, running: ctx, packed: make(chan struct{}, 1)}
 	for {
 		id, version, err := s.begin(ctx)
-		if errors.Is(err, errWentBack) {
+		if errors.Is(err, errWentBack) || errors.Is(err, errRedacted) {
 			return err
 		}
 		if err == nil {
@@ -115,6 +121,9 @@ func (s *pipeline) begin(ctx context.Context) (id model.Session, version uint64,
 	reply, err := control.Call(ctx, s.config.Control, control.Assignments, &control.AssignmentsRequest{Node: s.config.Self, Session: *begun})
 	if err != nil {
 		return 0, 0, err
+	}
+	if s.redactions = cmp.Or(s.redactions, &reply.Redactions); reply.Redactions > *s.redactions { // its erasure may be over
+		return 0, 0, errRedacted
 	}
 	kept := map[model.HostID]bool{}
 	for _, assigned := range reply.Hosts {

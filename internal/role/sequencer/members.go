@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -58,7 +59,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
 	for _, n := range summary.View.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: census.PerNode[n.ID] + o.upkeep.OrphansOn(n)})
+		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}
 	return status
 }

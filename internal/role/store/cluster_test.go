@@ -180,6 +180,8 @@ func (c *cluster) plan(_ context.Context, report *control.StoreReport) (*control
 		}
 		if slices.Contains(e.Stores, report.Node) || slices.Contains(e.Whole, report.Node) {
 			plan.Extents = append(plan.Extents, *e)
+		} else if slices.Contains(report.Unplaced, id) && len(e.Stores) > 0 {
+			plan.Surplus = append(plan.Surplus, *e)
 		}
 	}
 	return plan, nil

@@ -45,6 +45,7 @@ func (s *Store) FollowPlan(ctx context.Context) error {
 		s.Log.Warn("copies are missing or damaged, and will be fetched again", "count", len(report.Lost), "first", report.Lost[0])
 	}
 	s.plan = next
+	s.published.Store(next)
 	copies := s.disk.Copies()
 	findings := Review(s.Self, s.plan, copies)
 	s.losses.review(s.Self, s.plan, copies, time.Now())

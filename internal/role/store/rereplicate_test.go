@@ -100,6 +100,19 @@ func TestOldDiskIsRecountedAndCompleted(t *testing.T) {
 	c.requireReadable(records, 3)
 }
 
+func TestASurplusCopyStaysUntilTheOthersAreReadAndSound(t *testing.T) {
+	t.Parallel()
+	c, id, records := sealedCluster(t, 3)
+	c.flipByte(2, records[10].at)
+	c.flipByte(3, records[10].at)
+	c.edit(id, func(e *model.Extent) { e.Stores, e.Whole = []model.NodeID{2, 3}, []model.NodeID{2, 3} })
+	stored := func() bool { return c.nodes[1].Usage().Stored > 0 }
+	require.Never(t, func() bool { return !stored() }, 3*time.Second, 10*time.Millisecond)
+	c.flipByte(2, records[10].at)
+	c.eventually(func() bool { return !stored() })
+	c.requireReadable(records, 3)
+}
+
 func TestCopiesDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 	t.Parallel()
 	c, id, records := sealedCluster(t, 3)

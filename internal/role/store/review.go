@@ -25,6 +25,8 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 		named[e.ID] = true
 		if e.Sealed {
 			f.review(self, e, copies[e.ID])
+		} else if copies[e.ID].Size > 0 {
+			f.Report.Open = append(f.Report.Open, e.ID)
 		}
 	}
 	for id := range copies {

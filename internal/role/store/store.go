@@ -52,7 +52,8 @@ type Store struct {
 	peers                     Peers
 	historyTurns, upkeepTurns *semaphore.Weighted
 	workQueue                 *workQueue
-	plan                      *control.StorePlan // used only by FollowPlan, as are the orphans
+	plan                      *control.StorePlan                // used only by FollowPlan, as are the orphans
+	published                 atomic.Pointer[control.StorePlan] // the same, for the others
 	orphans                   orphans
 	offered                   bool // the leader may have a list of them
 	orphanBytes               atomic.Int64

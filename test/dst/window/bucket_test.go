@@ -44,6 +44,10 @@ type archiveState struct{ *world }
 
 func (w archiveState) InUse() (uint64, bool) { return 0, true }
 
+func (w archiveState) Split() bool { return false }
+
+func (w archiveState) Absent(context.Context, *model.Segment) error { return errRefused }
+
 func (w archiveState) Witnesses(context.Context) ([]model.Segment, error) { return nil, nil }
 
 func (b *memoryBucket) refuses() bool { return b.refusing && b.world.faulty }

@@ -4,12 +4,13 @@ package stores
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -22,6 +23,7 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // editObject changes the first object whose key ends with a suffix.
@@ -88,19 +90,14 @@ func TestArchivingGoesOnAfterTheMarkerWasOverwritten(t *testing.T) {
 	require.True(t, server.Holds(t, right))
 }
 
-func TestABucketThatDeniesEveryObjectHasLostNone(t *testing.T) {
+func TestABucketThatDeniesWhatItListsHasLostNothing(t *testing.T) {
 	w := newWorld(t)
 	server := w.withBucket()
 	n := w.add()
 	saved := w.save(3, 500)
 	w.await(archived)
-	// The bucket has lost its database: from the first read of a segment on, it denies every object.
-	var denying atomic.Bool
 	server.SetFault(fakebucket.RefuseIf(http.StatusNotFound, "NoSuchKey", func(r *http.Request) bool {
-		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".segment") {
-			denying.Store(true)
-		}
-		return denying.Load() && r.Method == http.MethodGet && r.Header.Get("Range") != ""
+		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".segment")
 	}))
 	w.restart(n)
 	harness.AwaitHealth(t, n)
@@ -127,21 +124,13 @@ func TestAConsumerIsLedPastARottenObject(t *testing.T) {
 func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
 	w := newWorld(t)
 	server := w.withBucket()
-	var taken, landed atomic.Bool
-	held := make(chan struct{})
-	release := sync.OnceFunc(func() { close(held) })
-	defer release()
+	var taken atomic.Bool
+	apply := make(chan func() error, 1)
 	server.SetFault(func(answer http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, ".segment") || taken.Swap(true) {
 			return false
 		}
-		body, _ := io.ReadAll(r.Body)
-		go func() {
-			<-held
-			key := strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/")
-			_, err := server.Backend.PutObject(fakebucket.Name, key, map[string]string{}, bytes.NewReader(body), int64(len(body)), nil)
-			landed.Store(err == nil)
-		}()
+		apply <- deferUpload(server, r)
 		return fakebucket.Refuse(http.StatusGatewayTimeout, "GatewayTimeout")(answer, r)
 	})
 	n := w.add()
@@ -151,8 +140,93 @@ func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
 	w.await(func(c wire.Cluster) bool {
 		return c.Window.Erased == 1 || strings.Contains(c.Window.Erasing, "upload") && !holds(n, secret) && archived(c)
 	})
-	release()
-	w.eventually("the late upload", landed.Load)
+	require.NoError(t, (<-apply)())
 	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.False(t, server.Holds(t, secret))
+}
+
+func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
+	w := newWorld(t)
+	server, stale := w.withBucket(), fakebucket.Start(t)
+	w.add(noStore)
+	w.add(storeOnly)
+	missed := w.add(storeOnly)
+	w.save(3, 500)
+	before := w.await(archived).Window.Archived
+	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+	require.NoError(t, err)
+	for _, entry := range list.Contents {
+		object, err := server.Backend.GetObject(fakebucket.Name, entry.Key, nil)
+		require.NoError(t, err)
+		_, err = stale.Backend.PutObject(fakebucket.Name, entry.Key, map[string]string{}, object.Contents, object.Size, nil)
+		require.NoError(t, err)
+	}
+	w.restart(missed, fakebucket.Env(stale.URL)...)
+	harness.AwaitHealth(t, missed)
+	saved := w.save(3, 500)
+	status := w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("different copies of the archive")(c) })
+	require.Equal(t, before, status.Window.Archived)
+
+	w.restart(missed, fakebucket.Env(server.URL)...)
+	w.await(archived)
+	w.restart(w.first)
+	harness.AwaitHealth(t, w.first)
+	harness.RequireReplay(t, saved, w.first)
+}
+
+func TestAnEdgeThatMayOnlyGetIsLedPastAGoneSegment(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	w.add()
+	w.save(3, 500)
+	w.save(3, 500)
+	w.await(archived)
+	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+	require.NoError(t, err)
+	gone := list.Contents[slices.IndexFunc(list.Contents, func(c *gofakes3.Content) bool { return strings.HasSuffix(c.Key, ".segment") })].Key
+	_, err = server.Backend.DeleteObject(fakebucket.Name, gone)
+	require.NoError(t, err)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool {
+		return strings.Contains(r.Header.Get("Authorization"), "Credential=reader/") && (r.Header.Get("Range") == "" || strings.HasSuffix(r.URL.Path, gone))
+	}))
+	edge := w.add("DRIFTWOOD_ROLES=edge", "AWS_ACCESS_KEY_ID=reader")
+	require.Regexp(t, `(?s)OutdatedCursor.*lost from every store.*commit`, edge.Do(t, "tail", "--cursor", "0", "-n", "1"))
+}
+
+func TestAnUploadOfAKilledStoreCanOutliveTheErasure(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	var taken atomic.Bool
+	apply := make(chan func() error, 1)
+	server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, ".segment") || taken.Swap(true) {
+			return false
+		}
+		apply <- deferUpload(server, r)
+		<-r.Context().Done()
+		return true
+	})
+	n := w.add()
+	secret := w.send(1, 500)
+	w.eventually("the upload", func() bool { return len(apply) > 0 })
+	n.Kill()
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	n.Do(t, "accounts", "redact", w.author.DID, "--yes")
+	require.NoError(t, (<-apply)())
+	var broken error
+	if server.Holds(t, secret) {
+		broken = errors.New("the bucket has the record after the command has said that it is erased")
+	}
+	testkit.OpenBug(t, "W10", broken)
+}
+
+// deferUpload reads a PUT, and returns what applies it.
+func deferUpload(server *fakebucket.Server, r *http.Request) func() error {
+	body, failure := io.ReadAll(r.Body)
+	return func() error {
+		key := strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/")
+		_, err := server.Backend.PutObject(fakebucket.Name, key, map[string]string{}, bytes.NewReader(body), int64(len(body)), nil)
+		return errors.Join(failure, err)
+	}
 }

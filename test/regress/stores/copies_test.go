@@ -3,9 +3,12 @@
 package stores
 
 import (
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,32 +35,59 @@ func TestANodeThatGivesUpTheRoleHandsItsCopiesOverAndErasesThem(t *testing.T) {
 	require.False(t, holds(head, secret) || holds(store, secret))
 }
 
-func TestTheLastGoodCopyIsNotDeletedAsSurplus(t *testing.T) {
+func TestARemovalTakesNoStoreAwayBeforeTheOthersCopiesAreRead(t *testing.T) {
 	w := newWorld(t)
-	head, away := w.add(noStore), w.add(storeOnly)
+	head, leaving := w.add(noStore), w.add(storeOnly)
 	others := []*harness.Node{w.add(storeOnly), w.add(storeOnly)}
-	saved := w.save(200, 60_000) // the stores then rest for some seconds between their checks
-	name := files(away)[0]
-	away.Stop(t)
-	others = append(others, w.add(storeOnly))
-	w.await(emptied(away))
+	saved := w.save(600, 60_000)
+	name := files(leaving)[0]
+	for _, n := range others { // each then rests for many seconds before its next check
+		w.restart(n)
+	}
+	for _, n := range others {
+		w.eventually("a check of all its files", func() bool { return w.scrubbed(n) >= 600*60_000 })
+	}
 	for _, n := range others {
 		w.flip(n, name, 40)
 	}
-	away.Start(t)
-	w.eventually("the surplus to go", func() bool { return len(files(away)) == 0 || size(name) < 0 || hasTakenBack(w, away) })
+	head.Do(t, "cluster", "remove", leaving.ClusterAddr)
+	leaving.AwaitEnd(t)
 	w.restart(head)
 	harness.AwaitHealth(t, head)
 	harness.RequireReplay(t, saved, head)
 }
 
-func hasTakenBack(w *world, n *harness.Node) bool {
-	for _, m := range w.await(func(wire.Cluster) bool { return true }).Nodes {
-		if m.Addr == n.ClusterAddr {
-			return m.Extents > 0
-		}
+func (w *world) scrubbed(n *harness.Node) (bytes float64) {
+	request, err := http.NewRequestWithContext(w.Context(), http.MethodGet, n.URL+"/admin/metrics", nil)
+	require.NoError(w, err)
+	request.SetBasicAuth("admin", n.Password)
+	answer, err := http.DefaultClient.Do(request)
+	require.NoError(w, err)
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
+	require.NoError(w, err)
+	if found := regexp.MustCompile(`(?m)^\w+scrubbed\w* (.+)$`).FindSubmatch(text); found != nil {
+		bytes, _ = strconv.ParseFloat(string(found[1]), 64)
 	}
-	return false
+	return bytes
+}
+
+func TestAnIngestNodeThatWakesStoresNothingThatWasErased(t *testing.T) {
+	w := newWorld(t)
+	core := w.add("DRIFTWOOD_ROLES=store,sequencer,edge")
+	ingest := w.add("DRIFTWOOD_ROLES=ingest")
+	w.send(1, 500)
+	w.relayed()
+	resume := ingest.Pause()
+	secret := w.send(1, 500)
+	core.Do(t, "accounts", "redact", w.author.DID, "--yes")
+	resume()
+	w.eventually("the host to be read again", func() bool {
+		require.False(t, holds(core, secret))
+		var status struct{ Seq int64 }
+		return harness.Call(t, core.URL, "", "com.atproto.sync.getHostStatus?hostname="+w.host.Name, nil, &status) == nil && status.Seq == 2
+	})
+	require.False(t, holds(core, secret))
 }
 
 func TestTheRecordsBehindABadOneAreMovedToo(t *testing.T) {
@@ -87,10 +117,10 @@ func TestCopiesAvoidAStoreThatHasNoRoomForThem(t *testing.T) {
 	leaving := w.add(storeOnly)
 	w.add(storeOnly)
 	w.add(storeOnly)
-	for range 4 {
-		w.save(100, 60_000)
+	for range 6 {
+		w.save(50, 60_000)
 	}
-	w.add(storeOnly, "DRIFTWOOD_MAX_DISK=8MiB")
+	w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
 	w.add(storeOnly)
 	w.first.Do(t, "cluster", "drain", leaving.ClusterAddr)
 }

@@ -121,7 +121,7 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 		var good, poor []model.NodeID
 		for _, id := range e.Holders() {
 			switch n := nodes[id]; {
-			case n.Leaves():
+			case n.Leaves() || n.WrittenOff:
 			case s.Lost[id] || n.Failing || ((n.Full || s.Tight[id]) && !slices.Contains(e.Whole, id)):
 				poor = append(poor, id)
 			default:
@@ -136,7 +136,7 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 		}
 		want := append(good, poor...)
 		// A copy goes only once all that stay can be served, so a dead store's drain must not wait for another dead one.
-		if slices.ContainsFunc(e.Whole, func(id model.NodeID) bool { return nodes[id].Draining && nodes[id].Down }) && len(good) >= max(s.View.SyncCopies, 1) {
+		if slices.ContainsFunc(e.Whole, func(id model.NodeID) bool { return nodes[id].WrittenOff || nodes[id].Draining && nodes[id].Down }) && len(good) >= max(s.View.SyncCopies, 1) {
 			want = good
 		}
 		want = want[:min(len(want), model.Copies)]

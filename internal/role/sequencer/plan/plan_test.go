@@ -95,7 +95,11 @@ func TestRereplicate(t *testing.T) {
 	s.View.Nodes[0].Down, s.Lost = false, nil
 	require.ElementsMatch(t, ids{1, 2, 3}, repair(ids{2, 3, 4}, ids{1, 2, 3})[0].Stores, "a store that returns saves the copying")
 
-	s.View = cluster(3, 0)
+	s.View, s.Lost = cluster(3, 0), map[model.NodeID]bool{1: true}
+	s.View.Nodes[0].Down, s.View.Nodes[0].WrittenOff = true, true
+	require.ElementsMatch(t, ids{2, 3}, repair(ids{1, 2, 3}, ids{2, 3})[0].Stores, "a store that was replaced keeps no place")
+
+	s.View, s.Lost = cluster(3, 0), nil
 	s.View.Nodes[0].Draining = true
 	require.ElementsMatch(t, ids{2, 3}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
 	require.Contains(t, Indispensable(s.View, s.View.Nodes[1]), "1 working store nodes, and needs 2")

@@ -287,5 +287,7 @@ func (m *Machine) Assignments(r *control.AssignmentsRequest) (*control.Assignmen
 	if m.members.InSession(r.Node, r.Session) == nil {
 		return nil, control.ErrSessionOver
 	}
-	return m.hosts.Assignments(r), nil
+	reply := m.hosts.Assignments(r)
+	reply.Redactions = m.ledger.Totals.Redactions.Made
+	return reply, nil
 }

@@ -138,6 +138,9 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 			return nil, err
 		}
 	}
+	if stamp, split := l.comparePlaces(); split != "" || r.Stamp != 0 && r.Stamp != stamp {
+		r.Archive = 0 // it gets no task
+	}
 	l.mu.Lock()
 	if l.orphans.overdue(l.State.Summary()) {
 		l.archiving.fullAfter = l.archiving.sweeps
@@ -199,8 +202,10 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}
+	_, split := l.comparePlaces()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	status.Split, status.Warning = split != "", cmp.Or(status.Warning, l.splitWarning(split))
 	for _, n := range summary.View.Nodes {
 		if problem := l.problems[problemKey{n.ID, archiving}].Problem; problem != "" && !n.Down {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)

@@ -91,7 +91,7 @@ func (l *Leader) noteDropped(r *control.StoreReport) {
 	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.erasure.Reported(r.Node, l.plans.had(r).number, dropped)
+	l.erasure.Reported(r.Node, l.plans.had(r).number, dropped, r.Open)
 }
 
 // StorePlans remembers each store's last plan, to know which reports have been compared with it.
@@ -109,6 +109,8 @@ type sentPlan struct {
 	offered  map[model.ExtentID]uint64
 	salvaged map[model.ExtentID][]model.NodeID
 	tight    bool
+	// empty is set if the plan has no extent, and emptied if the one before had none either, so that offered has every copy.
+	empty, emptied bool
 }
 
 // Answer returns a store's next plan, and placements that take back the unplaced copies which
@@ -116,10 +118,11 @@ type sentPlan struct {
 func (s *StorePlans) Answer(machine *state.Machine, r *control.StoreReport) (*control.StorePlan, []state.Placement) {
 	keep, surplus, takenBack := s.judgeUnplaced(machine, r)
 	catalog := machine.Catalog()
-	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Surplus: surplus, Tag: s.next(r)}
+	next := &control.StorePlan{Issued: catalog.Issued, Keep: keep, Surplus: surplus}
 	for e := range catalog.PlacedOn(r.Node) {
 		next.Extents = append(next.Extents, *e)
 	}
+	next.Tag = s.next(r, len(next.Extents) == 0)
 	return next, takenBack
 }
 
@@ -164,6 +167,26 @@ func (s *StorePlans) tight() map[model.NodeID]bool {
 	return tight
 }
 
+// SpareOn counts the copies that a draining store is still to let go of, once those that stay have been read.
+// It is for a store on which nothing is placed any more. One that it keeps for another store that is away does not count.
+func (l *Leader) SpareOn(n model.Node) (spare int) {
+	view := l.State.Summary().View
+	if !n.Draining || !n.Serves() || !view.Reached(model.Version5) {
+		return 0
+	}
+	last, ok := l.plans.last.Load(n.ID)
+	if !ok || !last.(sentPlan).emptied {
+		return 1
+	}
+	spent := l.plans.spent(l.State)
+	for id := range last.(sentPlan).offered {
+		if e, live := l.State.Extent(id); live && !slices.Contains(spent[id], n.ID) && model.Count(e.Stores, view.Serves) == len(e.Stores) {
+			spare++
+		}
+	}
+	return spare
+}
+
 // settled reports whether each store that serves has had a plan, reported the files that
 // are not in it, had those taken back or offered them as orphans, and reported again.
 func (s *StorePlans) settled(view *model.View) bool {
@@ -185,9 +208,10 @@ func (s *StorePlans) had(r *control.StoreReport) sentPlan {
 }
 
 // next notes the plan that answers a report, and returns its tag.
-func (s *StorePlans) next(r *control.StoreReport) uint64 {
+func (s *StorePlans) next(r *control.StoreReport, empty bool) uint64 {
 	had := s.had(r)
 	sent := sentPlan{tag: rand.Uint64() | 1, number: s.sent.Add(1), rounds: had.rounds + 1, answered: had.number, offered: map[model.ExtentID]uint64{}, salvaged: r.Salvaged, tight: r.Tight}
+	sent.empty, sent.emptied = empty, empty && had.empty
 	for _, id := range r.Unplaced {
 		sent.offered[id] = cmp.Or(had.offered[id], sent.number)
 	}

@@ -89,11 +89,14 @@ func (e *Erasure) Searched(redactions uint64, matches map[model.ExtentID]bool) {
 	}
 }
 
-// Reported takes the dropped extents that a store still had when it compared its disk with a plan.
-func (e *Erasure) Reported(node model.NodeID, plan uint64, dropped []model.ExtentID) {
+// Reported takes the dropped extents that a store still had when it compared its disk with a plan, and the
+// open ones. Those may hold batches that the state knows nothing of, as while the feed waits for the directory.
+func (e *Erasure) Reported(node model.NodeID, plan uint64, dropped, open []model.ExtentID) {
 	if e.undeleted == nil || plan <= e.afterPlan {
 		return
 	}
+	dropped = slices.Concat(dropped, slices.DeleteFunc(slices.Clone(open), func(id model.ExtentID) bool { return id > e.extents }))
+	slices.Sort(dropped)
 	if before, answered := e.undeleted[node]; answered { // those dropped since then are no concern
 		dropped = slices.DeleteFunc(before, func(id model.ExtentID) bool {
 			_, left := slices.BinarySearch(dropped, id)
@@ -113,6 +116,9 @@ func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) 
 			return 0
 		}
 		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
+	}
+	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in
+		e.undeleted = nil
 	}
 	if e.undeleted == nil {
 		e.waiting = e.stillInUse(s, summary)

@@ -49,11 +49,12 @@ type Leader struct {
 
 	drafting sync.Mutex // held from the choice of a draft to its commit
 
-	mu        sync.Mutex
-	erasure   Erasure
-	archiving Archiving
-	problems  map[problemKey]control.TaskRequest // the last ones
-	losses    losses
+	mu         sync.Mutex
+	erasure    Erasure
+	archiving  Archiving
+	problems   map[problemKey]control.TaskRequest // the last ones
+	splitSince time.Time
+	losses     losses
 }
 
 const rewriting, archiving = "rewrite", "archive"

@@ -122,3 +122,29 @@ func TestASegmentThatIsGoneIsNotUploadedUntilACopyTurnsUp(t *testing.T) {
 }
 
 func noVitals(model.NodeID) (none control.Vitals) { return none }
+
+func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.AllRoles}}})
+	session := w.apply(state.Command{BeginSession: new(model.NodeID(1))}).Session
+	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	var archiving Archiving
+	step := func(open ...model.ExtentID) uint64 {
+		erasure.Reported(1, 1, nil, open)
+		archiving.Next(w, &control.TaskRequest{Node: 1}, time.Hour, time.Unix(1.8e9, 0))
+		return erasure.Step(w, &archiving, noVitals, 0)
+	}
+	require.Zero(t, step())
+	require.Zero(t, step(id))
+	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	w.apply(state.Command{BeginSession: new(model.NodeID(1))})
+	require.Zero(t, step(), "it is sealed now, and still there")
+	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
+	require.Zero(t, step())
+	require.EqualValues(t, 1, step())
+}

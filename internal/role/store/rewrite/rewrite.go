@@ -71,7 +71,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
 			access := r.Archive.Access()
 			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
-			request.Unanswered = r.Archive.Unanswered()
+			request.Stamp, request.Unanswered = access.Stamp, r.Archive.Unanswered()
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
