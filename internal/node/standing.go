@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/founding"
 	"driftwood.example/driftwood/internal/role/sequencer"
@@ -26,6 +27,7 @@ type entrance struct {
 	sync.Mutex
 	own      founding.Standing
 	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
+	former   []string        // the members' addresses that the folder knows, which may be long gone
 	step     founding.Step
 	reason   string // why it waits, if it does
 	skip     bool   // an operator says that the silent nodes are lost
@@ -51,6 +53,12 @@ func (n *Node) lookAtState() error {
 		return nil
 	}
 	contents, err := sequencer.Inspect(folder, record.Node)
+	for _, member := range contents.Members {
+		n.entrance.former = append(n.entrance.former, member.Addr)
+	}
+	for _, voter := range record.Voters {
+		n.entrance.former = append(n.entrance.former, voter.Addr)
+	}
 	switch {
 	case err != nil && restored:
 		return err
@@ -130,20 +138,21 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 	return false, nil
 }
 
-// askPeers also returns the highest seq of which this node or any peer has a trace.
+// askPeers asks former members too, but leaves out those that are silent. It also returns the highest seq of which this node or any peer has a trace.
 func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Peer, seen model.Seq) {
-	intro, known := introduction{Version: model.NewestVersion}, slices.Clone(n.Join)
+	intro := introduction{Version: model.NewestVersion}
 	if restored {
 		intro.Restored = n.self.Addr
-	} else {
-		for _, voter := range n.lastVoters() {
-			known = append(known, voter.Addr)
-		}
+	}
+	var former []string
+	if n.ClusterListen != "" {
+		former = model.Without(n.entrance.former, rpc.LoneAddr)
 	}
 	seen = n.highestSeen()
 	for asked := map[string]bool{n.self.Addr: true}; ; {
 		_, named := n.standing("")
-		addrs := slices.DeleteFunc(slices.Concat(known, named), func(addr string) bool {
+		awaited := slices.Concat(n.Join, named)
+		addrs := slices.DeleteFunc(slices.Concat(awaited, former), func(addr string) bool {
 			defer func() { asked[addr] = true }()
 			return asked[addr]
 		})
@@ -151,7 +160,7 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 			return peers, seen
 		}
 		for i, g := range n.greet(ctx, addrs, &intro) {
-			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() {
+			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() || g.failed() && !slices.Contains(awaited, addrs[i]) {
 				continue
 			}
 			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen, g.FirstSeq-1)

@@ -63,7 +63,8 @@ func TestALowerRetentionRelievesAFullStoreAtOnceAndNoFurther(t *testing.T) {
 	files, full := w.fill()
 	w.with(full, shortRetention).restart()
 	trimmed := w.awaitStatus(n, func(c wire.Cluster) bool { return c.Trimmed > 0 })
-	w.awaitStatus(n, func(c wire.Cluster) bool { return c.KeptSeconds > trimmed.KeptSeconds+6 || c.Window.Segments == 0 })
+	later := w.awaitStatus(n, func(c wire.Cluster) bool { return c.KeptSeconds > trimmed.KeptSeconds+6 || c.Window.Segments == 0 })
+	require.NotZero(t, later.Window.Segments)
 	require.NoFileExists(t, files[0])
 	require.FileExists(t, files[len(files)-1])
 }

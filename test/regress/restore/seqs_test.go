@@ -68,3 +68,19 @@ func TestTheFirstSeqOfAnyFounderCounts(t *testing.T) {
 	w.nodes[2].Env = append(w.nodes[2].Env, "DRIFTWOOD_FIRST_SEQ=100000000000")
 	require.GreaterOrEqual(t, w.found().flow(w.nodes[0])[0].Seq, int64(100000000000))
 }
+
+func TestARestoreJumpsAboveEverySeqThatAStoreOutsideItsListHasSeen(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.found().flow(head)
+	backup := w.backup()
+	w.stop(head, store)
+	head.Start(t, "--first-seq", "1700000000000000")
+	w.start(store)
+	lost := w.flow(head).Last().Seq
+	w.stop(store, head)
+	require.NoError(t, os.RemoveAll(head.Data))
+	require.NoError(t, w.restore(head, backup))
+	w.start(store, head)
+	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
+}
