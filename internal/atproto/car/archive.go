@@ -57,7 +57,7 @@ func LoadAll(loads []Load) {
 
 func (a *Archive) split(data []byte) (err error) {
 	a.Reset()
-	if a.Root, err = parseHeader(data); err == nil {
+	if a.Root, err = parseHeader(data, true); err == nil {
 		_, a.blocks, err = Sections(a.blocks, data)
 	}
 	return err

@@ -47,8 +47,8 @@ func sectionSize(b []byte) (size uint64, width int) {
 	return size, width
 }
 
-// parseHeader returns the first root of a CAR.
-func parseHeader(data []byte) (cid.CID, error) {
+// parseHeader returns the first root of a CAR. One that is passed on must be plain: consumers' readers refuse an unknown field, or a root that is no link.
+func parseHeader(data []byte, plain bool) (cid.CID, error) {
 	section, _, err := cutSection(data)
 	if err != nil {
 		return cid.CID{}, err
@@ -66,6 +66,8 @@ func parseHeader(data []byte) (cid.CID, error) {
 			version = value
 		case string(name) == "roots" || string(name) == "version":
 			return cid.CID{}, fmt.Errorf("%w: the header repeats %s", ErrMalformed, name)
+		case plain:
+			return cid.CID{}, fmt.Errorf("%w: the header has an unknown field", ErrMalformed)
 		}
 	}
 	if number, _ := version.Int(); number != 1 {
@@ -73,8 +75,16 @@ func parseHeader(data []byte) (cid.CID, error) {
 	}
 	var first cid.Link
 	for root := range roots.Items() {
-		first, _ = root.Link()
-		break
+		link, isLink := root.Link()
+		if first == nil {
+			first = link
+		}
+		if !plain {
+			break
+		}
+		if !isLink {
+			return cid.CID{}, fmt.Errorf("%w: a root is not a link", ErrMalformed)
+		}
 	}
 	root, ok := first.CID()
 	if !ok {

@@ -92,6 +92,18 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestAnEventsHeaderMustBePlain(t *testing.T) {
+	link := cbor.AppendCID(nil, &root)
+	for name, data := range map[string][]byte{
+		"a root that is text": section([]byte("\xa2\x65roots\x82"), link, []byte("\x61x\x67version\x01")),
+		"an unknown field":    section([]byte("\xa3\x61x\x00\x65roots\x81"), link, []byte("\x67version\x01")),
+	} {
+		require.ErrorIs(t, atptest.Load(new(car.Archive), data), car.ErrMalformed, name)
+		_, err := stream(bytes.NewReader(data))
+		require.NoError(t, err, "an export is not passed on")
+	}
+}
+
 func TestOnlyACutBetweenBlocksLooksClean(t *testing.T) {
 	clean := 0
 	for size := range sample {

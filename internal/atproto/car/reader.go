@@ -32,7 +32,7 @@ func NewReader(in io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, unexpected(err)
 	}
-	if r.Root, err = parseHeader(section); err != nil {
+	if r.Root, err = parseHeader(section, false); err != nil {
 		return nil, err
 	}
 	return r, nil

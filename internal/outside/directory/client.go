@@ -46,6 +46,7 @@ type Client struct {
 
 	addrs     []string
 	resolvers []*server
+	standIns  []*server // the feed's own servers, for a lookup that no resolver answers
 	exporters []*exporter
 	domains   *lru.Cache[string, *server]
 	webSlots  *semaphore.Weighted
@@ -74,6 +75,8 @@ func New(config Config) (*Client, error) {
 		c.addrs = append(c.addrs, net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 		if i < len(config.URLs) {
 			c.resolvers = append(c.resolvers, newServer(address, plcLookups, breakerGap))
+		} else {
+			c.standIns = append(c.standIns, newServer(address, plcLookups, breakerGap))
 		}
 		if i >= len(config.URLs) || len(config.FeedURLs) == 0 {
 			c.exporters = append(c.exporters, newExporter(c, address, config.Unlimited))

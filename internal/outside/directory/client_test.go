@@ -141,7 +141,11 @@ func TestSlowWebHostHoldsUpNobodyElse(t *testing.T) {
 	_, err = client.Resolve(t.Context(), "did:plc:other")
 	require.NoError(t, err)
 	require.EqualValues(t, domainLookups, stuck.Load())
-	require.Same(t, client.domain("a.example.com"), client.domain("b.example.com"))
+	a, b := client.site("a.example.com"), client.site("b.example.com")
+	require.Same(t, a.slots, b.slots)
+	a.pause.record(&outbound.StatusError{Status: http.StatusServiceUnavailable, RetryAfter: time.Hour})
+	require.Error(t, client.site("a.example.com").pause.admit())
+	require.NoError(t, b.pause.admit(), "one site asks only for itself")
 }
 
 func TestEveryTypeOfOperation(t *testing.T) {
@@ -205,4 +209,25 @@ func BenchmarkResolve(b *testing.B) {
 		}
 	})
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
+}
+
+func TestOneDirectoryThatFailsDoesNotUndoAnothersAnswer(t *testing.T) {
+	account := atptest.NewAccount("alice")
+	urlOf := func(status int, body string) string { return serve(t, answering(status, body)).resolvers[0].url }
+	down, unaware, knows := urlOf(500, ""), urlOf(404, ""), urlOf(200, string(account.Document("https://pds.example")))
+	for name, test := range map[string]struct {
+		Config
+		host     string
+		noAnswer bool
+	}{
+		"the stand-in is down":          {Config: Config{URLs: []string{unaware, down}}},
+		"the feed's server knows":       {Config: Config{URLs: []string{down}, FeedURLs: []string{knows}}, host: "pds.example"},
+		"the feed's server has no page": {Config: Config{URLs: []string{down}, FeedURLs: []string{unaware}}, noAnswer: true},
+	} {
+		client, err := New(test.Config)
+		require.NoError(t, err)
+		got, err := client.Resolve(t.Context(), account.DID)
+		require.Equal(t, test.noAnswer, err != nil, name)
+		require.Equal(t, test.host, got.Host, name)
+	}
 }

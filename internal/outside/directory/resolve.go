@@ -61,21 +61,37 @@ func (c *Client) LookupsFail() bool {
 	return !slices.ContainsFunc(c.resolvers, func(s *server) bool { return !s.pause.failing() })
 }
 
-// resolvePLC goes on past a directory that does not know the DID, since a replica trails.
-func (c *Client) resolvePLC(ctx context.Context, did string) (identity model.Identity, err error) {
-	for i, r := range c.resolvers {
-		timeout := lookupTimeout
-		if i < len(c.resolvers)-1 {
-			timeout = nextAfter
-		}
-		asking, cancel := context.WithTimeout(ctx, timeout)
-		identity, err = r.call(asking, func() (model.Identity, error) { return c.fetch(asking, r.url, did) })
-		cancel()
-		if err == nil && identity != model.Unusable {
-			break
+// resolvePLC goes on past a directory that does not know the DID, since a replica trails. That
+// answer stands if no other directory gives one. A feed's server need serve no documents, so only a document counts from it.
+func (c *Client) resolvePLC(ctx context.Context, did string) (model.Identity, error) {
+	identity, err := c.askEach(ctx, c.resolvers, did)
+	if err != nil {
+		if found, failed := c.askEach(ctx, c.standIns, did); failed == nil && found.Exists() {
+			return found, nil
 		}
 	}
 	return identity, err
+}
+
+func (c *Client) askEach(ctx context.Context, servers []*server, did string) (_ model.Identity, failure error) {
+	answered := false
+	for i, r := range servers {
+		timeout := lookupTimeout
+		if i < len(servers)-1 {
+			timeout = nextAfter
+		}
+		asking, cancel := context.WithTimeout(ctx, timeout)
+		identity, err := r.call(asking, func() (model.Identity, error) { return c.fetch(asking, r.url, did) })
+		cancel()
+		if err == nil && identity != model.Unusable {
+			return identity, nil
+		}
+		answered, failure = answered || err == nil, err
+	}
+	if answered {
+		failure = nil
+	}
+	return model.Unusable, failure
 }
 
 func (c *Client) fetch(ctx context.Context, directory, did string) (model.Identity, error) {
@@ -102,7 +118,7 @@ func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity
 	if hasPath := strings.Contains(name, ":"); err != nil || hasPath {
 		return model.Unusable, nil
 	}
-	return c.domain(host).call(ctx, func() (model.Identity, error) {
+	return c.site(host).call(ctx, func() (model.Identity, error) {
 		if err := c.webSlots.Acquire(ctx, 1); err != nil {
 			return model.Unusable, err
 		}
@@ -118,12 +134,15 @@ func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity
 	})
 }
 
-// domain groups hosts by their owner, for whom subdomains are free.
-func (c *Client) domain(host string) *server {
-	if owner, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && !hostname.IsPrivate(host) {
-		host = owner
+// site shares its slots with the other sites of its owner, for whom subdomains are free. A pause is its own.
+func (c *Client) site(host string) *server {
+	owner, err := publicsuffix.EffectiveTLDPlusOne(host)
+	if err != nil || hostname.IsPrivate(host) {
+		owner = host
 	}
-	fresh := newServer("", domainLookups, 0) // one site that fails says nothing of the others
-	known, _, _ := c.domains.PeekOrAdd(host, fresh)
-	return cmp.Or(known, fresh)
+	remember := func(key string, fresh *server) *server {
+		known, _, _ := c.domains.PeekOrAdd(key, fresh)
+		return cmp.Or(known, fresh)
+	}
+	return remember(host, &server{slots: remember("*."+owner, newServer("", domainLookups, 0)).slots})
 }

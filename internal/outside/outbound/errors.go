@@ -19,6 +19,10 @@ var (
 	ErrForbiddenAddress = errors.New("refused to connect")
 	// ErrTooLarge reports an answer or a message over its limit.
 	ErrTooLarge = errors.New("too large")
+	// ErrNoStatus reports an answer that is about something else.
+	ErrNoStatus = errors.New("getRepoStatus: the answer does not give this account's status")
+	// ErrNoBlock reports an answer that lacks what was asked for.
+	ErrNoBlock = errors.New("getBlocks gave no such block")
 	// ErrUnreadable reports a message that was passed over. The stream can still be read.
 	ErrUnreadable = errors.New("unreadable message")
 )

@@ -5,7 +5,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha1"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +19,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -26,6 +30,7 @@ const MaxMessage = event.MaxFrameSize
 
 const (
 	writeTimeout = 10 * time.Second
+	acceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11" // RFC 6455, 4.1
 	// FirstPiece is the most memory that a message gets before any of it has arrived. Most fit.
 	FirstPiece = 8 << 10
 	// growth is how many times larger its memory gets whenever a message has filled it.
@@ -124,35 +129,31 @@ func (c *Client) Dial(ctx context.Context, host string) error {
 	return conn.Close()
 }
 
+// upgrade has package http read the answer. That of package ws refuses a Connection header that a proxy has added to.
 func (s *Socket) upgrade(u *url.URL, userAgent string) error {
-	var refused error
-	dialer := ws.Dialer{
-		Header: ws.HandshakeHeaderHTTP{"User-Agent": {userAgent}},
-		OnHeader: func(key, value []byte) error {
-			if string(key) == "Server" && isRelay(string(value)) {
-				return ErrIsRelay
-			}
-			return nil
-		},
-		OnStatusError: func(_ int, _ []byte, answer io.Reader) {
-			// The body is left open: closing it would wait for its end.
-			if response, err := http.ReadResponse(bufio.NewReader(answer), nil); err == nil { //nolint:bodyclose // see above
-				refused = refusal(response)
-			}
-		},
+	key := base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16]))
+	request := &http.Request{Method: http.MethodGet, URL: u, Header: http.Header{
+		"Upgrade": {"websocket"}, "Connection": {"Upgrade"}, "Sec-WebSocket-Version": {"13"}, "Sec-WebSocket-Key": {key}, "User-Agent": {userAgent},
+	}}
+	if err := request.Write(s.conn); err != nil {
+		return fmt.Errorf("WebSocket upgrade: %w", err)
 	}
-	early, _, err := dialer.Upgrade(struct {
-		io.Reader
-		io.Writer
-	}{io.LimitReader(s.conn, maxHeaderBytes), s.conn}, u)
+	answer := bufio.NewReader(io.LimitReader(s.conn, maxHeaderBytes))
+	response, err := http.ReadResponse(answer, request) // its body is left open: closing it would wait for its end
 	if err != nil {
-		return cmp.Or(refused, fmt.Errorf("WebSocket upgrade: %w", err))
+		return fmt.Errorf("WebSocket upgrade: %w", err)
+	}
+	has := func(name, token string) bool { return httpguts.HeaderValuesContainsToken(response.Header[name], token) }
+	proof := sha1.Sum([]byte(key + acceptSuffix))
+	switch {
+	case response.StatusCode != http.StatusSwitchingProtocols || isRelay(response.Header.Get("Server")):
+		return refusal(response)
+	case !has("Connection", "Upgrade") || !has("Upgrade", "websocket") || response.Header.Get("Sec-WebSocket-Accept") != base64.StdEncoding.EncodeToString(proof[:]):
+		return errors.New("WebSocket upgrade: the answer's Connection, Upgrade or Sec-WebSocket-Accept header is wrong")
 	}
 	s.reader = s.conn
-	if early != nil {
-		frames, _ := early.Peek(early.Buffered())
-		s.reader = io.MultiReader(bytes.NewReader(bytes.Clone(frames)), s.conn)
-		ws.PutReader(early)
+	if early, _ := answer.Peek(answer.Buffered()); len(early) > 0 {
+		s.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), s.conn)
 	}
 	return nil
 }

@@ -175,3 +175,16 @@ func BenchmarkReceive(b *testing.B) {
 		}
 	}
 }
+
+func TestAProxyMayAddToTheConnectionHeader(t *testing.T) {
+	client, host := local(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn, _, _, err := (ws.HTTPUpgrader{Header: http.Header{"Connection": {"keep-alive"}}}).Upgrade(r, w); err == nil {
+			defer conn.Close()
+			send(conn, ws.NewBinaryFrame([]byte("event")))
+		}
+	}))
+	stream, err := client.Subscribe(t.Context(), host, model.Live)
+	require.NoError(t, err)
+	defer stream.Close()
+	requireNext(t, stream, []byte("event"))
+}

@@ -65,7 +65,7 @@ func (c *Client) RepoStatus(ctx context.Context, host, did string) (Repo, error)
 		return Repo{}, err
 	}
 	if answer.DID != did || answer.Active == nil {
-		return Repo{}, errors.New("getRepoStatus: the answer does not give this account's status")
+		return Repo{}, ErrNoStatus
 	}
 	return answer.repo(), nil
 }
@@ -123,11 +123,11 @@ func (c *Client) Block(ctx context.Context, host, did string, block cid.CID, pat
 	if collection, key, isRecord := strings.Cut(path, "/"); err != nil && isRecord && RetryAfter(err) == 0 {
 		body, err = c.Get(ctx, c.xrpcURL(host, "sync.getRecord", url.Values{"did": {did}, "collection": {collection}, "rkey": {key}}), maxBlock)
 	}
-	if err == nil {
-		body, err = car.FindBlock(body, block)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("getBlocks: %w", err)
+	}
+	if body, err = car.FindBlock(body, block); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoBlock, err)
 	}
 	return body, nil
 }

@@ -56,6 +56,7 @@ func (h *host) update(assigned model.Host) {
 	if assigned.Crawls != h.crawls {
 		h.crawls = assigned.Crawls
 		wait.Signal(h.crawled)
+		h.status.redialIfSilent(time.Now())
 	}
 }
 

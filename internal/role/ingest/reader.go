@@ -59,6 +59,9 @@ func (r *reader) startAt(from, claimed model.StreamPosition) {
 		r.claimed = claimed
 	}
 	r.source = r.pipeline.loop.core.NewSource(model.Host{ID: r.id, Name: r.name, Assignment: r.assignment, Position: from, Claimed: r.claimed}, r.host)
+	if from.Cursor > 0 {
+		r.source.Resumed = time.Now()
+	}
 	r.status.source.Store(r.source)
 	var evict context.CancelFunc
 	r.reading, evict = context.WithCancel(r.assigned)

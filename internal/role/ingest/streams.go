@@ -49,6 +49,13 @@ func (s *status) redial(openedBy time.Time) bool {
 	return true
 }
 
+// redialIfSilent is for a host that says that it has news. Anyone can say so, which costs one dial in each StreamPatience at most.
+func (s *status) redialIfSilent(now time.Time) {
+	if p := s.progress(); !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= model.StreamPatience {
+		s.redial(p.Opened)
+	}
+}
+
 // AwaitJudged waits a short while for the receipts of an account's events up to a position, and reports whether all have come.
 func (in *Ingest) AwaitJudged(ctx context.Context, id model.HostID, did string, upTo model.StreamPosition) bool {
 	h := in.reading(id)

@@ -17,7 +17,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 		return model.Finding{Kind: model.Resynced, Basis: *a, Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
 	}
 	var block []byte
-	err := j.call(ctx, func(ctx context.Context) error {
+	err := j.call(ctx, j.attempt(), func(ctx context.Context) error {
 		_, named, err := j.config.Outbound.LatestCommit(ctx, j.name, j.did)
 		if err == nil {
 			block, err = j.config.Outbound.Block(ctx, j.name, j.did, named, "")

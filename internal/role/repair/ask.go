@@ -2,7 +2,9 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -20,9 +22,12 @@ var inactiveErrors = map[string]model.Status{
 	"RepoSuspended":   {Inactive: true, Reason: "suspended"},
 }
 
+// errNoHead comes with an answer that has only a status.
+var errNoHead = errors.New("the host names no head for the account")
+
 // call makes a small request within the limits of the host and the node.
-func (h *host) call(ctx context.Context, request func(context.Context) error) error {
-	return h.calls.pass(ctx, func() error {
+func (h *host) call(ctx context.Context, try attempt, request func(context.Context) error) error {
+	return h.calls.pass(ctx, try, func() error {
 		return holding(ctx, h.callSlots, func() error {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
@@ -31,30 +36,40 @@ func (h *host) call(ctx context.Context, request func(context.Context) error) er
 	})
 }
 
-// ask gets an account's status and head. Either of the two methods is enough.
+// ask gets an account's status and head. Any of the three methods is enough.
 func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 	repo.Status = policy.Plain(repo.Status)
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
 		return policy.Answer{Status: status}, nil
 	}
-	if repo.Status.Inactive || (err != nil && !isUnimplemented(err)) {
+	if repo.Status.Inactive || err != nil && !isRefused(err) && !errors.Is(err, outbound.ErrNoStatus) {
 		return policy.Answer{Status: repo.Status}, err
 	}
 	statusKnown := err == nil
 	rev, commit, err := h.config.Outbound.LatestCommit(ctx, h.name, did)
-	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok && !statusKnown {
+	status, inactive := inactiveErrors[outbound.Refusal(err).Name]
+	switch {
+	case inactive && !statusKnown:
 		return policy.Answer{Status: status}, nil
-	}
-	if isUnimplemented(err) && repo.Rev != 0 {
+	case inactive || !isRefused(err):
+		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
+	case repo.Rev != 0:
 		return policy.Answer{Status: repo.Status, Rev: repo.Rev}, nil
 	}
-	return policy.Answer{Status: repo.Status, Rev: rev, Commit: commit}, err
+	// Hosts that lack the other methods are small.
+	repos, _, err := h.config.Outbound.ListRepos(ctx, h.name, "")
+	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == did && r.Rev != 0 }); i >= 0 {
+		return answerOf(repos[i]), nil
+	}
+	if err == nil || isRefused(err) {
+		err = errNoHead
+	}
+	return policy.Answer{Status: repo.Status}, err
 }
 
-func isUnimplemented(err error) bool {
-	status := outbound.Refusal(err).Status
-	return status == http.StatusNotFound || status == http.StatusNotImplemented
+func answerOf(repo outbound.Repo) policy.Answer {
+	return policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}
 }
 
 // isRefused reports an answer that asking again will not change.

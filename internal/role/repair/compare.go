@@ -20,6 +20,7 @@ type comparison struct {
 	*host
 	record model.Host
 	began  time.Time
+	gaveUp bool // on a page that kept failing
 	reset  bool // the host's stream is known to have lost events
 
 	seed maphash.Seed
@@ -34,7 +35,10 @@ func (c *comparison) run() bool {
 	if c.reset && !c.persist(c.awaitStream) {
 		return false
 	}
-	whole := c.eachPage("", c.comparePage)
+	whole, failure := c.eachPage("", c.comparePage)
+	if c.gaveUp = failure != nil; c.gaveUp {
+		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
+	}
 	if c.persist(c.markDiffering) && whole {
 		c.persist(c.markUnlisted)
 	}

@@ -18,24 +18,31 @@ import (
 // mostHostPause is the longest pause after a host fails, unless it asks for more.
 const mostHostPause = 30 * time.Second
 
-// gate paces one kind of request to one host.
+// attempt says whether a request is for something that has failed before.
+type attempt bool
+
+const firstTry, retry attempt = false, true
+
+// gate paces one kind of request to one host. A host that asks for a pause gets it. One that merely
+// fails may do so for only some accounts, so then just the retries wait, and hold no slot meanwhile.
 type gate struct {
 	slots *semaphore.Weighted
 
-	mu       sync.Mutex
-	failing  policy.Spell
-	openTime time.Time
+	mu                  sync.Mutex
+	failing             policy.Spell
+	openTime, retryTime time.Time
 }
 
 func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slots)} }
 
 // pass makes a request once the host has room for it and wants it.
-func (g *gate) pass(ctx context.Context, request func() error) error {
+func (g *gate) pass(ctx context.Context, try attempt, request func() error) error {
+	if err := g.await(ctx, try); err != nil {
+		return err
+	}
 	return holding(ctx, g.slots, func() error {
-		for delay := g.closedFor(); delay > 0; delay = g.closedFor() {
-			if !wait.Sleep(ctx, delay) {
-				return ctx.Err()
-			}
+		if err := g.await(ctx, firstTry); err != nil {
+			return err
 		}
 		err := request()
 		g.note(err)
@@ -43,9 +50,21 @@ func (g *gate) pass(ctx context.Context, request func() error) error {
 	})
 }
 
-func (g *gate) closedFor() time.Duration {
+func (g *gate) await(ctx context.Context, try attempt) error {
+	for delay := g.closedFor(try); delay > 0; delay = g.closedFor(try) {
+		if !wait.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (g *gate) closedFor(try attempt) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if try == retry {
+		return max(time.Until(g.openTime), time.Until(g.retryTime))
+	}
 	return time.Until(g.openTime)
 }
 
@@ -57,10 +76,14 @@ func (g *gate) note(err error) {
 		return
 	}
 	now := time.Now()
-	g.openTime = now.Add(max(g.openTime.Sub(now), outbound.RetryAfter(err), g.failing.Again(now, mostHostPause)))
+	pause := g.failing.Again(now, mostHostPause)
+	g.retryTime = now.Add(pause)
+	if asked := outbound.RetryAfter(err); asked > 0 {
+		g.openTime = now.Add(max(g.openTime.Sub(now), asked, pause))
+	}
 }
 
-// isHostTrouble tells a failure that any request would have met from one account's own.
+// isHostTrouble tells a failure that any request might have met from one account's own.
 func isHostTrouble(err error) bool {
 	_, network := errors.AsType[*net.OpError](err)
 	return network || outbound.RetryAfter(err) > 0 || outbound.Refusal(err).Status >= http.StatusBadGateway

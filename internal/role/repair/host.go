@@ -20,7 +20,9 @@ const (
 	hostJobs    = 256
 	hostCalls   = 8
 	hostFetches = 4
-	markedPage  = 256
+	// hostLargeFetches of those may wait for a large slot, which can take hours.
+	hostLargeFetches = 2
+	markedPage       = 256
 	// mostRest is the longest pause between two looks at a host's marks.
 	mostRest = 3 * time.Second
 )
@@ -35,20 +37,23 @@ type host struct {
 	ctx            context.Context
 	end            context.CancelFunc
 	calls, fetches *gate
+	largeTurns     *semaphore.Weighted
 	room           *semaphore.Weighted // for jobs
 
 	mu                           sync.Mutex
 	state                        model.Host
 	checking, sweeping, learning bool
 	sweeps                       policy.Sweeps
-	jobs                         map[string]*job
-	catchUp                      policy.CatchUp
+	// strangers is how many unknown entries of its list the next learning passes over, since the last gave up behind them.
+	strangers int
+	jobs      map[string]*job
+	catchUp   policy.CatchUp
 }
 
 func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
-		calls: newGate(hostCalls), fetches: newGate(hostFetches),
+		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
 		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}

@@ -73,7 +73,7 @@ func (j *job) check(ctx context.Context) error {
 		// Without an answer the stored key is still the best that we have.
 		_, _ = j.lookUp(ctx, j.did)
 	}
-	if err := j.call(ctx, j.question); err != nil {
+	if err := j.call(ctx, j.attempt(), j.question); err != nil {
 		return err
 	}
 	decision, err := j.decide(ctx)
@@ -95,8 +95,13 @@ func (j *job) question(ctx context.Context) (err error) {
 	}
 	j.facts.Basis = j.facts.Current
 	j.facts.Answer, err = j.ask(ctx, j.did)
+	if errors.Is(err, errNoHead) && j.facts.Basis.Parked > 0 {
+		j.facts.Answer.Rev, err = j.facts.Basis.ParkedRev, nil
+	}
 	return err
 }
+
+func (j *job) attempt() attempt { return j.past.Problem != "" }
 
 func (j *job) reread(ctx context.Context) (err error) {
 	account := &j.facts.Current
@@ -120,9 +125,11 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 			facts.Evidence, err = j.awaitEvidence(ctx, stream, facts.Evidence, min(max(leastReread, time.Since(asked)), mostReread))
 		case policy.AskAgain:
 			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
-			err = j.call(ctx, func(ctx context.Context) error {
+			err = j.call(ctx, firstTry, func(ctx context.Context) error {
 				again, err := j.ask(ctx, j.did)
-				facts.Again = &again
+				if facts.Again = &again; errors.Is(err, errNoHead) {
+					return nil
+				}
 				return err
 			})
 		default:

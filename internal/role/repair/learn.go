@@ -31,25 +31,33 @@ func (h *host) startLearning(cursor string) {
 	}
 }
 
+// learn spares the directory by giving up after many accounts that are not the host's. The next pass then begins behind those.
 func (h *host) learn(cursor string) {
 	defer h.learnerSlots.Release(1)
-	defer h.locked(func() { h.learning = false })
+	var skip, passed int
+	h.locked(func() { skip = h.strangers })
 	spare := spareLookups
-	h.eachPage(cursor, func(p *page) bool {
+	whole, _ := h.eachPage(cursor, func(p *page) bool {
 		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return isResolved(&e.ours) || !policy.Unnoted(&e.ours, e.listed) })
-		for some := range slices.Chunk(unknown, learnedTogether) {
-			if !h.persist(func() error { return h.learnSome(some, &spare) }) || spare < 0 {
+		skipped := min(max(0, skip-passed), len(unknown))
+		passed += skipped
+		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
+			if !h.persist(func() error { return h.learnSome(some, &spare, &passed) }) || spare < 0 {
 				return false
 			}
 		}
 		return true
 	})
+	if whole {
+		passed = 0
+	}
+	h.locked(func() { h.learning, h.strangers = false, passed })
 }
 
 func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(entries []entry, spare *int) error {
+func (h *host) learnSome(entries []entry, spare, unknown *int) error {
 	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
@@ -57,7 +65,11 @@ func (h *host) learnSome(entries []entry, spare *int) error {
 	dids := didsOf(entries, isResolved)
 	confirmed, _ := h.lookUpAll(dids)
 	*spare += confirmed - (len(dids) - confirmed)
-	if confirmed == 0 && len(dids) == len(entries) {
+	if entries, err = h.refresh(entries); err != nil {
+		return err
+	}
+	left := len(didsOf(entries, isResolved))
+	if *unknown += left; left == len(entries) {
 		return nil
 	}
 	return h.noteListed(entries)

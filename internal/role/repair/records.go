@@ -2,12 +2,16 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // recordPatience is how long a commit, and its account's later ones, wait for the records that it lacks.
@@ -32,13 +36,18 @@ func (r *Repairer) CompleteBlocks(ctx context.Context, id model.HostID, ev *even
 			record, err = r.config.Outbound.Block(ctx, h.name, ev.DID, name, string(op.Path))
 			return err
 		}
-		err := h.call(ctx, fetch)
-		for isHostTrouble(err) && ctx.Err() == nil { // the host's gate makes the pause
-			err = h.call(ctx, fetch)
+		err := h.call(ctx, firstTry, fetch)
+		for failing := (policy.Spell{}); mayPass(err) && wait.Sleep(ctx, failing.Again(time.Now(), recordPatience)); {
+			err = h.call(ctx, firstTry, fetch)
 		}
 		if more := append(append(car.AppendSectionHead(blocks, len(record)), name[:]...), record...); err == nil && len(more) <= event.MaxCommitBlocks {
 			blocks = more
 		}
 	}
 	return blocks
+}
+
+// mayPass reports a failure that is neither a refusal nor an answer without the record.
+func mayPass(err error) bool {
+	return err != nil && !isRefused(err) && !errors.Is(err, outbound.ErrNoBlock)
 }

@@ -207,9 +207,9 @@ func TestNewEpochFindsAccountsThatTheHostNoLongerLists(t *testing.T) {
 func TestGateHonoursRetryAfter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := newGate(1), time.Now()
-		require.Error(t, g.pass(t.Context(), func() error { return &outbound.StatusError{Status: 429, RetryAfter: 5 * time.Minute} }))
-		require.Error(t, g.pass(t.Context(), func() error { return &outbound.StatusError{Status: 500} }))
-		require.NoError(t, g.pass(t.Context(), func() error { return nil }))
+		require.Error(t, g.pass(t.Context(), firstTry, func() error { return &outbound.StatusError{Status: 429, RetryAfter: 5 * time.Minute} }))
+		require.Error(t, g.pass(t.Context(), firstTry, func() error { return &outbound.StatusError{Status: 500} }))
+		require.NoError(t, g.pass(t.Context(), firstTry, func() error { return nil }))
 		require.Equal(t, 5*time.Minute, time.Since(began))
 	})
 }
@@ -318,4 +318,31 @@ func TestADownloadOutlivesItsHostsMove(t *testing.T) {
 	close(moved)
 	w.requireEnd(repo, model.Resynced)
 	w.do(func() { require.Equal(t, 1, w.calls["getRepo"]) })
+}
+
+func TestOnlyRetriesWaitForAHostThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGate(1), time.Now()
+		fail := func() error { return &outbound.StatusError{Status: http.StatusGatewayTimeout} }
+		require.Error(t, g.pass(t.Context(), firstTry, fail))
+		require.Error(t, g.pass(t.Context(), firstTry, fail))
+		require.Zero(t, time.Since(began))
+		require.Error(t, g.pass(t.Context(), retry, fail))
+		require.NotZero(t, time.Since(began))
+	})
+}
+
+func TestLargeExportsThatWaitLeaveRoomForSmallOnes(t *testing.T) {
+	w := newWorld(t)
+	require.True(t, w.repairer.largeSlots.TryAcquire(nodeLargeFetches))
+	for i := range hostFetches {
+		large, _ := w.add(fmt.Sprint("large", i), 1)
+		w.repairer.histories.Add(hosted{w.host.ID, large.DID}, policy.History{Large: true})
+	}
+	w.repairer.Watch(w.host)
+	require.Eventually(t, func() bool {
+		return model.Count(w.repairer.Jobs(), func(j Job) bool { return j.Stage == Queued }) == hostFetches
+	}, time.Minute, time.Millisecond)
+	small, _ := w.add("small", 1)
+	w.requireEnd(small, model.Resynced)
 }

@@ -87,18 +87,23 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	j.tasks.Go(func() { j.watchFetch(ctx, cancel) })
-	err = j.fetches.pass(ctx, func() error {
-		if j.past.Large {
-			j.lane = j.largeSlots
-		}
-		if err := j.lane.Acquire(ctx, 1); err != nil {
+	fetch := func() error {
+		return j.fetches.pass(ctx, j.attempt(), func() error {
+			if err := j.lane.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer func() { j.lane.Release(1) }()
+			finding, err = j.fetch(ctx)
+			j.past.Large = j.fetched.Load() > smallExport
 			return err
-		}
-		defer func() { j.lane.Release(1) }()
-		finding, err = j.fetch(ctx)
-		j.past.Large = j.fetched.Load() > smallExport
-		return err
-	})
+		})
+	}
+	if j.past.Large {
+		j.lane = j.largeSlots
+		err = holding(ctx, j.largeTurns, fetch)
+	} else {
+		err = fetch()
+	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}

@@ -23,6 +23,8 @@ const (
 	// listedPause for each account makes two full pages a second, a fifth of what the reference host allows.
 	listedPause      = 500 * time.Microsecond
 	mostComparePause = 10 * time.Minute
+	// pagePatience is how long a page may fail before the sweep ends with what the earlier ones showed.
+	pagePatience = 30 * time.Second
 )
 
 // sweepIfDue starts to compare the host's list with ours, if it has reset its stream or its turn has come.
@@ -49,7 +51,9 @@ func (h *host) sweep(state model.Host) {
 		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
 		return err
 	}
-	if (c.reset || !state.Swept) && !h.persist(record) {
+	if c.gaveUp {
+		state.Position.Epoch = state.Compared // a reset is still to be made up for
+	} else if (c.reset || !state.Swept) && !h.persist(record) {
 		return
 	}
 	h.metrics.sweeps.Inc()
@@ -91,34 +95,39 @@ type page struct {
 }
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
-func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool) {
+// It gives up, with the cause, on a page that keeps failing.
+func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
 	empty := 0
 	for range maxListPages {
 		var p *page
+		began := time.Now()
 		read := func() (err error) {
-			p, err = h.readPage(cursor)
-			return err
+			if p, err = h.readPage(cursor); err == nil || time.Since(began) < pagePatience {
+				return err
+			}
+			p, failure = nil, err
+			return nil
 		}
 		if !h.persist(read) || p == nil || !visit(p) {
-			return false
+			return false, failure
 		}
 		cursor = p.next
 		if empty++; len(p.entries) > 0 {
 			empty = 0
 		}
 		if cursor == "" || empty == maxEmptyPages {
-			return true
+			return true, nil
 		}
 		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.entries))*listedPause))
 	}
-	return false
+	return false, nil
 }
 
 // readPage returns nil if the host gives no list.
 func (h *host) readPage(cursor string) (p *page, err error) {
 	p = &page{cursor: cursor}
 	var repos []outbound.Repo
-	err = h.call(h.ctx, func(ctx context.Context) (err error) {
+	err = h.call(h.ctx, firstTry, func(ctx context.Context) (err error) {
 		repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
 		return err
 	})
@@ -128,7 +137,7 @@ func (h *host) readPage(cursor string) (p *page, err error) {
 	}
 	for _, repo := range repos {
 		if _, err := syntax.ParseDID(repo.DID); err == nil {
-			p.entries = append(p.entries, entry{policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}, model.Account{DID: repo.DID}})
+			p.entries = append(p.entries, entry{answerOf(repo), model.Account{DID: repo.DID}})
 		}
 	}
 	if err == nil {

@@ -22,7 +22,8 @@ type Core struct {
 	claimed claimed
 	batcher batcher
 
-	handedOut int // checks and queries that have yet to come back
+	lastAnswer time.Time // of the directory, to any lookup
+	handedOut  int       // checks and queries that have yet to come back
 }
 
 type lineKey struct {

@@ -1,9 +1,11 @@
 package triage
 
 import (
+	"errors"
 	"strings"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -14,6 +16,8 @@ const (
 	// webPatience ends the wait for a did:web server that gives no answer. Unlike
 	// the directory it may be gone for good, and would hold its host's cursor for ever.
 	webPatience = 2 * time.Minute
+	// lonePatience ends the wait for an account that alone gets no answer, if it holds up only its host's cursor.
+	lonePatience = time.Hour
 	// denialMemory is how long one lookup stands for all that a host sends for another's account.
 	denialMemory = time.Hour
 
@@ -40,13 +44,14 @@ type stall struct {
 	// owed asks for a lookup that begins after this moment, though no event waits for it.
 	owed time.Time
 
-	queried    time.Time // when the last answered query began
-	answered   time.Time // when the last answered lookup began
-	looked     time.Time // when the last lookup ended
-	unanswered time.Time // since when lookups have got no answer
-	followed   bool      // the change feed keeps the stored identity current
-	looking    bool      // a lookup is queued or running
-	denied     bool      // the last answer left events in doubt
+	queried        time.Time // when the last answered query began
+	answered       time.Time // when the last answered lookup began
+	looked         time.Time // when the last lookup ended
+	unanswered     time.Time // since when lookups have got no answer
+	othersAnswered time.Time // since when, in that time, those of other accounts have
+	followed       bool      // the change feed keeps the stored identity current
+	looking        bool      // a lookup is queued or running
+	denied         bool      // the last answer left events in doubt
 }
 
 func (s *stall) settled() bool { return !s.looking && s.owed.IsZero() }
@@ -259,7 +264,9 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 	}
 	l.stall.looked, l.stall.looking = now, false
 	if err == nil {
-		l.stall.unanswered = time.Time{}
+		if l.stall.unanswered = (time.Time{}); !isWeb(l.did) {
+			c.lastAnswer = now
+		}
 		c.answered(lookup, id, now)
 	} else {
 		c.unanswered(l, now)
@@ -310,17 +317,47 @@ func (l *line) deny(asked, now time.Time) {
 		case it.stage != doubted || it.Read.After(asked):
 		case it.deniedAt.IsZero():
 			it.deniedAt = now
-		case now.Sub(it.deniedAt) >= patience:
+		case now.Sub(it.deniedAt) < it.patience():
+		case it.endsWithItsDocument():
+			it.enter(ready)
+		default:
 			it.refuse(it.doubt)
 		}
 	}
+}
+
+// patience is short for an event that had had its time when its reader began. Otherwise a quiet
+// host that keeps changing readers would never advance its cursor.
+func (it *Item) patience() time.Duration {
+	began, made := it.Source.Resumed, it.Event.Time
+	if it.Read.Sub(began) < patience/6 && !made.IsZero() && began.Sub(made) >= patience && !errors.Is(it.doubt, errUnknownDID) {
+		return patience / 3
+	}
+	return patience
+}
+
+// endsWithItsDocument reports the last word on a did:web whose host served its document. The sequencer takes it only from the last host named.
+func (it *Item) endsWithItsDocument() bool {
+	return errors.Is(it.doubt, errUnknownDID) && it.Err == nil && it.Event.Kind == event.Account && !it.Event.Active && isWeb(it.line.did)
+}
+
+func isWeb(did string) bool { return strings.HasPrefix(did, "did:web:") }
+
+// failsAlone reports that the directory has long answered for other accounts, and never for this one.
+func (c *Core) failsAlone(l *line, now time.Time) bool {
+	st := l.stall
+	if st.othersAnswered.Before(st.unanswered) || now.Sub(c.lastAnswer) > webPatience {
+		st.othersAnswered = c.lastAnswer
+	}
+	span := c.lastAnswer.Sub(st.othersAnswered)
+	return span >= lonePatience || span >= webPatience && l.source.paused
 }
 
 func (c *Core) unanswered(l *line, now time.Time) {
 	if l.stall.unanswered.IsZero() {
 		l.stall.unanswered = now
 	}
-	if !strings.HasPrefix(l.did, "did:web:") {
+	if !isWeb(l.did) && !c.failsAlone(l, now) {
 		return
 	}
 	l.stall.owed = time.Time{} // its next event is looked up anyway

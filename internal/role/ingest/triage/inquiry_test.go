@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -123,4 +124,57 @@ func TestEventsThatAwaitLookupsFlowSoonAfterTheSequencerGivesUpOnTheDirectory(t 
 	}
 	w.pass(2 * time.Second)
 	require.Len(t, w.take(), accounts)
+}
+
+func TestAnOldDoubtIsShortUnderANewReader(t *testing.T) {
+	for age, want := range map[time.Duration][]string{time.Second: nil, time.Minute: {"!1"}} {
+		w, h := twoAccounts()
+		w.know(alice, w.host("new.example"), key1)
+		h.source.Resumed = w.now
+		h.send(&event.Event{Kind: event.Account, DID: alice, Time: w.now.Add(-age)}, nil)
+		w.pass(patience * 2 / 3)
+		require.Equal(t, want, w.take())
+	}
+}
+
+func TestADeletionThatTookItsDocumentGoesToTheSequencer(t *testing.T) {
+	w, h := twoAccounts()
+	h.send(event.NewAccount("did:web:gone.example", false, "deleted"), nil)
+	h.send(event.NewAccount("did:web:gone.example", true, ""), nil)
+	w.pass(2 * patience)
+	require.Equal(t, []string{"1", "!2"}, w.take())
+}
+
+func TestAnAccountThatAloneGetsNoAnswerDoesNotStopItsHost(t *testing.T) {
+	for _, othersAnswered := range []bool{true, false} {
+		w, h := twoAccounts()
+		other := w.host("other.example")
+		w.failsFor, w.down, h.cost = "did:plc:odd", !othersAnswered, w.core.buffer.accountShare()/2
+		for i := range 10 {
+			h.commit(fmt.Sprint(w.failsFor, i), key1)
+		}
+		for i := range 20 {
+			did := fmt.Sprint("did:plc:new", i)
+			w.publish(did, other, key1)
+			other.commit(did, key1)
+			w.pass(10 * time.Second)
+		}
+		require.Equal(t, !othersAnswered, h.paused)
+	}
+}
+
+func TestABarrierWaitsOnlyForItsOwnAccount(t *testing.T) {
+	w, h := twoAccounts()
+	w.failsFor = "did:plc:odd"
+	h.commit(w.failsFor, key1)
+	h.commit(alice, key1)
+	upTo := model.StreamPosition{Cursor: 2}
+	odd, sound := &Barrier{Source: h.source, DID: w.failsFor, UpTo: upTo}, &Barrier{Source: h.source, DID: alice, UpTo: upTo}
+	require.False(t, w.core.Passed(sound))
+	for range 3 {
+		require.False(t, w.core.Passed(odd))
+		w.core.Passed(sound)
+		w.pass(time.Second)
+	}
+	require.True(t, w.core.Passed(sound))
 }

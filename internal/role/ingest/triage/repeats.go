@@ -3,6 +3,7 @@ package triage
 import (
 	"hash/maphash"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -61,6 +62,8 @@ func (c *claimed) foresee(it *Item, relayed model.Relayed) fate {
 	case relayed.Includes(it.Source.ID, it.Position.Epoch, ev.Seq, ev.Rev):
 		return ignored
 	case !it.repeated || relayed.Rev == 0 || ev.Rev > relayed.Rev:
+		return judged
+	case ev.Kind == event.Sync && ev.Rev == relayed.Rev: // it may be the head, signed again
 		return judged
 	case relayed.Host == it.Source.ID && relayed.Epoch != it.Position.Epoch:
 		return ignored

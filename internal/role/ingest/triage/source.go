@@ -32,6 +32,8 @@ type Reader interface {
 type Source struct {
 	ID         model.HostID
 	Assignment uint32
+	// Resumed is when it began, if that was from an earlier reader's cursor.
+	Resumed time.Time
 
 	name    uint64 // as the identity cache knows it
 	reader  Reader

@@ -3,6 +3,7 @@ package triage
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -18,8 +19,9 @@ const buffered = 128 << 20
 
 // world plays everything around a core: hosts, verifiers, sequencer, directory and clock.
 type world struct {
-	core *Core
-	now  time.Time
+	failsFor string // DIDs that begin so get no answer
+	core     *Core
+	now      time.Time
 
 	directory map[string]model.Identity
 	stored    map[string]control.StoredIdentity
@@ -133,7 +135,7 @@ func (w *world) answerQuery(q *Query) {
 
 func (w *world) answerLookup(l *Lookup) {
 	w.lookups[l.DID]++
-	if w.down {
+	if w.down || w.failsFor != "" && strings.HasPrefix(l.DID, w.failsFor) {
 		w.core.LookedUp(l, model.Identity{}, errors.New("no answer"), w.now)
 		return
 	}

@@ -63,5 +63,5 @@ func StillSuspect(before, now *model.Account, listed Answer, host model.Host) bo
 
 // Unnoted reports whether a listing is news of an account that has no head here.
 func Unnoted(a *model.Account, listed Answer) bool {
-	return a.Head.Rev == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()
+	return a.Head.Rev == 0 && a.Mark == 0 && listed.Rev != 0 && !listed.Commit.IsZero() && a.Listed != listed.Listed()
 }

@@ -75,6 +75,9 @@ func (l *Leader) Unpark() error {
 	var resyncs errgroup.Group
 	resyncs.SetLimit(parallelUnparks)
 	for _, a := range accounts {
+		if a.Rereading {
+			continue // its host brings them again
+		}
 		a.Mark = 0 // the mark stays, since its host has not been asked
 		resyncs.Go(func() error {
 			return l.Conclude(&model.Finding{Kind: model.Resynced, Basis: a, Head: model.Head{Rev: revs[a.DID]}})
