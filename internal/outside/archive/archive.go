@@ -54,8 +54,8 @@ func (a *Archive) name(s *model.Segment) string {
 func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uint32) ([]byte, error) {
 	data, err := a.Bucket.Get(ctx, a.name(s), int64(offset), int64(length))
 	switch {
-	case err == nil && len(data) != int(length):
-		return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrShort)
+	case err == nil && len(data) != int(length), errors.Is(err, bucket.ErrShort):
+		return nil, a.short(ctx, s, int64(offset)+int64(length))
 	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrDenied): // as Amazon answers keys that may not list
 		return data, err
 	}
@@ -69,12 +69,27 @@ func (a *Archive) Read(ctx context.Context, s *model.Segment, offset, length uin
 	return nil, fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrNotFound)
 }
 
+// short follows an answer that ended early. That may be a gateway's page, so a listing has the last word, for keys that may list.
+func (a *Archive) short(ctx context.Context, s *model.Segment, end int64) error {
+	for object, err := range a.Bucket.List(ctx, a.name(s)) {
+		if errors.Is(err, bucket.ErrDenied) || err == nil && object.Size < end {
+			return fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), bucket.ErrShort)
+		}
+	}
+	return fmt.Errorf("%s%s: the answer ended early", a.Bucket, a.name(s))
+}
+
 // Absent returns nil if the bucket does not list a segment, and then still shows the marker. One answer
 // proves nothing, since a server that has lost its own database can deny every object.
 func (a *Archive) Absent(ctx context.Context, s *model.Segment) error {
 	for _, err := range a.Bucket.List(ctx, a.name(s)) {
 		return cmp.Or(err, errors.New("the bucket lists it"))
 	}
+	return a.Answers(ctx)
+}
+
+// Answers returns nil if the bucket gives the cluster's marker now, and is the place that the other nodes look at.
+func (a *Archive) Answers(ctx context.Context) error {
 	if a.State.Split() {
 		return errors.New("the nodes may have different copies of the prefix")
 	}

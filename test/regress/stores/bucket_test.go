@@ -106,6 +106,23 @@ func TestABucketThatDeniesWhatItListsHasLostNothing(t *testing.T) {
 	harness.RequireReplay(t, saved, n)
 }
 
+func TestAGatewaysPageIsNoRottenObject(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	n := w.add()
+	saved := w.save(3, 500)
+	w.await(archived)
+	w.restart(n)
+	harness.AwaitHealth(t, n)
+	w.send(1, 500)
+	w.await(func(c wire.Cluster) bool { return c.Head > saved.Last().Seq+1 && c.Window.Segments > 1 && archived(c) }) // so the new leader has listed the bucket
+	server.SetFault(func(answer http.ResponseWriter, _ *http.Request) bool {
+		fmt.Fprint(answer, "<html>Down</html>")
+		return true
+	})
+	w.requireNotCalledLost(saved[0].Seq)
+}
+
 func TestAConsumerIsLedPastARottenObject(t *testing.T) {
 	w := newWorld(t)
 	server := w.withBucket()

@@ -34,13 +34,15 @@ type Assembler struct {
 	stores     Stores
 	archive    *archive.Archive
 	indexes    *lru.Cache[model.ExtentID, *segment.Index]
+	absences   *lru.Cache[model.ExtentID, absence]
 	redactions redactions
 }
 
 // New returns an assembler. The archive may be nil.
 func New(leader *control.Client, stores Stores, archive *archive.Archive) *Assembler {
 	indexes, _ := lru.New[model.ExtentID, *segment.Index](cachedIndexes) // fails only for a size below 1
-	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, redactions: redactions{loading: semaphore.NewWeighted(1)}}
+	absences, _ := lru.New[model.ExtentID, absence](cachedIndexes)
+	return &Assembler{Control: leader, stores: stores, archive: archive, indexes: indexes, absences: absences, redactions: redactions{loading: semaphore.NewWeighted(1)}}
 }
 
 // order reads the order log. It returns ErrTrimmed rather than skip an event, with a reply that has the bounds. The reply is never nil.

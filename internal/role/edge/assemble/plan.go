@@ -58,7 +58,7 @@ func (a *Assembler) Plans(ctx context.Context, request control.OrderRequest, siz
 		}
 		index, err := a.index(ctx, s, reply.Stores[s.ID])
 		if err != nil {
-			return nil, reply.Bounds, indexError{err, s.Last}
+			return nil, reply.Bounds, indexError{err, s}
 		}
 		plans, err = untilLost(splitSegment(request.After, reply, index), request.After, s)
 		if err != nil {
