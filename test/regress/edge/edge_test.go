@@ -1,0 +1,131 @@
+//go:build regress
+
+// Package edge tests what consumers and strangers meet.
+package edge
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/cbor"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+type world struct {
+	t         *testing.T
+	directory *harness.Directory
+	relay     *harness.Node
+	authors   int
+}
+
+func newWorld(t *testing.T, flags ...string) *world {
+	t.Parallel()
+	w := &world{t: t, directory: harness.NewDirectory(t)}
+	w.relay = harness.StartRelay(t, w.directory.URL, 1, flags...)[0]
+	return w
+}
+
+// author is an account on a host of its own.
+type author struct {
+	*atptest.Account
+	t    *testing.T
+	host *harness.Host
+}
+
+func (w *world) author() *author {
+	w.authors++
+	a := &author{atptest.NewAccount(fmt.Sprint("author", w.authors)), w.t, harness.NewHost(w.t)}
+	w.directory.Publish(a.DID, a.Document(a.host.URL))
+	w.relay.Do(w.t, "hosts", "add", a.host.Name)
+	return a
+}
+
+// commit writes a record of so many bytes, which do not compress.
+func (a *author) commit(size int) *atptest.Commit {
+	noise := make([]byte, size)
+	_, _ = rand.Read(noise) // it never fails
+	return a.Commit(atptest.Write{Path: "a.b.c/" + rand.Text(), Record: cbor.AppendBytes([]byte("\xa1\x61a"), noise)})
+}
+
+func (a *author) seq() int64 { return a.host.Sent().Last().Seq }
+
+func (a *author) send(c *atptest.Commit) { a.host.Send(a.t, c.Frame(a.seq()+1), nil) }
+
+func (w *world) dial(target string) (net.Conn, io.Reader) {
+	conn, early, _, err := ws.Dial(w.t.Context(), "ws://"+w.relay.Listen+target)
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { conn.Close() })
+	if early != nil {
+		return conn, early
+	}
+	return conn, conn
+}
+
+func TestASlowConsumerThatPingsGetsItsError(t *testing.T) {
+	w := newWorld(t)
+	a := w.author()
+	for range 2000 {
+		a.send(a.commit(5000))
+	}
+	w.relay.AwaitCursor(t, a.host.URL, a.seq())
+	conn, input := w.dial("/subscribe?cursor=0")
+	require.NoError(t, conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	next := func() ws.Frame {
+		header, err := ws.ReadHeader(input)
+		require.NoError(t, err)
+		payload := make([]byte, header.Length)
+		_, err = io.ReadFull(input, payload)
+		require.NoError(t, err)
+		return ws.Frame{Header: header, Payload: payload}
+	}
+
+	// It stalls, reads until the relay has let go of it, and comes back over a minute later.
+	time.Sleep(35 * time.Second)
+	for strings.Contains(w.relay.Do(t, "consumers"), "127.0.0.1") {
+		require.NotContains(t, string(next().Payload), "ConsumerTooSlow", "the error must still be on its way")
+	}
+	time.Sleep(65 * time.Second)
+	require.NoError(t, ws.WriteFrame(conn, ws.MaskFrame(ws.NewPingFrame(nil))))
+	frame := next()
+	for frame.Header.OpCode != ws.OpClose {
+		frame = next()
+	}
+	_, reason := ws.ParseCloseFrameData(frame.Payload)
+	require.Equal(t, "ConsumerTooSlow", reason)
+}
+
+func TestALastingFloodLeavesTheOthersTheirRoom(t *testing.T) {
+	const window, step = 90 * time.Second, 250 * time.Millisecond
+	w := newWorld(t, "--max-disk", "100MB", "--retention", window.String(), "--rewrite-after", "2s")
+	flood, others := w.author(), make([]*author, 8)
+	for i := range others {
+		others[i] = w.author()
+	}
+	// The others need 40 MB for a window, and the flood would take 170.
+	tick := time.NewTicker(step)
+	defer tick.Stop()
+	for end := time.Now().Add(window * 9 / 10); time.Now().Before(end); <-tick.C {
+		flood.send(flood.commit(470_000))
+		for _, a := range others {
+			a.send(a.commit(13_000))
+		}
+		if err := w.relay.Health(t.Context()); err != nil {
+			require.NotContains(t, err.Error(), "full")
+		}
+	}
+	require.Contains(t, w.relay.Do(t, "explain", flood.host.Name), "room")
+	for _, a := range others {
+		w.relay.AwaitCursor(t, a.host.URL, a.seq())
+	}
+}
