@@ -40,6 +40,10 @@ func TestActiveAccount(t *testing.T) {
 	require.Equal(t, "*", answer.Header().Get("Access-Control-Allow-Origin"))
 }
 
+func TestAnAccountWithNoHostIsNotRedirected(t *testing.T) {
+	requireError(t, 404, "RepoNotFound", rigWith(t, model.Account{Identity: model.Unusable, Head: head}).get(syncAPI+"getRepo?did="+did))
+}
+
 func TestAccountsThatAreNotServed(t *testing.T) {
 	inactive := func(reason string) model.Account {
 		return model.Account{Identity: home, Head: head, HostStatus: model.Status{Inactive: true, Reason: reason}}

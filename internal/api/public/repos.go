@@ -76,6 +76,9 @@ func getLatestCommit(c *web.Call) any {
 
 func getRepo(c *web.Call) any {
 	account := activeAccount(c)
+	if !account.Identity.Exists() {
+		return repoNotFound("the account's DID document names no host")
+	}
 	query := url.Values{"did": {account.DID}}
 	if since := c.Query("since"); since != "" {
 		_, err := tid.Parse(since)

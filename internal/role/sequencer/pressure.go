@@ -34,6 +34,8 @@ type pressure struct {
 	stay      time.Duration
 	promise   model.RoomPromise
 	warning   string
+	// releaseDue is when the parked commits that have gone out are paid for.
+	releaseDue time.Time
 }
 
 func (p *pressure) share() model.DiskShare {
@@ -51,14 +53,6 @@ func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	beatReply.Following = model.Following{Consumers: p.audience.Consumers, FanOut: p.audience.FanOut, Delay: p.audience.Delay, Accounts: p.accounts}
 	beatReply.EdgeShare = p.edgeShare
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
-}
-
-// pauseAfter lets parked commits out at 1,500 a second at most, and in bytes to all consumers a little faster than a flood may bring more.
-func (p *pressure) pauseAfter(bytes int) time.Duration {
-	const least, fanOut = 20 * time.Millisecond, 1.2e9
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return max(least, time.Duration(float64(bytes*p.audience.Consumers)/fanOut*float64(time.Second)))
 }
 
 func (o *leadership) measurePressure() error {

@@ -8,6 +8,8 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	switch {
 	case a.Mark != 0 || a.TakenDown && (a.Identity.Exists() || !a.Resolved.IsZero()): // only one whose host is known is checked when it is restored
 		return false
+	case a.Held && a.Head.Rev == 0 && a.Listed.Rev == 0: // no check is made while it is held, so it is listed instead
+		return false
 	case onlyListed(a) && a.Identity.Host == host.Name && (!SameStatus(a.Listed.Status, listed.Status) || leftListed(a, listed)):
 		return true
 	case a.Head.Rev == 0 && a.StatusSeq == 0:

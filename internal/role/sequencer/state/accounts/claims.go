@@ -17,6 +17,9 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		if i < len(b.Ops) && m.Upgraded() {
 			at.Width = max(b.Ops[i], 1)
 		}
+		if m.claimSize = 0; i < len(b.Sizes) {
+			m.claimSize = b.Sizes[i]
+		}
 		var verdict model.Verdict
 		if _, disputed := slices.BinarySearch(b.Disputed, i); disputed {
 			verdict = m.judgeDisputed(b.Node, *c, at)
@@ -121,6 +124,10 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.park(a, c, at)
 		m.mark(a, "the host sent a commit while the account was inactive")
 		return model.Parked
+	case c.Kind == model.ClaimSync && m.releasing(a): // it must not overtake the commits before it
+		m.park(a, c, at)
+		m.mark(a, "the host sent a #sync while parked commits were going out")
+		return model.Parked
 	case !m.chains(a, c):
 		m.parkBehindGap(a, c, at)
 		m.mark(a, "a commit does not chain from the last one relayed")
@@ -167,6 +174,9 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	default:
 		m.storage.Sequence(at)
 	}
+	if !a.hasHead() && a.Listed.Rev != 0 { // a sweep found it first
+		m.arrivals[a.Home]++
+	}
 	m.setHead(a, c.Head)
 	if !a.LastCommit.sameStream(c) || c.HostSeq > a.LastCommit.Seq {
 		a.LastCommit = sightingOf(c)
@@ -202,6 +212,7 @@ func (m *Machine) judgeDisputed(from model.NodeID, c model.Claim, at storage.Spo
 		return m.judgeHeld(a, &c)
 	}
 	m.park(a, &c, at)
+	m.stopReleasing(a) // until the directory has answered
 	m.mark(a, trouble)
 	return model.Parked
 }

@@ -81,8 +81,8 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 			if chains := m.chains(a, &p.Claim); m.releasable(a.account, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
 				a.OwesSync = a.OwesSync || !chains
 				m.accept(a, &p.Claim, p.At)
-				if size := int(p.At.Location.Length); size > largeBatch && m.Reached(model.Version4) {
-					return size
+				if m.allowance -= p.bytes(); m.allowance < 0 && m.Reached(model.Version4) {
+					return stepBytes - m.allowance
 				}
 			}
 		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head):
