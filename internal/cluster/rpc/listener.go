@@ -34,7 +34,7 @@ func (d *doorway) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	cut := func() { conn.Close() }
-	leave, err := d.places.Take(d.ctx, cut)
+	place, err := d.places.Take(d.ctx, cut)
 	if err != nil {
 		cut()
 		return nil, err
@@ -42,7 +42,7 @@ func (d *doorway) Accept() (net.Conn, error) {
 	forget := context.AfterFunc(d.ctx, cut)
 	timer := time.AfterFunc(2*handshakeTimeout, func() { forget() })
 	d.unproven.Store(conn, func(proven bool) {
-		leave()
+		place.Leave()
 		if !proven {
 			forget()
 			timer.Stop()

@@ -30,12 +30,12 @@ func (c *Client) readBody(ctx context.Context, cancel context.CancelCauseFunc, f
 	from = io.LimitReader(from, limit+1)
 	body, err := io.ReadAll(io.LimitReader(from, maxAnswer+1))
 	if err == nil && len(body) > maxAnswer && limit > maxAnswer {
-		var leave func()
-		if leave, err = c.large.Take(ctx, func() { cancel(errGaveWay) }); err != nil {
+		var place *places.Place
+		if place, err = c.large.Take(ctx, func() { cancel(errGaveWay) }); err != nil {
 			return err
 		}
-		defer leave()
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), from))
+		defer place.Leave()
+		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), place.Reading(from)))
 	}
 	switch {
 	case int64(len(body)) > limit:

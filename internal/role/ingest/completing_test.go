@@ -7,12 +7,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/car"
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -27,7 +30,7 @@ func TestRecordsAreChargedBeforeTheyAreFetched(t *testing.T) {
 	answer := make(chan struct{})
 	c.fetch = func(ctx context.Context, ev *event.Event) []byte {
 		defer asked.Add(-1)
-		if asked.Add(1)*event.MaxCommitBlocks > c.ingest.current.Load().holding.Used() {
+		if asked.Add(1)*verify.MaxRecordSize > c.ingest.current.Load().holding.Used() {
 			uncharged.Add(1)
 		}
 		_, _ = wait.Receive(ctx, answer)
@@ -49,4 +52,21 @@ func TestRecordsAreChargedBeforeTheyAreFetched(t *testing.T) {
 	require.Len(t, claims, commits)
 	requireChain(t, claims, a)
 	c.await("all is given back", func() bool { return c.ingest.current.Load().holding.Used() == 0 })
+}
+
+func TestACommitWaitsItsTurnForAsLongAsItsHostGivesRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c completing
+		ctx, turns := c.join()
+		require.True(t, turns.TryAcquire(completions))
+		start := time.Now()
+		go func() {
+			for range 60 {
+				time.Sleep(time.Second)
+				c.noteGiven()
+			}
+		}()
+		require.False(t, c.awaitTurn(ctx, turns))
+		require.Equal(t, time.Minute+completionPatience, time.Since(start))
+	})
 }

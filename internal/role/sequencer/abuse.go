@@ -39,6 +39,7 @@ func (o *leadership) watchTraffic() func() error {
 		_, halted := o.fence.problem()
 		short := o.hostsWaitForRoom()
 		window.Add(recent, now.Sub(last), short || halted || o.state.Summary().View.LacksStores()) // what is read then says nothing of hosts' rates
+		o.pressure.noteTraffic(recent, now.Sub(last))
 		last = now
 		leaders := window.Leaders(o.state.HostName)
 		rate := window.LiveRate()

@@ -16,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
 
 const (
@@ -33,6 +34,8 @@ type pressure struct {
 	room      plan.Room // zero until it is known
 	stay      time.Duration
 	promise   model.RoomPromise
+	steady    plan.Steady // of the hosts that are not large
+	large     map[model.HostID]bool
 	warning   string
 	// releaseDue is when the parked commits that have gone out are paid for.
 	releaseDue time.Time
@@ -53,6 +56,19 @@ func (p *pressure) tell(beatReply *control.HeartbeatReply) {
 	beatReply.Following = model.Following{Consumers: p.audience.Consumers, FanOut: p.audience.FanOut, Delay: p.audience.Delay, Accounts: p.accounts}
 	beatReply.EdgeShare = p.edgeShare
 	beatReply.DiskShare, beatReply.DiskWarning = p.share(), p.warning
+}
+
+// noteTraffic takes what the hosts have sent since the last call. A backlog says nothing of what will come.
+func (p *pressure) noteTraffic(sent traffic.ByHost, elapsed time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var live int64
+	for id, t := range sent {
+		if !p.large[id] && t.Events > 0 {
+			live += t.Bytes * max(t.Events-t.Late-t.Refused, 0) / t.Events
+		}
+	}
+	p.steady.Add(live, elapsed, p.share().Recent)
 }
 
 func (o *leadership) measurePressure() error {
@@ -102,11 +118,12 @@ func (o *leadership) recordDiskUse() error {
 	p, stay := &o.pressure, o.stay()
 	p.mu.Lock()
 	p.stay = stay
-	room, share, warned := p.room, p.share(), p.warning != ""
+	room, share, warned, steady := p.room, p.share(), p.warning != "", p.steady.Rate()
 	p.mu.Unlock()
 	var changes state.HostChanges
 	var largest []chargedHost
 	var uses []model.DiskUse
+	large := map[model.HostID]bool{}
 	now, accounts := time.Now(), int64(0)
 	lifetimes := model.Lifetimes{Kept: o.retention(), Recent: share.Recent}
 	grew := func(recorded, reported int64) bool {
@@ -123,16 +140,17 @@ func (o *leadership) recordDiskUse() error {
 			h.DiskUse.Bytes, h.DiskUse.Recent = report.Stored, report.Recent
 			changes.Stored = append(changes.Stored, hosts.HostStored{Host: h.ID, Bytes: report.Stored, Recent: report.Recent})
 		}
-		// Between two records a small host's figures decay, though it writes on.
-		uses = append(uses, model.DiskUse{Bytes: max(h.DiskUse.Bytes, report.Stored), Recent: max(h.DiskUse.Recent, report.Recent)})
+		if uses = append(uses, h.DiskUse); share.Promise.Large > 0 && h.DiskUse.Bytes > share.Promise.Large {
+			large[h.ID] = true
+		}
 		if charge := h.DiskUse.Charge(lifetimes); len(largest) < namedHosts || charge > largest[namedHosts-1].charge {
-			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge})
+			largest = append(largest[:min(len(largest), namedHosts-1)], chargedHost{h.Name, charge, share.LimitFor(h.DiskUse)})
 			slices.SortStableFunc(largest, func(a, b chargedHost) int { return cmp.Compare(b.charge, a.charge) })
 		}
 	}
-	warning, promise := diskWarning(room, share, largest), room.Promise(uses, o.state.Summary().Now-o.upkeep.Oldest(), stay)
+	warning, promise := diskWarning(room, share, largest), room.Promise(uses, steady, o.state.Summary().Now-o.upkeep.Oldest(), stay)
 	p.mu.Lock()
-	p.warning, p.accounts, p.promise = warning, accounts, promise
+	p.warning, p.accounts, p.promise, p.large = warning, accounts, promise, large
 	p.mu.Unlock()
 	if !warned && warning != "" {
 		o.Log.Warn(warning)
@@ -145,12 +163,12 @@ func (o *leadership) recordDiskUse() error {
 }
 
 type chargedHost struct {
-	name   string
-	charge int64
+	name          string
+	charge, limit int64
 }
 
 func diskWarning(room plan.Room, share model.DiskShare, largest []chargedHost) string {
-	if len(largest) == 0 || share.Free == 0 || !room.Worrying(share, largest[0].charge) {
+	if len(largest) == 0 || share.Free == 0 || !room.Worrying(share, largest[0].charge) && largest[0].charge <= largest[0].limit {
 		return ""
 	}
 	var named []string
@@ -158,5 +176,5 @@ func diskWarning(room plan.Room, share model.DiskShare, largest []chargedHost) s
 		named = append(named, fmt.Sprintf("%s (%s)", h.name, humanize.Bytes(uint64(h.charge))))
 	}
 	return fmt.Sprintf("the stores have %s left, and a host is delayed beyond its share of %s. These use the most of theirs: %s",
-		humanize.Bytes(uint64(room.Free)), humanize.Bytes(uint64(share.Limit())), strings.Join(named, ", "))
+		humanize.Bytes(uint64(room.Free)), humanize.Bytes(uint64(largest[0].limit)), strings.Join(named, ", "))
 }

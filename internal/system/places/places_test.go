@@ -2,6 +2,7 @@ package places
 
 import (
 	"context"
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,9 +16,9 @@ func TestTheOldestGivesWayOnlyToOneWhoWaitsAndOnlyAfterItsGrace(t *testing.T) {
 		take := func(ctx context.Context, id int) (waited time.Duration, err error) {
 			start := time.Now()
 			gone, evict := context.WithCancel(t.Context())
-			leave, err := p.Take(ctx, func() { evicted <- id; evict() })
+			place, err := p.Take(ctx, func() { evicted <- id; evict() })
 			if err == nil {
-				context.AfterFunc(gone, leave)
+				context.AfterFunc(gone, place.Leave)
 			}
 			return time.Since(start), err
 		}
@@ -34,5 +35,24 @@ func TestTheOldestGivesWayOnlyToOneWhoWaitsAndOnlyAfterItsGrace(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		time.Sleep(time.Hour)
 		require.Empty(t, evicted)
+	})
+}
+
+func TestOneThatKeepsMovingKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start := New(1, time.Second), time.Now()
+		evicted := make(chan time.Time, 1)
+		place, err := p.Take(t.Context(), func() { evicted <- time.Now() })
+		require.NoError(t, err)
+		go func() { _, _ = p.Take(t.Context(), nil) }()
+		from := place.Reading(rand.Reader)
+		for range 10 {
+			time.Sleep(900 * time.Millisecond)
+			_, err = from.Read(make([]byte, progress))
+			require.NoError(t, err)
+		}
+		require.Equal(t, 10*time.Second, (<-evicted).Sub(start))
+		place.Leave()
+		synctest.Wait()
 	})
 }

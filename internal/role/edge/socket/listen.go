@@ -26,7 +26,7 @@ const (
 	inputRate  = 256 << 10
 	frameCost  = 1 << 10
 	// A message above smallMessage, before or after inflating it, needs a place in the inbox until it has been
-	// parsed. It must arrive within largeTimeout, or within largeGrace if another waits for the place.
+	// parsed. It must arrive within largeTimeout, and not stall for largeGrace while another waits for the place.
 	smallMessage             = 16 << 10
 	largeTimeout, largeGrace = 15 * time.Second, 2 * time.Second
 	// placeBytes is the memory of a place: the message, its inflated form, and what that is parsed into.
@@ -61,7 +61,7 @@ type listener struct {
 	// These describe the message that is under way.
 	fragmented, wanted, deflated bool
 	message                      []byte
-	leave                        func() // its place in the inbox, if it has one
+	place                        *places.Place // in the inbox, if it has one
 }
 
 // Listen answers pings and reads messages, until the peer closes, breaks the protocol or is cut off.
@@ -127,7 +127,11 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 		}
 	}
 	l.message = append(l.message, make([]byte, header.Length)...)
-	if _, err := io.ReadFull(l.input, l.message[start:]); err != nil {
+	var from io.Reader = l.input
+	if l.place != nil {
+		from = l.place.Reading(from)
+	}
+	if _, err := io.ReadFull(from, l.message[start:]); err != nil {
 		return err
 	}
 	ws.Cipher(l.message[start:], header.Mask, 0)
@@ -139,11 +143,11 @@ func (l *listener) readData(ctx context.Context, header ws.Header) error {
 }
 
 func (l *listener) enterInbox(ctx context.Context) (err error) {
-	if l.leave != nil {
+	if l.place != nil {
 		return nil
 	}
 	// Setting a deadline fails only once closed, and then so does the read.
-	if l.leave, err = l.Inbox.Take(ctx, func() { _ = l.conn.SetReadDeadline(time.Now()) }); err == nil {
+	if l.place, err = l.Inbox.Take(ctx, func() { _ = l.conn.SetReadDeadline(time.Now()) }); err == nil {
 		_ = l.conn.SetReadDeadline(time.Now().Add(largeTimeout))
 	}
 	return err
@@ -188,9 +192,9 @@ func (l *listener) tell(message []byte, failure error) {
 
 // forget drops the message that is under way, and skips whatever is left of it.
 func (l *listener) forget() {
-	if l.leave != nil {
-		l.leave()
+	if l.place != nil {
+		l.place.Leave()
 		_ = l.conn.SetReadDeadline(time.Time{}) // fails only once closed
 	}
-	l.wanted, l.leave, l.message = false, nil, nil
+	l.wanted, l.place, l.message = false, nil, nil
 }

@@ -8,8 +8,8 @@ import (
 
 // Promise keeps room for the smaller hosts while the stores hold less than a whole stay of events. Until then nothing
 // expires, so those hosts need more room with every hour, and what a large one has taken does not come back in time.
-// It takes each host's use, and the age of the oldest event.
-func (r Room) Promise(uses []model.DiskUse, age, stay time.Duration) model.RoomPromise {
+// It takes each host's use, the Steady rate of those that are not large, and the age of the oldest event.
+func (r Room) Promise(uses []model.DiskUse, steady float64, age, stay time.Duration) model.RoomPromise {
 	var all, largest int64
 	for _, use := range uses {
 		all, largest = all+use.Bytes, max(largest, use.Bytes)
@@ -21,13 +21,12 @@ func (r Room) Promise(uses []model.DiskUse, age, stay time.Duration) model.RoomP
 	onDisk, share := float64(r.Stored)/float64(all), model.NewDiskShare(r.Free, stay)
 	// What any host may take in a burst is not large, nor is one that is far below the largest.
 	large := max(int64(float64(share.Limit())/onDisk), largest/4)
-	var bytes, recent float64
+	var bytes float64
 	for _, use := range uses {
 		if use.Bytes <= large {
-			bytes, recent = bytes+float64(use.Bytes), recent+float64(use.Recent)
+			bytes += float64(use.Bytes)
 		}
 	}
-	// The lower rate, so that neither a backlog that is over nor one that has just begun is taken to last.
-	rate := min(bytes/age.Seconds(), recent/share.Recent.Seconds())
+	rate := min(bytes/age.Seconds(), steady)
 	return model.RoomPromise{Large: large, Bytes: int64(min(rate*onDisk*(stay-age).Seconds(), float64(r.Free)))}
 }

@@ -17,19 +17,25 @@ func fill(wants []float64, onDisk float64) (written []float64, leastFree float64
 	uses, written, leastFree := make([]model.DiskUse, len(wants)), make([]float64, len(wants)), 1
 	var kept [steps]float64
 	var stored float64
+	var steady Steady
 	for step := range 3 * steps {
 		stored, kept[step%steps] = stored-kept[step%steps], 0
 		room, now := Room{Free: int64(disk - stored), Stored: int64(stored)}, time.Unix(0, 0).Add(time.Duration(step)*(stay/steps))
 		share := model.NewDiskShare(room.Free, stay)
-		share.Promise = room.Promise(uses, time.Duration(min(step, steps))*(stay/steps), stay)
+		share.Promise = room.Promise(uses, steady.Rate(), time.Duration(min(step, steps))*(stay/steps), stay)
+		var small float64
 		for i, want := range wants {
 			lifetimes := model.Lifetimes{Kept: stay, Recent: share.Recent}
 			use := uses[i].Later(now, lifetimes)
 			bytes := min(want*disk/steps/onDisk, float64(max(share.LimitFor(use)-use.Charge(lifetimes), 0)), (disk-stored)/onDisk)
+			if use.Bytes <= share.Promise.Large {
+				small += bytes
+			}
 			use.Bytes, use.Recent = use.Bytes+int64(bytes), use.Recent+int64(bytes)
 			uses[i], written[i] = use, written[i]+bytes*onDisk/(3*want*disk)
 			stored, kept[step%steps] = stored+bytes*onDisk, kept[step%steps]+bytes*onDisk
 		}
+		steady.Add(int64(small), stay/steps, share.Recent)
 		leastFree = min(leastFree, 1-stored/disk)
 	}
 	return written, leastFree
@@ -50,5 +56,15 @@ func TestALargeHostThatFitsBesideTheOthersNeverWaits(t *testing.T) {
 	for onDisk, large := range map[float64]float64{1: 0.5, 0.3: 0.3} {
 		written, _ := fill(append(slices.Repeat([]float64{0.01}, 25), large), onDisk)
 		require.InDelta(t, 1, slices.Min(written), 1e-6, onDisk)
+	}
+}
+
+func TestABurstOfSmallHostsIsPromisedNothing(t *testing.T) {
+	const stay = 32 * time.Minute
+	var steady Steady
+	uses := append(slices.Repeat([]model.DiskUse{{Bytes: 4e6, Recent: 4e6}}, 4), model.DiskUse{Bytes: 46e6})
+	for second := range 200 {
+		steady.Add(map[int]int64{130: 8e6, 135: 8e6}[second], time.Second, stay/32)
+		require.Zero(t, Room{Free: 110e6, Stored: 62e6}.Promise(uses, steady.Rate(), time.Duration(second)*time.Second, stay).Bytes)
 	}
 }
