@@ -78,6 +78,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{admitInterval, o.mendHomes()},
 		{expireInterval, o.expireDeadHosts},
 		{pressureInterval, o.measurePressure},
+		{releasePause, o.releaseParked},
 		{tickInterval, o.recordDiskUse},
 		{tickInterval, o.watchTraffic()},
 		{tickInterval, o.reviewHosts()},
