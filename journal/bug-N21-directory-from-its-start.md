@@ -8,7 +8,7 @@
 
 **Fix.** They are two fields.
 
-The same check halted the feed with one operation whose `createdAt` had the zone `+0000`. A feed with seqs needs times only to find its place, so such an operation now counts, and the search takes it for a new one.
+The same check halted the feed with one operation whose `createdAt` had the zone `+0000`. A feed with seqs needs times only to find its place, so such an operation now counts, and the search passes over it. At first the search took it for a new one, so an ancient one had the whole directory read (N63).
 A line that names no DID still holds the feed: it may be anyone's move.
 
 **Cost.** None. **Tests.** `TestOneFailedPageDoesNotSendTheSearchBackToTheStart` and `TestAnUnreadableTimeHoldsUpNoFeedWithSeqs`, which fail without the fixes.

@@ -16,7 +16,7 @@ A change that the directory has lost stays in force here until the host that it 
 ## An operation that showed late
 
 A feed without seqs is read by `createdAt`, and each poll went back 1 s. It now goes back by count: over the last 8 operations at each poll, and the last 500 every 2 s.
-A fixed minute was the other option, and would be 60,000 entries a poll at a busy directory and too little at a quiet one. The cursor keeps how far back that is, so a new leader looks too. What it reads again is news only where it differs from the stored identity, so that an election repeats no `#identity`.
+A fixed minute was the other option, and would be 60,000 entries a poll at a busy directory and too little at a quiet one. The cursor keeps how far back that is, so a new leader looks too. What it reads again is news only where it differs from the stored identity, so an election repeats only the `#identity` of the last second's operations. Those stay news, since a late change of handle would otherwise go untold.
 
 ## What the first fixes broke (N61, N62, N63)
 

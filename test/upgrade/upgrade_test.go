@@ -126,8 +126,8 @@ func rollUnderLoad(t *testing.T, old *release) {
 	spare.Stop(t)
 	for _, n := range voters {
 		restartAs(t, n, "")
+		w.flow(voters...)
 	}
-	w.flow(voters...)
 	require.Equal(t, old.version, status(t, voters[0]).Version)
 	spare.Start(t)
 	w.flow(all...)

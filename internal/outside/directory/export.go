@@ -151,12 +151,12 @@ func seek(millis int64, read func(after position, count int) ([]entry, error)) (
 		if stride == 0 && found != (position{}) {
 			count = pageSize
 		}
-		page, err := read(found.plus(stride), count)
+		page, err := readDated(found.plus(stride), count, read)
 		if err != nil {
 			return position{}, err
 		}
 		before := found
-		for i := 0; i < len(page) && page[i].millis != 0 && page[i].millis < millis; i++ {
+		for i := 0; i < len(page) && page[i].millis < millis; i++ {
 			found = page[i].position()
 		}
 		overshot = overshot || found == before
@@ -169,6 +169,20 @@ func seek(millis int64, read func(after position, count int) ([]entry, error)) (
 			stride /= 2
 		default:
 			stride = 0
+		}
+	}
+}
+
+// readDated passes over the entries whose time is unreadable, since they could lie on either side of it.
+func readDated(after position, count int, read func(after position, count int) ([]entry, error)) ([]entry, error) {
+	for {
+		page, err := read(after, count)
+		if len(page) == 0 {
+			return nil, err
+		}
+		after, count = page[len(page)-1].position(), pageSize
+		if page = slices.DeleteFunc(page, func(e entry) bool { return e.millis == 0 }); len(page) > 0 {
+			return page, nil
 		}
 	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -193,6 +194,15 @@ func TestFeedThatGoesBackUnderAnOpenStreamIsReadAgain(t *testing.T) {
 			r.keepWanting(2 * checkGap)
 			seen, _ := r.sync(t)
 			require.Subset(t, seen[len(before):], []int64{102, 103})
+		})
+	}
+}
+
+func TestAnAncientUnreadableTimeDoesNotEndTheSearch(t *testing.T) {
+	for _, undated := range []int64{1, 1002} {
+		bubble(t, fmt.Sprint(undated), func(t *testing.T) {
+			const ops = 50_000
+			follow(t, start(t, &fakeFeed{ops: ops, undated: undated}), Before(genesis.Add(ops*time.Minute))).requireOps(t, ops-60, ops)
 		})
 	}
 }
