@@ -127,3 +127,11 @@ func TestAStalledMessageGivesWayToOneThatInflates(t *testing.T) {
 	_, err := stalled.input.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF, "the second message needed the place")
 }
+
+func TestAConsumerInsideAJumpIsToldItsProgress(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, func(s *setup) { s.Quiet = 300 * time.Millisecond })
+	w.emit(t, w.commit(w.accounts[0], 1, 100))
+	w.log.jump(1000)
+	require.Equal(t, "progress", w.listen(t, "/subscribe?cursor=0&wantedDids=did:web:quiet.test", "").record().Kind)
+}

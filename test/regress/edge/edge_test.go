@@ -129,3 +129,27 @@ func TestALastingFloodLeavesTheOthersTheirRoom(t *testing.T) {
 		w.relay.AwaitCursor(t, a.host.URL, a.seq())
 	}
 }
+
+func TestOthersGoOnWhileParkedCommitsAreReleased(t *testing.T) {
+	const parked = 150
+	w := newWorld(t)
+	a, other := w.author(), w.author()
+	feed := harness.Subscribe(t, w.relay.URL, 0)
+	a.send(a.commit(10))
+	a.host.Send(t, a.AccountFrame(a.seq()+1, false, "deactivated"), nil)
+	for range parked {
+		a.send(a.commit(600_000))
+	}
+	w.relay.AwaitCursor(t, a.host.URL, a.seq())
+	a.host.Send(t, a.AccountFrame(a.seq()+1, true, ""), nil)
+	harness.Await(t, func() error {
+		other.send(other.commit(10))
+		if got := len(feed.History().Of(a.DID, harness.Commit)); got <= parked {
+			return fmt.Errorf("%d commits have come", got)
+		}
+		return nil
+	})
+	require.NoError(t, feed.History().Check())
+	released := feed.History().Of(a.DID, harness.Commit)[1:]
+	require.Greater(t, released.Last().Seq-released[0].Seq+1, int64(parked), "no other event came between them")
+}

@@ -70,14 +70,12 @@ func (s *search) build(want render.Want) (*block.Block, error) {
 	if passed := s.skip(want); passed != nil {
 		return passed, nil
 	}
-	for s.waited = true; known == nil; {
+	if s.waited = true; known == nil {
 		plans, err := s.plans(want.After, 0)
-		if err != nil {
+		if len(plans) == 0 { // after a jump there may be no next event yet, and the reader has other things to do
 			return nil, err
 		}
-		if len(plans) > 0 {
-			known = &plans[0]
-		}
+		known = &plans[0]
 	}
 	plan, selection := *known, model.Selection{Cover: s.Cover(), Detail: s.Selection.Detail}
 	plan.After = want.After

@@ -1,6 +1,8 @@
 package render
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -146,6 +148,8 @@ func (s *Stream) recordTest(r *block.Block) func(int) bool {
 	}
 }
 
+var errNotFound = errors.New("the leader that answered lacks the message that was begun")
+
 // Reread returns the rest of a large message.
 func (s *Stream) Reread(blocks Blocks, lost block.Tail, size int) (block.Tail, error) {
 	form := s.Current()
@@ -153,8 +157,8 @@ func (s *Stream) Reread(blocks Blocks, lost block.Tail, size int) (block.Tail, e
 		form.Compression = Uncompressed
 	}
 	b, err := blocks(Want{Form: form, After: lost.Start.Through, Wait: true})
-	if err != nil { // it exists, since it was begun
-		return block.Tail{}, err
+	if b == nil || err != nil {
+		return block.Tail{}, cmp.Or(err, errNotFound)
 	}
 	return b.Tail(lost, size)
 }
