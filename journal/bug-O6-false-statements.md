@@ -13,6 +13,7 @@
 | "Redacted", of a DID never seen; "in 5 minutes" under a new leader | | The warning on spelling; the true span. A dead node's row shows no consumers | `...DoubtsARedactedStrangerAndNamesItsFiguresSpan` |
 | "Unknown" retention that fits, while a host waits for room (K29) | No rate can be measured then | It then goes by the age of what is stored | `...KnowsTheRetentionThatFitsWhileAHostWaitsForRoom` |
 | A p99 of 27 s after one host was limited | Its own wait was counted | Events that waited for their host's own limit are left out | `TestAWaitForAHostsOwnLimitIsNotTheRelays` (ingest/flow) |
+| No new accounts at a host whose accounts a sweep had found | Only a change of home was counted | A listed account's first commit is too | `TestAnAccountThatASweepFoundIsNewAtItsFirstCommit` (sequencer/state) |
 | "Not serving", for a changed password | Any failure was | "Password refused" | `...SaysThatItsPasswordIsRefused` |
 
 A new host that showed a removed one's fault was mended with the reuse of hosts' rows. `explain` still shows a handle's DID without checking the document, since the relay keeps no handles.
