@@ -6,7 +6,7 @@
 
 | How it showed, with `--memory 512MiB` | Fix | The case's peak now |
 |---|---|---|
-| Eight `listRepos` pages of 4 kB, gzipped, each became 1.4 million entries: 1.5 to 1.7 GiB | Entries are counted as they are decoded, and a page may have 5,000. Any answer over 64 KiB, once inflated, needs a place until it is decoded | 146 and 94 MiB |
+| Eight `listRepos` pages of 4 kB, gzipped, each became 1.4 million entries: 1.5 to 1.7 GiB | Entries are counted as they are decoded, and a page may have 32,768, which are compared a thousand at a time. Any answer over 64 KiB, once inflated, needs a place until it is decoded | 146 and 94 MiB |
 | 2,000 commits that left their records out were all completed at once: 1 GiB | Eight commits of a host at a time. Each is charged to the host at the most that it can come to before anything is fetched, and an eviction ends the fetches | 213 MiB |
 | 256 deflated `options_update` of 1 kB each became 349,000 DIDs: 0.8 to 1.6 GiB | A message needs a place before it inflates beyond 16 KiB, and keeps it until it is parsed. Its entries are counted before they are decoded | 89 MiB |
 | Records of empty byte strings became 14 times their size in JSON: 588 to 757 MiB | A record's JSON may be three times its CBOR, with 32 KiB to spare for each commit. Beyond that it gets a note | 287 MiB |
@@ -17,7 +17,7 @@ The same mistake was also mended in a CAR of tiny blocks, in `X-Forwarded-For`, 
 
 **What failed on the way.** A ratio of six would have kept every text and every list of flags whole, but then a list of `false` makes the same attack at half the size. Reserving memory for a record only as it arrived needed a limit on the fetches anyway. The first version hurt honest peers: see [N52](bug-N52-records-time-out-in-line.md) and [N56](bug-N56-limits-refuse-honest-peers.md).
 
-**Cost.** A host that ignores `limit` and lists over 5,000 accounts in one page is not swept. A record that swells is given as `{}` with a note, also in a replay of one that an earlier release gave whole; subscribeRepos has it as before. A large answer or message that stalls for 3 s or 2 s is cut if another waits for its place.
+**Cost.** A record that swells is given as `{}` with a note, also in a replay of one that an earlier release gave whole; subscribeRepos has it as before. A large answer or message that stalls for 3 s or 2 s is cut if another waits for its place.
 
 **Left open.** The pages of many hosts that wait for the leader are bounded one by one, at about 5 MB, and not together. K126, a peak 7% over `--memory` in 4 of 22 runs with lookups that hang, was not run again.
 

@@ -7,8 +7,8 @@ import (
 	"fmt"
 )
 
-// maxListed is far above the page that is asked for, since a small host may list all that it has at once.
-const maxListed = 5000
+// maxListed is as many real entries as a page's bytes hold, since a host may list all that it has at once.
+const maxListed = maxPage / 128
 
 // listing is the accounts of a page. They are counted as they are decoded, since each takes far more memory than text.
 type listing []Repo

@@ -36,9 +36,9 @@ const (
 	// growth is how many times larger its memory gets whenever a message has filled it.
 	growth = 4
 	// Frames that the caller never sees, and so cannot pace, are read at wasteRate bytes a second once wasteBurst
-	// is used up. A control frame, or a fragment of under tinyFragment bytes, counts as frameCost.
-	wasteRate, wasteBurst   = 1 << 20, 16 << 20
-	frameCost, tinyFragment = 4 << 10, 64
+	// is used up. One that adds nothing to a message counts as frameCost, unless as many bytes of messages have paid for it.
+	wasteRate, wasteBurst = 1 << 20, 16 << 20
+	frameCost, mostEarned = 4 << 10, 1 << 20
 )
 
 // Grow returns memory of a larger capacity, size or more, that begins with the message so far.
@@ -65,6 +65,7 @@ type Socket struct {
 	skip     int64
 	hasty    bool // between messages, it gives ErrIdle where it would wait
 	waste    *rate.Limiter
+	earned   int64 // bytes of messages that have yet to pay for a frame
 
 	open    context.Context
 	close   context.CancelFunc
@@ -165,8 +166,8 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 func (s *Socket) Receive(grow Grow) (ws.OpCode, []byte, error) {
 	for {
 		header, err := s.readHeader()
-		if err == nil && (header.OpCode.IsControl() || header.Length < tinyFragment && (!header.Fin || s.skipping)) {
-			err = s.waste.WaitN(s.open, frameCost)
+		if err == nil {
+			err = s.pace(header)
 		}
 		if err != nil {
 			return 0, nil, err
@@ -193,6 +194,20 @@ func (s *Socket) Receive(grow Grow) (ws.OpCode, []byte, error) {
 			}
 		}
 	}
+}
+
+// pace waits if a frame is one too many of those that add nothing to a message.
+func (s *Socket) pace(header ws.Header) error {
+	const headerBytes = 2
+	switch size := headerBytes + header.Length; {
+	case !header.OpCode.IsControl() && !s.skipping && (header.Length > 0 || header.Fin):
+		s.earned = min(s.earned+min(header.Length, mostEarned), mostEarned)
+	case s.earned >= size && !s.skipping:
+		s.earned -= size
+	default:
+		return s.waste.WaitN(s.open, frameCost)
+	}
+	return nil
 }
 
 // fill adds a frame's payload to the message.

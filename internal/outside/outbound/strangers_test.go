@@ -11,6 +11,7 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/system/places"
 )
@@ -22,7 +23,7 @@ func TestAPageIsBoundedInEntries(t *testing.T) {
 	}
 	_, _, err := page(1_000_000)
 	require.ErrorIs(t, err, ErrTooLarge)
-	for _, entries := range []int{0, 5000} {
+	for _, entries := range []int{0, 30_000} {
 		repos, next, err := page(entries)
 		require.NoError(t, err)
 		require.Len(t, repos, entries)
@@ -76,5 +77,20 @@ func TestFramesThatGiveNoMessageAreReadSlowly(t *testing.T) {
 			allowed := (wasteBurst + wasteRate*time.Since(start).Seconds()) / float64(c.cost) * float64(len(c.repeated.Payload))
 			require.Less(t, float64(sent.Load()), allowed+1<<20)
 		})
+	}
+}
+
+func TestFramesAmongMessagesAreNotPaced(t *testing.T) {
+	const messages = 2 * wasteBurst / frameCost
+	stream := subscribe(t, func(conn net.Conn) {
+		for range messages {
+			send(conn, ws.NewFrame(ws.OpBinary, false, nil), ws.NewFrame(ws.OpContinuation, false, make([]byte, 15)),
+				ws.NewPongFrame(nil), ws.NewFrame(ws.OpContinuation, true, make([]byte, 30)))
+		}
+	})
+	stream.waste = rate.NewLimiter(rate.Every(time.Hour), 4*frameCost)
+	defer time.AfterFunc(time.Minute, func() { stream.Close() }).Stop()
+	for range messages {
+		requireNext(t, stream, make([]byte, 45))
 	}
 }

@@ -90,8 +90,8 @@ type entry struct {
 
 // page is part of a host's list.
 type page struct {
-	entries      []entry
-	cursor, next string
+	entries []entry
+	cursor  string
 }
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
@@ -99,54 +99,66 @@ type page struct {
 func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
 	empty := 0
 	for range maxListPages {
-		var p *page
+		var repos []outbound.Repo
+		var next string
+		var refused bool
 		began := time.Now()
 		read := func() (err error) {
-			if p, err = h.readPage(cursor); err == nil || time.Since(began) < pagePatience {
+			repos, next, err = h.readPage(cursor)
+			if refused = isRefused(err); refused {
+				h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
+			} else if err != nil && time.Since(began) < pagePatience {
 				return err
+			} else {
+				failure = err
 			}
-			p, failure = nil, err
 			return nil
 		}
-		if !h.persist(read) || p == nil || !visit(p) {
+		if !h.persist(read) || refused || failure != nil || !h.visitInParts(cursor, repos, visit) {
 			return false, failure
 		}
-		cursor = p.next
-		if empty++; len(p.entries) > 0 {
+		if empty++; len(repos) > 0 {
 			empty = 0
 		}
-		if cursor == "" || empty == maxEmptyPages {
+		if cursor = next; cursor == "" || empty == maxEmptyPages {
 			return true, nil
 		}
-		wait.Sleep(h.ctx, max(tick, time.Duration(len(p.entries))*listedPause))
+		wait.Sleep(h.ctx, max(tick, time.Duration(len(repos))*listedPause))
 	}
 	return false, nil
 }
 
-// readPage returns nil if the host gives no list.
-func (h *host) readPage(cursor string) (p *page, err error) {
-	p = &page{cursor: cursor}
-	var repos []outbound.Repo
+// readPage leaves out the entries that name no account.
+func (h *host) readPage(cursor string) (repos []outbound.Repo, next string, err error) {
 	err = h.call(h.ctx, firstTry, func(ctx context.Context) (err error) {
-		repos, p.next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
+		repos, next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
 		return err
 	})
-	if isRefused(err) {
-		h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
-		return nil, nil
-	}
-	for _, repo := range repos {
-		if _, err := syntax.ParseDID(repo.DID); err == nil {
-			p.entries = append(p.entries, entry{answerOf(repo), model.Account{DID: repo.DID}})
-		}
-	}
-	if err == nil {
-		p.entries, err = h.refresh(p.entries)
-	}
-	return p, err
+	return slices.DeleteFunc(repos, func(repo outbound.Repo) bool {
+		_, invalid := syntax.ParseDID(repo.DID)
+		return invalid != nil
+	}), next, err
 }
 
-// refresh returns entries with what we have of them now. It asks for a page at a time, however long the host has made its own.
+// visitInParts takes a page of the usual size at a time, however long the host has made its own, since an entry takes far more memory.
+func (h *host) visitInParts(cursor string, repos []outbound.Repo, visit func(*page) bool) bool {
+	for some := range slices.Chunk(repos, control.MaxPage) {
+		p, listed := &page{cursor: cursor}, make([]entry, len(some))
+		for i, repo := range some {
+			listed[i] = entry{answerOf(repo), model.Account{DID: repo.DID}}
+		}
+		refresh := func() (err error) {
+			p.entries, err = h.refresh(listed)
+			return err
+		}
+		if !h.persist(refresh) || !visit(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// refresh returns entries with what we have of them now. It asks for a page at a time.
 func (h *host) refresh(entries []entry) (current []entry, err error) {
 	for some := range slices.Chunk(entries, control.MaxPage) {
 		accounts, err := callSparingly(h, control.Accounts, new(didsOf(some, nil)))
