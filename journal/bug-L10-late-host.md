@@ -10,7 +10,7 @@ since a wrong clock looks the same. One second's silence on a second connection,
 A resync also went to the head of its export, however much newer that was than the answer for which the stream had been awaited.
 
 **Fix.** `policy/catchup.go` has one rule, and there is no second connection any more.
-- A stream that advances has caught up once it brings an event that was made after the rev in the answer. Both times are the host's, so a wrong clock cancels out.
+- A stream that advances has caught up once it brings a commit that was made after the rev in the answer. Both times are the host's, so a wrong clock cancels out.
 - A stream that does not advance is dialled again. Its silence counts after 15 s, or 30 s if it has not reached the named rev. The lag of its last live events is added.
 - A status has no rev. Its wait is the lag, as far as the revs that the host has named lately show that its clock is not merely slow.
 - The account's own events must have their receipts (`triage.Barrier`). Before, this was either all of the host's events or none.
@@ -20,7 +20,7 @@ A resync also went to the head of its export, however much newer that was than t
 - The `Date` header as the host's clock: it is often a proxy's, and a host with a slow clock behind it would never be repaired.
 - The newest time ever seen as the stream's clock: one account with a fast clock then vouches for its whole host.
 - A patience of 60 s for a named commit: the scenarios allow a feed 45 s to settle.
-- An event's time has milliseconds and its rev microseconds. At first a stream therefore seemed not to have reached the very commit that it had brought.
+- The events' own `time` as the stream's clock: see [N55](bug-N55-event-times.md).
 
 **Cost.** On a silent host a gap is mended after about 15 s, and a lost last commit after 30 s, where both took 3 to 5 s. A busy host is as quick as before.
 `make test` waits about that much longer in ten tests.

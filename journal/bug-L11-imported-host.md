@@ -10,11 +10,10 @@
 dated before that moment. After an import the moment is set 5 minutes early, for slow clocks: an earlier event does no harm there. The moment sits in the
 digest, which a live position did not use, so the format is the same and an older node ignores it.
 
-**Rejected.** Finding the newest seq at the first dial. Bisecting takes some 50 dials a host. Reading to the end downloads every host's window, or the very flood that
-the operator has dropped, and still needs the moment for a restart meanwhile.
+That alone went by the host's clock, and was wrong for any host with another: see [N51](bug-N51-from-now-by-no-clock.md). It now serves only until a survey has found the real cursor.
 
-**Cost.** A host with no event yet is read from its oldest event by each new reader. Such a host is quiet, so that is usually little. After `drop-backlog` it may be the flood, which is passed over unverified.
+**Rejected.** Bisecting with `FutureCursor`: it takes some 50 dials a host, and not every host sends that error.
 
-**What remains.** Events of a host whose clock is over 5 minutes slow can be passed over, if they are its first and were made while it was not connected.
+**Cost, and what remains.** As for N51.
 
 **Tests.** `TestTracker`, `TestAnImportedHostLosesNothingInARestart`, `TestAHostLosesNothingNewAfterItsBacklogIsDropped`. All four cases hold.

@@ -19,16 +19,18 @@ type StreamPace struct {
 	// event, and Echoes that it has asked for one that we have.
 	Opened        time.Time
 	Begun, Echoes bool
-	// Advanced is when the last new event was read, and Clock when that was made, by the host's clock.
+	// Advanced is when the last new event was read, and Clock when the last commit was made, by the host's clock.
 	Advanced, Clock time.Time
+	// Dated is when that commit was read.
+	Dated time.Time
 	// Steady is when an event was last read that was surely no backlog.
 	Steady time.Time
-	// Lag is how old such events are when they come. A slow clock adds to it.
+	// Lag is how old such commits are when they come. A slow clock adds to it.
 	Lag time.Duration
 }
 
 // Start is zero, except for a position that is Live and has been dialled. No event has come since then,
-// so the moment stands in for one: a new connection reads from the oldest, and passes over those before it.
+// so the moment stands in for one, unless a survey finds it: a new connection reads from the oldest, and passes over those before it.
 func (p StreamPosition) Start() time.Time {
 	if p.Cursor != Live || p.Digest == 0 {
 		return time.Time{}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -28,6 +29,9 @@ type pipeline struct {
 	holding *holding.Pool
 	paces   [stream.Standings]*pace
 	readers sync.WaitGroup
+
+	surveys    *semaphore.Weighted
+	surveyRate *rate.Limiter
 	// redactions is how many had been made at its first session, or nil before that.
 	redactions *uint64
 }
@@ -36,6 +40,7 @@ func newPipeline(in *Ingest) *pipeline {
 	moving, still := divideMemory(in.config.Memory)
 	return &pipeline{
 		Ingest: in, loop: newLoop(in, moving, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
+		surveys: semaphore.NewWeighted(nodeSurveys), surveyRate: rate.NewLimiter(surveyedPerSecond, surveyedPerSecond),
 	}
 }
 

@@ -30,12 +30,13 @@ type reader struct {
 	running, assigned, reading context.Context
 
 	// The present connection.
-	conn     *outbound.Stream
-	unwatch  func() bool
-	opened   time.Time
-	from     model.StreamPosition // when it opened
-	listened time.Time            // since when it has waited for the next frame
-	idle     bool                 // none has begun
+	conn      *outbound.Stream
+	unwatch   func() bool
+	endSurvey context.CancelFunc
+	opened    time.Time
+	from      model.StreamPosition // when it opened
+	listened  time.Time            // since when it has waited for the next frame
+	idle      bool                 // none has begun
 
 	// The frame being read.
 	frame    *[]byte
@@ -149,6 +150,9 @@ func (r *reader) sleep(pause time.Duration) {
 
 // connect also tells the loop of an epoch that begins with the connection.
 func (r *reader) connect(ctx context.Context) error {
+	if last := r.status.takeSurveyed(); last != nil {
+		r.tracker.Surveyed(*last)
+	}
 	conn, err := r.dial(ctx)
 	if err != nil {
 		return err
@@ -159,6 +163,9 @@ func (r *reader) connect(ctx context.Context) error {
 	r.pipeline.metrics.connected.Inc()
 	r.status.connect(conn, r.tracker.Echoes(), now)
 	r.tracker.Opened(now.Sub(r.added), now)
+	if r.tracker.FromNow() {
+		r.beginSurvey(ctx)
+	}
 	position := r.tracker.Position()
 	if r.from = position; position == r.passed {
 		return nil
@@ -173,6 +180,7 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 		return stream.Attempt{}, err
 	}
 	r.unwatch()
+	r.stopSurvey()
 	r.conn.Close()
 	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
 	r.pipeline.metrics.connected.Dec()
@@ -272,8 +280,13 @@ func (r *reader) next(ctx context.Context) error {
 	if ev == nil {
 		err = r.unreadable(err)
 	} else {
+		waited := r.arriving.Sub(r.listened)
+		r.tracker.Waited(waited)
 		err = r.accept(it, ev, err)
-		r.status.event(ev, r.tracker.Position(), r.arriving.Sub(r.listened), it.Read)
+		r.status.event(ev, r.tracker.Position(), waited, it.Read)
+		if !r.tracker.FromNow() {
+			r.stopSurvey()
+		}
 	}
 	it.Position = r.tracker.Position()
 	sent := model.Traffic{Events: 1, Bytes: int64(len(frame))}

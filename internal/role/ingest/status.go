@@ -23,12 +23,14 @@ type status struct {
 	report        model.HostReport
 	read, settled model.StreamPosition
 
-	conn     *outbound.Stream
-	activity activity
-	since    time.Time // when the activity began
-	liveness stream.Liveness
-	pace     stream.Pace
-	cut      error // why the watchdog closed conn
+	conn       *outbound.Stream
+	activity   activity
+	since      time.Time // when the activity began
+	liveness   stream.Liveness
+	pace       stream.Pace
+	surveyRuns bool
+	surveyed   *model.StreamPosition
+	cut        error // why the watchdog closed conn
 }
 
 type activity uint8
@@ -43,7 +45,7 @@ const (
 func (s *status) connect(conn *outbound.Stream, echoes bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.cut = conn, nil
+	s.conn, s.cut, s.surveyRuns = conn, nil, false
 	s.liveness.Opened()
 	s.pace.Open(now, echoes)
 	s.report.Connected, s.report.Since, s.report.NextDial = true, now, time.Time{}

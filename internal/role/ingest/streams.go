@@ -34,17 +34,20 @@ func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
 // Redial replaces the connection that was opened at a moment, and reports whether that was still open and idle.
 func (in *Ingest) Redial(id model.HostID, opened time.Time) bool {
 	h := in.reading(id)
-	return h != nil && h.status.redial(opened)
+	return h != nil && h.status.redial(opened, nil)
 }
 
-// redial ends the connection, if it is idle and was opened no later than a moment.
-func (s *status) redial(openedBy time.Time) bool {
+// redial ends the connection, if it is idle and was opened no later than a moment. A survey gives what it has found.
+func (s *status) redial(openedBy time.Time, surveyed *model.StreamPosition) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil || s.cut != nil || s.activity != listening || s.pace.Opened.After(openedBy) {
 		return false
 	}
-	s.cut = errRedial
+	if s.surveyRuns && time.Since(s.pace.Opened) < surveyPrecedence {
+		return false
+	}
+	s.cut, s.surveyed = errRedial, surveyed
 	s.conn.Close()
 	return true
 }
@@ -52,7 +55,7 @@ func (s *status) redial(openedBy time.Time) bool {
 // redialIfSilent is for a host that says that it has news. Anyone can say so, which costs one dial in each StreamPatience at most.
 func (s *status) redialIfSilent(now time.Time) {
 	if p := s.progress(); !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= model.StreamPatience {
-		s.redial(p.Opened)
+		s.redial(p.Opened, nil)
 	}
 }
 

@@ -123,3 +123,18 @@ func TestAHeadThatTrailsDropsNoParkedCommit(t *testing.T) {
 	a.post(3)
 	a.require("commit sync commit commit")
 }
+
+func TestADroppedBacklogGoesByNoClock(t *testing.T) {
+	w := newWorld(t)
+	flood, slow := w.known("flood"), w.account("slow")
+	flood.Now = func() time.Time { return time.Now().Add(time.Minute) }
+	slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	w.relay.Do(t, "hosts", "ban", w.host.Name)
+	flood.post(20)
+	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.relay.AwaitCursor(t, w.host.URL, 21)
+	w.restart(func() { slow.post(3) })
+	slow.require(commits(3))
+	flood.require("commit sync")
+}

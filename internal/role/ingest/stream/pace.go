@@ -8,6 +8,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+// emptySocket is a wait that no event causes which had already come. Even the busiest host has such pauses.
+const emptySocket = time.Millisecond
+
 // Pace measures a model.StreamPace. The zero value is ready.
 type Pace struct {
 	model.StreamPace
@@ -29,7 +32,7 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	age := now.Sub(made)
 	dated := !made.IsZero() && age >= -verify.MaxRevAhead
 	if dated && (news || p.Advanced.IsZero()) {
-		p.Clock = made
+		p.Clock, p.Dated = made, now
 	}
 	if !news {
 		return
@@ -39,7 +42,7 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	if p.gained.IsZero() || newest && (p.newest.IsZero() || age < p.oldest-model.StreamLag) {
 		p.gained, p.oldest = now, age
 	}
-	steady := waited >= caughtUpAfter && now.Sub(p.gained) >= model.StreamPatience
+	steady := waited >= emptySocket && now.Sub(p.gained) >= model.StreamPatience
 	if steady {
 		p.Steady = now
 	}
@@ -51,14 +54,15 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	}
 }
 
-// madeAt is zero if the event does not tell. Some hosts set the time only as they send, so a commit's
-// rev counts if it is earlier. One that is far earlier is a counter, and no time.
+// madeAt goes by a commit's rev, which is also what a host's answers name. An event's own time may be that of sending, or
+// of another zone, so it only stands in for a counter, or corrects a rev that runs a little ahead. Other events give zero.
 func madeAt(ev *event.Event) time.Time {
 	if ev.Kind != event.Commit || ev.Rev == 0 {
+		return time.Time{}
+	}
+	rev := ev.Rev.Time()
+	if ahead := rev.Sub(ev.Time); model.IsCounter(ev.Rev) || ahead > model.StreamLag && ahead <= verify.MaxRevAhead {
 		return ev.Time
 	}
-	if rev := ev.Rev.Time(); ev.Time.IsZero() || rev.Before(ev.Time) && ev.Time.Sub(rev) < model.ReplayWindow {
-		return rev
-	}
-	return ev.Time
+	return rev
 }

@@ -34,6 +34,7 @@ func TestTracker(t *testing.T) {
 		dial  int64
 		wait  time.Duration
 		known time.Duration
+		lull  time.Duration
 		junk  Action
 		frame struct {
 			ev   *event.Event
@@ -72,6 +73,9 @@ func TestTracker(t *testing.T) {
 		"a dropped backlog stays dropped": {model.StreamPosition{Epoch: 1, Cursor: model.Live}, []any{
 			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(0), frame{fresh(5), Skip},
 		}, 1, model.Live},
+		"a lull ends what is passed over": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
+			dial(0), frame{old(69), Skip}, lull(time.Minute), frame{old(70), Take},
+		}, 0, 70},
 		"outdated, as an error": {at10, []any{
 			dial(9), frame{expired, Redial}, dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),
 		}, 2, model.Live},
@@ -100,6 +104,8 @@ func TestTracker(t *testing.T) {
 					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
 				case known:
 					tracker.Opened(time.Duration(step), now)
+				case lull:
+					tracker.Waited(time.Duration(step))
 				case wait:
 					now = now.Add(time.Duration(step))
 				case junk:

@@ -4,6 +4,7 @@
 package stream
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -53,9 +54,10 @@ type Tracker struct {
 	lastMissed time.Time
 
 	// The rest describes the present connection.
-	dialled int64
-	joined  bool // the stream is known to continue ours
-	fallen  time.Time
+	dialled  int64
+	skipping bool // it replays from before the position's Start
+	joined   bool // the stream is known to continue ours
+	fallen   time.Time
 	// unwatched: we have no event of the host's yet, and it is not new.
 	unwatched bool
 }
@@ -75,10 +77,33 @@ func (t *Tracker) Dial() int64 {
 	if !t.joined && t.position.Digest != 0 {
 		t.dialled--
 	}
-	if !t.position.Start().IsZero() {
+	if t.skipping = !t.position.Start().IsZero(); t.skipping {
 		t.dialled = t.passedOver
 	}
 	return t.dialled
+}
+
+// FromNow reports a connection that began at the host's newest event, and has brought none.
+func (t *Tracker) FromNow() bool { return t.dialled == model.Live && t.position.Cursor == model.Live }
+
+// Surveyed takes the last event that the host had before such a connection.
+func (t *Tracker) Surveyed(last model.StreamPosition) {
+	if t.FromNow() {
+		t.position.Cursor, t.position.Digest = last.Cursor, last.Digest
+	}
+}
+
+// After is the position behind an event, with no epoch.
+func After(ev *event.Event) model.StreamPosition {
+	return model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
+}
+
+// Waited says how long the socket was empty before the next frame. What follows a lull is no replay, whatever its time.
+func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < model.StreamLag }
+
+func madeBefore(ev *event.Event, moment time.Time) bool {
+	made := cmp.Or(madeAt(ev), ev.Time)
+	return !made.IsZero() && made.Before(moment)
 }
 
 // Echoes reports whether the connection has asked for an event that we have.
@@ -121,7 +146,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		return Skip
 	case ev.Seq <= 0:
 		return Take
-	case t.dialled != model.Live && !ev.Time.IsZero() && ev.Time.Before(t.position.Start()):
+	case t.skipping && madeBefore(ev, t.position.Start()):
 		t.passedOver = ev.Seq
 		return Skip
 	case ev.Seq > t.position.Cursor:

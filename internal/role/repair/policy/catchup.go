@@ -12,8 +12,6 @@ const (
 	patience  = model.StreamPatience
 	// overdue is the patience for an event that the host is known to have.
 	overdue = 2 * patience
-	// timeGrain is that of an event's time. A rev has a finer one.
-	timeGrain = time.Millisecond
 	// mostLag is the most that a silent stream is believed to run late. Beyond that, its clock is wrong.
 	mostLag = 12 * time.Hour
 	// skewMemory outlasts the usual time between sweeps, which renew it.
@@ -52,6 +50,8 @@ type CatchUp struct {
 	now      time.Time
 	// The host had nothing for us at drained, and trial is a later dial that may show the same.
 	drained, trial time.Time
+	// lasted says that the present connection has been idle for StreamLag, and cutShort that the last ended before that, with no news.
+	lasted, cutShort bool
 	// The host's clock was at most slow behind ours at sighted, for it named a rev of that time.
 	slow    time.Duration
 	sighted time.Time
@@ -73,7 +73,11 @@ func (c *CatchUp) Named(rev tid.TID, now time.Time) {
 
 // Observe takes in ingest's progress.
 func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
+	if last := &c.progress; !p.Opened.Equal(last.Opened) {
+		c.cutShort, c.lasted = !c.lasted && last.Opened.After(p.Advanced), false
+	}
 	c.progress, c.now = p, now
+	c.lasted = c.lasted || c.idleFor(StreamLag)
 	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
 		c.trial = p.Opened
 	}
@@ -86,9 +90,14 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 	}
 }
 
+// idle asks less of a host that ends its silent connections before they could count.
 func (c *CatchUp) idle() bool {
+	return c.idleFor(StreamLag) || c.cutShort && c.progress.Opened.After(c.progress.Advanced) && c.idleFor(StreamLag/4)
+}
+
+func (c *CatchUp) idleFor(d time.Duration) bool {
 	p := &c.progress
-	return p.Connected && !p.IdleSince.IsZero() && c.now.Sub(p.IdleSince) >= StreamLag
+	return p.Connected && !p.IdleSince.IsZero() && c.now.Sub(p.IdleSince) >= d
 }
 
 // Since returns the evidence for an answer. It speaks of what has been read, which may have yet to be judged.
@@ -99,7 +108,9 @@ func (c *CatchUp) Since(q Question) Evidence {
 	switch {
 	case advancing && p.Clock.After(q.named.Add(StreamLag)) && (p.Clock.After(after) || p.Steady.After(turn)):
 		return CaughtUp
-	case silent && c.now.After(turn) && (q.named.Sub(p.Clock) < timeGrain || c.now.Sub(c.due(q)) >= overdue):
+	case p.Steady.After(turn) && p.Steady.Sub(c.due(q)) >= overdue && p.Steady.Sub(p.Dated) >= overdue: // it advances, but with no commit that could tell
+		return CaughtUp
+	case silent && c.now.After(turn) && (!p.Clock.Before(q.named) || c.now.Sub(c.due(q)) >= overdue):
 		return CaughtUp
 	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Read-q.read >= farEnough):
 		return MovedOn
@@ -122,6 +133,9 @@ func (c *CatchUp) isDrained(q Question) bool {
 // lateness is how long the stream takes to bring what happens now. What may be only a slow clock counts for little.
 func (c *CatchUp) lateness() time.Duration {
 	lag := c.progress.Lag
+	if lag > mostLag {
+		return patience
+	}
 	return max(0, min(lag, patience), lag-c.slow)
 }
 
@@ -142,5 +156,5 @@ func (c *CatchUp) WantsDial(q Question) bool {
 	p := &c.progress
 	onTrial := p.Opened.After(p.Advanced) && p.Opened.After(c.drained)
 	expected := c.now.Sub(c.due(q)) < StreamLag && c.now.Sub(p.Advanced) < patience-StreamLag
-	return c.idle() && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
+	return c.idleFor(StreamLag) && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
 }

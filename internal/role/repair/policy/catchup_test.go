@@ -19,12 +19,16 @@ type scene struct {
 	// backlog is how far behind the reader begins, just before the answer. It reads ten times as fast as the host wrote.
 	backlog time.Duration
 	// The first connection stalls just before the answer. A later one takes slowStart to begin.
-	stalls    bool
-	slowStart time.Duration
-	lost      bool // the commit is left out, and the stream has nothing after it
-	noEcho    bool
-	noRev     bool // the answer is a status
-	listed    bool // the host has lately named another rev
+	stalls       bool
+	slowStart    time.Duration
+	lost         bool // the commit is left out, and the stream has nothing after it
+	noEcho       bool
+	zone         time.Duration // of the events' times, against their revs
+	stampsAtSend bool
+	notices      int64         // one event in so many is no commit
+	cutAfter     time.Duration // the host ends each connection
+	noRev        bool          // the answer is a status
+	listed       bool          // the host has lately named another rev
 }
 
 // play returns when the stream counts as caught up, and whether it has brought what the host had made by the answer.
@@ -51,7 +55,7 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 		reach := now.Add(-max(s.late, s.backlog-9*max(0, now.Sub(epoch))))
 		for ; !stalled && !next.After(reach) && (!s.lost || next.Before(epoch)); next = next.Add(s.gap) {
 			read++
-			pace.Event(&event.Event{Kind: event.Identity, Seq: read, Time: next.Add(s.skew)}, true, now.Sub(idleSince), now)
+			pace.Event(s.event(read, next, now), true, now.Sub(idleSince), now)
 			idleSince = now
 		}
 		c.Observe(model.StreamProgress{Read: read, Connected: true, IdleSince: idleSince, StreamPace: pace.StreamPace}, now)
@@ -61,6 +65,9 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 			q = s.ask(&c)
 		case c.Since(q) == CaughtUp:
 			return now.Sub(epoch), next.After(epoch), dials
+		case s.cutAfter > 0 && now.Sub(pace.Opened) >= s.cutAfter:
+			idleSince = now
+			pace.Open(now, true)
 		case c.WantsDial(q):
 			dials, idleSince, begins = dials+1, now, now.Add(s.slowStart)
 			pace.Open(now, !s.noEcho)
@@ -68,6 +75,17 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 	}
 	require.Fail(t, "the wait has no end")
 	return
+}
+
+func (s scene) event(seq int64, made, now time.Time) *event.Event {
+	ev := &event.Event{Kind: event.Commit, Seq: seq, Rev: atptest.RevAt(made.Add(s.skew)), Time: made.Add(s.skew + s.zone)}
+	if s.stampsAtSend {
+		ev.Time = now
+	}
+	if s.notices > 0 && seq%s.notices == 0 {
+		ev.Kind, ev.Rev = event.Identity, 0
+	}
+	return ev
 }
 
 func (s scene) ask(c *CatchUp) Question {
@@ -97,6 +115,10 @@ func TestCatchUp(t *testing.T) {
 		"a status, with a slow clock":   {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
 		"a status behind a backlog":     {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
 		"a backlog, with a slow clock":  {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
+		"late, and stamped as sent":     {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
+		"times of another zone":         {scene{gap: second, zone: -5 * hour}, 4 * second},
+		"no commits to go by":           {scene{gap: second, notices: 1}, overdue + 2*second},
+		"lost, on short connections":    {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
 		"stalled":                       {scene{gap: second, stalls: true}, 6 * second},
 		"stalled, and slow to begin":    {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
 		"lost":                          {scene{gap: minute, lost: true}, overdue + second},
@@ -109,7 +131,7 @@ func TestCatchUp(t *testing.T) {
 			after, brought, dials := test.play(t)
 			require.Equal(t, !test.lost, brought, "after %v", after)
 			require.LessOrEqual(t, after, test.within)
-			if test.lost || test.stalls {
+			if test.lost && test.cutAfter == 0 || test.stalls {
 				require.NotZero(t, dials)
 			}
 			require.LessOrEqual(t, dials, 1+int(test.late/max(test.gap, patience)))
