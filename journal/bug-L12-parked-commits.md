@@ -21,6 +21,8 @@
 - One that is lost all the same is noted, and the resync first sets its host's cursor back to it, once (`accounts/reread.go`).
 - An event in doubt that was already 30 s old when its reader began waits 10 s.
 
+**Failed on the way.** A second reading was overtaken twice: by the next check, and by the leader making room. Both now wait for it.
+
 **Rejected.** Dropping the commits once the host has kept to its older head for long: a stale replica looks the same as a host that has gone back. If it has
 gone back, the account is `desynchronized` until its next commit, as it would be with no gap. Setting cursors back at every jump: a lone node jumps at each start.
 
@@ -28,4 +30,4 @@ gone back, the account is `desynchronized` until its next commit, as it would be
 
 **What remains.** A lost commit that its host no longer has, or that is further back, becomes a `#sync`.
 
-**Tests.** `state/parked_test.go`, `TestJudge`, `TestAHeadThatTrailsDropsNoParkedCommit`, `TestAnOldDoubtIsShortUnderANewReader`.
+**Tests.** `state/parked_test.go`, `TestJudge`, `TestAHeadThatTrailsDropsNoParkedCommit`, `TestAnOldDoubtIsShortUnderANewReader`. All nine cases hold.

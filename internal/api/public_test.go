@@ -140,3 +140,7 @@ func TestOneAddressCannotTakeEveryPlaceOrBusyTheLeader(t *testing.T) {
 		require.Equal(t, http.StatusOK, <-codes)
 	}
 }
+
+func TestAnIdentityAloneIsNoAccount(t *testing.T) {
+	requireError(t, 404, "RepoNotFound", rigWith(t, model.Account{Identity: home}).get(syncAPI+"getRepoStatus?did="+did))
+}

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/verify"
@@ -34,7 +33,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 	case !policy.Advances(basis, commit.Head):
 		return j.imported(commit.Head)
 	default:
-		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, time.Now()); err != nil {
+		if err := j.config.Verifier.Commit(&commit, j.did, basis.Identity.Key, j.config.Control.Now()); err != nil {
 			return model.Finding{}, fmt.Errorf("the host's head does not verify: %w", err)
 		}
 	}
@@ -44,6 +43,6 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 func (j *job) resynced(head verify.Head, block []byte) model.Finding {
 	return model.Finding{
 		Kind: model.Resynced, Basis: j.facts.Current, Head: model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root},
-		Frame: model.Payload(nil).Append(event.NewSync(j.did, head.Rev, block), time.Now()),
+		Frame: model.Payload(nil).Append(event.NewSync(j.did, head.Rev, block), j.config.Control.Now()),
 	}
 }

@@ -33,6 +33,7 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 	defer h.mu.Unlock()
 	h.state.Position.Epoch = max(h.state.Position.Epoch, progress.Epoch)
 	state := h.state
+	h.sweeps.Observe(progress, now)
 	switch {
 	case h.sweeping || !progress.Connected:
 	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.sweepStarts.AllowN(now, 1):

@@ -76,7 +76,8 @@ func TestAHostThatTakesOneSubscriptionIsRepaired(t *testing.T) {
 func TestAnImportedHostLosesNothingInARestart(t *testing.T) {
 	w := newRelay(t)
 	earlier, a := w.account("earlier"), w.account("quiet")
-	earlier.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	earlier.Now = func() time.Time { return time.Now().Add(-48 * time.Hour) }
+	a.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 	earlier.post(1)
 	list := filepath.Join(t.TempDir(), "hosts.txt")
 	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))

@@ -1,10 +1,13 @@
 package stream
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // keepAlive checks a connection each second, and returns how long it lasted and why it was closed.
@@ -53,4 +56,12 @@ func TestEvictionsInARowCostMore(t *testing.T) {
 		require.Equal(t, time.Duration(want)*time.Second, b.Next(Attempt{Evicted: true, Advanced: true, Lasted: time.Minute}, 0.5))
 	}
 	require.Less(t, b.Next(Attempt{Evicted: true, Lasted: time.Hour}, 0.5), time.Second)
+}
+
+func TestADeadConnectionToAHostThatAnswersNoPingsIsSoonFound(t *testing.T) {
+	var late error
+	if lasted, _ := keepAlive(new(Liveness), 0, time.Hour); lasted > 2*time.Minute {
+		late = fmt.Errorf("it is kept for %v", lasted)
+	}
+	testkit.OpenBug(t, "K121", late)
 }

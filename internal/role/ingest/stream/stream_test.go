@@ -64,7 +64,7 @@ func TestTracker(t *testing.T) {
 		"first events aged out":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
 		"first events are kept":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
 		"live, after a break": {model.StreamPosition{Cursor: model.Live}, []any{
-			dial(model.Live), known(time.Second), dial(0), known(time.Hour), frame{outdated, Skip}, frame{old(69), Skip},
+			wait(clockSlack), dial(model.Live), known(time.Second), dial(0), known(time.Hour), frame{outdated, Skip}, frame{old(69), Skip},
 			dial(69), frame{fresh(70), Take}, frame{old(71), Take}, dial(70), known(time.Hour),
 		}, 1, 71},
 		"live, under another reader": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{

@@ -23,7 +23,7 @@ const (
 	// newFor is how long after a host is added it cannot have lost an event that we should have read.
 	newFor = 10 * time.Second
 	// clockSlack is how slow an imported host's clock may be. Earlier events do no harm there, as they would after a dropped backlog.
-	clockSlack = 5 * time.Minute
+	clockSlack = 25 * time.Hour
 )
 
 // Action is what to do with a frame.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/ingest/stream"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // scene is a host that writes at a steady pace. At the epoch it names a commit that it has just made.
@@ -154,4 +156,12 @@ func TestAStallDoesNotShowThatTheStreamHasMovedOn(t *testing.T) {
 	p.Read, p.Clock = 12, at(3)
 	c.Observe(p, at(3600))
 	require.Equal(t, MovedOn, c.Since(q))
+}
+
+func TestAHostThatPausesForAMinuteLosesNoCommit(t *testing.T) {
+	var lost error
+	if after, brought, _ := (scene{gap: time.Second, stalls: true, slowStart: time.Minute}).play(t); !brought {
+		lost = fmt.Errorf("its commit counts as lost after %v", after)
+	}
+	testkit.OpenBug(t, "L10", lost)
 }

@@ -24,6 +24,7 @@ type Sweeps struct {
 	phase    uint64
 
 	next, doubted, emptySince time.Time
+	unechoed                  int64 // the last cursor that has caused a sweep
 }
 
 // NewSweeps plans a host's sweeps. One that has never had any is due at once.
@@ -42,6 +43,14 @@ func (s *Sweeps) turnAfter(now time.Time) time.Time {
 	}
 	period := uint64(s.interval)
 	return now.Add(time.Duration(period - (uint64(now.UnixNano())+s.phase%period)%period))
+}
+
+// Observe brings a sweep forward if the host has not repeated our last event. It may have lost its stream, and not say so.
+func (s *Sweeps) Observe(p model.StreamProgress, now time.Time) {
+	if p.Connected && p.Echoes && !p.Begun && now.Sub(p.Opened) >= overdue && p.Read != s.unechoed {
+		s.unechoed = p.Read
+		s.notAfter(now)
+	}
 }
 
 // Due reports whether a sweep should begin.

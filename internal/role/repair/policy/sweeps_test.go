@@ -74,3 +74,16 @@ func TestActiveAsAStatusSaysNothing(t *testing.T) {
 	require.True(t, SameStatus(spelled, model.Status{}))
 	require.False(t, SameStatus(model.Deleted, spelled))
 }
+
+func TestAHostThatDoesNotRepeatOurLastEventIsSweptOnce(t *testing.T) {
+	s := NewSweeps(model.Host{Swept: true}, 0, epoch)
+	p := model.StreamProgress{Read: 1, Connected: true, StreamPace: model.StreamPace{Opened: epoch, Echoes: true}}
+	for _, step := range []struct {
+		seconds float64
+		due     bool
+	}{{1, false}, {60, true}, {120, false}} {
+		s.Observe(p, at(step.seconds))
+		require.Equal(t, step.due, s.Due(at(step.seconds)))
+		s.Ended(at(step.seconds), at(step.seconds))
+	}
+}

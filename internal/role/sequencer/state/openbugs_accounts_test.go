@@ -1,0 +1,81 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// unless returns an error that shows the feed, unless that is as it should be.
+func unless(right bool, feed []string) error {
+	if right {
+		return nil
+	}
+	return fmt.Errorf("consumers got %q", feed)
+}
+
+func TestConsumersAreToldThatAHostHasGoneBack(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2))
+	r.feed()
+	r.submit(r.commit(alice, 0, 1))
+	r.must(Command{Conclude: &model.Finding{Kind: model.HostRewound, Basis: r.get(alice)}})
+	require.True(t, r.get(alice).Rewound)
+	feed := r.feed()
+	testkit.OpenBug(t, "K120", unless(len(feed) > 0, feed))
+}
+
+func TestACommitFromJustBeforeAnAccountReturnsGoesOut(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.resolve(alice, hostB, key1)
+	r.submit(r.commit(alice, 1, 2))
+	r.resolve(alice, hostA, key1)
+	r.resync(r.get(alice), 2)
+	feed := r.feed()
+	testkit.OpenBug(t, "K24", unless(slices.Contains(feed, "alice 1>2"), feed))
+}
+
+func TestARestoreCallsNoAccountActiveBeforeItsHostIsAsked(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	for _, undo := range []bool{false, true} {
+		r.must(Command{TakeDown: &HostTakedown{DIDs: []string{alice}, Host: hostNames[hostA], Undo: undo}})
+	}
+	r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: model.Deleted}})
+	feed := r.feed()
+	require.Contains(t, feed, `alice own status "deleted"`)
+	testkit.OpenBug(t, "W9", unless(!slices.Contains(feed, `alice own status ""`), feed))
+}
+
+func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
+	r, since := newRig(t), tid.TID(start.UnixMicro())<<10
+	forged := from(hostB, r.claim(model.ClaimRefusal, alice))
+	forged.Head.Rev = since
+	r.submit(r.commit(alice, since, since+1), forged)
+	next := r.commit(alice, since+1, since+2)
+	r.submit(next)
+	feed := r.feed()
+	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(next)), feed))
+}
+
+func TestAParkedCommitOutlastsItsHostsWindow(t *testing.T) {
+	r := newRig(t)
+	claims := []model.Claim{r.commit(alice, 0, 1), r.status(alice, "deactivated")}
+	for rev := range tid.TID(model.MaxParked + 1) {
+		claims = append(claims, r.commit(alice, rev+1, rev+2))
+	}
+	r.stream(append(claims, r.status(alice, ""))...)
+	for range 2 { // the host brings nothing again
+		r.resync(r.get(alice), model.MaxParked+2)
+	}
+	feed := r.feed()
+	require.Equal(t, head(model.MaxParked+2), r.get(alice).Head)
+	testkit.OpenBug(t, "K11", unless(slices.Contains(feed, "alice 1>2"), feed[:5]))
+}
