@@ -8,11 +8,11 @@
 
 **Cause.** Only a resync released parked commits in steps. A filled gap, a reactivation or a lookup let all of them out in one command.
 
-**Fix.** From format 5 a command may release 176 kB. An account that has more goes into a list in the state, and the leader gives each a turn with a command of its own. Those turns and the steps of resyncs share one pace. A batch now tells each event's size, since the size of the batch says little. A `#sync` from the host waits behind the commits that are going out, and a disputed commit stops them.
+**Fix.** From format 5 a command may release 176 kB. An account that has more goes into a list in the state, and the leader gives each a turn with a command of its own. Those turns and the steps of resyncs share one pace. A batch now tells each event's size, since the size of the batch says little. The account's other events wait at its host meanwhile ([N59](bug-N59-paced-release-overtaken.md)), and a disputed commit stops the release.
 
 **What failed on the way.** To let everything out before any other event of the account would keep their order in every case, and give the stranger his lump back for one `#account`.
 
-**Cost.** One byte for each claim in the log, and a new command. If an account is deactivated, moves or changes its key while more than 176 kB of its commits wait, the rest are treated as any parked commit then is: they wait for its return, or a `#sync` stands in.
+**Cost.** One byte for each claim in the log, and a new command. If an account moves or changes its key while its commits are going out, the rest are refused as any commit in flight then is, and a `#sync` stands in.
 
 **Left open.** An account that is at its limit of parked commits still pushes one out for each that comes, whatever its size.
 

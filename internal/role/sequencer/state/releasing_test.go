@@ -55,10 +55,7 @@ func TestLargeParkedCommitsGoOutInStepsWhateverFreesThem(t *testing.T) {
 		c.free(r)
 		require.Len(t, r.feed(), 1, name)
 
-		// Neither a new commit nor a #sync overtakes them.
-		sync := r.commit(alice, 6, 7)
-		sync.Kind = model.ClaimSync
-		r.submit(r.commit(alice, 6, 7), sync)
+		r.submit(r.commit(alice, 6, 7))
 		r.expect()
 		r.must(Command{Release: 1})
 		require.Equal(t, chainOf("alice", 2, 3), r.feed(), name)
@@ -70,7 +67,7 @@ func TestLargeParkedCommitsGoOutInStepsWhateverFreesThem(t *testing.T) {
 	}
 }
 
-func TestAccountsTakeTurnsAtReleasingAndOneThatIsInactiveWaits(t *testing.T) {
+func TestAccountsTakeTurnsAtReleasingAndOneThatIsTakenDownWaits(t *testing.T) {
 	r := newRig(t)
 	for _, did := range []string{alice, bob} {
 		r.submit(r.commit(did, 0, 1))
@@ -81,10 +78,10 @@ func TestAccountsTakeTurnsAtReleasingAndOneThatIsInactiveWaits(t *testing.T) {
 	r.must(Command{Release: 1 << 20})
 	r.must(Command{Release: 1 << 20})
 	require.ElementsMatch(t, slices.Concat(chainOf("alice", 2, 3), chainOf("bob", 2, 3)), r.feed())
-	r.submit(r.status(bob, "deactivated"))
+	r.must(Command{Moderate: &control.Moderation{Action: control.TakeDownAccount, Subject: bob}})
 	r.feed()
 	require.Equal(t, chainOf("alice", 3, 5), r.releaseAll())
-	r.submit(r.status(bob, ""))
+	r.must(Command{Moderate: &control.Moderation{Action: control.TakeDownAccount, Subject: bob, Undo: true}})
 	r.feed()
 	require.Equal(t, chainOf("bob", 3, 5), r.releaseAll())
 }
@@ -95,4 +92,27 @@ func TestAnAccountThatASweepFoundIsNewAtItsFirstCommit(t *testing.T) {
 	r.TakeArrivals()
 	r.submit(r.commit(alice, 1, 2), r.commit(alice, 2, 3))
 	require.Equal(t, map[model.HostID]int64{hostA: 1}, r.TakeArrivals())
+}
+
+func TestAnAccountsOtherEventsWaitAtTheHostForItsParkedCommits(t *testing.T) {
+	for _, kind := range []model.ClaimKind{model.ClaimAccount, model.ClaimSync} {
+		r := newRig(t)
+		r.stream(r.commit(alice, 0, 1))
+		r.parkLarge(alice, 2, 3)
+		r.feed()
+		cursor, filler, next := r.cursor(), r.commit(alice, 1, 2), r.status(alice, "deactivated")
+		if kind == model.ClaimSync {
+			next = r.commit(alice, 0, 5)
+			next.Kind = kind
+		}
+		last := r.commit(bob, 0, 1)
+		r.stream(filler, next, last)
+		r.expect("alice 1>2")
+		require.Equal(t, cursor, r.cursor())
+		r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: model.Status{Inactive: true}}})
+		require.Equal(t, chainOf("alice", 2, 3), r.releaseAll())
+		r.stream(filler, next, last)
+		require.Len(t, r.feed(), 2)
+		require.Equal(t, last.HostSeq, r.cursor())
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
@@ -74,6 +75,11 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at storage.Spot) mode
 	if a.Held {
 		return m.judgeHeld(a, c)
 	}
+	if c.Kind != model.ClaimCommit && c.Kind != model.ClaimRefusal && m.releasing(a) {
+		// Only a commit can wait behind them here. Anything else waits at its host, which is read again from its cursor.
+		m.hosts.Assign([]hosts.Assignment{{Host: h.ID, Node: h.Node}})
+		return model.StaleAssignment
+	}
 	switch c.Kind {
 	case model.ClaimCommit, model.ClaimSync:
 		return m.judgeCommit(a, c, at)
@@ -123,10 +129,6 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	case a.HostStatus.Inactive:
 		m.park(a, c, at)
 		m.mark(a, "the host sent a commit while the account was inactive")
-		return model.Parked
-	case c.Kind == model.ClaimSync && m.releasing(a): // it must not overtake the commits before it
-		m.park(a, c, at)
-		m.mark(a, "the host sent a #sync while parked commits were going out")
 		return model.Parked
 	case !m.chains(a, c):
 		m.parkBehindGap(a, c, at)

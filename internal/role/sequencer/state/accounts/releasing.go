@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -29,9 +28,15 @@ func (m *Machine) isNext(a open, p *parkedCommit) bool {
 	return p != nil && m.releasable(a.account, p) && m.chains(a, &p.Claim)
 }
 
-// releasing reports whether an account's next commit is parked, and waits only for its turn.
-func (m *Machine) releasing(a open) bool {
-	return m.Reached(model.Version5) && m.isNext(a, m.firstParked(a, a.ParkedFrom))
+// releasing reports whether an account's next commit waits only for its turn. Nothing later may overtake it.
+func (m *Machine) releasing(a open) (listed bool) {
+	if m.Totals.Releasing && a.Parked > 0 && !a.status().Inactive {
+		m.Check(m.Write.Get(ledger.Releasing.ByName(a.did), func([]byte) error {
+			listed = true
+			return nil
+		}))
+	}
+	return listed && m.isNext(a, m.firstParked(a, a.ParkedFrom))
 }
 
 // releaseAllowed lets out the parked commits that chain, as far as the allowance goes, and drops those that never can.
@@ -46,7 +51,7 @@ func (m *Machine) releaseAllowed(a open, atLeastOne bool) {
 			m.allowance, atLeastOne = m.allowance-p.bytes(), false
 		}
 	}
-	if m.releasing(a) {
+	if m.isNext(a, m.firstParked(a, a.ParkedFrom)) {
 		m.Write.Visible.Set(ledger.Releasing.ByName(a.did), nil)
 		m.Totals.Releasing = true
 	}

@@ -25,6 +25,7 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	unsigned := f.Kind == model.InStep && !a.HostStatus.Inactive || f.Kind == model.HostRewound
 	switch {
+	case f.Kind != model.Resynced && m.releasing(a): // the host's answer is about a later moment
 	case unsigned && a.Parked > 0 && m.Reached(model.Version5): // a host's answer drops no commit that it has signed
 	case f.Kind == model.Resynced && m.Reached(model.Version3):
 		more = m.resync(a, f, sameMark)
