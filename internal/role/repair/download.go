@@ -18,6 +18,8 @@ const (
 	// slots. That bounds the disk and memory in use.
 	smallExport = 32 << 20
 	maxExport   = 32 << 30
+	// A host can make gaps at will. Beyond one largest export, its large ones get so many bytes a second between them, and then a signed head is enough.
+	hostLargeRate = 1 << 20
 	// exportStep is about as much as is hashed in a millisecond.
 	exportStep   = 256 << 10
 	exportHeader = 100
@@ -89,6 +91,8 @@ func (m *meter) admit(n int) error {
 		return errTrickle
 	case total > maxExport:
 		return fmt.Errorf("%w: over %d bytes", export.ErrTooLarge, maxExport)
+	case j.lane == j.largeSlots && !j.largeBytes.AllowN(time.Now(), n):
+		return fmt.Errorf("%w: the host's large exports have had their share of the link", export.ErrTooLarge)
 	case total > smallExport && j.lane != j.largeSlots:
 		if !j.largeSlots.TryAcquire(1) {
 			return errors.New("the export is large, and waits its turn behind other large ones")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -38,6 +39,7 @@ type host struct {
 	end            context.CancelFunc
 	calls, fetches *gate
 	largeTurns     *semaphore.Weighted
+	largeBytes     *rate.Limiter
 	room           *semaphore.Weighted // for jobs
 
 	mu                           sync.Mutex
@@ -54,7 +56,8 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
-		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
+		largeBytes: rate.NewLimiter(hostLargeRate, maxExport),
+		room:       semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)
