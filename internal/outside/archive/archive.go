@@ -22,6 +22,7 @@ import (
 const (
 	nameFormat = "%016x/%020d-%020d.segment"
 	checkStep  = 8 << 20
+	checkedEnd = 4096
 )
 
 // Bucket is what a *bucket.Bucket does.
@@ -99,19 +100,22 @@ func (a *Archive) Answers(ctx context.Context) error {
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }
 
-// Upload returns once the bucket is known to have the same bytes. It reads them back
-// only from a bucket that has not shown that it checks them itself, since reading is dear.
+// Upload returns once the bucket is known to have the same bytes. Since reading is dear, it reads
+// only their end back from a bucket that has shown that it checks them itself. That proves who answered.
 func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) error {
 	if why := a.Access().Unstamped; why != "" {
 		return errors.New(why)
 	}
 	checked := a.refusesDamage.Load() || a.Bucket.RefusesDamage(ctx, a.folder()+bucket.Probe)
 	a.refusesDamage.Store(checked)
-	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil || checked {
+	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil {
 		return err
 	}
 	offset := uint32(0)
-	for want := range slices.Chunk(file, checkStep) {
+	if checked {
+		offset = uint32(max(len(file)-checkedEnd, 0))
+	}
+	for want := range slices.Chunk(file[offset:], checkStep) {
 		got, err := a.Read(ctx, s, offset, uint32(len(want)))
 		if err != nil {
 			return err

@@ -124,13 +124,13 @@ func TestAPrefixIsClaimedWithoutAConditionalWrite(t *testing.T) {
 	assert.Equal(t, id, again)
 }
 
-func TestAnUploadIsReadBackOnlyFromABucketThatTakesDamage(t *testing.T) {
+func TestAnUploadIsReadBackWholeOnlyFromABucketThatTakesDamage(t *testing.T) {
 	for _, checks := range []bool{true, false} {
 		var reads atomic.Int32
 		var damage atomic.Bool
 		server := fakebucket.Start(t)
 		server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodGet {
+			if r.Method == http.MethodGet && strings.HasPrefix(r.Header.Get("Range"), "bytes=0-") {
 				reads.Add(1)
 			} else if damage.Load() && strings.HasSuffix(r.URL.Path, ".segment") {
 				r.Body = io.NopCloser(strings.NewReader("whale"))
@@ -141,9 +141,27 @@ func TestAnUploadIsReadBackOnlyFromABucketThatTakesDamage(t *testing.T) {
 			return false
 		})
 		a := open(t, server, 1)
-		require.NoError(t, a.Upload(t.Context(), &model.Segment{ID: 1, Last: 1}, []byte("whole")))
+		require.NoError(t, a.Upload(t.Context(), &model.Segment{ID: 1, Last: 1}, make([]byte, 5000)))
 		assert.Equal(t, checks, reads.Load() == 0)
 		damage.Store(true)
 		assert.Error(t, a.Upload(t.Context(), &model.Segment{ID: 2, Last: 2}, []byte("whole")))
 	}
+}
+
+func TestASuccessThatIsNotTheBucketsCountsForNothing(t *testing.T) {
+	server := fakebucket.Start(t)
+	a, segment, _ := inUse(t, server)
+	answer := func(text string) {
+		server.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { _, _ = io.WriteString(w, text); return true })
+	}
+	answer("")
+	require.Error(t, a.Upload(t.Context(), &model.Segment{ID: 2, Last: 2}, []byte("whole")))
+
+	answer("<html>Down for maintenance</html>")
+	require.Error(t, a.Delete(t.Context(), segment))
+	var failure error
+	for _, err := range a.List(t.Context()) {
+		failure = err
+	}
+	require.Error(t, failure)
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -13,13 +14,24 @@ import (
 // lateTime is how long after the client has hung up a server is expected to apply a write, if it ever does.
 const lateTime = time.Minute
 
-// doubt sees each try of each request, and notes the writes whose outcome is not known.
+// doubt sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
 type doubt struct {
 	aws.HTTPClient
 	last atomic.Pointer[time.Time]
 }
 
+// errPage is how a gateway's notice shows. Taken for success, it would be an empty listing, or a delete that was done.
+var errPage = errors.New("the answer is a web page, and not the bucket's")
+
 func (d *doubt) Do(request *http.Request) (*http.Response, error) {
+	answer, err := d.send(request)
+	if err == nil && answer.StatusCode == http.StatusOK && strings.HasPrefix(answer.Header.Get("Content-Type"), "text/html") {
+		return nil, errors.Join(errPage, answer.Body.Close())
+	}
+	return answer, err
+}
+
+func (d *doubt) send(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPut || strings.HasSuffix(request.URL.Path, Probe) {
 		return d.HTTPClient.Do(request)
 	}

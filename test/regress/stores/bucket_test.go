@@ -117,7 +117,7 @@ func TestAGatewaysPageIsNoRottenObject(t *testing.T) {
 	w.send(1, 500)
 	w.await(func(c wire.Cluster) bool { return c.Head > saved.Last().Seq+1 && c.Window.Segments > 1 && archived(c) }) // so the new leader has listed the bucket
 	server.SetFault(func(answer http.ResponseWriter, _ *http.Request) bool {
-		fmt.Fprint(answer, "<html>Down</html>")
+		fmt.Fprint(answer, "Down for maintenance")
 		return true
 	})
 	w.requireNotCalledLost(saved[0].Seq)

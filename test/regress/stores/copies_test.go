@@ -186,3 +186,21 @@ func TestInitOnEveryNodeAtOnceCreatesOneCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterARestoreAFormerStoresNewerFilesAreRead(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=5s")
+	head := w.add()
+	w.send(3, 500)
+	saved, backup := w.relayed(), filepath.Join(t.TempDir(), "backup")
+	head.Do(t, "backup", backup)
+	w.save(0, 0)
+	head.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(head.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", head.Data, backup)
+	require.NoError(t, err)
+	head.Env = append(head.Env, noStore)
+	head.Start(t)
+	w.add(storeOnly)
+	harness.AwaitHealth(t, head)
+	harness.RequireReplay(t, saved, head)
+}

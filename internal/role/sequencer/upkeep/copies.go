@@ -171,7 +171,7 @@ func (s *StorePlans) tight() map[model.NodeID]bool {
 // It is for a store on which nothing is placed any more. One that it keeps for another store that is away does not count.
 func (l *Leader) SpareOn(n model.Node) (spare int) {
 	view := l.State.Summary().View
-	if !n.Draining || !n.Serves() || !view.Reached(model.Version5) {
+	if !n.Draining || !l.hasFiles(n) || n.Down || n.Failing || !view.Reached(model.Version5) {
 		return 0
 	}
 	last, ok := l.plans.last.Load(n.ID)
@@ -187,10 +187,10 @@ func (l *Leader) SpareOn(n model.Node) (spare int) {
 	return spare
 }
 
-// settled reports whether each store that serves has had a plan, reported the files that
+// settled reports whether each working node with files has had a plan, reported the files that
 // are not in it, had those taken back or offered them as orphans, and reported again.
-func (s *StorePlans) settled(view *model.View) bool {
-	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Serves() && !s.hasTold(n.ID) })
+func (s *StorePlans) settled(view *model.View, hasFiles func(model.Node) bool) bool {
+	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return hasFiles(n) && !n.Down && !n.Failing && !s.hasTold(n.ID) })
 }
 
 func (s *StorePlans) hasTold(store model.NodeID) bool {

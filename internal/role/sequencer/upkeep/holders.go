@@ -16,7 +16,7 @@ import (
 const returnTime = 5 * time.Minute
 
 // unheard names a store that may have such files, and has not said so.
-func unheard(summary *state.Summary) error {
+func (l *Leader) unheard(summary *state.Summary) error {
 	members := summary.View.Nodes
 	for _, unknown := range summary.Unknown {
 		for _, former := range unknown.Stores {
@@ -27,7 +27,7 @@ func unheard(summary *state.Summary) error {
 		}
 	}
 	for _, n := range members {
-		if n.Roles.Has(model.Store) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {
+		if l.hasFiles(n) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {
 			return fmt.Errorf("some events cannot be read, and the store %s may have them: start it or, if it is lost for good, run cluster drain on it", n.Addr)
 		}
 	}
@@ -40,7 +40,7 @@ func unheard(summary *state.Summary) error {
 // OrphansOn counts the files of a member that the catalog does not list, and without which events could be lost.
 func (l *Leader) OrphansOn(n model.Node) int {
 	summary := l.State.Summary()
-	if n.Draining && !n.WrittenOff && n.Roles.Has(model.Store) && summary.MayHaveUnknown() && !l.plans.hasTold(n.ID) {
+	if n.Draining && !n.WrittenOff && l.hasFiles(n) && summary.MayHaveUnknown() && !l.plans.hasTold(n.ID) {
 		return 1 // until it has told this leader
 	}
 	o, files := &l.orphans, map[model.ExtentID]bool{}
@@ -57,4 +57,9 @@ func (l *Leader) OrphansOn(n model.Node) int {
 		}
 	}
 	return len(files)
+}
+
+// hasFiles reports whether a node is a store, or a former one that has not handed everything over.
+func (l *Leader) hasFiles(n model.Node) bool {
+	return n.Roles.Has(model.Store) || l.Vitals(n.ID).Stored > 0
 }

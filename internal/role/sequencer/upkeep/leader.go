@@ -152,13 +152,13 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	view := l.State.Summary().View
-	if err := unheard(l.State.Summary()); err != nil {
+	if err := l.unheard(l.State.Summary()); err != nil {
 		return nil, err
 	}
 	if unread := l.orphans.Unread(view); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}
-	if !l.plans.settled(view) || !l.archiving.listed(anyArchived(l.State)) {
+	if !l.plans.settled(view, l.hasFiles) || !l.archiving.listed(anyArchived(l.State)) {
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil

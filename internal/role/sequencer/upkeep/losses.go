@@ -82,7 +82,7 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 // the feed. It leaves to the operator a file that is only missing, and waits for any store that may have a copy.
 func (l *Leader) giveUpDamage() {
 	span, away := l.Span(), slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool {
-		return n.Roles.Has(model.Store) && n.Down && !n.WrittenOff
+		return l.hasFiles(n) && n.Down && !n.WrittenOff
 	})
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -96,7 +96,7 @@ func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores 
 	summary := s.Summary()
 	after = summary.Bounds.PastJumps(after)
 	for holder, runs := range o.offers {
-		if holder != 0 && !summary.View.Serves(holder) {
+		if n, member := summary.View.Node(holder); holder != 0 && (!member || n.Down) {
 			continue
 		}
 		for _, run := range runs {

@@ -1,0 +1,15 @@
+# N46: a 200 from something that was not the bucket counted as an upload
+
+**Found by** a model-run check of this round's fixes. It is in afaf386 too.
+
+**How it showed.** A gateway served a maintenance page with status 200 for 3 s at a time. The stores dropped their copies, and up to 210 of 657 events were gone for good.
+
+**Cause.** Nothing was read back from a bucket that had once refused a wrong checksum.
+
+**Fix.** The last 4 KiB of each upload are read back. The same page would have passed for an empty listing or a finished delete, and so ended an erasure, so an HTML answer with status 200 is an error for every request.
+
+An `ETag` in the answer would have been cheaper, but web servers send one too.
+
+**Cost.** One more GET for each segment.
+
+**Test.** `TestASuccessThatIsNotTheBucketsCountsForNothing` (outside/archive). `TestAnUploadIsReadBackOnlyFromABucketThatTakesDamage` now counts the reads of a whole file.
