@@ -15,4 +15,6 @@ The leader could have compared a store's room with an extent's length. But a cop
 
 A replaced store also kept its place on new segments, as a lost one does while there is no third. That held up every erasure, and showed only in some runs of the first test. A store that is written off now keeps no place.
 
+At first a tight store was given no copy at all. Two seeds in 96 of `TestRoomAlwaysComesBack` then stalled, with an urgent draft whose only other store could not write. An extent that is short of its synced copies may now go to a tight store too.
+
 **Cost.** An `init` that fails halfway keeps another node's from working for 15 s. A cluster that the first bug has struck still needs a second store.

@@ -112,7 +112,8 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 	for _, n := range s.View.Nodes {
 		nodes[n.ID] = n
 	}
-	spare, turn := slices.DeleteFunc(s.roomiest(), func(id model.NodeID) bool { return s.Tight[id] }), 0
+	open := s.roomiest()
+	spare, turn := slices.DeleteFunc(slices.Clone(open), func(id model.NodeID) bool { return s.Tight[id] }), 0
 	for _, e := range extents {
 		if len(e.Holders()) == 0 {
 			continue // there is nothing to copy, until a store reports it as unplaced
@@ -144,6 +145,12 @@ func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placemen
 			// Any of the old stores may have one of the synced copies of some record.
 			unspent := slices.DeleteFunc(slices.Clone(e.Stores), func(id model.NodeID) bool { return slices.Contains(s.Spent[e.ID], id) })
 			want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
+			// A tight store still takes a draft that frees room.
+			for _, id := range open {
+				if len(want) < model.Copies && !slices.Contains(want, id) {
+					want = append(want, id)
+				}
+			}
 		}
 		if len(want) >= max(s.View.SyncCopies, 1) && !model.SameItems(want, e.Stores) {
 			placements = append(placements, state.Placement{Extent: e.ID, Stores: want})
