@@ -53,7 +53,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		Commit:   func(c *state.Command) (*state.Result, error) { return o.commit(ctx, c) },
 		Conclude: func(f *model.Finding) error { _, err := o.conclude(ctx, f); return err },
 		State:    o.state, Stores: o.stores, Vitals: o.contacts.Vitals, Retention: o.retention, Now: time.Now,
-		ReadChunk: o.chunkReader(), RewriteAfter: o.RewriteAfter, Log: o.Log,
+		ReadChunk: o.chunkReader(), Records: o.records(), RewriteAfter: o.RewriteAfter, Log: o.Log,
 	}
 	o.fence = newGate(o)
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it

@@ -55,7 +55,7 @@ func (l *leader) open() {
 	l.Machine, err = state.Open(l.disk, "state", quiet)
 	require.NoError(l.world.t, err)
 	l.upkeep = &upkeep.Leader{
-		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Log: quiet,
+		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Records: records{l.world}, Log: quiet,
 		Vitals: func(model.NodeID) (none control.Vitals) { return none },
 		Conclude: func(f *model.Finding) error {
 			l.concluding.Lock()

@@ -188,3 +188,35 @@ func (wr *writer) submit(place placement.Placed[*batch]) bool {
 	w.learn()
 	return true
 }
+
+// records implements upkeep.Records.
+type records struct{ *world }
+
+func (w records) Read(at model.Location) (model.Payload, error) {
+	payloads, err := w.ReadShards(w.t.Context(), w.leader.StoresOf(at.Extent), []model.Location{at}, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	return payloads[0], nil
+}
+
+func (w records) Write(e model.Extent, payloads []model.Payload) (locations []model.Location, err error) {
+	at := model.Location{Extent: e.ID}
+	for _, payload := range payloads {
+		at.Offset, at.Length, at.Checksum = at.End(), extent.HeaderSize+uint32(len(payload)), extent.Checksum(payload)
+		locations = append(locations, at)
+	}
+	for _, id := range e.Stores {
+		s := w.store(id)
+		if s == nil || s.down {
+			return nil, errDead
+		}
+		to := link{disk: s.disk}
+		for i, at := range locations {
+			if err := to.store(at, payloads[i]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return locations, nil
+}

@@ -79,3 +79,16 @@ func TestOneDamagedEventDoesNotStopTheFeed(t *testing.T) {
 	w.await(func(c wire.Cluster) bool { return c.Head == 301 && archived(c) })
 	harness.Subscribe(t, n.URL, 1).Await(t, "the sound events", func(h harness.History) bool { return len(h) == 300 })
 }
+
+func TestWhatIsGivenUpStaysSoThroughARestart(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=3s")
+	n := w.add()
+	w.send(3, 500)
+	w.relayed()
+	require.NoError(t, os.Remove(files(n)[0]))
+	w.await(hasLost)
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	n.Kill()
+	n.Start(t)
+	w.await(func(c wire.Cluster) bool { return c.Window.Rewritten >= 3 })
+}

@@ -35,6 +35,7 @@ type Command struct {
 	RemoveNode   *RemoveNode          `cbor:",omitempty"`
 	Disband      bool                 `cbor:",omitempty"` // applied at a restore, and never replicated
 	Tick         *Tick                `cbor:",omitempty"`
+	Repark       []Repark             `cbor:",omitempty"` // needs Version5
 	SealOrder    *Chunk               `cbor:",omitempty"`
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
 	Strides      *int64               `cbor:",omitempty"` // goes with FirstSeq, from Version5 on
@@ -71,6 +72,7 @@ type Result struct {
 type (
 	Identities     = accounts.Identities
 	IdentityChange = accounts.IdentityChange
+	Repark         = accounts.Repark
 	HostTakedown   = accounts.HostTakedown
 	Assignment     = hosts.Assignment
 	OpenExtent     = members.OpenExtent

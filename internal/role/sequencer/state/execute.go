@@ -48,6 +48,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.members.Disband()
 	case c.Tick != nil:
 		m.tick(c.Tick)
+	case c.Repark != nil:
+		r.Err = m.accounts.Repark(c.Repark)
 	case c.SealOrder != nil:
 		r.Err = m.storage.SealOrder(c.SealOrder)
 	case c.FirstSeq != 0:

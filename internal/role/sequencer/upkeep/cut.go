@@ -128,7 +128,9 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 	}
 	cut := NewCut(l.State.Summary(), l.Span(), l.Stores().SegmentBytes(r.FrameBytes))
 	if cut.Hurry = l.hurry.Load(); cut.Hurry {
-		l.giveUpDamage()
+		if err := l.giveUpDamage(); err != nil {
+			return nil, err
+		}
 	}
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := l.order(ctx, cut.Segment.Last, limit)
@@ -169,5 +171,5 @@ func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &control.Task{Write: &result.Segment, Skip: l.losses.skip, Urgent: urgent}, nil
+	return &control.Task{Write: &result.Segment, Skip: l.losses.skip(l.State), Urgent: urgent}, nil
 }

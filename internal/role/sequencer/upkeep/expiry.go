@@ -46,7 +46,8 @@ func (l *Leader) Free() error {
 		_, failed := l.Commit(&state.Command{Tick: tick})
 		err = errors.Join(err, failed)
 	}
-	if len(summary.OrderExtents) > 0 { // a leader before Version3 left them open
+	if len(summary.OrderExtents) > 0 && l.writing.TryLock() { // a move of parked commits has failed, or a leader before Version3 left them open
+		defer l.writing.Unlock()
 		_, failed := l.Commit(&state.Command{SealOrder: &state.Chunk{}})
 		err = errors.Join(err, failed)
 	}
@@ -56,6 +57,7 @@ func (l *Leader) Free() error {
 // Unpark frees the extents that parked commits have kept for too long. Each account that can be relayed
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
+	l.unmoved.Store(new(l.repark()))
 	if !l.State.Summary().View.Reached(model.Version3) {
 		return nil
 	}

@@ -35,6 +35,7 @@ type Leader struct {
 	Now       func() time.Time
 	// ReadChunk reads order records that a leader before Version3 moved to the stores.
 	ReadChunk    func(context.Context, model.Location) ([]model.OrderRecord, error)
+	Records      Records
 	RewriteAfter time.Duration // 0 for the default
 	Log          *slog.Logger
 
@@ -42,11 +43,13 @@ type Leader struct {
 	plans       StorePlans
 	copies      plan.CopyWatch
 	orphans     Orphans
+	unmoved     atomic.Pointer[error] // why parked commits hold up an erasure
 	hurry       atomic.Bool
 	nextForRoom atomic.Int64             // the log time before which nothing more expires early
 	oldest      atomic.Int64             // the log time of the oldest event
 	expired     atomic.Pointer[logPoint] // after the last event that is older than the retention
 
+	writing  sync.Mutex // held while the leader has an extent open
 	drafting sync.Mutex // held from the choice of a draft to its commit
 
 	mu         sync.Mutex
@@ -126,7 +129,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, r := range l.problems {
-		givenUp := r.Lost.Last > 0 && l.losses.skip.Includes(r.Lost)
+		givenUp := r.Lost.Last > 0 && (l.losses.skip(l.State).Includes(r.Lost) || key.work == rewriting && r.Lost.Last <= summary.Bounds.Spent())
 		if n, member := summary.View.Node(key.node); member && !n.Down && r.Problem != "" && !givenUp {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}
@@ -137,6 +140,9 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
 	if damage := l.plans.damageProblem(l.State); damage != "" {
 		status.Problems = append(status.Problems, damage)
+	}
+	if err := l.unmoved.Load(); err != nil && *err != nil {
+		status.Problems = append(status.Problems, (*err).Error())
 	}
 	slices.Sort(status.Problems)
 	status.Lost = l.losses.stoppedAt(l.State, l.Now())

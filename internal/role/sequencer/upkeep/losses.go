@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,17 +9,20 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 // recentLoss is longer than a store pauses between two tries, and takes for one.
 const recentLoss = 45 * time.Second
 
-// losses follows the first runs of lost events that keep segments from being written. It holds for
-// one leader only, and a store skips only what it finds lost again. The zero value is a new leader's.
+// losses follows the first runs of lost events that keep segments from being written.
+// A store skips only what it finds lost again. The zero value is a new leader's.
 type losses struct {
 	inExtents, inSegment loss
-	skip                 model.SeqRange // what was given up
+	beforeVersion5       model.SeqRange // what was given up, while the state cannot hold that
 }
+
+func (l *losses) skip(s State) model.SeqRange { return cmp.Or(s.Summary().GivenUp, l.beforeVersion5) }
 
 // loss is as a store last found it.
 type loss struct {
@@ -44,7 +48,7 @@ func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Tim
 
 // stands is false once the events have been given up, written or trimmed.
 func (l *losses) stands(s State, lost *loss, now time.Time) bool {
-	return lost.Last > 0 && !l.skip.Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
+	return lost.Last > 0 && !l.skip(s).Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
 		lost.segment == segmentAfter(s, lost.After) && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
 }
 
@@ -69,27 +73,38 @@ func segmentAfter(s State, after model.Seq) model.ExtentID {
 // GiveUp answers control.GiveUp.
 func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	lost := l.losses.stoppedAt(l.State, l.Now())
+	l.mu.Unlock()
 	if lost.Last == 0 {
 		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
 	}
-	l.losses.skip = lost
-	return &lost, nil
+	return &lost, l.giveUp(lost)
+}
+
+func (l *Leader) giveUp(lost model.SeqRange) error {
+	if l.State.Summary().View.Reached(model.Version5) {
+		_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{GiveUp: &lost}})
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.losses.beforeVersion5 = lost
+	return nil
 }
 
 // giveUpDamage is for when room runs short behind events that fail their checksums, so that they do not stop
 // the feed. It leaves to the operator a file that is only missing, and waits for any store that may have a copy.
-func (l *Leader) giveUpDamage() {
-	span, away := l.Span(), slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool {
-		return l.hasFiles(n) && n.Down && !n.WrittenOff
-	})
+func (l *Leader) giveUpDamage() error {
+	away := slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return l.hasFiles(n) && n.Down && !n.WrittenOff })
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if lost := &l.losses.inExtents; l.losses.stands(l.State, lost, l.Now()) && lost.damaged && !away && lost.last.Sub(lost.first) >= span {
-		l.losses.skip = lost.SeqRange
-		l.Log.Error("room runs short, so events that are damaged on every store are given up", "seqs", lost.SeqRange)
+	lost := l.losses.inExtents
+	stands := l.losses.stands(l.State, &lost, l.Now())
+	l.mu.Unlock()
+	if !stands || !lost.damaged || away || lost.last.Sub(lost.first) < l.Span() {
+		return nil
 	}
+	l.Log.Error("room runs short, so events that are damaged on every store are given up", "seqs", lost.SeqRange)
+	return l.giveUp(lost.SeqRange)
 }
 
 // abandoned returns the first segment that is whole only on stores that are written off, if it is not being written again.

@@ -72,10 +72,12 @@ type Totals struct {
 	ViewVersion     uint64
 	SyncCopies      int
 	Formed          bool
-	Rewritten       model.Seq        `cbor:",omitempty"` // the events up to here are in segments, or trimmed
-	Drafts          []Draft          `cbor:",omitempty"` // by seq
-	Archive         uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
-	Redactions      model.Redactions `cbor:",omitzero"`
+	Rewritten       model.Seq `cbor:",omitempty"` // the events up to here are in segments, or trimmed
+	// GivenUp is the seqs whose lost events a segment may be written without.
+	GivenUp    model.SeqRange   `cbor:",omitzero"`
+	Drafts     []Draft          `cbor:",omitempty"` // by seq
+	Archive    uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	Redactions model.Redactions `cbor:",omitzero"`
 	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`
 	RedactedAt      time.Duration        `cbor:",omitempty"`

@@ -11,8 +11,8 @@ import (
 // room is wanted they keep it only for parkGrace, in which a gap may close by itself.
 const parkTime, parkGrace = time.Hour, 5 * time.Second
 
-// pinGrace is how long parked commits keep an extent that may hold redacted
-// events. After that their accounts are resynced instead.
+// pinGrace is how long parked commits keep an extent that may hold redacted events, before
+// Version5. After that their accounts are resynced instead. From Version5 on the leader moves them.
 const pinGrace = time.Minute
 
 // confirmTime is how long after a jump the stores have to show that. A resync then goes on without the commits.
@@ -52,7 +52,7 @@ func (m *Machine) AwaitsStores() bool {
 
 // overridesPins reports whether an extent must go for a redaction's sake.
 func (m *Machine) overridesPins(e *Row, retention time.Duration) bool {
-	return e.ID <= m.Totals.RedactedExtents && m.Totals.Now-m.Totals.RedactedAt >= min(pinGrace, retention)
+	return !m.Reached(model.Version5) && e.ID <= m.Totals.RedactedExtents && m.Totals.Now-m.Totals.RedactedAt >= min(pinGrace, retention)
 }
 
 // Overstayed returns, in rising order, the extents that may be kept no longer for their parked commits, given those whose room is wanted.

@@ -24,6 +24,8 @@ type SegmentChange struct {
 	Begin   *ledger.Draft  `cbor:",omitempty"`
 	Written *model.Segment `cbor:",omitempty"`
 	Abandon model.ExtentID `cbor:",omitempty"`
+	// GiveUp needs Version5.
+	GiveUp *model.SeqRange `cbor:",omitempty"`
 	// SkipLost does nothing, but the logs of Version2 hold it.
 	SkipLost bool `cbor:",omitempty"`
 	// Archive alone names the archive. With Uploaded, it is where that segment now is.
@@ -42,6 +44,9 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		return model.Segment{}, m.noteWritten(c.Written)
 	case c.Abandon != 0:
 		m.abandonDraft(c.Abandon)
+		return model.Segment{}, nil
+	case c.GiveUp != nil:
+		m.Totals.GivenUp = *c.GiveUp
 		return model.Segment{}, nil
 	case c.SkipLost:
 		return model.Segment{}, nil
@@ -106,6 +111,9 @@ func (m *Machine) tendDrafts() {
 		case d.After <= rewritten:
 			m.removeDraft(d.ID)
 			m.dropOrder(d.Last)
+			if last := m.Totals.GivenUp.Last; last > d.After && last <= d.Last {
+				m.Totals.GivenUp = model.SeqRange{} // it must not cover a later loss of the events between
+			}
 			d.After = max(d.After, m.Totals.Rewritten)
 			m.segments, m.Totals.Rewritten = append(m.segments, d.Segment), d.Last
 			m.storeSegment(&d.Segment)

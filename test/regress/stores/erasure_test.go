@@ -1,0 +1,37 @@
+//go:build regress
+
+package stores
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestAnErasureMovesAnothersParkedCommitsOutOfItsWay(t *testing.T) {
+	w := newWorld(t)
+	nodes := []*harness.Node{w.add(), w.add(storeOnly), w.add(storeOnly)}
+	send := func(frame func(seq int64) []byte) { w.host.Send(t, frame(w.host.Sent().Last().Seq+1), nil) }
+	bystander := atptest.NewAccount("bystander")
+	w.directory.Publish(bystander.DID, bystander.Document(w.host.URL))
+	send(bystander.Post().Frame)
+	send(func(seq int64) []byte { return bystander.AccountFrame(seq, false, "deactivated") })
+	var secrets [][]byte
+	for range 200 { // they fill several records
+		send(bystander.Post().Frame)
+		secrets = append(secrets, w.send(1, 100))
+	}
+	w.relayed()
+	w.first.Do(t, "accounts", "redact", w.author.DID, "--yes")
+	for _, n := range nodes {
+		require.False(t, holds(n, secrets[0]) || holds(n, secrets[len(secrets)-1]))
+	}
+	require.Contains(t, w.first.Do(t, "explain", bystander.DID), "200")
+
+	send(func(seq int64) []byte { return bystander.AccountFrame(seq, true, "") })
+	history := harness.Subscribe(t, w.first.URL, 0).AwaitHead(t, bystander.DID, bystander.Head.Commit.String())
+	require.Equal(t, w.host.Sent().Of(bystander.DID, harness.Commit).Contents(), history.Of(bystander.DID, harness.Commit, harness.Sync).Contents())
+}
