@@ -74,6 +74,18 @@ func (c *Client) Now() time.Time {
 	return c.beatReply.Time.Add(time.Since(c.heard))
 }
 
+// Leader is the member that last answered as leader, or 0.
+func (c *Client) Leader() model.NodeID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.view.Nodes {
+		if c.leader != nil && n.Addr == c.leader.addr && !n.Down {
+			return n.ID
+		}
+	}
+	return 0
+}
+
 // Removed reports whether the cluster has removed this node.
 func (c *Client) Removed() bool {
 	c.mu.Lock()

@@ -84,6 +84,8 @@ type HeartbeatReply struct {
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`
+	// Witnesses are a few hosts that some node is connected to.
+	Witnesses []string `cbor:",omitempty"`
 	// DiskShare is what each host may write.
 	DiskShare model.DiskShare `cbor:",omitzero"`
 	// DiskWarning names the hosts that write the most, while one nears its share or room runs short.
@@ -91,7 +93,7 @@ type HeartbeatReply struct {
 	Archive     model.ArchiveStatus `cbor:",omitzero"`
 	// RetentionWarning is set while a lower retention has yet to take effect.
 	RetentionWarning string `cbor:",omitempty"`
-	// DirectoryProblem says why the directory's change feed is not being followed.
+	// DirectoryProblem says why the directory's change feed is not being followed, or else why lookups fail.
 	DirectoryProblem string
 	// Halted is set while the feed is stopped for that reason.
 	Halted bool `cbor:"Held"`

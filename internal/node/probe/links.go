@@ -53,9 +53,15 @@ type peerProbe struct {
 }
 
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
-	peers := neighbours(p.config.Self.ID, p.config.Control.View())
+	view := p.config.Control.View()
+	peers := neighbours(p.config.Self.ID, view)
+	leader, known := view.Node(p.config.Control.Leader())
+	if known && leader.ID != p.config.Self.ID && p.config.Self.Roles.Has(model.Ingest) {
+		peers = append(slices.Clip(peers), leader) // every batch takes this link
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.leader = leader.ID
 	for id, l := range p.links {
 		if !slices.ContainsFunc(peers, func(n model.Node) bool { return n.ID == id && n.Addr == l.addr }) {
 			l.stop()

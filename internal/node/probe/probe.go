@@ -33,10 +33,11 @@ type Probes struct {
 	started time.Time
 	disk    stopwatch
 
-	mu    sync.Mutex
-	links map[model.NodeID]*peerProbe
-	woke  time.Time // when probeCores last ran
-	stall time.Duration
+	mu     sync.Mutex
+	links  map[model.NodeID]*peerProbe
+	leader model.NodeID
+	woke   time.Time // when probeCores last ran
+	stall  time.Duration
 }
 
 // New returns probes that answer their peers', and start with Run.
@@ -66,7 +67,7 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.read(), Stall: p.stalled()}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.read(), Stall: p.stalled(), Leader: p.leader}
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: max(0, l.trip.read()-time.Duration(l.best.Load()))})
 	}

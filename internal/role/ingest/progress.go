@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -12,7 +14,13 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const intakeLooks = 10
+const (
+	intakeLooks = 10
+	// One witness that is silent may just have gone down.
+	leastWitnesses = 2
+	// witnessPause spares a witness the dial if an earlier one soon succeeds.
+	witnessPause = 50 * time.Millisecond
+)
 
 // gauges measure how well this node carries its hosts' events. They are safe for concurrent use.
 type gauges struct {
@@ -63,7 +71,8 @@ func (g *gauges) reached() {
 	g.reach.Reached(time.Now())
 }
 
-// probeOutside tries a host too, so that an outage of the directory counts against nobody.
+// probeOutside dials the host that was last heard, and those that the leader knows to be connected.
+// The directory may be close by, so it speaks for them only if there are none, or one of them is down.
 func (in *Ingest) probeOutside(ctx context.Context) {
 	view := in.config.Control.View()
 	if self, _ := view.Node(in.config.Self); self.Degraded == "" && view.Taking(model.Ingest) < 2 {
@@ -74,14 +83,34 @@ func (in *Ingest) probeOutside(ctx context.Context) {
 	defer cancel()
 	var tries sync.WaitGroup
 	defer tries.Wait()
-	try := func(dial func(context.Context) error) {
-		if dial(ctx) == nil {
+	try := func(dial func(context.Context) error) error {
+		err := dial(ctx)
+		if err == nil {
 			in.gauges.reached()
 			cancel()
 		}
+		return err
 	}
+	tryHost := func(host string) error {
+		return try(func(ctx context.Context) error { return in.config.Outbound.Dial(ctx, host) })
+	}
+	tryDirectory := sync.OnceValue(func() error { return try(in.config.DialDirectory) })
 	if host := in.gauges.heard.Load(); host != nil {
-		tries.Go(func() { try(func(ctx context.Context) error { return in.config.Outbound.Dial(ctx, *host) }) })
+		tries.Go(func() { _ = tryHost(*host) })
 	}
-	try(in.config.DialDirectory)
+	beatReply, _ := in.config.Control.LastReply()
+	if len(beatReply.Witnesses) < leastWitnesses {
+		_ = tryDirectory()
+		return
+	}
+	for _, host := range beatReply.Witnesses {
+		if !wait.Sleep(ctx, witnessPause) {
+			return
+		}
+		tries.Go(func() {
+			if errors.Is(tryHost(host), syscall.ECONNREFUSED) {
+				_ = tryDirectory()
+			}
+		})
+	}
 }

@@ -17,6 +17,7 @@ func (s *Service) handleCalls() {
 		return s.asLeader(ctx, func(ctx context.Context, o *leadership) error { return o.submit(ctx, pipe) })
 	})
 	probeDirectory.Handle(s.Net, s.probeDirectory)
+	probeLookups.Handle(s.Net, s.probeLookups)
 
 	serve(s, control.BeginSession, (*leadership).beginSession)
 	serve(s, control.Assignments, (*leadership).assignments)

@@ -29,15 +29,17 @@ type leadership struct {
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
 	// membership orders the changes that rewrite a node's whole entry.
-	membership   sync.Mutex
-	reports      hostReports
-	fetches      fetches
-	noHosts      atomic.Bool
-	offlineHosts atomic.Bool
-	recentStatus recentStatus
-	archive      atomic.Pointer[model.ArchiveStatus]
-	pressure     pressure
-	traffic      atomic.Pointer[recentTraffic]
+	membership    sync.Mutex
+	reports       hostReports
+	fetches       fetches
+	noHosts       atomic.Bool
+	offlineHosts  atomic.Bool
+	witnesses     atomic.Pointer[[]string]
+	lookupProblem atomic.Pointer[string]
+	recentStatus  recentStatus
+	archive       atomic.Pointer[model.ArchiveStatus]
+	pressure      pressure
+	traffic       atomic.Pointer[recentTraffic]
 }
 
 func (s *Service) lead(ctx context.Context, term *consensus.Term) {
@@ -58,6 +60,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	o.fence = newGate(o)
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	_ = o.watchArchive()    // likewise
+	o.witnesses.Store(new([]string))
 	s.Log.Info("leading", "term", term.Number())
 	s.leadership.Store(o)
 
@@ -71,6 +74,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{watchInterval, o.moveHosts()},
 		{knockInterval, o.knock(&tasks)},
 		{voterInterval, o.seatVoters},
+		{voterInterval, o.compareHearing()},
+		{lookupCheckInterval, o.compareLookups},
 		{voterInterval, o.upgrade},
 		{dateInterval, o.checkClock},
 		{repairInterval, o.upkeep.PlaceCopies},

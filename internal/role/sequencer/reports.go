@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 )
 
@@ -91,24 +93,43 @@ func (r *hostReports) status(h *model.Host) control.HostStatus {
 	return control.HostActive
 }
 
+// longestOwnPause is more than a reader waits between dials, unless the host has asked it to.
+const longestOwnPause = time.Minute
+
+func (r *hostReports) reach(h *model.Host) plan.Reach {
+	switch report := r.get(h); {
+	case report.Connected:
+		return plan.Connected
+	case report.Problem != "" && time.Until(report.NextDial) < longestOwnPause:
+		return plan.Failing
+	}
+	return plan.Unknown
+}
+
+// witnesses is how many connected hosts the nodes are told of, to test their own way out by.
+const witnesses = 3
+
 // reportsWithin is how long a new leader waits for the readers' reports.
 const reportsWithin = 2 * time.Second
 
-// watchConnected notes whether the relay reads no host at all.
+// watchConnected notes whether the relay reads no host at all, and picks some of those that it does.
 func (o *leadership) watchConnected() func() error {
 	began := time.Now()
 	return func() error {
-		none, offline := time.Since(began) > reportsWithin, false
+		var connected []string
+		offline := false
 		for h := range o.state.Hosts(0) {
 			if status := o.reports.status(&h); status == control.HostOffline {
 				offline = true
 			} else if status != control.HostBanned {
-				none = false
-				break
+				connected = append(connected, h.Name)
 			}
 		}
+		none := len(connected) == 0 && time.Since(began) > reportsWithin
 		o.offlineHosts.Store(none && offline)
 		o.noHosts.Store(none)
+		rand.Shuffle(len(connected), func(i, j int) { connected[i], connected[j] = connected[j], connected[i] })
+		o.witnesses.Store(new(connected[:min(len(connected), witnesses)]))
 		return nil
 	}
 }

@@ -27,7 +27,7 @@ func (o *leadership) moveHosts() func() error {
 	var mover plan.Mover
 	hosts := func(yield func(plan.HostLoad) bool) {
 		o.state.Hosts(0)(func(h model.Host) bool {
-			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost()})
+			return h.Banned || yield(plan.HostLoad{ID: h.ID, Node: h.Node, Cost: h.Cost(), Reach: o.reports.reach(&h)})
 		})
 	}
 	return func() error {

@@ -5,7 +5,6 @@ package leader
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
@@ -78,17 +76,9 @@ func shifted(t *testing.T, directory string, now func() time.Time, up *atomic.Bo
 }
 
 func firstDate(t *testing.T, relay *harness.Node) time.Time {
-	conn, buffered, _, err := ws.Dial(t.Context(), "ws://"+relay.Listen+"/subscribe?cursor=0")
+	stream, hangUp, err := dial(t, relay, "/subscribe?cursor=0", harness.Patience)
 	require.NoError(t, err)
-	defer conn.Close()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(harness.Patience)))
-	stream := struct {
-		io.Reader
-		io.Writer
-	}{conn, conn}
-	if buffered != nil {
-		stream.Reader = buffered
-	}
+	defer hangUp()
 	for {
 		message, err := wsutil.ReadServerText(stream)
 		require.NoError(t, err)

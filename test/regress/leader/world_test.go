@@ -4,8 +4,8 @@
 package leader
 
 import (
-	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/admin"
@@ -108,24 +110,43 @@ func (w *world) requireFlow(n *node) (history harness.History) {
 	for _, a := range w.authors {
 		sent = append(sent, a.post(w.t))
 	}
-	// A node may close its consumers during a fault, so each try has a connection of its own.
+	// A node may refuse or close its consumers during a fault, so each try has a connection of its own.
 	harness.Await(w.t, func() error {
-		if err := n.Health(w.t.Context()); err != nil {
+		stream, hangUp, err := dial(w.t, n.Node, "/xrpc/com.atproto.sync.subscribeRepos?cursor=0", 5*time.Second)
+		if err != nil {
 			return err
 		}
-		feed := harness.Subscribe(w.t, n.URL, 0)
-		ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
-		defer cancel()
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			history = feed.History()
-			if !slices.ContainsFunc(sent, func(e harness.Event) bool { return history.Head(e.DID).Rev < e.Rev }) {
-				return nil
+		defer hangUp()
+		for history = nil; slices.ContainsFunc(sent, func(e harness.Event) bool { return history.Head(e.DID).Rev < e.Rev }); {
+			frame, err := wsutil.ReadServerBinary(stream)
+			if err != nil {
+				return fmt.Errorf("the feed of %s has %d events, and lacks an account's newest commit: %w", n.addr, len(history), err)
 			}
+			event, err := harness.Decode(frame)
+			if err != nil {
+				return err
+			}
+			history = append(history, event)
 		}
-		return fmt.Errorf("the feed of %s has %d events, and lacks an account's newest commit", n.addr, len(history))
+		return nil
 	})
 	require.NoError(w.t, history.Check())
 	return history
+}
+
+func dial(t *testing.T, n *harness.Node, path string, patience time.Duration) (_ io.ReadWriter, hangUp func() error, err error) {
+	conn, early, _, err := ws.Dialer{Timeout: patience}.Dial(t.Context(), "ws://"+n.Listen+path)
+	if err != nil {
+		return nil, nil, err
+	}
+	stream := struct {
+		io.Reader
+		io.Writer
+	}{conn, conn}
+	if early != nil {
+		stream.Reader = early
+	}
+	return stream, conn.Close, conn.SetDeadline(time.Now().Add(patience))
 }
 
 func (w *world) status(n *node) (cluster admin.Cluster) {

@@ -101,8 +101,8 @@ func (j *Judge) Standings() map[model.NodeID]Standing {
 	return standings
 }
 
-// Apply returns the nodes with new verdicts. The demoted stay a minority, since if most nodes
-// lag there are no peers to lag behind. So a node that only rests makes way for one that is late.
+// Apply returns the nodes with new verdicts. Those demoted for one cause stay a minority, since if most
+// nodes lag there are no peers to lag behind. So a node that only rests makes way for one that is late.
 func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -111,12 +111,18 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 		r := j.records[n.ID]
 		return r != nil && n.Degraded == "" && r.cause != "" && r.Debt >= DownAfter
 	}
-	room := len(nodes)/2 - model.Count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" })
-	crowded := room < model.Count(nodes, overdue)
+	room, taken := len(nodes)/2, map[string]int{}
+	for _, n := range nodes {
+		if !n.Down && n.Degraded != "" {
+			taken[n.Degraded]++
+		}
+	}
+	crowded := room < model.Count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" || overdue(n) })
 	for i, n := range nodes {
 		switch r := j.records[n.ID]; {
-		case overdue(n) && room > 0:
-			nodes[i].Degraded, room = r.cause, room-1
+		case overdue(n) && taken[r.cause] < room:
+			nodes[i].Degraded = r.cause
+			taken[r.cause]++
 		case r != nil && r.demoted && r.Debt == 0 && (crowded || !j.at.Before(r.rested)):
 			nodes[i].Degraded = ""
 		}
@@ -126,19 +132,17 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 	return nodes
 }
 
-// relieve takes from the demoted nodes each role that the cluster can do without them.
+// relieve takes from the demoted nodes each role that their cause hampers, and that the cluster can do without them.
 func relieve(nodes []model.Node, syncCopies int) {
 	for role := model.Ingest; role <= model.Edge; role <<= 1 {
 		able := model.Count(nodes, func(n model.Node) bool {
-			return n.Degraded == "" && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter)
+			return !hampered(n.Degraded).Has(role) && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter)
 		})
 		if able == 0 || role == model.Store && able < syncCopies {
 			continue
 		}
 		for i, n := range nodes {
-			if n.Degraded != "" {
-				nodes[i].Relieved |= n.Roles & role
-			}
+			nodes[i].Relieved |= n.Roles & role & hampered(n.Degraded)
 		}
 	}
 }

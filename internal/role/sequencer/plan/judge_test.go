@@ -50,7 +50,7 @@ func (c *court) step() {
 	c.now, c.contacts = c.now.Add(100*ms), map[model.NodeID]Contact{}
 	var voters ids
 	for _, n := range c.view.Nodes {
-		progress := control.Progress{Uptime: time.Hour, Stall: ms, Intake: 10 << 20, Disk: c.noise(), Outside: 1}
+		progress := control.Progress{Uptime: time.Hour, Stall: ms, Intake: 10 << 20, Disk: c.noise(), Outside: 1, Leader: 1}
 		for _, peer := range c.view.Nodes {
 			if peer.ID != n.ID {
 				progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)})
@@ -138,7 +138,8 @@ func TestALaggingNodeIsDemotedUntilItKeepsUp(t *testing.T) {
 			c.run(5 * time.Second)
 			inflict(c, victim)
 			c.until(t, 1100*ms, victim)
-			require.Equal(t, model.AllRoles, c.view.Nodes[victim-1].Relieved, name)
+			kept := map[string]model.Roles{"outside": model.Store}[name]
+			require.Equal(t, model.AllRoles&^kept, c.view.Nodes[victim-1].Relieved, name)
 			c.run(time.Minute)
 			require.Equal(t, ids{victim}, c.demoted(), name)
 
@@ -332,4 +333,50 @@ func TestANewLeaderTakesUpWhereTheLastLeftOff(t *testing.T) {
 	c.run(500 * ms)
 	c.judge, c.follower = Judge{records: c.follower.records, at: c.follower.at}, Judge{}
 	c.until(t, 300*ms, 3)
+}
+
+func TestTwoNodesOfThreeThatAilDifferentlyEachLoseWhatTheyCannotDo(t *testing.T) {
+	for _, first := range []model.NodeID{2, 3} {
+		c := newCourt(3, 1)
+		ail := func(id model.NodeID, p *control.Progress) {
+			if id == 2 {
+				p.Outside = time.Minute
+			} else if id == 3 {
+				p.Disk = time.Minute
+			}
+		}
+		c.afflict(first, func(p *control.Progress) { ail(first, p) })
+		c.until(t, 2*time.Second, first)
+		c.report = func(id model.NodeID, contact *Contact) { ail(id, &contact.Vitals.Progress) }
+		c.until(t, 2*time.Second, 2, 3)
+		c.run(time.Minute)
+		require.Equal(t, []model.Roles{0, model.AllRoles &^ model.Store, model.AllRoles}, []model.Roles{c.view.Nodes[0].Relieved, c.view.Nodes[1].Relieved, c.view.Nodes[2].Relieved})
+	}
+}
+
+func TestOneBadLinkToTheLeaderDemotesItsOtherEnd(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		c := newCourt(size, 1)
+		c.link = func(from, to model.NodeID) time.Duration {
+			if from == 1 && to == 2 {
+				return 5 * time.Second
+			}
+			return 0
+		}
+		c.until(t, 2*time.Second, 2)
+		c.run(time.Minute)
+		require.Equal(t, ids{2}, c.demoted())
+		require.Equal(t, 1, c.demotions)
+	}
+}
+
+func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
+	view, contacts := cluster(6, 3), map[model.NodeID]Contact{}
+	for i := range 3 {
+		view.Nodes[i].Roles, contacts[model.NodeID(i+1)] = model.Sequencer, Contact{Vitals: control.Vitals{Hears: 3 + i}}
+		view.Nodes[3+i].Down = true
+	}
+	require.EqualValues(t, 3, BetterPlaced(view, contacts, 1))
+	view.Nodes[3].Down, view.Nodes[4].Down = false, false
+	require.Zero(t, BetterPlaced(view, contacts, 1), "the feed runs")
 }

@@ -24,6 +24,24 @@ const (
 	stallsInAProbe = 2
 )
 
+// The causes of a demotion, as the view has them.
+const (
+	slowDisk  = "its disk syncs slowly"
+	slowLinks = "its links to other nodes are slow"
+	noOutside = "it cannot reach the hosts"
+)
+
+// hampered returns the roles that a cause of demotion affects. Only a store has no need of the outside.
+func hampered(cause string) model.Roles {
+	switch cause {
+	case "":
+		return 0
+	case noOutside:
+		return model.AllRoles &^ model.Store
+	}
+	return model.AllRoles
+}
+
 // lateness is a wait that the node's peers do not have.
 type lateness struct {
 	cause string
@@ -50,8 +68,8 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 		}
 	}
 	r.compareLinks(floor, standings)
-	r.compare("its disk syncs slowly", func(p control.Progress) time.Duration { return p.Disk }, floor)
-	r.compare("it cannot reach the hosts", func(p control.Progress) time.Duration { return p.Outside }, severe)
+	r.compare(slowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
+	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	return r.late
 }
 
@@ -111,7 +129,8 @@ func (l links) usual() time.Duration {
 }
 
 // compareLinks blames few nodes for many late links: first the one with the largest share of them, or else
-// with the most debt, whose links then count against nobody else. One late link alone says nothing of either end.
+// with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
+// unless one is the leader: the other can then get none of its work done.
 func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]Standing) {
 	all := links{}
 	for id, p := range r.progress {
@@ -135,22 +154,29 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 	}
 	share := func(id model.NodeID) float64 { return float64(len(late[id])) / float64(len(all[id])) }
 	for {
-		maps.DeleteFunc(late, func(id model.NodeID, peers map[model.NodeID]time.Duration) bool {
-			return len(peers) < 2 || share(id) < 0.5
-		})
-		if len(late) == 0 {
-			return
+		suspects := slices.DeleteFunc(slices.Collect(maps.Keys(late)), func(id model.NodeID) bool { return len(late[id]) < 2 || share(id) < 0.5 })
+		if len(suspects) == 0 {
+			break
 		}
-		worst := slices.MaxFunc(slices.Collect(maps.Keys(late)), func(a, b model.NodeID) int {
+		worst := slices.MaxFunc(suspects, func(a, b model.NodeID) int {
 			return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(standings[a].Debt, standings[b].Debt), cmp.Compare(a, b))
 		})
 		delays := slices.Sorted(maps.Values(late[worst]))
-		if delay := delays[(len(delays)-1)/2]; !r.crowded[worst] || delay > fullLinkFloor {
-			r.blame(worst, "its links to other nodes are slow", delay)
-		}
+		r.blameLinks(worst, delays[(len(delays)-1)/2])
 		for _, peers := range late {
 			delete(peers, worst)
 		}
 		delete(late, worst)
+	}
+	for id, peers := range late {
+		if leader := r.progress[id].Leader; r.demoted[id] || peers[leader] > severe && !r.crowded[leader] || peers[leader] > fullLinkFloor {
+			r.blameLinks(id, peers[leader])
+		}
+	}
+}
+
+func (r reports) blameLinks(id model.NodeID, delay time.Duration) {
+	if !r.crowded[id] || delay > fullLinkFloor {
+		r.blame(id, slowLinks, delay)
 	}
 }

@@ -25,10 +25,21 @@ const (
 
 // HostLoad is a host that should be read.
 type HostLoad struct {
-	ID   model.HostID
-	Node model.NodeID
-	Cost int64 // from model.Host.Cost
+	ID    model.HostID
+	Node  model.NodeID
+	Cost  int64 // from model.Host.Cost
+	Reach Reach
 }
+
+// Reach is what a host's reader last said of its connection.
+type Reach uint8
+
+// Unknown also stands for a host that has asked to be left alone.
+const (
+	Unknown Reach = iota
+	Connected
+	Failing
+)
 
 // Cluster is what a Mover knows of the nodes.
 type Cluster struct {
@@ -44,6 +55,7 @@ type Mover struct {
 	planned   state.Summary
 	nextRound time.Time
 	allowed   map[model.NodeID]int // how many hosts each node that is away has had to give up
+	retrials  retrials
 }
 
 // Next returns the moves to make. Call it many times a second, and not while its last moves are on their way.
@@ -81,7 +93,11 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	}
 	p.deal(p.sort(hosts, budgets))
 	if newRound && len(p.moves) == 0 {
-		p.even()
+		if m.retrials == nil {
+			m.retrials = retrials{}
+		}
+		m.retrials.retry(&p, hosts, now)
+		p.even(func(h HostLoad) bool { return h.Reach == Failing || m.retrials.pins(h.ID, now) })
 	}
 	return p.moves
 }

@@ -205,3 +205,25 @@ func TestAHostThatWritesSeldomRanksByItsAccounts(t *testing.T) {
 	require.Greater(t, model.Host{Accounts: 5000}.Cost(), model.Host{Accounts: 1, Load: 2}.Cost())
 	require.Greater(t, model.Host{Accounts: 1, Load: 2}.Cost(), model.Host{Accounts: 5000, Held: 4900}.Cost())
 }
+
+func TestAHostThatOnlyItsReaderCannotReachMovesAndStays(t *testing.T) {
+	y := newYard(3, 12)
+	y.run(5 * time.Second)
+	picky, dead := &y.hosts[0], &y.hosts[1]
+	barred, deadMoves := picky.Node, 0
+	var unread time.Duration
+	for range 1800 {
+		for i := range y.hosts {
+			y.hosts[i].Reach = Connected
+		}
+		if dead.Reach = Failing; picky.Node == barred {
+			picky.Reach, unread = Failing, unread+time.Second
+		}
+		was := dead.Node
+		if y.run(time.Second); dead.Node != was {
+			deadMoves++
+		}
+	}
+	require.Less(t, unread, 15*time.Second)
+	require.InDelta(t, 7, deadMoves, 1, "one that nobody reaches moves ever more seldom")
+}

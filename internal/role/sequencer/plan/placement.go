@@ -112,7 +112,10 @@ func (p *placement) deal(hosts []HostLoad) {
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
 // and then of quiet ones, since a lost node's must all be dialled. A reader that throttles is given none, and stops
 // all moves of quiet hosts. Its busy ones may still go, or it could never be rid of what it took over from a node that is back.
-func (p *placement) even() {
+func (p *placement) even(stays func(HostLoad) bool) {
+	for _, r := range p.readers {
+		r.hosts = slices.DeleteFunc(r.hosts, stays)
+	}
 	busy := func(h HostLoad) int64 {
 		if h.Cost < quietCost {
 			return 0

@@ -1,0 +1,132 @@
+//go:build regress
+
+package leader
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+func addrs(nodes ...*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.addr)
+	}
+	return all
+}
+
+// keepPosting gives the hosts a light load until the test ends.
+func (w *world) keepPosting() {
+	var posting sync.WaitGroup
+	w.t.Cleanup(posting.Wait)
+	for _, a := range w.authors {
+		posting.Go(func() {
+			for ; w.t.Context().Err() == nil; time.Sleep(200 * time.Millisecond) {
+				a.post(w.t)
+			}
+		})
+	}
+}
+
+func (w *world) awaitCondition(asked, of *node, text string) {
+	w.t.Helper()
+	harness.Await(w.t, func() error {
+		for _, member := range w.status(asked).Nodes {
+			if member.Addr == of.addr && strings.Contains(strings.Join(member.Conditions, ","), text) {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s has no condition %q", of.addr, text)
+	})
+}
+
+// S3.
+func TestAVoterThatWaitsInRecoverySaysSo(t *testing.T) {
+	w := newWorld(t, alike(3))
+	leader, followers := w.leader()
+	followers[0].Kill()
+	w.cut(followers[0].addr, followers[1].addr)
+	w.start(followers[0])
+	w.awaitCondition(leader, followers[0], "not voting")
+	harness.Await(t, func() error {
+		if err := followers[0].Health(t.Context()); err == nil || !strings.Contains(err.Error(), "restart no other voter") {
+			return fmt.Errorf("its health is %s", fmt.Sprint(err))
+		}
+		return nil
+	})
+	w.mend()
+	w.awaitHealth(w.nodes...)
+}
+
+// S4.
+func TestALeaderThatHearsOnlyTheVotersGivesWay(t *testing.T) {
+	const worker = "ingest,store,edge"
+	w := newWorld(t, []string{"sequencer", "sequencer", "sequencer", worker, worker})
+	w.addAuthors(2)
+	w.requireFlow(w.nodes[3])
+	leader, _ := w.leader()
+	w.cut(leader.addr, addrs(w.nodes[3:]...)...)
+	w.requireFlow(w.nodes[3])
+}
+
+// S4.
+func TestHostsLeaveANodeWhoseBatchesCannotReachTheLeader(t *testing.T) {
+	w := newWorld(t, alike(3))
+	w.addAuthors(6)
+	w.keepPosting()
+	w.requireFlow(w.nodes[0])
+	leader, followers := w.leader()
+	w.narrow(1200, leader.addr, followers[0].addr)
+	for range 5 {
+		w.requireFlow(followers[1])
+	}
+}
+
+// S4.
+func TestAHostThatOneNodeCannotReachGoesToAnother(t *testing.T) {
+	w := newWorld(t, alike(3))
+	w.addAuthors(6)
+	w.keepPosting()
+	w.requireFlow(w.nodes[0])
+	for _, a := range w.authors {
+		w.cut(a.addr, w.nodes[1].addr)
+	}
+	w.requireFlow(w.nodes[0])
+}
+
+// S4.
+func TestALeaderWhoseLookupsFailGivesWay(t *testing.T) {
+	w := newWorld(t, alike(3))
+	target, err := url.Parse(w.directory.URL)
+	require.NoError(t, err)
+	var refused atomic.Pointer[node]
+	for _, n := range w.nodes {
+		own := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if refused.Load() == n && strings.HasPrefix(r.URL.Path, "/did:") {
+				http.Error(rw, "not for you", http.StatusServiceUnavailable)
+				return
+			}
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(rw, r)
+		}))
+		t.Cleanup(own.Close)
+		n.Stop(t)
+		n.Directory = own.URL
+		w.start(n)
+		w.awaitHealth(w.nodes...)
+	}
+	leader, _ := w.leader()
+	refused.Store(leader)
+	w.addAuthors(2)
+	w.requireFlow(leader)
+}
