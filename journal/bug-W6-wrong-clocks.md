@@ -12,7 +12,7 @@ and a lone node had nothing to compare with. Revs were judged by each ingest nod
 A later answer of the directory replaces it only if the node's wall clock agrees, so neither can mislead alone once a time is proved. The mark stays until the clocks agree. Heartbeat replies carry the time, and revs are judged by it.
 No ingest session begins on an unproved clock while the feed waits for the directory anyway.
 
-**Jumps** (the lead at `plan/jump.go`, and the case `first-seq-falls` of W3). The target was the clock plus as many strides of 3.5 years as the head needed *today*, so one state jumped lower on a later day,
+**Jumps** (the lead at `plan/jump.go`, which a later check reproduced as N110, and the case `first-seq-falls` of W3). The target was the clock plus as many strides of 3.5 years as the head needed *today*, so one state jumped lower on a later day,
 and one start with a slow clock added a stride that earlier backups lacked. The state now records its strides. Only `--first-seq` adds any, and a clock that is behind the head jumps a minute's worth.
 For older states the number is worked out from the times of their jumps and head.
 

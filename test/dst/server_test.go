@@ -88,6 +88,7 @@ func (s *server) crash() {
 	after := s.image()
 	if s.keepsUnsynced {
 		after.log, after.store = s.disks.log, s.disks.store
+		s.part()
 	} else {
 		testkit.Tear(after.log, s.disks.log, logDir, s.world.rand)
 		testkit.Tear(after.store, s.disks.store, storeDir, s.world.rand)
@@ -95,6 +96,19 @@ func (s *server) crash() {
 	s.halt()
 	s.disks = after
 	s.world.after(s.restartDelay, func() { s.start(false) })
+}
+
+// part is the last act of a process that is stopped with warning.
+func (s *server) part() {
+	if s.sequencer == nil || s.sequencer.Replica == nil {
+		return // it was still starting
+	}
+	if e, ok := s.sequencer.Core.Part(); ok {
+		if to := s.world.serverAt(e.To.Addr); to != nil {
+			s.world.oracle.tally["parting"]++
+			s.process.sendTo(to, func() { to.sequencer.Core.Receive(e) })
+		}
+	}
 }
 
 func (s *server) image() disks { return s.disks.clone() }

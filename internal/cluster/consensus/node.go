@@ -106,6 +106,7 @@ func (n *Node) Run(ctx context.Context) error {
 	messageStream(rpc.Control).Handle(n.net, n.receiveMessages)
 	messageStream(rpc.Live).Handle(n.net, n.receiveMessages)
 	snapshotStream.Handle(n.net, n.receiveSnapshot)
+	partingCall.Handle(n.net, n.receiveParting)
 	group.Go(func() error { n.loop(ctx); return nil })
 	group.Go(func() error { return n.writeLog(ctx) })
 	group.Go(func() error { return n.performTasks(ctx) })
@@ -118,6 +119,7 @@ func (n *Node) Run(ctx context.Context) error {
 	close(n.stopped)
 	n.links.running.Wait()
 	n.snapshots.wait()
+	n.part()
 	return errors.Join(err, n.replica.Log.Close())
 }
 

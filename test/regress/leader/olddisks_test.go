@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // W2. The voter that was cut off remembers a heartbeat of the dead one, which vouched for a disk that nobody can now ask.
@@ -68,4 +69,33 @@ func TestNodesDropTheViewOfALostLog(t *testing.T) {
 	running.AwaitEnd(t)
 	w.start(running)
 	w.awaitHealth(w.nodes...)
+}
+
+// oneOfThreeIsDead returns the two others.
+func oneOfThreeIsDead(t *testing.T) (*world, []*node) {
+	w := newWorld(t, alike(3))
+	w.addAuthors(2)
+	w.nodes[2].Kill()
+	w.requireFlow(w.nodes[0])
+	return w, w.nodes[:2]
+}
+
+// S10.
+func TestAVoterRestartsWhileAnotherIsDead(t *testing.T) {
+	w, alive := oneOfThreeIsDead(t)
+	for _, n := range alive {
+		n.Stop(t)
+		w.start(n)
+		w.awaitHealth(alive...)
+		w.requireFlow(n)
+	}
+}
+
+// S10 is open for a crash, after which nothing can prove a disk current.
+func TestAVoterCrashesWhileAnotherIsDead(t *testing.T) {
+	w, alive := oneOfThreeIsDead(t)
+	alive[1].Kill()
+	w.start(alive[1])
+	alive[1].AwaitOutput(t, "waits for an answer from")
+	testkit.OpenBug(t, "S10", alive[1].Health(t.Context()))
 }

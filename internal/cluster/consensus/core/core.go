@@ -80,6 +80,8 @@ type Core struct {
 	leadership leadership
 	compaction compaction
 	witness    witness
+	keeper     keeper
+	keepings   map[model.NodeID]keeping
 	applying   applying
 }
 
@@ -96,14 +98,15 @@ type write struct {
 func New(config Config, stored Stored, applied uint64) (*Core, error) {
 	stored.State.Commit = stored.Committed(applied)
 	c := &Core{
-		Config:  config,
-		rand:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
-		state:   stored.State,
-		last:    stored.Last(),
-		history: historyOf(stored),
-		applied: applied,
-		peers:   map[model.NodeID]peer{},
-		room:    AmpleRoom,
+		Config:   config,
+		rand:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self.ID))),
+		state:    stored.State,
+		last:     stored.Last(),
+		history:  historyOf(stored),
+		applied:  applied,
+		peers:    map[model.NodeID]peer{},
+		keepings: map[model.NodeID]keeping{},
+		room:     AmpleRoom,
 	}
 	c.witness.note(c.last)
 	if c.installing = applied < stored.Base.Index; c.installing {

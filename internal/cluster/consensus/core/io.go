@@ -54,7 +54,7 @@ type Change struct {
 	Sync bool
 }
 
-// Envelope is a message between nodes. One of Raft, Lost, Probe and Answer is set.
+// Envelope is a message between nodes. One of Raft, Lost, Probe, Answer and Parting is set.
 type Envelope struct {
 	From Member
 	// To.ID is zero in a probe for whoever is at To.Addr.
@@ -76,8 +76,11 @@ type Envelope struct {
 	// Lost is the term of a heartbeat whose Confirmed the follower does not have.
 	Lost uint64 `cbor:",omitempty"`
 
-	Probe  *Probe  `cbor:",omitempty"`
-	Answer *Answer `cbor:",omitempty"`
+	Probe   *Probe   `cbor:",omitempty"`
+	Answer  *Answer  `cbor:",omitempty"`
+	Parting *Parting `cbor:",omitempty"`
+	// Token goes with a heartbeat or its answer, for a Parting to quote.
+	Token uint64 `cbor:",omitempty"`
 }
 
 // Transfer heads a snapshot on its way from a leader.

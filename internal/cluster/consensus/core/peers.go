@@ -31,6 +31,8 @@ func (c *Core) Receive(e Envelope) {
 		c.answerProbe(e.From, *e.Probe)
 	case e.Answer != nil:
 		c.takeAnswer(e.From, *e.Answer)
+	case e.Parting != nil:
+		c.keepParting(e.From.ID, e.Parting)
 	case e.Lost != 0:
 		// Raft lowers its record of a follower only with a new term.
 		c.followLeadership()
@@ -44,6 +46,7 @@ func (c *Core) Receive(e Envelope) {
 		c.leadersBase = max(c.leadersBase, e.Base)
 		c.receiveRaft(e.Raft)
 		c.takeTestimony(e)
+		c.noteToken(e)
 		c.learnCommit(e.From.ID, e.Committed)
 	}
 }
@@ -110,7 +113,7 @@ func (c *Core) send(m *pb.Message) {
 	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
 		c.post(Envelope{To: c.locate(to), Raft: m, Committed: c.membership.Position})
 	case m.GetType() == pb.MsgHeartbeat:
-		e := Envelope{To: c.locate(to), Raft: m, Base: c.log.baseIndex()}
+		e := Envelope{To: c.locate(to), Raft: m, Base: c.log.baseIndex(), Token: c.tokenWith(m)}
 		if index := min(c.progress()[to].Match, c.durableIndex()); index >= c.log.baseIndex() {
 			e.Confirmed = c.log.position(index)
 		}
@@ -123,7 +126,7 @@ func (c *Core) send(m *pb.Message) {
 		if m.Commit != nil {
 			m.Commit = new(min(m.GetCommit(), c.durableIndex()))
 		}
-		c.post(Envelope{To: c.locate(to), Raft: m, Testimony: c.testimonyWith(m)})
+		c.post(Envelope{To: c.locate(to), Raft: m, Testimony: c.testimonyWith(m), Token: c.tokenWith(m)})
 	}
 }
 

@@ -38,6 +38,8 @@ type Answer struct {
 	Addrs map[model.NodeID]string
 	// Voters are those that it last heard of, also if it is a spare or no sequencer.
 	Voters []Member `cbor:",omitempty"`
+	// Parting is what the asker's last run left with it.
+	Parting *Parting `cbor:",omitempty"`
 }
 
 // recovery makes up for what a node may have forgotten: it cannot tell an old
@@ -47,6 +49,7 @@ type Answer struct {
 // other voters of the most current log that anyone shows it. If some stay
 // silent, a quorum without itself will do, once that quorum has moved to a term
 // in which the silent ones can no longer use its forgotten votes and confirmations.
+// A Parting that proves its disk current will do as well.
 //
 // Then it follows. It votes only in later terms than it heard of, for logs as
 // current as the best voter's, and does not stand until its own log is one.
@@ -152,6 +155,7 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	c.advance()
 	answer := c.ownAnswer()
 	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
+	answer.Parting = c.partingFor(from.ID, probe.Run)
 	if c.LastVoters != nil {
 		answer.Voters = c.LastVoters()
 	}
@@ -270,6 +274,9 @@ func (c *Core) highestTerm() uint64 {
 	term := c.raft.BasicStatus().GetTerm()
 	for _, answer := range c.recovery.answers {
 		term = max(term, answer.Term)
+		if answer.Parting != nil {
+			term = max(term, answer.Parting.Term)
+		}
 	}
 	return term
 }
@@ -296,7 +303,7 @@ func (c *Core) heardEnough() bool {
 			if len(c.silentSeeds()) > 0 || count(m.Learners, c.answered) < len(m.Learners) {
 				return false
 			}
-		case count(others, c.answered) == len(others):
+		case count(others, c.answered) == len(others), c.forgotNothing(m):
 		case !isQuorum(m.Voters, fenced):
 			return false
 		case has(m.Voters, c.Self.ID):

@@ -1,0 +1,60 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestAPartingGoesOnlyToTheVeryNextRun(t *testing.T) {
+	keeper := start(t, voters(1, 2, 3))
+	keeper.SkipRecovery()
+	token := func() uint64 { return keeper.hear(2, message(pb.MsgHeartbeat, 2, 2, Position{}))[0].Token }
+	given := func(run uint64) *Parting { return keeper.hear(2, Envelope{Probe: &Probe{Run: run}})[0].Answer.Parting }
+
+	parting := &Parting{Term: 2, Token: token()}
+	keeper.hear(2, Envelope{Parting: parting})
+	require.Equal(t, parting, given(7))
+	require.Equal(t, parting, given(7), "an answer may be lost")
+	keeper.hear(2, Envelope{Parting: parting})
+	require.Nil(t, given(8), "run 7 may have promised more, and the message was only repeated")
+	require.Nil(t, given(7))
+
+	late := &Parting{Term: 2, Token: token()}
+	given(9)
+	keeper.hear(2, Envelope{Parting: late})
+	require.Nil(t, given(10), "run 9 has overtaken it")
+}
+
+func TestAPartingSparesTheWaitOnlyForADiskThatMatchesIt(t *testing.T) {
+	three := voters(1, 2, 3)
+	for name, c := range map[string]struct {
+		parting  *Parting
+		recovers bool
+	}{
+		"a current disk":          {&Parting{Term: 6, Last: Position{2, 2}, Membership: three.Position}, true},
+		"an old one":              {&Parting{Term: 6, Last: Position{2, 3}, Membership: three.Position}, false},
+		"other voters since then": {&Parting{Term: 6, Last: Position{2, 2}}, false},
+		"a crash":                 {nil, false},
+	} {
+		b := start(t, three)
+		b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{three}, Parting: c.parting}})
+		b.wait(4 * graceTicks)
+		require.Equal(t, c.recovers, b.Status().Waiting == "", name)
+		require.False(t, b.grants(2, 6, Position{2, 2}), "it may have voted in this term")
+		require.Equal(t, c.recovers, b.grants(2, 7, Position{2, 2}), name)
+	}
+}
+
+func TestOneOfFiveVotersLeavesNoParting(t *testing.T) {
+	for _, m := range []Membership{voters(1, 2, 3), voters(1, 2, 3, 4, 5)} {
+		b := start(t, m)
+		b.SkipRecovery()
+		e := message(pb.MsgHeartbeat, 2, 2, Position{})
+		e.Token = 9
+		b.hear(2, e)
+		_, parts := b.Part()
+		require.Equal(t, len(m.Voters) == 3, parts, "a run can recover without asking the keeper")
+	}
+}

@@ -1,0 +1,29 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+const partingTimeout = 500 * time.Millisecond
+
+var partingCall = rpc.Method[core.Envelope, struct{}]{Name: "consensus.Parting"}
+
+// part follows the end of the loop.
+func (n *Node) part() {
+	if e, ok := n.core.Part(); ok {
+		ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
+		defer cancel()
+		_, _ = partingCall.Call(ctx, n.net, e.To.Addr, &e) // without it, the next run waits for every voter
+	}
+}
+
+func (n *Node) receiveParting(ctx context.Context, e *core.Envelope) (*struct{}, error) {
+	return ask(ctx, n, func() (*struct{}, error) {
+		n.core.Receive(*e)
+		return &struct{}{}, nil
+	})
+}

@@ -1,0 +1,24 @@
+# S4: a partial fault, or a second one, stopped the feed or some hosts
+
+**Found by** model-run checks of Raft and of the whole system, at afaf386.
+
+Each time, something that was alive could not get its work done, while another node could have.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| The leader reaches only the other voters | Only its own hearing counted | Each voter reports how many nodes it hears. The leader gives way to one that hears more, if its own are too few for the feed or half as many (`plan/successor.go`) |
+| Lookups fail for the leader alone | Only the change feed could move the lead | It has the voters look up an unknown DID, and gives way to one that is answered. Health and `explain` say that lookups fail. A 429 moves nothing |
+| One link to the leader drops large packets | One late link was held against nobody | Every ingest node probes the leader, and that link alone demotes it |
+| A node reaches the directory but no host | The directory spoke for the whole outside | The leader names three hosts that are connected, and the node must reach one |
+| One host blocks one node | Hosts moved by load alone | A host whose reader fails to connect goes to the next node, with a doubling wait (`plan/stranded.go`) |
+| One node has lost the outside, and another its disk | A demotion took every role, and three nodes had room for one | A cause takes only the roles that it hampers, and the limit counts each cause apart |
+
+**Options left.** The age of a batch without a receipt is a more direct measure of the link to the leader, but a node with events then looks late beside an idle one whenever the feed waits for the directory.
+Having a node probe the hosts that it last heard would keep it demoted for as long as those were down.
+
+**Cost.** A host that is down for everyone is moved a few times in its first hour, and each new reader dials it quickly at first. At most 20 move in a second.
+
+**Still open: five nodes split three to two** (`split-3-2`). A batch has its seq once two stores have it. If just those two are then cut off, every edge waits for it until they return. Nothing is lost.
+The case held when it was last run, by chance: nothing here touches its cause. Asking for three synced copies would cover five nodes but not six, and would stop writes at each store's failure.
+
+**Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. The other eight cases hold.
