@@ -134,7 +134,7 @@ func (w *world) requireFlow(n *node) (history harness.History) {
 	return history
 }
 
-func dial(t *testing.T, n *harness.Node, path string, patience time.Duration) (_ io.ReadWriter, hangUp func() error, err error) {
+func dial(t *testing.T, n *harness.Node, path string, patience time.Duration) (_ io.ReadWriter, hangUp func(), err error) {
 	conn, early, _, err := ws.Dialer{Timeout: patience}.Dial(t.Context(), "ws://"+n.Listen+path)
 	if err != nil {
 		return nil, nil, err
@@ -146,7 +146,7 @@ func dial(t *testing.T, n *harness.Node, path string, patience time.Duration) (_
 	if early != nil {
 		stream.Reader = early
 	}
-	return stream, conn.Close, conn.SetDeadline(time.Now().Add(patience))
+	return stream, func() { conn.Close() }, conn.SetDeadline(time.Now().Add(patience))
 }
 
 func (w *world) status(n *node) (cluster admin.Cluster) {

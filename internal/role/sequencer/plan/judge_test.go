@@ -339,9 +339,10 @@ func TestTwoNodesOfThreeThatAilDifferentlyEachLoseWhatTheyCannotDo(t *testing.T)
 	for _, first := range []model.NodeID{2, 3} {
 		c := newCourt(3, 1)
 		ail := func(id model.NodeID, p *control.Progress) {
-			if id == 2 {
+			switch id {
+			case 2:
 				p.Outside = time.Minute
-			} else if id == 3 {
+			case 3:
 				p.Disk = time.Minute
 			}
 		}
