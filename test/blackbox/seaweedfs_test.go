@@ -30,19 +30,38 @@ func TestArchiveInSeaweedFS(t *testing.T) {
 	require.Contains(t, nodes[1].Do(t, "accounts", "redact", culprit.DID, "--yes"), "erased")
 	requireRedacted(t, nodes[2], history, culprit.DID, 1)
 
-	for _, n := range nodes {
-		n.Env = append(n.Env, "DRIFTWOOD_RETENTION=1s")
-	}
+	fakebucket.Setenv(t, endpoint)
+	awaitSegments(t, func(count int) bool { return count == awaitWindow(t, nodes[0], allArchived).Window.Archived })
+}
+
+func TestSegmentsExpireFromSeaweedFS(t *testing.T) {
+	endpoint := fakebucket.StartSeaweedFS(t)
+	fakebucket.Setenv(t, endpoint)
+	w := newWorld(t)
+	nodes := w.startRelayWith(3, append(archiveEnv(endpoint), "DRIFTWOOD_RETENTION=20s")...)
+	w.flow(nodes...)
+	awaitSegments(t, func(count int) bool { return count > 0 })
 	restart(t, nodes...)
 	awaitWindow(t, nodes[0], func(c wire.Cluster) bool { return allRewritten(c) && c.Window.Segments == 0 }) // the head may lie beyond a jump
-	fakebucket.Setenv(t, endpoint)
+	awaitSegments(t, func(count int) bool { return count == 0 })
+}
+
+func awaitSegments(t *testing.T, met func(count int) bool) {
+	t.Helper()
 	archive, err := bucket.Open(t.Context(), "s3://"+fakebucket.Name+"/relay")
 	require.NoError(t, err)
 	harness.Await(t, func() error {
+		var segments []string
 		for object, err := range archive.List(t.Context(), "") {
-			if err != nil || strings.HasSuffix(object.Name, ".segment") {
-				return fmt.Errorf("the bucket still has %q, or fails: %w", object.Name, err)
+			if err != nil {
+				return err
 			}
+			if strings.HasSuffix(object.Name, ".segment") {
+				segments = append(segments, object.Name)
+			}
+		}
+		if !met(len(segments)) {
+			return fmt.Errorf("the bucket has %q", segments)
 		}
 		return nil
 	})
