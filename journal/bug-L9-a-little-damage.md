@@ -12,6 +12,6 @@
 
 A first test returned a store to three rotten copies, as the case does. It passed without the fix, since small stores check all their files within seconds.
 
-**Cost.** Each copy that moves is read once more on each store that keeps it. Each sync of the Raft log writes its record twice, and up to two more blocks. The format is unchanged: earlier releases see a torn end. A file with holes counts as short of copies until it expires, and is tried again every 15 s.
+**Cost.** Each copy that moves is read once more on each store that keeps it. Each sync of the Raft log writes its record twice, and up to two more blocks. The format is unchanged: earlier releases see a torn end. A file with holes counts as short of copies until it expires or is given up, and is tried again every 15 s.
 
 **Tests.** `TestASurplusCopyStaysUntilTheOthersAreReadAndSound` (role/store); `TestARemovalTakesNoStoreAwayBeforeTheOthersCopiesAreRead` and `TestTheRecordsBehindABadOneAreMovedToo` (test/regress/stores); `TestAGarbledBlockIsNeverTakenForATornEnd` (consensus/wal). `TestEveryChangedByteThatWasSyncedIsFound` now also accepts a log that comes back whole.

@@ -9,6 +9,7 @@
 | Copies waited on a nearly full store | It refuses copies before it is full, and told nobody | It reports that until it has room for the copy, and copies go elsewhere | `TestCopiesAvoidAStoreThatHasNoRoomForThem` |
 | Removing a dead node waited for a second one | The second stayed in the placement, and a copy goes only when all that stay can serve | Lost stores are left out of such a placement. The command names the stores that are down | `TestADeadStoreIsRemovedWhileAnotherIsDead` |
 | An erasure or a removal waited for a segment with no copy (K38) | Only a loss in extents could be given up | The segment is written again, which shows the row `Lost`, and `skip-lost` applies | the first test |
+| A missing segment kept its store's health at 503 until it expired (a lead) | The same | The same, for any segment that is damaged or missing on every store | `TestAStoreIsHealthyAgainOnceItsMissingSegmentIsGivenUp` |
 | `init` on three nodes made three clusters | Each looked, and then created | Each reserves all founders, in the order of their ids | `TestInitOnEveryNodeAtOnceCreatesOneCluster` |
 
 The leader could have compared a store's room with an extent's length. But a copy under way lowers that room, so it would have moved copies that were about to finish.

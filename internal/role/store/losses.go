@@ -55,7 +55,7 @@ func (s *Store) Health() error {
 	case !l.reviewed:
 		return errors.New("the store has not yet compared its files with the log")
 	case l.certain > 0:
-		return fmt.Errorf("%d files are missing from extents/, and no other store has them whole: put them back or, after going back to a copy of the folders, run driftwood restore", l.certain)
+		return fmt.Errorf("%d files are missing from extents/, and no other store has them whole: put them back, or give up what cluster status shows as lost; after going back to a copy of the folders, run driftwood restore", l.certain)
 	}
 	return nil
 }

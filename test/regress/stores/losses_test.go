@@ -92,3 +92,15 @@ func TestWhatIsGivenUpStaysSoThroughARestart(t *testing.T) {
 	n.Start(t)
 	w.await(func(c wire.Cluster) bool { return c.Window.Rewritten >= 3 })
 }
+
+func TestAStoreIsHealthyAgainOnceItsMissingSegmentIsGivenUp(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	w.save(3, 500)
+	require.NoError(t, os.Remove(files(n)[0]))
+	w.await(hasLost)
+	require.Error(t, n.Health(t.Context()))
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	harness.AwaitHealth(t, n)
+	w.await(func(c wire.Cluster) bool { return c.UnderReplicated == 0 && len(c.Window.Problems) == 0 })
+}

@@ -191,7 +191,7 @@ func (l *Leader) NextErasure(_ context.Context, r *control.TaskRequest) (*contro
 	target := l.erasure.target
 	l.mu.Unlock()
 	if replace == nil && len(search) == 0 {
-		replace = abandoned(l.State)
+		replace = unwhole(l.State, l.plans.damaged(l.State))
 	}
 	if replace == nil {
 		return &control.Task{Search: search, Stores: l.storesOf(search...), Redactions: target}, nil

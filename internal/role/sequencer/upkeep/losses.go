@@ -107,10 +107,10 @@ func (l *Leader) giveUpDamage() error {
 	return l.giveUp(lost.SeqRange)
 }
 
-// abandoned returns the first segment that is whole only on stores that are written off, if it is not being written again.
-// Trying that saves what the others have of it, or shows the operator what to give up, so that those stores can be removed.
-func abandoned(s State) *model.Segment {
-	summary, ids := s.Summary(), map[model.ExtentID]bool{}
+// unwhole returns the first segment that is among the damaged ids, or whole only on stores that are written off, and is not being written
+// again. Trying that saves what can be had of it, or shows the operator what to give up, so that its stores can be well again, or removed.
+func unwhole(s State, ids map[model.ExtentID]bool) *model.Segment {
+	summary := s.Summary()
 	mayReturn := func(id model.NodeID) bool {
 		n, _ := summary.View.Node(id)
 		return !n.WrittenOff

@@ -49,14 +49,19 @@ func (s *StorePlans) spent(machine State) map[model.ExtentID][]model.NodeID {
 	return spent
 }
 
-// damageProblem names the extents of which every holder has said that it lacks some record, or is "".
-func (s *StorePlans) damageProblem(machine State) string {
+// damaged are the extents of which every holder has said that it lacks some record.
+func (s *StorePlans) damaged(machine State) map[model.ExtentID]bool {
 	damaged := map[model.ExtentID]bool{}
 	for c := range s.salvages(machine) {
 		if !slices.ContainsFunc(c.extent.Stores, func(id model.NodeID) bool { return id != c.store.ID && !slices.Contains(c.from, id) }) {
 			damaged[c.extent.ID] = true
 		}
 	}
+	return damaged
+}
+
+func (s *StorePlans) damageProblem(machine State) string {
+	damaged := s.damaged(machine)
 	if len(damaged) == 0 {
 		return ""
 	}
