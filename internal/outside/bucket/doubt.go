@@ -11,8 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 )
 
-// lateTime is how long after the client has hung up a server is expected to apply a write, if it ever does.
-const lateTime = time.Minute
+// LateTime is how long after the client has hung up a server is expected to apply a write, if it ever does.
+const LateTime = time.Minute
 
 // doubt sees each try of each request, refuses answers that are not the bucket's, and notes the writes whose outcome is not known.
 type doubt struct {
@@ -48,5 +48,5 @@ func (d *doubt) send(request *http.Request) (*http.Response, error) {
 // Unanswered reports whether a write that was sent whole, and got no answer, may still be applied.
 func (b *Bucket) Unanswered() bool {
 	last := b.doubt.last.Load()
-	return last != nil && time.Since(*last) < lateTime
+	return last != nil && time.Since(*last) < LateTime
 }

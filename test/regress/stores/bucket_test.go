@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -138,28 +139,79 @@ func TestAConsumerIsLedPastARottenObject(t *testing.T) {
 	harness.Subscribe(t, n.URL, saved[2].Seq).AwaitHead(t, w.author.DID, w.author.Head.Commit.String())
 }
 
-func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
-	w := newWorld(t)
-	server := w.withBucket()
+// lateUpload relays a record whose first upload is answered by a fault, and returns what applies that upload.
+func (w *world) lateUpload(server *fakebucket.Server, fault fakebucket.Fault) (secret []byte, apply func()) {
 	var taken atomic.Bool
-	apply := make(chan func() error, 1)
+	var key string
+	bodies := make(chan []byte, 1)
 	server.SetFault(func(answer http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, ".segment") || taken.Swap(true) {
 			return false
 		}
-		apply <- deferUpload(server, r)
-		return fakebucket.Refuse(http.StatusGatewayTimeout, "GatewayTimeout")(answer, r)
+		body, _ := io.ReadAll(r.Body) // a short one fails the check below
+		key = strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/")
+		bodies <- body
+		return fault(answer, r)
 	})
-	n := w.add()
-	secret := w.send(1, 500)
-	w.await(archived)
-	n.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	secret = w.send(1, 500)
+	w.eventually("the upload", func() bool { return len(bodies) > 0 })
+	body := <-bodies
+	require.True(w, bytes.Contains(body, secret))
+	return secret, func() {
+		_, err := server.Backend.PutObject(fakebucket.Name, key, map[string]string{}, bytes.NewReader(body), int64(len(body)), nil)
+		require.NoError(w, err)
+	}
+}
+
+var gatewayTimeout = fakebucket.Refuse(http.StatusGatewayTimeout, "GatewayTimeout")
+
+// requireErased applies a late upload once the erasure has done all else.
+func (w *world) requireErased(server *fakebucket.Server, secret []byte, apply func()) {
+	w.first.Do(w.T, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	since := time.Now()
 	w.await(func(c wire.Cluster) bool {
-		return c.Window.Erased == 1 || strings.Contains(c.Window.Erasing, "upload") && !holds(n, secret) && archived(c)
+		if !strings.Contains(c.Window.Erasing, "upload") {
+			since = time.Now()
+		}
+		return c.Window.Erased == 1 || time.Since(since) > 10*time.Second
 	})
-	require.NoError(t, (<-apply)())
+	apply()
 	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
-	require.False(t, server.Holds(t, secret))
+	require.False(w, server.Holds(w.T, secret))
+}
+
+func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	w.add()
+	secret, apply := w.lateUpload(server, gatewayTimeout)
+	w.requireErased(server, secret, apply)
+}
+
+func TestAnErasureWaitsForTheUploadOfAKilledStore(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	n := w.add()
+	secret, apply := w.lateUpload(server, func(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); return true })
+	n.Kill()
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	w.requireErased(server, secret, apply)
+}
+
+func TestAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	n := w.add()
+	secret, apply := w.lateUpload(server, gatewayTimeout)
+	n.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	apply()
+	var broken error
+	if server.Holds(t, secret) {
+		broken = errors.New("the bucket has the record after it was said to be erased")
+	}
+	testkit.OpenBug(t, "W10", broken)
 }
 
 func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
@@ -208,42 +260,4 @@ func TestAnEdgeThatMayOnlyGetIsLedPastAGoneSegment(t *testing.T) {
 	}))
 	edge := w.add("DRIFTWOOD_ROLES=edge", "AWS_ACCESS_KEY_ID=reader")
 	require.Regexp(t, `(?s)OutdatedCursor.*lost from every store.*commit`, edge.Do(t, "tail", "--cursor", "0", "-n", "1"))
-}
-
-func TestAnUploadOfAKilledStoreCanOutliveTheErasure(t *testing.T) {
-	w := newWorld(t)
-	server := w.withBucket()
-	var taken atomic.Bool
-	apply := make(chan func() error, 1)
-	server.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, ".segment") || taken.Swap(true) {
-			return false
-		}
-		apply <- deferUpload(server, r)
-		<-r.Context().Done()
-		return true
-	})
-	n := w.add()
-	secret := w.send(1, 500)
-	w.eventually("the upload", func() bool { return len(apply) > 0 })
-	n.Kill()
-	n.Start(t)
-	harness.AwaitHealth(t, n)
-	n.Do(t, "accounts", "redact", w.author.DID, "--yes")
-	require.NoError(t, (<-apply)())
-	var broken error
-	if server.Holds(t, secret) {
-		broken = errors.New("the bucket has the record after the command has said that it is erased")
-	}
-	testkit.OpenBug(t, "W10", broken)
-}
-
-// deferUpload reads a PUT, and returns what applies it.
-func deferUpload(server *fakebucket.Server, r *http.Request) func() error {
-	body, failure := io.ReadAll(r.Body)
-	return func() error {
-		key := strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/")
-		_, err := server.Backend.PutObject(fakebucket.Name, key, map[string]string{}, bytes.NewReader(body), int64(len(body)), nil)
-		return errors.Join(failure, err)
-	}
 }

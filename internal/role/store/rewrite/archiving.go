@@ -19,6 +19,7 @@ func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.
 	if err != nil {
 		return err
 	}
+	r.trace.leave()
 	return r.Archive.Upload(ctx, s, file)
 }
 

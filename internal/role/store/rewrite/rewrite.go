@@ -51,10 +51,15 @@ type Rewriter struct {
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
 	Log        *slog.Logger
+	// TraceFile is made while an upload is under way.
+	TraceFile string
+
+	trace trace
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
+	r.trace.inherit(r.TraceFile)
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -71,7 +76,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
 			access := r.Archive.Access()
 			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
-			request.Stamp, request.Unanswered = access.Stamp, r.Archive.Unanswered()
+			request.Stamp, request.Unanswered = access.Stamp, r.trace.settle(r.Archive.Unanswered())
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
