@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After `restore` as root the node could not read its folder | The new files were root's | They go to the folder's owner, also after a failure |
+| After `restore` as root the node could not read its folder | The new files were root's | It runs as the folder's owner |
 | `restore` refused a new disk at `sequencer/` | Its `lost+found` counted as a state | It looks for committed entries |
 | `cluster drain ADDR` said that no node has a member's address | The node's own view was still empty | It asks the leader |
 | `hosts add`, `init` and `skip-recovery` were not logged | They never called `record` | They do |

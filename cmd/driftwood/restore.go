@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"driftwood.example/driftwood/internal/node"
+	"driftwood.example/driftwood/internal/node/datadir"
 )
 
 type restoreCommand struct {
@@ -29,9 +30,13 @@ step 2.`
 }
 
 func (c *restoreCommand) Run() error {
-	if err := node.Restore(c.Data, c.Backup, c.FormerVoter); err != nil {
+	path, err := datadir.BecomeOwner(c.Data)
+	if err == nil {
+		err = node.Restore(path, c.Backup, c.FormerVoter)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot restore %s: %w", c.Data, err)
 	}
-	_, err := fmt.Println("Restored. Start the other nodes, and then this one.")
+	_, err = fmt.Println("Restored. Start the other nodes, and then this one.")
 	return err
 }

@@ -25,7 +25,7 @@ func Restore(path string, backup *os.File, formerVoter bool) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, datadir.GiveToOwner(path), dir.Close()) }()
+	defer func() { err = errors.Join(err, dir.Close()) }()
 	stamp, err := dir.Stamp()
 	switch {
 	case err != nil:
@@ -80,7 +80,7 @@ func load(dir *datadir.Dir, stamp datadir.Stamp, backup io.Reader) error {
 		return errors.New("the backup is of another cluster: give --data an empty or new folder")
 	case stamp.Restore != datadir.Unfinished && stamp.Restore != datadir.FromBackup: // those have never run
 		if contents, err := sequencer.Inspect(folder, dir.Record().Node); err != nil || contents.Entries > 0 {
-			return fmt.Errorf("it has a state, which may be newer than the backup: to give that up, delete %s", folder)
+			return fmt.Errorf("it has a state, which may be newer than the backup: to give that up, delete its %s/", datadir.SequencerFolder)
 		}
 	}
 	_, absent := os.Lstat(folder)

@@ -2,46 +2,28 @@ package datadir
 
 import (
 	"errors"
-	"io/fs"
+	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
-// GiveToOwner hands the files that root has made in a data folder to that folder's owner, as whom the node runs.
-func GiveToOwner(path string) error {
-	info, err := os.Stat(path)
-	if err != nil || os.Geteuid() != 0 || !Exists(path) {
-		return nil
+// BecomeOwner makes a process of root's go on as the user whose data folder this is, so that the node can use what
+// it writes. It returns the folder's path from then on, since that user may not be able to pass through its parents.
+func BecomeOwner(path string) (string, error) {
+	info, err := os.Lstat(filepath.Join(path, recordName))
+	if err != nil {
+		info, err = os.Stat(path)
+	}
+	if err != nil || os.Geteuid() != 0 {
+		return path, nil // opening it says what is wrong
 	}
 	owner := info.Sys().(*syscall.Stat_t)
 	if owner.Uid == 0 {
-		return nil
+		return path, nil
 	}
-	give := func(folder string, names ...string) error {
-		root, err := os.OpenRoot(folder)
-		if err != nil {
-			return ignoreMissing(err)
-		}
-		defer root.Close()
-		for _, name := range names {
-			err = errors.Join(err, fs.WalkDir(root.FS(), name, func(name string, entry fs.DirEntry, err error) error {
-				switch {
-				case err != nil:
-					return ignoreMissing(err)
-				case entry.Name() == "lost+found":
-					return fs.SkipDir
-				}
-				return root.Lchown(name, int(owner.Uid), int(owner.Gid))
-			}))
-		}
-		return err
+	if err := errors.Join(os.Chdir(path), syscall.Setgroups(nil), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid))); err != nil {
+		return "", fmt.Errorf("cannot act as its owner, user %d: %w", owner.Uid, err)
 	}
-	return errors.Join(give(path, recordName, lockName), give((&Dir{path: path}).Path(SequencerFolder), "."))
-}
-
-func ignoreMissing(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return ".", nil
 }

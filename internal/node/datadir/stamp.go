@@ -47,8 +47,10 @@ func (d *Dir) stampPath() string { return filepath.Join(d.Path(SequencerFolder),
 
 // RemoveStamp removes the stamp, if there is one.
 func (d *Dir) RemoveStamp() error {
-	if err := os.Remove(d.stampPath()); err != nil {
-		return ignoreMissing(err)
+	if err := os.Remove(d.stampPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	return volume.SyncFolder(vfs.Default, d.Path(SequencerFolder))
 }

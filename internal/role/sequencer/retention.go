@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
@@ -11,13 +12,30 @@ import (
 // retention is the state's. A voter's longer one counts also before Version5, and before the state has heard of it.
 func (o *leadership) retention() time.Duration {
 	summary := o.state.Summary()
-	retention := max(o.Self.Retention, summary.Retention.Kept)
-	for _, n := range summary.View.Nodes {
-		if n.Voter {
-			retention = max(retention, n.Retention)
-		}
+	retention := max(o.Self.Retention, summary.Retention.Kept, votersRetention(summary.View))
+	if !summary.View.Reached(model.Version5) {
+		return max(retention, time.Duration(o.longestRetention.Load()))
 	}
 	return retention
+}
+
+func votersRetention(view *model.View) (longest time.Duration) {
+	for _, n := range view.Nodes {
+		if n.Voter {
+			longest = max(longest, n.Retention)
+		}
+	}
+	return longest
+}
+
+// noteRetention stands in for the state during a rolling upgrade, in which the nodes may be given a lower value too.
+func (s *Service) noteRetention(view *model.View) {
+	if view.Reached(model.Version5) {
+		return
+	}
+	if seen, now := s.longestRetention.Load(), int64(votersRetention(view)); now > seen {
+		s.longestRetention.CompareAndSwap(seen, now) // if that fails, the next heartbeat tries again
+	}
 }
 
 func retentionWarning(summary *state.Summary) string {

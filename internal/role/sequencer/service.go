@@ -71,15 +71,16 @@ type Config struct {
 // Service is one node's sequencer.
 type Service struct {
 	Config
-	state      *state.Machine
-	raft       *consensus.Node
-	contacts   *plan.Heartbeats
-	judge      plan.Judge
-	clock      plan.Clock
-	metrics    *metrics
-	short      atomic.Bool
-	hears      atomic.Int64 // members
-	leadership atomic.Pointer[leadership]
+	state            *state.Machine
+	raft             *consensus.Node
+	contacts         *plan.Heartbeats
+	judge            plan.Judge
+	clock            plan.Clock
+	metrics          *metrics
+	short            atomic.Bool
+	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
+	hears            atomic.Int64 // members
+	leadership       atomic.Pointer[leadership]
 }
 
 // Open opens the replica in cfg.Dir and starts to answer calls.
@@ -155,6 +156,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	// The leadership comes first, so that the bounds of a leader's first heartbeat reply have the jump with which it began.
 	o := s.leadership.Load()
 	summary := s.state.Summary()
+	s.noteRetention(summary.View)
 	beatReply := control.HeartbeatReply{View: summary.View, Removed: summary.WasRemoved(beat.Node.ID)}
 	if !beatReply.Removed {
 		s.contacts.Record(beat, time.Now())

@@ -40,7 +40,11 @@ func (o *leadership) upgrade() error {
 	if err != nil {
 		return err
 	}
-	if _, err := o.commit(o.ctx, &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps, Gaps: gaps}); err != nil {
+	command := &state.Command{Upgrade: common, Jumps: summary.Bounds.Jumps, Gaps: gaps}
+	if common >= model.Version5 {
+		command.Retention = time.Duration(o.longestRetention.Load())
+	}
+	if _, err := o.commit(o.ctx, command); err != nil {
 		return err
 	}
 	o.Log.Info("the cluster has moved to a new version", "version", common)

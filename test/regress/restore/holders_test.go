@@ -119,3 +119,30 @@ func TestACopyOfAFolderDeletesNothingOfTheOriginals(t *testing.T) {
 	w.requireGoesOn(saved)
 	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
+
+func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.found().flow(head)
+	w.awaitStatus(head, allRewritten)
+	prompt := w.addStore(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.UnderReplicated == 0 && len(w.files(prompt)) == c.Window.Segments })
+	backup := w.backup()
+	w.flow(head)
+	w.awaitStatus(head, allRewritten)
+	files := w.files(store)
+	w.stop(prompt)
+	w.goBack(head, backup)
+	w.start(prompt, head)
+	w.flow(head)
+	head.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+	w.awaitStatus(head, func(c wire.Cluster) bool {
+		require.Zero(t, c.Window.Erased)
+		return strings.Contains(c.Window.Erasing, store.ClusterAddr)
+	})
+	w.start(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	for _, file := range files {
+		require.NoFileExists(t, file)
+	}
+}

@@ -198,13 +198,19 @@ func TestARestoreByRootOntoADiskOfItsOwnLeavesTheFoldersOwner(t *testing.T) {
 	owner := os.Geteuid()
 	if owner == 0 {
 		owner = 61234
-		require.NoError(t, os.Chown(n.Data, owner, owner))
+		require.NoError(t, errors.Join(os.Chown(n.Data, owner, owner), os.Chown(stateOf(n), owner, owner)))
 	}
+	stranger := filepath.Join(stateOf(n), ".stranger")
+	require.NoError(t, os.WriteFile(stranger, nil, 0o600))
 	require.NoError(t, w.restore(n, backup))
 	require.DirExists(t, filepath.Join(stateOf(n), "state"))
 	require.NoError(t, filepath.Walk(n.Data, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Name() != "lost+found" {
-			require.EqualValues(t, owner, info.Sys().(*syscall.Stat_t).Uid, path)
+		if err == nil {
+			want := owner
+			if path == stranger || info.Name() == "lost+found" {
+				want = os.Geteuid()
+			}
+			require.EqualValues(t, want, info.Sys().(*syscall.Stat_t).Uid, path)
 		}
 		return err
 	}))
@@ -269,4 +275,26 @@ func TestChangesAreLoggedAndANodeWithNoViewDeniesNoMember(t *testing.T) {
 	w.start(store)
 	_, err := store.Try(t, "cluster", "drain", head.ClusterAddr, "--undo")
 	require.ErrorContains(t, err, "leader")
+}
+
+func TestTheOnlySeedAsksTheVotersThatItKnew(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	seed := w.nodes[0]
+	for _, n := range w.nodes {
+		n.Join = []string{seed.ClusterAddr}
+	}
+	w.found().awaitStatus(seed, voters(3))
+	w.stop(seed)
+	older := w.copyOf(stateOf(seed))
+	w.start(seed)
+	saved := w.flow(seed)
+	w.stop(seed)
+	require.NoError(t, w.restore(seed))
+	w.start(seed)
+	w.awaitWaiting(seed, "the cluster lives on")
+	w.stop(seed)
+	w.putState(seed, older)
+	w.start(seed)
+	w.requireGoesOn(saved)
 }

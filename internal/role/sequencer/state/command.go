@@ -50,6 +50,7 @@ type Command struct {
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of
+	Retention    time.Duration        `cbor:",omitempty"` // goes with Upgrade to Version5: the longest that the leader has seen
 	Gaps         []model.Jump         `cbor:",omitempty"` // goes with Upgrade: what Machine.Gaps gave
 
 	// Result is set when the command is applied.

@@ -59,6 +59,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 			m.storage.DoubtPinned()
 		}
 	case c.Upgrade != 0:
+		m.ledger.Totals.Retention.Kept = max(m.ledger.Totals.Retention.Kept, c.Retention)
 		m.upgrade(c.Upgrade, c.Jumps, c.Gaps)
 	case c.Segment != nil:
 		r.Segment, r.Err = m.storage.ChangeSegment(c.Segment)

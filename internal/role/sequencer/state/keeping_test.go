@@ -25,10 +25,27 @@ func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
 	require.False(t, unknown(500) || unknown(2005) || r.Summary().MayHaveUnknown())
 }
 
+func TestAnErasureEndsTheKeepingOfUnknownFiles(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{FirstSeq: 1000})
+	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+	require.True(t, r.Summary().IsUnknown(500))
+	r.must(Command{Erased: 1})
+	r.must(Command{FirstSeq: 2000})
+	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(500), r.Summary().IsUnknown(1500)})
+}
+
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{Disband: true})
 	require.True(t, r.Summary().IsUnknown(r.extent))
+}
+
+func TestAnUpgradeBringsTheRetentionFromBeforeIt(t *testing.T) {
+	r := newRigAt(t, model.Version4)
+	r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles, Retention: time.Second, Voter: true}}})
+	r.must(Command{Upgrade: model.Version5, Retention: time.Hour})
+	require.Equal(t, ledger.Retention{Kept: time.Hour, Lower: time.Second}, r.Summary().Retention)
 }
 
 func TestTheRetentionFallsOnlyOnceItHasStood(t *testing.T) {

@@ -15,16 +15,24 @@ import (
 // returnTime is how long after a restore the stores that it forgot are awaited. An operator cannot drain one, since it is no member.
 const returnTime = 5 * time.Minute
 
+// absentStore is the address of one that is still awaited, or "".
+func absentStore(summary *state.Summary) string {
+	for _, unknown := range summary.Unknown {
+		for _, former := range unknown.Stores {
+			back := slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.ID == former.ID || n.Addr == former.Addr })
+			if !back && summary.Now-unknown.Since < returnTime {
+				return former.Addr
+			}
+		}
+	}
+	return ""
+}
+
 // unheard names a store that may have such files, and has not said so.
 func (l *Leader) unheard(summary *state.Summary) error {
 	members := summary.View.Nodes
-	for _, unknown := range summary.Unknown {
-		for _, former := range unknown.Stores {
-			back := slices.ContainsFunc(members, func(n model.Node) bool { return n.ID == former.ID || n.Addr == former.Addr })
-			if !back && summary.Now-unknown.Since < returnTime {
-				return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", former.Addr, returnTime)
-			}
-		}
+	if addr := absentStore(summary); addr != "" {
+		return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", addr, returnTime)
 	}
 	for _, n := range members {
 		if l.hasFiles(n) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {

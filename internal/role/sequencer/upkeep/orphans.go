@@ -41,7 +41,7 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing bool) (keep [
 	}
 	slices.Sort(keep)
 	spared := spare(summary, offered, keep, erasing)
-	rival, kept := hasRival(summary, offered.Recent), spared
+	rival, kept := hasRival(summary, offered), spared
 	if rival {
 		kept = offered.Files
 	}

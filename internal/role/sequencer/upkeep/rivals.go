@@ -2,8 +2,10 @@ package upkeep
 
 import (
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
@@ -12,10 +14,18 @@ const rivalWarning = "another relay writes to the same --archive, from a copy of
 
 // hasRival reports whether another history has written to the archive beside this one, and not before it. Each still needs
 // the segments that they have in common, and neither can tell which is the copy, so neither may delete anything.
-func hasRival(summary *state.Summary, recent []control.Written) bool {
-	return slices.ContainsFunc(recent, func(object control.Written) bool {
-		return object.ID > summary.LastExtent || slices.ContainsFunc(summary.Unknown, func(skipped ledger.UnknownIDs) bool {
-			return skipped.Has(object.ID) && !skipped.At.IsZero() && object.At.After(skipped.At)
+// A copy of the prefix dates every object anew, so the events in one must be later than the jump too.
+func hasRival(summary *state.Summary, offered *control.Orphans) bool {
+	written := map[model.ExtentID]time.Time{}
+	for _, object := range offered.Recent {
+		if object.ID > summary.LastExtent {
+			return true
+		}
+		written[object.ID] = object.At
+	}
+	return slices.ContainsFunc(offered.Runs, func(run model.Segment) bool {
+		return slices.ContainsFunc(summary.Unknown, func(skipped ledger.UnknownIDs) bool {
+			return skipped.Has(run.ID) && !skipped.At.IsZero() && written[run.ID].After(skipped.At) && run.LastMicros > skipped.At.UnixMicro()
 		})
 	})
 }

@@ -2,11 +2,13 @@ package upkeep
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -41,4 +43,20 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 	s.summary.Unknown = nil
 	require.Empty(t, keeps(0, false))
 	require.Empty(t, orphans.Unread(s.summary.View))
+}
+
+func TestOnlyLaterEventsThatWereUploadedLaterShowARival(t *testing.T) {
+	jump := time.Unix(1.8e9, 0)
+	summary := &state.Summary{Totals: ledger.Totals{LastExtent: 1010, Unknown: []ledger.UnknownIDs{{After: 9, Last: 1000, At: jump, Expired: true}}}}
+	rival := func(id model.ExtentID, event, upload time.Duration) bool {
+		return hasRival(summary, &control.Orphans{
+			Runs:   []model.Segment{{ID: id, Contents: model.Contents{LastMicros: jump.Add(event).UnixMicro()}}},
+			Recent: []control.Written{{ID: id, At: jump.Add(upload)}},
+		})
+	}
+	require.True(t, rival(20, time.Second, time.Minute))
+	require.True(t, rival(2000, time.Second, time.Minute), "it has jumped later")
+	require.False(t, rival(1005, time.Second, time.Minute), "this history wrote it")
+	require.False(t, rival(20, -time.Minute, time.Minute), "the prefix was copied")
+	require.False(t, rival(20, time.Second, -time.Minute), "the lost history's clock was fast")
 }

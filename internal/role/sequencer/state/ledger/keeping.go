@@ -14,6 +14,8 @@ type UnknownIDs struct {
 	At          time.Time     `cbor:",omitzero"` // of the jump that skipped them, if one did
 	// Expired is set one retention later, and their files are then kept no longer.
 	Expired bool `cbor:",omitempty"`
+	// Erased is Redactions.Erased at that time. The next erasure ends their keeping too, also on a store that turns up later.
+	Erased uint64 `cbor:",omitempty"`
 	// Stores are those that a restore forgot, which may have any file.
 	Stores []model.Node `cbor:",omitempty"`
 }
@@ -23,7 +25,7 @@ func (u UnknownIDs) Has(id model.ExtentID) bool { return u.After < id && id <= u
 
 // IsUnknown reports whether a file that the state does not name is to be kept all the same.
 func (t *Totals) IsUnknown(id model.ExtentID) bool {
-	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && u.Has(id) })
+	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && u.Erased == t.Redactions.Erased && u.Has(id) })
 }
 
 // MayHaveUnknown reports whether any id is.
