@@ -155,6 +155,9 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 }
 
 func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, vitals func(model.NodeID) control.Vitals) string {
+	if addr := absentStore(summary); addr != "" {
+		return "waiting for the store " + addr + " to return after the restore"
+	}
 	for _, n := range summary.View.Nodes {
 		own := vitals(n.ID)
 		former := own.Stored > 0 || n.Down && own.Version == 0 // it has given up the role, or may have
