@@ -22,6 +22,9 @@ A resync also went to the head of its export, however much newer that was than t
 - A patience of 60 s for a named commit: the scenarios allow a feed 45 s to settle.
 - The events' own `time` as the stream's clock: see [N55](bug-N55-event-times.md).
 
+**Failed on the way.** A sweep no longer waits for all events to settle, so it could record an epoch as compared that a new reader then used again, for a real reset.
+One seed in 1,500 of the accounts' simulation showed it. Only a settled epoch is recorded.
+
 **Cost.** On a silent host a gap is mended after about 15 s, and a lost last commit after 30 s, where both took 3 to 5 s. A busy host is as quick as before.
 `make test` waits about that much longer in ten tests.
 

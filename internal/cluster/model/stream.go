@@ -46,3 +46,11 @@ func (p StreamPosition) StartingAt(moment time.Time) StreamPosition {
 
 // IsCounter reports a rev from before the protocol, which says nothing of when it was made.
 func IsCounter(rev tid.TID) bool { return rev != 0 && rev.Time().Year() < 2020 }
+
+// Unsettled, as StreamProgress.Settled, is below any cursor: an earlier epoch is not done.
+const Unsettled = Live - 1
+
+// HasSettled reports whether an epoch is sure to last. Until then a new reader could give its number to another.
+func (p StreamProgress) HasSettled(epoch uint32) bool {
+	return p.Epoch >= epoch && p.Settled != Unsettled
+}

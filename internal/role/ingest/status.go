@@ -123,7 +123,7 @@ func (s *status) progress() model.StreamProgress {
 	defer s.mu.Unlock()
 	progress := model.StreamProgress{Epoch: s.read.Epoch, Read: s.read.Cursor, Settled: s.settled.Cursor, Connected: s.report.Connected, StreamPace: s.pace.StreamPace}
 	if s.settled.Epoch != s.read.Epoch {
-		progress.Settled = model.Live - 1 // below any cursor: the earlier epoch is not done
+		progress.Settled = model.Unsettled
 	}
 	if s.activity == listening {
 		progress.IdleSince = s.since

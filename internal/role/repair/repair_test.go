@@ -22,8 +22,19 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 )
 
-func TestEachKindOfCheck(t *testing.T) {
-	w := newWorld(t)
+func TestBusyHost(t *testing.T) { eachKindOfCheck(t, newWorld(t)) }
+
+func TestQuietHost(t *testing.T) {
+	w, hourAgo := newWorld(t), time.Now().Add(-time.Hour)
+	w.do(func() {
+		w.progress.Advanced, w.progress.IdleSince, w.echoes = hourAgo, hourAgo, true
+		w.progress.Clock = time.Now().Add(time.Minute) // it has reached every rev, which spares the test a wait
+	})
+	eachKindOfCheck(t, w)
+	w.do(func() { require.NotZero(t, w.calls["redial"]) })
+}
+
+func eachKindOfCheck(t *testing.T, w *world) {
 	healthy, _ := w.add("healthy", 0)
 	lost, _ := w.add("lost", 2)
 	rotated, _ := w.add("rotated", 0)
@@ -345,4 +356,17 @@ func TestLargeExportsThatWaitLeaveRoomForSmallOnes(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	small, _ := w.add("small", 1)
 	w.requireEnd(small, model.Resynced)
+}
+
+func TestAnEpochThatMayNotLastIsNotRecordedAsCompared(t *testing.T) {
+	w := newWorld(t)
+	w.host.Marked = 0
+	w.do(func() { w.progress.Epoch, w.progress.Settled, w.othersWait = 2, model.Unsettled, true })
+	w.repairer.Watch(w.host)
+	require.Eventually(t, func() (swept bool) {
+		h := w.repairer.host(w.host.ID)
+		h.locked(func() { swept = h.state.Compared == 2 })
+		return swept
+	}, time.Minute, time.Millisecond)
+	w.do(func() { require.Zero(t, w.compared) })
 }

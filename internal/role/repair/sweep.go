@@ -31,7 +31,8 @@ const (
 func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.state.Position.Epoch = max(h.state.Position.Epoch, progress.Epoch)
+	// A reader that is evicted goes back, and may use the same epochs again.
+	h.state.Position.Epoch, h.state.Compared = progress.Epoch, min(h.state.Compared, progress.Epoch)
 	state := h.state
 	h.sweeps.Observe(progress, now)
 	switch {
@@ -49,6 +50,9 @@ func (h *host) sweep(state model.Host) {
 		return
 	}
 	record := func() error {
+		if progress, _ := h.config.Streams().Progress(h.id); !progress.HasSettled(state.Position.Epoch) {
+			return nil // the next reader compares again
+		}
 		_, err := control.Call(h.ctx, h.config.Control, control.Compared, &control.Comparison{Host: h.id, Epoch: state.Position.Epoch})
 		return err
 	}

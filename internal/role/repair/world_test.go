@@ -36,6 +36,8 @@ type world struct {
 	repos              map[string]*atptest.Account
 	accounts           map[string]*model.Account
 	progress           model.StreamProgress
+	othersWait         bool                        // only other accounts hold Settled back
+	echoes             bool                        // a new connection brings our last event, and no more
 	methods            map[string]http.HandlerFunc // replace the honest ones
 	calls              map[string]int
 	findings           []model.Finding
@@ -222,10 +224,15 @@ func (w *world) Progress(model.HostID) (p model.StreamProgress, ok bool) {
 }
 
 func (w *world) Redial(model.HostID, time.Time) bool {
-	w.do(func() { w.calls["redial"]++ })
+	w.do(func() {
+		if w.calls["redial"]++; w.echoes {
+			w.progress.Opened, w.progress.IdleSince, w.progress.Begun = time.Now(), time.Now(), true
+		}
+	})
 	return true
 }
 
-func (w *world) AwaitJudged(context.Context, model.HostID, string, model.StreamPosition) bool {
-	return false
+func (w *world) AwaitJudged(context.Context, model.HostID, string, model.StreamPosition) (judged bool) {
+	w.do(func() { judged = w.othersWait })
+	return judged
 }

@@ -291,7 +291,7 @@ func (r *reader) pass(f *frame) {
 func (r *reader) progress() model.StreamProgress {
 	progress := model.StreamProgress{Epoch: r.passed.Epoch, Read: r.passed.Cursor, Settled: r.settled.Cursor, Connected: r.connected, IdleSince: r.idleSince, StreamPace: r.pace.StreamPace}
 	if r.settled.Epoch != r.passed.Epoch {
-		progress.Settled = model.Live
+		progress.Settled = model.Unsettled
 	}
 	return progress
 }

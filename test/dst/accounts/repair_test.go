@@ -326,7 +326,9 @@ func (p *repairer) sweepIfDue() {
 		p.tally["differing list"]++
 		p.leader.commit(&state.Command{Suspect: &control.Suspicion{Host: record.ID, DIDs: suspects, Reason: "the list differs"}})
 	}
-	p.leader.commit(&state.Command{Compared: &control.Comparison{Host: record.ID, Epoch: record.Position.Epoch}})
+	if p.progress().HasSettled(record.Position.Epoch) {
+		p.leader.commit(&state.Command{Compared: &control.Comparison{Host: record.ID, Epoch: record.Position.Epoch}})
+	}
 	p.sweeps.Ended(began, p.clock())
 	p.record.Compared = max(p.record.Compared, record.Position.Epoch)
 }

@@ -38,6 +38,7 @@ type Question struct {
 	// named is the time of the rev in the answer, by the host's clock.
 	named time.Time
 	clock time.Time
+	epoch uint32
 	read  int64
 }
 
@@ -59,7 +60,7 @@ type CatchUp struct {
 
 // Ask begins the wait for what a host had done when it named a rev, or none. Observe comes first.
 func (c *CatchUp) Ask(named tid.TID) Question {
-	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, read: c.progress.Read}
+	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, epoch: c.progress.Epoch, read: c.progress.Read}
 	c.Named(named, c.now)
 	return q
 }
@@ -112,7 +113,7 @@ func (c *CatchUp) Since(q Question) Evidence {
 		return CaughtUp
 	case silent && c.now.After(turn) && (!p.Clock.Before(q.named) || c.now.Sub(c.due(q)) >= overdue):
 		return CaughtUp
-	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Read-q.read >= farEnough):
+	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Epoch == q.epoch && p.Read-q.read >= farEnough):
 		return MovedOn
 	}
 	return Behind

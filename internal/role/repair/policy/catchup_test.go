@@ -107,27 +107,29 @@ func TestCatchUp(t *testing.T) {
 		scene
 		within time.Duration
 	}{
-		"busy":                          {scene{gap: second}, 4 * second},
-		"late":                          {scene{gap: second, late: 40 * second}, 45 * second},
-		"hours late":                    {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
-		"quiet and hours late":          {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
-		"late, with a fast clock":       {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
-		"late, with a slow clock":       {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
-		"a status on a late stream":     {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
-		"a status, with a slow clock":   {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
-		"a status behind a backlog":     {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
-		"a backlog, with a slow clock":  {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
-		"late, and stamped as sent":     {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
-		"times of another zone":         {scene{gap: second, zone: -5 * hour}, 4 * second},
-		"no commits to go by":           {scene{gap: second, notices: 1}, overdue + 2*second},
-		"lost, on short connections":    {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
-		"stalled":                       {scene{gap: second, stalls: true}, 6 * second},
-		"stalled, and slow to begin":    {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
-		"lost":                          {scene{gap: minute, lost: true}, overdue + second},
-		"lost, with a slow clock":       {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
-		"lost on a late stream":         {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
-		"lost, and a dial brings none":  {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
-		"lost, with no event to repeat": {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
+		"busy":                            {scene{gap: second}, 4 * second},
+		"late":                            {scene{gap: second, late: 40 * second}, 45 * second},
+		"hours late":                      {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
+		"quiet and hours late":            {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
+		"late, with a fast clock":         {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
+		"late, with a slow clock":         {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
+		"a status on a late stream":       {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
+		"a status, with a slow clock":     {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
+		"a status behind a backlog":       {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
+		"a backlog, with a slow clock":    {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
+		"late, and stamped as sent":       {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
+		"times of another zone":           {scene{gap: second, zone: -5 * hour}, 4 * second},
+		"no commits to go by":             {scene{gap: second, notices: 1}, overdue + 2*second},
+		"lost, on short connections":      {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
+		"busy, with a slow clock":         {scene{gap: second, skew: -24 * hour}, patience + 5*second},
+		"busy, with a clock an hour slow": {scene{gap: second, skew: -hour}, patience + 5*second},
+		"stalled":                         {scene{gap: second, stalls: true}, 6 * second},
+		"stalled, and slow to begin":      {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
+		"lost":                            {scene{gap: minute, lost: true}, overdue + second},
+		"lost, with a slow clock":         {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
+		"lost on a late stream":           {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
+		"lost, and a dial brings none":    {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
+		"lost, with no event to repeat":   {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			after, brought, dials := test.play(t)
@@ -164,4 +166,20 @@ func TestAHostThatPausesForAMinuteLosesNoCommit(t *testing.T) {
 		lost = fmt.Errorf("its commit counts as lost after %v", after)
 	}
 	testkit.OpenBug(t, "L10", lost)
+}
+
+func TestSeqsShowThatAStreamHasMovedOnOnlyWithinAnEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		epoch uint32
+		read  int64
+		want  Evidence
+	}{"too few": {0, 9 + farEnough, Behind}, "enough": {0, 10 + farEnough, MovedOn}, "of another epoch": {1, 10 + farEnough, Behind}} {
+		var c CatchUp
+		p := model.StreamProgress{Read: 10, Connected: true}
+		c.Observe(p, epoch)
+		q := c.Ask(head(0).Rev)
+		p.Epoch, p.Read, p.Advanced = test.epoch, test.read, at(3)
+		c.Observe(p, at(3))
+		require.Equal(t, test.want, c.Since(q), name)
+	}
 }

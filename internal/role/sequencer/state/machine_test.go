@@ -39,8 +39,9 @@ func image(t require.TestingT, m *Machine) []byte {
 
 // randomHistory has commits arrive in any order, among moves, status changes, takedowns and resyncs.
 func randomHistory(t *rapid.T, r *rig) {
+	longAgo := tid.TID(start.AddDate(-1, 0, 0).UnixMicro()) << 10
 	anyHost, anyRev := rapid.SampledFrom([]model.HostID{hostA, hostA, hostA, hostB}), rapid.Custom(func(t *rapid.T) tid.TID {
-		return max(r.get(alice).Head.Rev, 2) + tid.TID(rapid.IntRange(0, 4).Draw(t, "ahead")) - 1
+		return max(r.get(alice).Head.Rev, longAgo) + tid.TID(rapid.IntRange(0, 4).Draw(t, "ahead")) - 1
 	})
 	for range 60 {
 		switch rev := anyRev.Draw(t, "rev"); rapid.IntRange(0, 11).Draw(t, "step") {
@@ -66,7 +67,6 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 		randomHistory(t, r)
 		var at, since, rev tid.TID
 		var status string
-		owed := true // one #sync may repeat the head, for a commit from before the first
 		for _, event := range r.feed() {
 			if event == "alice own identity" {
 				continue
@@ -78,10 +78,6 @@ func TestFeedChainsWhateverArrives(t *testing.T) {
 				continue
 			}
 			require.Contains(t, []string{"", `""`}, status, "%s while inactive", event)
-			if owed && rev == at && strings.HasPrefix(event, "alice own sync") {
-				owed = false
-				continue
-			}
 			require.Greater(t, rev, at)
 			at = rev
 		}
