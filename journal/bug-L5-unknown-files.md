@@ -25,9 +25,9 @@ A jump now records the ids that it skips (`state/storage/unknown.go`), and a res
 
 ## A copy that shares the bucket (K3)
 
-A lease in the bucket needs a write every few seconds, leaves versions behind, delays deletion after each restart, and goes to the copy whenever the original pauses. The listing serves instead: an object of the last hour, with an id that this history did not issue, written after the jump that skipped it, shows a running rival (`upkeep/rivals.go`). Neither can tell which is the copy, so whichever sees the other deletes nothing, and warns. A new leader's full sweeps start close together, so a copy sees the original before a lower retention can apply. Both feeds go on.
+A lease in the bucket needs a write every few seconds, leaves versions behind, delays deletion after each restart, and goes to the copy whenever the original pauses. The listing serves instead: an object of the last hour, with an id that this history did not issue, uploaded after the jump that skipped it and with events from after that, shows a running rival (`upkeep/rivals.go`). Neither can tell which is the copy, so whichever sees the other deletes nothing, and warns. A new leader's full sweeps start close together, so a copy sees the original before a lower retention can apply. Both feeds go on.
 
-Left open: a copy sees nothing while the original uploads nothing. And if the two jump within moments of each other, their seqs can meet, and after its next jump one could read the other's segment for its own. Neither was staged.
+Left open: a copy sees nothing while the original uploads nothing, and a redaction or a short retention there then deletes their common segments (`TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`, expected to fail). A lease would close that. And if the two jump within moments of each other, their seqs can meet, and after its next jump one could read the other's segment for its own. That was not staged.
 
 **Cost.** Version 5. After a restore, the later events take their room for one retention. A restore waits for every `--join` address, or `skip-recovery`. Two small synced writes a minute on each sequencer. About seven more listings of the bucket for each new leader.
 

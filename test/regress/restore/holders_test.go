@@ -4,6 +4,7 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // awaitProblem fails if any events are called lost meanwhile.
@@ -145,4 +147,25 @@ func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 	for _, file := range files {
 		require.NoFileExists(t, file)
 	}
+}
+
+// Only an upload shows the original, and it has nothing to upload.
+func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	w.flow(original)
+	w.awaitFiles(allArchived)
+	needed := w.objects(server)[0]
+	w.stop(original)
+	twin.Data, twin.Env = w.copyOf(original.Data), original.Env
+	w.start(original, twin)
+	harness.AwaitHealth(t, original, twin)
+	said, _ := twin.Try(t, "accounts", "redact", w.account.DID, "--yes") // it is right to fail
+	var broken error
+	if !slices.Contains(w.objects(server), needed) {
+		broken = fmt.Errorf("the copy has deleted %s, and said: %s", needed, said)
+	}
+	testkit.OpenBug(t, "K3", broken)
 }
