@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/admit"
+	"driftwood.example/driftwood/internal/role/edge/pace"
 )
 
 const (
@@ -295,7 +296,7 @@ func TestASlowConsumerOfRecordsIsToldSo(t *testing.T) {
 	for range 700 {
 		w.log.sequence(payload, 0, 1)
 	}
-	w.awaitStall(t, 1, 400*time.Millisecond)
+	w.awaitStall(t, 1, pace.LateAfter) // only then is a cause given
 	require.Equal(t, "limited by how fast it reads", w.Consumers()[0].Problem)
 	for previous := int64(0); ; {
 		r := l.record()
