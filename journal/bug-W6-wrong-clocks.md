@@ -13,12 +13,14 @@ A later answer of the directory replaces it only if the node's wall clock agrees
 No ingest session begins on an unproved clock while the feed waits for the directory anyway.
 
 **Jumps** (the lead at `plan/jump.go`, which a later check reproduced as N110, and the case `first-seq-falls` of W3). The target was the clock plus as many strides of 3.5 years as the head needed *today*, so one state jumped lower on a later day,
-and one start with a slow clock added a stride that earlier backups lacked. The state now records its strides. Only `--first-seq` adds any, and a clock that is behind the head jumps a minute's worth.
+and one start with a slow clock added a stride that earlier backups lacked. The state now records its strides. A clock that is behind the head is first checked against the directory's.
 For older states the number is worked out from the times of their jumps and head.
 
 **Options left.** An offset in place of strides heals by itself, but would jump below seqs that afaf386 gave after a `--first-seq`. Stopping the feed when a lone node and the directory disagree is safe, but lets a bad header stop a relay for good.
 
-**Cost and limits.** One `HEAD` request when no majority exists, and one each 5 s while the clocks differ. A directory that hangs delays a lone node's start by 2 s. A lone node whose directory has the wrong time at its start now goes by that, and warns.
+**Cost and limits.** One `HEAD` request when no majority exists, and one each 5 s while the clocks differ. A directory that hangs delays a lone node's start by 2 s.
 With `--directory-outage=flow`, or a directory that sends no `Date`, a lone node's own clock counts as before. The state has a new field, from version 5 on.
+
+The first version of this fix caused [N91](bug-N91-clocks-put-right.md), [N92](bug-N92-blind-jump.md) and [N93](bug-N93-wrong-date.md).
 
 **Tests.** `plan/clock_test.go`, `plan/jump_test.go`, and `TestALoneNodeWithAWrongClockGoesByTheDirectorys` (regress/leader), which fails at afaf386. The three cases and `first-seq-falls` hold.

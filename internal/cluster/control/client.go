@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -72,6 +73,16 @@ func (c *Client) Now() time.Time {
 		return time.Now()
 	}
 	return c.beatReply.Time.Add(time.Since(c.heard))
+}
+
+// Latest is the time to judge revs by. It is Now, unless this node's clock has leapt ahead of that: the
+// cluster may have yet to learn that it was put right, or that the machine slept, and a commit that is refused is lost.
+func (c *Client) Latest() time.Time {
+	now, wall := c.Now(), time.Now().Round(0)
+	if wall.After(now) && !model.ClocksAgree(wall, clock.Now()) {
+		return wall
+	}
+	return now
 }
 
 // Leader is the member that last answered as leader, or 0.

@@ -21,3 +21,8 @@ func (c *Client) Date(ctx context.Context) (time.Time, error) {
 	}
 	return *first.Load(), nil
 }
+
+// DateAt returns a host's time, to hold against the directory's.
+func (c *Client) DateAt(ctx context.Context, host string) (time.Time, error) {
+	return c.web.Date(ctx, c.web.HostURL(host)+"/xrpc/_health")
+}

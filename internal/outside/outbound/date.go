@@ -2,10 +2,14 @@ package outbound
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
 )
+
+// ErrNoDate reports an answer that does not tell the time.
+var ErrNoDate = errors.New("the answer has no date")
 
 // Date returns a server's time, to the second, whatever the status of its answer.
 func (c *Client) Date(ctx context.Context, address string) (time.Time, error) {
@@ -20,6 +24,9 @@ func (c *Client) Date(ctx context.Context, address string) (time.Time, error) {
 	}
 	defer response.Body.Close()
 	date, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		return time.Time{}, ErrNoDate
+	}
 	cached, _ := strconv.ParseUint(response.Header.Get("Age"), 10, 31) // only a cache gives one
-	return date.Add(time.Duration(cached) * time.Second), err
+	return date.Add(time.Duration(cached) * time.Second), nil
 }

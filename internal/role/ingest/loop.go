@@ -141,7 +141,7 @@ func (l *loop) startChecks() {
 
 func (l *loop) verify() {
 	for group := range l.checks {
-		work.Do(work.Verify, func() { triage.Verify(group, l.config.Verifier.Events, l.config.Control.Now()) })
+		work.Do(work.Verify, func() { triage.Verify(group, l.config.Verifier.Events, l.config.Control.Latest()) })
 		l.verified <- group
 	}
 }

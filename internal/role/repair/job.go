@@ -117,7 +117,7 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	j.past.Heard(facts, asked)
 	stream := j.beginWait(j.did, facts.Answer.Rev)
 	for {
-		facts.Now = j.config.Control.Now()
+		facts.Now = j.config.Control.Latest()
 		var err error
 		switch decision := policy.Judge(facts); decision.Action {
 		case policy.Wait:

@@ -133,7 +133,7 @@ func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 	if err := j.reread(ctx); err != nil {
 		return model.Finding{}, err
 	}
-	j.facts.Now = j.config.Control.Now()
+	j.facts.Now = j.config.Control.Latest()
 	if policy.Judge(&j.facts).Action != policy.Resync {
 		return model.Finding{}, errors.New("the account changed while it waited to be fetched")
 	}
@@ -212,5 +212,5 @@ func (j *job) verify(ctx context.Context, repo *export.Repo) (verify.Head, []byt
 		turn = work.Enter(work.Upkeep)
 		return ctx.Err()
 	}
-	return repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Now())
+	return repo.Verify(j.did, j.facts.Current.Identity.Key, j.config.Verifier, j.config.Control.Latest())
 }

@@ -2,18 +2,25 @@ package sequencer
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
-	// dateTimeout is how long a leader whose clock no peer bears out waits for the directory's.
+	// dateTimeout is how long a leader whose clock no peer bears out waits for another's.
 	dateTimeout  = 2 * time.Second
 	dateInterval = 5 * time.Second
+	// arbiters is how many hosts are asked, if the directory's time is no node's.
+	arbiters = 3
 )
 
 // now dates commands, and so events and jumps. No single wall clock can make it leap.
@@ -21,20 +28,70 @@ func (s *Service) now() time.Time { return s.clock.Now(time.Now()).UTC() }
 
 func (s *Service) compareClocks() {
 	summary, now := s.state.Summary(), time.Now()
-	s.clock.Observe(clock.Now(), s.contacts.Clocks(summary.View, now), time.UnixMicro(summary.NextMicros), now)
+	s.clock.Observe(plan.Face{Wall: now.Round(0), Believed: clock.Now()}, s.contacts.Clocks(summary.View, now), time.UnixMicro(summary.NextMicros), now)
 }
 
-// checkClock asks the directory for the time, if the nodes cannot settle it.
-func (o *leadership) checkClock() error {
-	if o.compareClocks(); !o.clock.Doubts(time.Now(), time.Now()) {
-		return nil
+// checkClock asks the outside for the time, if the nodes cannot settle it. It reports whether the directory was out of reach.
+func (o *leadership) checkClock() (unreached bool) {
+	if o.compareClocks(); !o.clock.Doubts(time.Now()) {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(o.ctx, dateTimeout)
 	defer cancel()
-	// Health says so if the directory does not answer, and one that tells no time leaves the nodes' clocks to count.
-	if date, err := o.Directory.Date(ctx); err == nil {
-		o.clock.Consult(date, time.Now(), time.Now())
-		o.compareClocks()
+	date, err := o.Directory.Date(ctx)
+	if err != nil {
+		return !errors.Is(err, outbound.ErrNoDate)
+	}
+	var hosts []time.Time
+	if !o.clock.Shows(date, time.Now()) {
+		asked := time.Now()
+		hosts = o.datesOfHosts()
+		date = date.Add(time.Since(asked))
+	}
+	o.clock.Consult(date, hosts, time.Now())
+	o.compareClocks()
+	return false
+}
+
+func (o *leadership) datesOfHosts() []time.Time {
+	busiest := slices.DeleteFunc(slices.SortedFunc(o.state.Hosts(0), model.BusiestFirst), func(h model.Host) bool { return h.Banned })
+	ctx, cancel := context.WithTimeout(o.ctx, dateTimeout)
+	defer cancel()
+	dates := make([]time.Time, min(len(busiest), arbiters))
+	var asking sync.WaitGroup
+	for i := range dates {
+		asking.Go(func() { dates[i], _ = o.Directory.DateAt(ctx, busiest[i].Name) }) // one that gives none has no voice
+	}
+	asking.Wait()
+	return slices.DeleteFunc(dates, time.Time.IsZero)
+}
+
+// proveClock comes before a jump. One by a clock that is behind the seq can never be taken back, so that waits for the directory.
+func (o *leadership) proveClock(jumps bool) {
+	for warned := false; o.checkClock() && jumps && !o.FlowInOutage && !o.clock.Proved() && plan.Behind(o.state.Summary(), o.now()); warned = true {
+		if !warned {
+			o.Log.Warn("this node's clock is behind the seq, so it waits for the directory to tell the time")
+		}
+		if !wait.Sleep(o.ctx, dateInterval/10) {
+			return
+		}
+	}
+	if jumps && !o.clock.Proved() {
+		o.unproved.Store(&clockSetting{o.now(), time.Now()})
+	}
+}
+
+// clockSetting is the cluster's time at a moment of the leader's monotonic clock.
+type clockSetting struct{ cluster, local time.Time }
+
+// watchClock makes a jump again if it was made by a clock that has since proved slow, since a lost past may lie above it.
+func (o *leadership) watchClock() error {
+	o.checkClock()
+	if !o.clock.Proved() {
+		return nil
+	}
+	if was := o.unproved.Swap(nil); was != nil && o.now().Sub(was.cluster)-time.Since(was.local) > model.MaxSkew/2 {
+		return o.resumeSeq(false)
 	}
 	return nil
 }
@@ -48,8 +105,10 @@ func (o *leadership) awaitClock(ctx context.Context) error {
 		return err
 	}
 	before := o.now()
-	_ = o.checkClock() // it never fails
-	if !model.ClocksAgree(before, o.now()) {
+	if err := o.watchClock(); err != nil {
+		return err
+	}
+	if o.now().Sub(before).Abs() > model.MaxSkew {
 		wait.Sleep(ctx, 2*control.HeartbeatInterval) // for the nodes to hear of it
 	}
 	return nil

@@ -36,6 +36,7 @@ type leadership struct {
 	offlineHosts  atomic.Bool
 	witnesses     atomic.Pointer[[]string]
 	lookupProblem atomic.Pointer[string]
+	unproved      atomic.Pointer[clockSetting] // the clock by which this term jumped, until the time is proved
 	recentStatus  recentStatus
 	archive       atomic.Pointer[model.ArchiveStatus]
 	pressure      pressure
@@ -77,7 +78,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.compareHearing()},
 		{lookupCheckInterval, o.compareLookups},
 		{voterInterval, o.upgrade},
-		{dateInterval, o.checkClock},
+		{dateInterval, o.watchClock},
 		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{admitInterval, o.mendHomes()},
@@ -109,7 +110,8 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 // prepare records what must precede the first batch.
 func (o *leadership) prepare() error {
 	current := o.rollCall()
-	if err := errors.Join(o.checkClock(), o.upgrade()); err != nil {
+	o.proveClock(!current)
+	if err := o.upgrade(); err != nil {
 		return err
 	}
 	summary := o.state.Summary()

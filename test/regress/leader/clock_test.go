@@ -34,12 +34,13 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 
 			honest, early := atptest.NewAccount("honest"), atptest.NewAccount("early")
 			honest.Now, early.Now = truth, func() time.Time { return truth().Add(30 * time.Minute) }
-			directory.Publish(honest.DID, honest.Document(host.URL))
-			directory.Publish(early.DID, early.Document(host.URL))
-			require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+			hostURL := strings.Replace(shifted(t, host.URL, truth, &up), "127.0.0.1", "localhost", 1)
+			directory.Publish(honest.DID, honest.Document(hostURL))
+			directory.Publish(early.DID, early.Document(hostURL))
+			require.NoError(t, relay.RequestCrawl(t.Context(), strings.TrimPrefix(hostURL, "http://")))
 			host.Send(t, early.Post().Frame(1), nil)
 			sent := host.Send(t, honest.Post().Frame(2), nil)
-			relay.AwaitCursor(t, host.URL, 2)
+			relay.AwaitCursor(t, hostURL, 2)
 
 			history := harness.Subscribe(t, relay.URL, 0).AwaitHead(t, honest.DID, sent.Head.CID)
 			require.Empty(t, history.Of(early.DID))
@@ -56,23 +57,43 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 	}
 }
 
-// shifted serves a directory with another clock, and cuts every connection until it is up.
-func shifted(t *testing.T, directory string, now func() time.Time, up *atomic.Bool) string {
-	target, err := url.Parse(directory)
+// N93.
+func TestADirectoryWithAWrongClockIsOutvoted(t *testing.T) {
+	t.Parallel()
+	directory, host, alice := harness.NewDirectory(t), harness.NewHost(t), atptest.NewAccount("alice")
+	directory.Publish(alice.DID, alice.Document(host.URL))
+	relay := harness.StartRelay(t, directory.URL, 1)[0]
+	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+	var up atomic.Bool
+	up.Store(true)
+	for i, shift := range []time.Duration{-10 * time.Minute, 24 * time.Hour} {
+		relay.Stop(t)
+		relay.Directory = shifted(t, directory.URL, func() time.Time { return time.Now().Add(shift) }, &up)
+		relay.Start(t)
+		harness.AwaitHealth(t, relay)
+		sent := host.Send(t, alice.Post().Frame(int64(i+1)), nil)
+		history := harness.Subscribe(t, relay.URL, 0).AwaitHead(t, alice.DID, sent.Head.CID)
+		require.Less(t, history.Last().Seq, time.Since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds())
+	}
+}
+
+// shifted serves a directory or a host with another clock, and cuts every connection until it is up.
+func shifted(t *testing.T, server string, now func() time.Time, up *atomic.Bool) string {
+	target, err := url.Parse(server)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		r.Header.Set("Date", now().UTC().Format(http.TimeFormat))
 		return nil
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !up.Load() {
 			panic(http.ErrAbortHandler)
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	t.Cleanup(front.Close)
+	return front.URL
 }
 
 func firstDate(t *testing.T, relay *harness.Node) time.Time {

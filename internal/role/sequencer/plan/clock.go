@@ -8,14 +8,21 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Clock is the cluster's time as one sequencer knows it. A time counts once most clocks, or the directory, have
+// Clock is the cluster's time as one sequencer knows it. A time counts once most nodes, or the outside, have
 // borne it out, and then runs on by the monotonic clock. Each now must have a reading of that, and no other
 // time may. The zero value is ready, and safe for concurrent use.
 type Clock struct {
-	mu        sync.Mutex
-	inUse     reading
-	proved    reading
-	mostAgree bool
+	mu            sync.Mutex
+	inUse, proved reading
+	mostAgree     bool
+	walls         []reading
+	logged        time.Time
+}
+
+// Face is what a node's clock shows.
+type Face struct {
+	Wall, Believed time.Time
+	Bad            bool // in the view
 }
 
 // reading is a time at a moment of this process.
@@ -27,28 +34,42 @@ func (r reading) agrees(t, now time.Time) bool {
 	return !r.at.IsZero() && model.ClocksAgree(r.on(now), t)
 }
 
-// Observe takes this node's clock, and all that are heard and not known to be bad. No right one is before the log's last time.
-func (c *Clock) Observe(own time.Time, heard []time.Time, logged, now time.Time) {
+// Observe takes this node's clock, and those of all that are heard. No right one is before the log's last time.
+func (c *Clock) Observe(own Face, heard []Face, logged, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	heard = slices.SortedFunc(slices.Values(heard), time.Time.Compare)
-	c.inUse, c.mostAgree = reading{own, now}, false
-	// Of clocks that disagree the earliest counts, since only a time that is too early can be put right.
-	if i := slices.IndexFunc(heard, func(t time.Time) bool { return t.After(logged) || model.ClocksAgree(t, logged) }); i >= 0 && !model.ClocksAgree(heard[i], own) {
-		c.inUse.time = heard[i]
-	}
-	if len(heard) > 1 {
-		median := heard[len(heard)/2]
-		if c.mostAgree = model.Count(heard, func(t time.Time) bool { return model.ClocksAgree(t, median) }) > len(heard)/2; c.mostAgree {
-			c.proved = reading{median, now}
+	c.walls, c.logged = []reading{{own.Wall, now}}, logged
+	var believed, steady []time.Time
+	for _, face := range heard {
+		if c.walls = append(c.walls, reading{face.Wall, now}); !face.Bad {
+			believed = append(believed, face.Believed)
+		}
+		// One that has leapt may have been put right, or wrong.
+		if !face.Bad && model.ClocksAgree(face.Wall, face.Believed) {
+			steady = append(steady, face.Believed)
 		}
 	}
-	if c.proved.agrees(own, now) {
-		c.inUse.time = own
-	} else if !c.proved.at.IsZero() {
-		c.inUse = c.proved
+	slices.SortFunc(believed, time.Time.Compare)
+	slices.SortFunc(steady, time.Time.Compare)
+	c.mostAgree = len(steady) > 1 && agreeing(steady, steady[len(steady)/2]) > len(believed)/2
+	if c.mostAgree {
+		c.proved = reading{steady[len(steady)/2], now}
+	}
+	// Of clocks that disagree the earliest counts, since only a time that is too early can be put right.
+	c.inUse = c.proved
+	if i := slices.IndexFunc(believed, c.followsTheLog); c.proved.at.IsZero() && i >= 0 {
+		c.inUse = reading{believed[i], now}
+	}
+	if c.inUse.at.IsZero() || c.inUse.agrees(own.Believed, now) {
+		c.inUse = reading{own.Believed, now}
 	}
 }
+
+func agreeing(times []time.Time, with time.Time) int {
+	return model.Count(times, func(t time.Time) bool { return model.ClocksAgree(t, with) })
+}
+
+func (c *Clock) followsTheLog(t time.Time) bool { return t.After(c.logged.Add(-model.MaxSkew)) }
 
 // Proved reports whether anything has borne the time out.
 func (c *Clock) Proved() bool {
@@ -57,19 +78,48 @@ func (c *Clock) Proved() bool {
 	return !c.proved.at.IsZero()
 }
 
-// Doubts reports whether the directory's time could settle something.
-func (c *Clock) Doubts(wall, now time.Time) bool {
+// Doubts reports whether the outside's time could settle something.
+func (c *Clock) Doubts(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.mostAgree && !c.proved.agrees(wall, now)
+	return !c.mostAgree && slices.ContainsFunc(c.walls, func(wall reading) bool { return !c.proved.agrees(wall.on(now), now) })
 }
 
-// Consult takes the directory's time. That overrules a time that was proved only together with this node's wall clock.
-func (c *Clock) Consult(directory, wall, now time.Time) {
+// Shows reports whether some node's wall clock agrees with a time.
+func (c *Clock) Shows(t, now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.proved.at.IsZero() || model.ClocksAgree(directory, wall) {
-		c.proved = reading{directory, now}
+	return c.shows(t, now)
+}
+
+func (c *Clock) shows(t, now time.Time) bool {
+	return slices.ContainsFunc(c.walls, func(wall reading) bool { return wall.agrees(t, now) })
+}
+
+// Consult chooses among the time that is proved, the directory's and the nodes', which win a tie in that order. The
+// nodes have one voice together, and the directory and each host one. A lone voice for a time before the log's is none.
+func (c *Clock) Consult(directory time.Time, hosts []time.Time, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	outside := append(slices.Clip(hosts), directory)
+	voices := func(t time.Time) int {
+		n := agreeing(outside, t)
+		if c.shows(t, now) {
+			n++
+		}
+		if n == 1 && !c.followsTheLog(t) {
+			return 0
+		}
+		return n
+	}
+	most := 0
+	if !c.proved.at.IsZero() {
+		most = max(1, voices(c.proved.on(now)))
+	}
+	for _, candidate := range append([]reading{{directory, now}}, c.walls...) {
+		if n := voices(candidate.on(now)); n > most {
+			c.proved, most = candidate, n
+		}
 	}
 }
 

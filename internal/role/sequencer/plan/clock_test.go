@@ -14,30 +14,49 @@ func TestWhichClockCounts(t *testing.T) {
 	now := time.Now()
 	right := now.Round(0)
 	slow, fast, longAgo := right.Add(-10*time.Minute), right.Add(time.Hour), right.Add(-24*time.Hour)
-	hear := func(own time.Time, peers ...time.Time) func(*Clock) {
-		return func(c *Clock) { c.Observe(own, append(peers, own), longAgo, now) }
+	steady := func(t time.Time) Face { return Face{Wall: t, Believed: t} }
+	logged := longAgo
+	show := func(own Face, peers ...Face) func(*Clock) {
+		return func(c *Clock) { c.Observe(own, append(peers, own), logged, now) }
 	}
-	consult := func(directory, wall time.Time) func(*Clock) {
+	hear := func(own time.Time, peers ...time.Time) func(*Clock) {
+		var faces []Face
+		for _, peer := range peers {
+			faces = append(faces, steady(peer))
+		}
+		return show(steady(own), faces...)
+	}
+	consult := func(directory time.Time, hosts ...time.Time) func(*Clock) {
 		return func(c *Clock) {
-			if c.Doubts(wall, now) {
-				c.Consult(directory, wall, now)
+			if c.Doubts(now) {
+				c.Consult(directory, hosts, now)
 			}
 		}
 	}
+	justLogged := func(*Clock) { logged = right }
+	putRight, leapt := Face{Wall: right, Believed: slow}, Face{Wall: fast, Believed: right}
 	for name, steps := range map[string][]func(*Clock){
-		"most, over the leader's":                {hear(fast, right, right)},
-		"most, over the directory's":             {hear(right, right), consult(fast, right), hear(right, right)},
-		"the one that most bore out":             {hear(right, right, slow), hear(right, slow)},
-		"also if the leader's is the other":      {hear(slow, right, right), hear(slow, right)},
-		"the directory's, over a slow one":       {hear(slow), consult(right, slow), hear(slow)},
-		"the directory's, over a fast one":       {hear(fast), consult(right, fast), hear(fast)},
-		"the directory's, of two":                {hear(slow, right), consult(right, slow), hear(slow, right)},
-		"the proved one, over a later leap":      {consult(right, right), consult(right, fast), hear(fast)},
-		"also if it is the directory's":          {consult(right, right), consult(fast, slow), hear(right)},
-		"a directory that has been put right":    {consult(slow, right), consult(right, right), hear(right)},
-		"with nothing to go by, the earlier":     {hear(fast, right)},
-		"but none that is before the last event": {func(c *Clock) { c.Observe(slow, []time.Time{slow, right}, right, now) }},
+		"most, over the leader's":                          {hear(fast, right, right)},
+		"most, over the directory's":                       {hear(right, right), consult(fast), hear(right, right)},
+		"the one that most bore out":                       {hear(right, right, slow), hear(right, slow)},
+		"also if the leader's is the other":                {hear(slow, right, right), hear(slow, right)},
+		"the directory's, over a slow one":                 {hear(slow), consult(right), hear(slow)},
+		"the directory's, over a fast one":                 {hear(fast), consult(right), hear(fast)},
+		"the directory's, of two":                          {hear(slow, right), consult(right), hear(slow, right)},
+		"the node's and a host's, over the directory's":    {hear(right), consult(fast), consult(fast, right), hear(right)},
+		"the node's, if the directory's is before the log": {justLogged, hear(right), consult(slow), hear(right)},
+		"the directory's and a host's, even so":            {func(*Clock) { logged = fast }, hear(fast), consult(right, right), hear(fast)},
+		"the proved one, over a later leap":                {hear(right), consult(right), hear(fast), consult(right), hear(fast)},
+		"also if all leap":                                 {hear(right, right), show(leapt, leapt), consult(right), show(leapt, leapt)},
+		"and if the directory does too":                    {hear(right), consult(right), hear(slow), consult(fast), hear(slow)},
+		"a directory that has been put right":              {hear(right), consult(slow), consult(right), hear(right)},
+		"clocks that have all been put right":              {hear(slow, slow), show(putRight, putRight), consult(right), show(putRight, putRight)},
+		"also if the leader's has not":                     {hear(slow, slow, slow), show(steady(slow), putRight, putRight), consult(right), show(steady(slow), putRight, putRight)},
+		"with nothing to go by, the earlier":               {hear(fast, right)},
+		"but none that is before the last event":           {justLogged, hear(slow, right)},
+		"or known to be bad":                               {show(steady(right), Face{slow, slow, true})},
 	} {
+		logged = longAgo
 		var c Clock
 		for _, step := range steps {
 			step(&c)
@@ -57,6 +76,6 @@ func TestAClockStaysKnownAsBadWhileTooFewAreHeardToSay(t *testing.T) {
 		return Nodes(view, contacts, unheard, nil, new(Judge))
 	}
 	require.Empty(t, verdicts(-10*time.Minute))
-	require.Equal(t, []time.Time{now.Round(0)}, h.Clocks(view, now))
+	require.Equal(t, 1, model.Count(h.Clocks(view, now), func(face Face) bool { return face.Bad }))
 	require.False(t, verdicts(0)[0].BadClock)
 }

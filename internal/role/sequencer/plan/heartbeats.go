@@ -145,15 +145,15 @@ func (h *Heartbeats) VitalsSince(id model.NodeID, since time.Time) (_ control.Vi
 	return control.Vitals{}, false
 }
 
-// Clocks returns the present time of each node that is heard, but for those that the view has as wrong.
-func (h *Heartbeats) Clocks(view *model.View, now time.Time) (times []time.Time) {
+// Clocks returns the present time of each node that is heard.
+func (h *Heartbeats) Clocks(view *model.View, now time.Time) (faces []Face) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for id, last := range h.last {
 		n, _ := view.Node(id)
-		if age := now.Sub(last.received); age < staleAfter && !n.BadClock {
-			times = append(times, cmp.Or(last.Believed, last.Clock).Round(0).Add(age))
+		if age := now.Sub(last.received); age < staleAfter {
+			faces = append(faces, Face{last.Clock.Round(0).Add(age), cmp.Or(last.Believed, last.Clock).Round(0).Add(age), n.BadClock})
 		}
 	}
-	return times
+	return faces
 }

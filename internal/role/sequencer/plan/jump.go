@@ -13,34 +13,33 @@ const (
 	seqEpoch = 1_767_225_600_000_000
 	// seqStride divides seqEpoch, so that a seq which an earlier release put at the Unix time stays there.
 	seqStride = seqEpoch / 16
-	// blindJump is how far the seq jumps when the clock is behind the log: hours of the busiest
-	// feed, yet so little of the clock that a jump from an earlier copy soon passes it.
-	blindJump = int64(time.Minute / time.Microsecond)
 )
 
 // Resume returns the command with which a term begins, or nil if the seq goes on as it is.
 //
 // Unless the log is vouched for, the seq jumps above all that can have followed from this state: to the
-// microseconds since seqEpoch, which rise faster than any feed, plus some strides. Only a first seq above
-// that adds strides, and nothing takes one away, so every copy of the state jumps higher on a later day.
+// microseconds since seqEpoch, which rise faster than any feed, plus some strides. A head or a first seq
+// above that adds strides, and nothing takes one away, so every later copy of the state jumps higher on a later day.
 func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *state.Command {
 	next, strides := s.Bounds.Head+1, stridesOf(s, now)
 	if vouched && first <= next {
 		return nil
 	}
-	if first > next {
-		next, strides = first, max(strides, stridesAbove(first-1, now.UnixMicro()))
-	}
-	if byClock := clockSeq(now.UnixMicro()) + strides*seqStride; !vouched && byClock >= next {
-		next = byClock
-	} else if !vouched {
-		next += blindJump
+	next = max(next, first)
+	strides = max(strides, stridesAbove(next-1, now.UnixMicro()))
+	if !vouched {
+		next = max(next, clockSeq(now.UnixMicro())+strides*seqStride)
 	}
 	command := &state.Command{FirstSeq: next}
 	if s.View.Reached(model.Version5) {
 		command.Strides = &strides
 	}
 	return command
+}
+
+// Behind reports whether a jump at a time would need another stride, which earlier copies of the state would lack.
+func Behind(s *state.Summary, now time.Time) bool {
+	return stridesAbove(s.Bounds.Head, now.UnixMicro()) > stridesOf(s, now)
 }
 
 func clockSeq(unixMicros int64) model.Seq { return max(0, unixMicros-seqEpoch) }

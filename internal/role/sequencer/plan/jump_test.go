@@ -55,12 +55,12 @@ func TestAJumpStaysAtTheUnixTime(t *testing.T) {
 	require.Equal(t, newYear.UnixMicro(), Resume(new(stateAt(model.Version5, newYear.UnixMicro()-5)), 0, false, newYear).FirstSeq)
 }
 
-func TestAJumpByASlowClockLeavesNoTraceThatABackupWouldLack(t *testing.T) {
-	for _, slow := range []time.Time{newYear.Add(-10 * time.Minute), time.Unix(0, 0)} {
-		backup := resumed(stateAt(model.Version5, 7), 0, false, newYear)
-		s := resumed(backup, 0, false, slow)
-		require.Greater(t, s.Bounds.Head, backup.Bounds.Head+1e7)
-		s = resumed(s, 0, false, newYear.Add(time.Hour))
-		require.Greater(t, resumed(backup, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, s.Bounds.Head)
-	}
+func TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt(t *testing.T) {
+	ahead := resumed(stateAt(model.Version5, 7), 0, false, newYear.Add(time.Hour))
+	require.True(t, Behind(&ahead, newYear))
+	require.False(t, Behind(&ahead, newYear.Add(2*time.Hour)))
+	first := resumed(ahead, 0, false, newYear)
+	require.Greater(t, first.Bounds.Head, ahead.Bounds.Head)
+	require.Equal(t, first.Bounds.Head+1e6, resumed(ahead, 0, false, newYear.Add(time.Second)).Bounds.Head)
+	require.Greater(t, resumed(first, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, first.Bounds.Head)
 }
