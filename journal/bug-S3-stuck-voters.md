@@ -17,6 +17,8 @@ A voter that is being sent the log fails its health but keeps its seat, or a lon
 
 An I/O error in Pebble's background work ends the process. A manifest keeps its unsynced bytes, and writes them again before it repeats a sync, since the system may have dropped them.
 
+A disk that is mounted at `sequencer/` has a probe of its own, so a slow one demotes its node.
+
 **Option left.** Having a leader hand over as soon as its disk is short would have needed "fit" to include room, and a cluster of full disks could then not be drained.
 
 **Cost.** A voter's health is 503 until it has caught up, which takes its edge out of a load balancer for that long. One passing I/O error in a flush now restarts the node, as one in the log always did.

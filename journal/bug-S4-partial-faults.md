@@ -22,3 +22,4 @@ Having a node probe the hosts that it last heard would keep it demoted for as lo
 The case held when it was last run, by chance: nothing here touches its cause. Asking for three synced copies would cover five nodes but not six, and would stop writes at each store's failure.
 
 **Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. The other eight cases hold.
+`TestTheLargerSideOfASplitGoesOn` is expected to fail.

@@ -116,7 +116,7 @@ func (n *Node) openRoles() (err error) {
 	agent := "driftwood/" + n.Version + " (atproto-relay)"
 	n.outbound = outbound.New(outbound.Config{AllowPrivate: n.AllowPrivate, PrivateTLS: n.PrivateTLS, UserAgent: agent})
 	n.control = control.NewClient(n.net, append([]string{n.self.Addr}, n.Join...), n.heartbeat)
-	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe")})
+	n.probes = probe.New(probe.Config{Self: n.self, Net: n.net, Control: n.control, File: n.dir.Path("probe"), Mount: n.dir.Path(datadir.SequencerFolder)})
 	n.directory, err = directory.New(directory.Config{
 		URLs: n.DirectoryURLs, FeedURLs: n.FeedURLs, Unlimited: n.UnlimitedFeed, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, UserAgent: agent, Log: n.Log,
 	})

@@ -129,7 +129,7 @@ func describeNode(n control.NodeStatus) wire.Node {
 	}{
 		{n.Down, "down"}, {n.Resting, "stopping"}, {n.Draining, wire.Draining},
 		{n.Full, "disk full"}, {n.Failing, "disk failing"}, {n.BadClock, "bad clock"},
-		{n.Voter && !n.Down && n.Vitals.Stuck != "", "not voting: " + n.Vitals.Stuck},
+		{!n.Down && n.Vitals.Stuck != "", "not voting: " + n.Vitals.Stuck},
 		{n.Degraded != "", "degraded: " + n.Degraded}, {n.Vitals.Delay > time.Second/2, "lagging"},
 	} {
 		if condition.holds {

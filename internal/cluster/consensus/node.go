@@ -64,6 +64,8 @@ type Node struct {
 	links   *links
 	stopped chan struct{}
 	status  atomic.Pointer[Status]
+	// cramped is when a snapshot last found no room, unless one has since.
+	cramped atomic.Pointer[time.Time]
 
 	// Only the loop touches the core. Others send it work.
 	events     *wait.Queue[func()]
@@ -207,7 +209,13 @@ func ask[T any](ctx context.Context, n *Node, f func() (T, error)) (T, error) {
 }
 
 // Status describes the node. The caller must not modify its slices.
-func (n *Node) Status() Status { return *n.status.Load() }
+func (n *Node) Status() Status {
+	status := *n.status.Load()
+	if since := n.cramped.Load(); since != nil && time.Since(*since) < crampedFor {
+		status.Stuck = "its disk has no room for a snapshot of the state"
+	}
+	return status
+}
 
 // SkipRecovery makes the node trust its disk. If that is an old one, committed
 // entries can be lost.

@@ -234,3 +234,30 @@ func TestStateWithoutItsLogIsRefused(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "empty this node's data folder")
 }
+
+func TestAMemberWithNoRoomToReceiveASnapshotSaysSo(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 1 << 20})
+	var items []string
+	for i := range 20 {
+		items = append(items, strings.Repeat(fmt.Sprint(i), 50_000))
+		g.commit(items[i])
+	}
+	spare := newMember(t, 2).start(consensus.Config{})
+	spare.setFault(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "snapshot") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.Eventually(t, func() bool {
+		_, term := g.leader()
+		_, _ = term.Reconfigure(t.Context(), []consensus.Member{g[0].Member, spare.Member}) // it is never done
+		return strings.Contains(spare.node.Status().Stuck, "no room")
+	}, patience, poll)
+	spare.setFault(nil)
+	g = append(g, spare)
+	g.reconfigure(g...)
+	g.hold(items...)
+	require.Empty(t, spare.node.Status().Stuck)
+}

@@ -13,6 +13,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -22,6 +23,8 @@ const (
 	snapshotPause = 500 * time.Millisecond
 	// snapshotPatience is how long a transfer may make no progress.
 	snapshotPatience = time.Minute
+	// crampedFor outlasts the next attempt, and so ends only if none is made.
+	crampedFor = 5 * time.Minute
 )
 
 // chunk is a part of a snapshot. The first has only Head, and the last only End.
@@ -170,7 +173,7 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(*first.Head), nil }); !wanted {
 		return errors.Join(errUnwanted, err)
 	}
-	if err := n.saveSnapshot(ctx, pipe); err != nil {
+	if err := n.noteRoom(n.saveSnapshot(ctx, pipe)); err != nil {
 		return errors.Join(err, n.replica.Inbox.Clear())
 	}
 	// From here on the log may need the file, whatever becomes of the call.
@@ -182,6 +185,16 @@ func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chu
 		return err
 	}
 	return pipe.Send(&struct{}{})
+}
+
+// noteRoom passes on the outcome of saving or restoring a snapshot.
+func (n *Node) noteRoom(err error) error {
+	if volume.IsFull(err) {
+		n.cramped.Store(new(time.Now()))
+	} else if err == nil {
+		n.cramped.Store(nil)
+	}
+	return err
 }
 
 func (n *Node) saveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chunk]) error {

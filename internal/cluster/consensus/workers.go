@@ -60,7 +60,7 @@ func (n *Node) perform(ctx context.Context, task core.Task) error {
 	n.restoring.Lock()
 	defer n.restoring.Unlock()
 	n.log.Info("restoring a snapshot from the leader", "index", task.Restore)
-	return n.withRoom(ctx, func() error { return n.replica.Perform(task) })
+	return n.withRoom(ctx, func() error { return n.noteRoom(n.replica.Perform(task)) })
 }
 
 func (n *Node) syncMachine(ctx context.Context) error {

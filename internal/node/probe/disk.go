@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,37 +18,42 @@ const (
 	maxFileSize = 8 << 20
 )
 
-func (p *Probes) probeDisk(ctx context.Context) {
-	defer os.Remove(p.config.File)
+func (p *Probes) probeDisk(ctx context.Context, path string, watch *stopwatch) {
+	defer os.Remove(path)
 	for ctx.Err() == nil {
-		if err := p.fill(ctx); err != nil {
-			p.disk.stop(0) // a disk that is full or refuses writes is reported as that
+		if err := p.fill(ctx, path, watch); err != nil {
+			watch.stop(0) // a disk that is full or refuses writes is reported as that
 			wait.Sleep(ctx, time.Second)
 		}
 	}
 }
 
 // fill times appends to a new file until it has reached its size.
-func (p *Probes) fill(ctx context.Context) (err error) {
+func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err error) {
 	for len(p.config.Control.View().Nodes) < 2 {
 		if !wait.Sleep(ctx, diskInterval) {
 			return nil
 		}
 	}
-	file, err := vfs.Default.Create(p.config.File, vfs.WriteCategoryUnspecified)
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	for size := 0; size < maxFileSize && ctx.Err() == nil; size += appendSize {
 		began := time.Now()
-		p.disk.start()
+		watch.start()
 		_, err := file.Write(make([]byte, appendSize))
 		if err := errors.Join(err, file.SyncData()); err != nil {
 			return err
 		}
-		p.disk.stop(time.Since(began))
+		watch.stop(time.Since(began))
 		wait.Sleep(ctx, diskInterval-time.Since(began))
 	}
 	return nil
+}
+
+func onOtherDisks(a, b string) bool {
+	var one, other syscall.Stat_t
+	return syscall.Stat(a, &one) == nil && syscall.Stat(b, &other) == nil && one.Dev != other.Dev
 }

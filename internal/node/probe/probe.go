@@ -3,6 +3,7 @@ package probe
 
 import (
 	"context"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -25,13 +26,15 @@ type Config struct {
 	Net     *rpc.Network
 	Control *control.Client
 	File    string // on the disk that holds the node's data
+	// Mount is a folder that may be a disk of its own.
+	Mount string
 }
 
 // Probes is safe for concurrent use.
 type Probes struct {
-	config  Config
-	started time.Time
-	disk    stopwatch
+	config        Config
+	started       time.Time
+	disk, mounted stopwatch
 
 	mu     sync.Mutex
 	links  map[model.NodeID]*peerProbe
@@ -52,7 +55,10 @@ func (p *Probes) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { p.probeCores(ctx) })
 	if p.config.Self.Roles.Has(model.Store | model.Sequencer) {
-		tasks.Go(func() { p.probeDisk(ctx) })
+		tasks.Go(func() { p.probeDisk(ctx, p.config.File, &p.disk) })
+	}
+	if onOtherDisks(p.config.Mount, filepath.Dir(p.config.File)) {
+		tasks.Go(func() { p.probeDisk(ctx, filepath.Join(p.config.Mount, ".probe"), &p.mounted) })
 	}
 	for {
 		changed := p.config.Control.Changed()
@@ -67,7 +73,7 @@ func (p *Probes) Run(ctx context.Context) error {
 func (p *Probes) Progress() control.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	progress := control.Progress{Uptime: time.Since(p.started), Disk: p.disk.read(), Stall: p.stalled(), Leader: p.leader}
+	progress := control.Progress{Uptime: time.Since(p.started), Disk: max(p.disk.read(), p.mounted.read()), Stall: p.stalled(), Leader: p.leader}
 	for id, l := range p.links {
 		progress.Links = append(progress.Links, control.LinkDelay{Peer: id, Delay: max(0, l.trip.read()-time.Duration(l.best.Load()))})
 	}

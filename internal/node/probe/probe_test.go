@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -77,4 +78,23 @@ func TestAStallShowsBeforeTheProbeOfTheCoresHasRun(t *testing.T) {
 	probes := New(Config{Net: rpc.NewLone()})
 	probes.woke = time.Now().Add(-time.Second)
 	require.GreaterOrEqual(t, probes.Progress().Stall, time.Second-coreInterval)
+}
+
+func TestADiskThatIsMountedInTheFolderIsProbedToo(t *testing.T) {
+	mount, err := os.MkdirTemp("/dev/shm", "probe")
+	if err != nil || !onOtherDisks(mount, t.TempDir()) {
+		t.Skip("skipped: /dev/shm is no second file system")
+	}
+	t.Cleanup(func() { os.RemoveAll(mount) })
+	lone := rpc.NewLone()
+	control.Beat.Handle(lone, func(context.Context, *control.Heartbeat) (*control.HeartbeatReply, error) {
+		return &control.HeartbeatReply{Leading: true, View: &model.View{Version: 1, Nodes: []model.Node{{ID: 2}, {ID: 3}}}}, nil
+	})
+	client := control.NewClient(lone, []string{rpc.LoneAddr}, func() control.Heartbeat { return control.Heartbeat{} })
+	probes := New(Config{Self: model.Node{ID: 1}, Net: lone, Control: client, File: filepath.Join(t.TempDir(), "probe"), Mount: mount})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { client.Run(t.Context()) })
+	tasks.Go(func() { _ = probes.Run(t.Context()) })
+	require.Eventually(t, func() bool { return probes.Progress().Disk > 0 }, 30*time.Second, 5*time.Millisecond)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func addrs(nodes ...*node) (all []string) {
@@ -129,4 +130,34 @@ func TestALeaderWhoseLookupsFailGivesWay(t *testing.T) {
 	refused.Store(leader)
 	w.addAuthors(2)
 	w.requireFlow(leader)
+}
+
+// S4 is open for five nodes that split three to two, just after the two alone have stored an event.
+func TestTheLargerSideOfASplitGoesOn(t *testing.T) {
+	const writer = "ingest,store,sequencer"
+	w := newWorld(t, []string{"sequencer", "store,sequencer", "sequencer", writer, writer, "ingest,store,edge"})
+	large, small, late := w.nodes[:3], w.nodes[3:5], w.nodes[5]
+	w.addAuthors(1)
+	w.requireFlow(late)
+	late.Kill()
+	for _, n := range small {
+		w.cut(n.addr, large[1].addr)
+	}
+	w.nodes[0].AwaitCursor(t, w.authors[0].name(), w.authors[0].post(t).Seq)
+	for _, n := range small {
+		w.cut(n.addr, append(addrs(large...), late.addr)...)
+	}
+	w.start(late)
+	sent := w.authors[0].post(t)
+	w.nodes[0].AwaitCursor(t, w.authors[0].name(), sent.Seq)
+
+	var broken error
+	for until := time.Now().Add(10 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if _, broken = w.readUpTo(late, sent); broken == nil {
+			break
+		}
+	}
+	testkit.OpenBug(t, "S4", broken)
+	w.mend()
+	w.requireFlow(late)
 }

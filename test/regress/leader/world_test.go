@@ -111,27 +111,29 @@ func (w *world) requireFlow(n *node) (history harness.History) {
 		sent = append(sent, a.post(w.t))
 	}
 	// A node may refuse or close its consumers during a fault, so each try has a connection of its own.
-	harness.Await(w.t, func() error {
-		stream, hangUp, err := dial(w.t, n.Node, "/xrpc/com.atproto.sync.subscribeRepos?cursor=0", 5*time.Second)
-		if err != nil {
-			return err
-		}
-		defer hangUp()
-		for history = nil; slices.ContainsFunc(sent, func(e harness.Event) bool { return history.Head(e.DID).Rev < e.Rev }); {
-			frame, err := wsutil.ReadServerBinary(stream)
-			if err != nil {
-				return fmt.Errorf("the feed of %s has %d events, and lacks an account's newest commit: %w", n.addr, len(history), err)
-			}
-			event, err := harness.Decode(frame)
-			if err != nil {
-				return err
-			}
-			history = append(history, event)
-		}
-		return nil
-	})
+	harness.Await(w.t, func() (err error) { history, err = w.readUpTo(n, sent...); return err })
 	require.NoError(w.t, history.Check())
 	return history
+}
+
+func (w *world) readUpTo(n *node, sent ...harness.Event) (history harness.History, err error) {
+	stream, hangUp, err := dial(w.t, n.Node, "/xrpc/com.atproto.sync.subscribeRepos?cursor=0", 5*time.Second)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp()
+	for slices.ContainsFunc(sent, func(e harness.Event) bool { return history.Head(e.DID).Rev < e.Rev }) {
+		frame, err := wsutil.ReadServerBinary(stream)
+		if err != nil {
+			return nil, fmt.Errorf("the feed of %s has %d events, and lacks an account's newest commit: %w", n.addr, len(history), err)
+		}
+		event, err := harness.Decode(frame)
+		if err != nil {
+			return nil, err
+		}
+		history = append(history, event)
+	}
+	return history, nil
 }
 
 func dial(t *testing.T, n *harness.Node, path string, patience time.Duration) (_ io.ReadWriter, hangUp func(), err error) {

@@ -183,14 +183,13 @@ func (l *Log) replay(stored *core.Stored, number uint64) error {
 	if len(l.segments) > 0 && c.bodies[0].Previous != l.length {
 		return l.damaged(position{number - 1, l.length})
 	}
-	s := segment{number: number}
+	l.segments, l.length = append(l.segments, segment{number: number}), c.length
 	for _, b := range c.bodies {
 		for _, change := range b.Changes {
 			change.applyTo(stored)
-			s.note(change)
+			noteEntries(l.segments, change)
 		}
 	}
-	l.segments, l.length = append(l.segments, s), c.length
 	return nil
 }
 

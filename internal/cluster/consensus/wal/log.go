@@ -44,13 +44,19 @@ type Log struct {
 
 type segment struct {
 	number  uint64
-	highest uint64 // the highest index of any entry in it
+	highest uint64 // none of its entries that still count has a higher index
 }
 
-func (s *segment) note(c change) {
-	if n := len(c.Entries); n > 0 {
-		s.highest = max(s.highest, c.Entries[n-1].Index)
+// noteEntries follows a change in the last of the segments, whose entries replace those of any from their first index on.
+func noteEntries(segments []segment, c change) {
+	n := len(c.Entries)
+	if n == 0 {
+		return
 	}
+	for i := range segments {
+		segments[i].highest = min(segments[i].highest, c.Entries[0].Index-1)
+	}
+	segments[len(segments)-1].highest = c.Entries[n-1].Index
 }
 
 func (l *Log) path(number uint64) string {
@@ -104,7 +110,7 @@ func (l *Log) neededAfter(changes []change) []segment {
 
 func (l *Log) note(changes []change, needed []segment) {
 	for _, c := range changes {
-		needed[len(needed)-1].note(c)
+		noteEntries(needed, c)
 		if c.State != nil {
 			l.state = *c.State
 		}

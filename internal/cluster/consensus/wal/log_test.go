@@ -271,3 +271,26 @@ func TestADamagedSnapshotIsNeverRestored(t *testing.T) {
 	require.Error(t, inbox.Load(restore))
 	require.Nil(t, restored)
 }
+
+func TestSegmentsOfReplacedEntriesAreFreed(t *testing.T) {
+	for _, reopens := range []bool{false, true} {
+		fs := vfs.NewMem()
+		log, _ := open(t, fs)
+		write := func(term, from, to uint64) {
+			for index := from; index <= to; index++ {
+				require.NoError(t, log.Write([]core.Change{{Entries: []*pb.Entry{{Term: &term, Index: &index, Data: make([]byte, testSegment)}}, Sync: true}}))
+			}
+		}
+		write(1, 1, 30)
+		write(2, 3, 6)
+		if reopens {
+			require.NoError(t, log.Close())
+			log, _ = open(t, fs)
+		}
+		require.NoError(t, log.Write([]core.Change{{Base: &core.Base{Position: core.Position{Term: 2, Index: 4}}, Sync: true}}))
+		require.LessOrEqual(t, len(log.segments), 3)
+		require.NoError(t, log.Close())
+		_, kept := open(t, fs)
+		require.Len(t, kept.Entries, 2)
+	}
+}
