@@ -161,7 +161,7 @@ func (r *reader) connect(ctx context.Context) error {
 	r.conn, r.opened = conn, now
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.pipeline.metrics.connected.Inc()
-	r.status.connect(conn, r.tracker.Echoes(), now)
+	r.status.connect(conn, r.tracker.Echoes(), now, r.pipeline.config.Control.Now())
 	r.tracker.Opened(now.Sub(r.added), now)
 	if r.tracker.FromNow() {
 		r.beginSurvey(ctx)

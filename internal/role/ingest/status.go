@@ -42,12 +42,13 @@ const (
 	receiving                 // the rest of a frame
 )
 
-func (s *status) connect(conn *outbound.Stream, echoes bool, now time.Time) {
+func (s *status) connect(conn *outbound.Stream, echoes bool, now, clusterNow time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conn, s.cut, s.surveyRuns = conn, nil, false
 	s.liveness.Opened()
 	s.pace.Open(now, echoes)
+	s.pace.Slow = max(0, clusterNow.Round(0).Sub(now))
 	s.report.Connected, s.report.Since, s.report.NextDial = true, now, time.Time{}
 }
 

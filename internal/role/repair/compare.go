@@ -58,9 +58,9 @@ func (c *comparison) awaitStream() error {
 
 func (c *comparison) comparePage(p *page) bool {
 	var quiet []entry
-	now := time.Now()
+	now, clusterNow := time.Now(), c.config.Control.Now()
 	for _, e := range p.entries {
-		if e.listed.Rev.Time().Before(now) {
+		if e.listed.Rev.Time().Before(clusterNow) {
 			c.newest = max(c.newest, e.listed.Rev)
 		}
 		switch {

@@ -285,6 +285,7 @@ type listed struct {
 func (p *repairer) sweepIfDue() {
 	p.record.Position.Epoch = max(p.record.Position.Epoch, p.passed.Epoch)
 	record, began := p.record, p.clock()
+	p.sweeps.Observe(p.progress(), began)
 	reset := record.Position.Epoch > record.Compared
 	if !p.connected || !reset && !p.sweeps.Due(began) || p.sabotage.noSweeps {
 		return

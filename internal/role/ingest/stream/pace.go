@@ -14,6 +14,8 @@ const emptySocket = time.Millisecond
 // Pace measures a model.StreamPace. The zero value is ready.
 type Pace struct {
 	model.StreamPace
+	// Slow is how far this node's clock is behind the cluster's, which says what lies in the future.
+	Slow   time.Duration
 	newest time.Time // of the clocks so far; a replayed event says nothing of the lag
 
 	// A backlog gets younger as it is read. Since gained, no event has been much younger than oldest.
@@ -30,7 +32,7 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	p.Begun = p.Begun || ev.Seq > 0
 	made := madeAt(ev)
 	age := now.Sub(made)
-	dated := !made.IsZero() && age >= -verify.MaxRevAhead
+	dated := !made.IsZero() && age+p.Slow >= -verify.MaxRevAhead
 	if dated && (news || p.Advanced.IsZero()) {
 		p.Clock, p.Dated = made, now
 	}

@@ -24,6 +24,7 @@ type scene struct {
 	stalls       bool
 	slowStart    time.Duration
 	lost         bool // the commit is left out, and the stream has nothing after it
+	nodeSlow     time.Duration
 	noEcho       bool
 	zone         time.Duration // of the events' times, against their revs
 	stampsAtSend bool
@@ -48,6 +49,7 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 	next := epoch.Add(-(s.late + s.backlog + time.Minute + 2*s.gap).Truncate(s.gap))
 	read, idleSince, begins := int64(0), now, now
 	pace.Open(now, false)
+	pace.Slow = s.nodeSlow
 	for ; now.Before(epoch.Add(s.late + time.Hour)); now = now.Add(step) {
 		stalled := s.stalls && dials == 0 && now.After(epoch.Add(-time.Second)) || now.Before(begins)
 		if !stalled && pace.Echoes && !pace.Begun {
@@ -107,29 +109,30 @@ func TestCatchUp(t *testing.T) {
 		scene
 		within time.Duration
 	}{
-		"busy":                            {scene{gap: second}, 4 * second},
-		"late":                            {scene{gap: second, late: 40 * second}, 45 * second},
-		"hours late":                      {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
-		"quiet and hours late":            {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
-		"late, with a fast clock":         {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
-		"late, with a slow clock":         {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
-		"a status on a late stream":       {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
-		"a status, with a slow clock":     {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
-		"a status behind a backlog":       {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
-		"a backlog, with a slow clock":    {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
-		"late, and stamped as sent":       {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
-		"times of another zone":           {scene{gap: second, zone: -5 * hour}, 4 * second},
-		"no commits to go by":             {scene{gap: second, notices: 1}, overdue + 2*second},
-		"lost, on short connections":      {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
-		"busy, with a slow clock":         {scene{gap: second, skew: -24 * hour}, patience + 5*second},
-		"busy, with a clock an hour slow": {scene{gap: second, skew: -hour}, patience + 5*second},
-		"stalled":                         {scene{gap: second, stalls: true}, 6 * second},
-		"stalled, and slow to begin":      {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
-		"lost":                            {scene{gap: minute, lost: true}, overdue + second},
-		"lost, with a slow clock":         {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
-		"lost on a late stream":           {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
-		"lost, and a dial brings none":    {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
-		"lost, with no event to repeat":   {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
+		"busy":                              {scene{gap: second}, 4 * second},
+		"late":                              {scene{gap: second, late: 40 * second}, 45 * second},
+		"hours late":                        {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
+		"quiet and hours late":              {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
+		"late, with a fast clock":           {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
+		"late, with a slow clock":           {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
+		"a status on a late stream":         {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
+		"a status, with a slow clock":       {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
+		"a status behind a backlog":         {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
+		"a backlog, with a slow clock":      {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
+		"late, and stamped as sent":         {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
+		"times of another zone":             {scene{gap: second, zone: -5 * hour}, 4 * second},
+		"no commits to go by":               {scene{gap: second, notices: 1}, overdue + 2*second},
+		"lost, on short connections":        {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
+		"busy, with a slow clock":           {scene{gap: second, skew: -24 * hour}, patience + 5*second},
+		"busy, with a clock an hour slow":   {scene{gap: second, skew: -hour}, patience + 5*second},
+		"late, on a node with a slow clock": {scene{gap: second, late: minute, skew: hour, nodeSlow: hour}, minute + 5*second},
+		"stalled":                           {scene{gap: second, stalls: true}, 6 * second},
+		"stalled, and slow to begin":        {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
+		"lost":                              {scene{gap: minute, lost: true}, overdue + second},
+		"lost, with a slow clock":           {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
+		"lost on a late stream":             {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
+		"lost, and a dial brings none":      {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
+		"lost, with no event to repeat":     {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			after, brought, dials := test.play(t)
