@@ -53,11 +53,12 @@ type Host struct {
 	Limits    Limits
 	OwnLimits Limits `cbor:",omitzero"`
 	Accounts  int64
-	Held      int64   `cbor:",omitempty"` // of those, the ones over the limit
-	Marked    int64   // accounts that await a check
-	Load      uint64  // recent events, decayed
-	DiskUse   DiskUse `cbor:",omitzero"`
-	Refused   Refusal `cbor:",omitzero"` // the last that was stored
+	Held      int64         `cbor:",omitempty"` // of those, the ones over the limit
+	Marked    int64         // accounts that await a check
+	Load      uint64        // recent events, decayed
+	DiskUse   DiskUse       `cbor:",omitzero"`
+	Lag       time.Duration `cbor:",omitempty"` // as in StreamPace
+	Refused   Refusal       `cbor:",omitzero"`  // the last that was stored
 }
 
 // EventCost weighs a recent event against an account: at the network's peak, about one account in so many has had one.
@@ -90,6 +91,7 @@ type HostReport struct {
 	Throttle    Throttle `cbor:",omitempty"` // what made it wait since the last report
 	Problem     string   // why the last connection failed or ended
 	NextDial    time.Time
+	Lag         time.Duration `cbor:",omitempty"` // as in StreamPace
 	LastRefusal Refusal
 	// RefusedInARow counts the refusals since the last event that was accepted.
 	RefusedInARow int64 `cbor:",omitempty"`

@@ -13,6 +13,9 @@ const StreamLag = 2 * time.Second
 // StreamPatience is how long a host may stall, or take to begin a replay, before its silence counts.
 const StreamPatience = 15 * time.Second
 
+// LagGrain is how finely a host's lag is reported and stored.
+const LagGrain = 5 * time.Second
+
 // StreamPace is what a host's events show of its clock, and of how late its stream runs.
 type StreamPace struct {
 	// Opened is when the present connection began. Begun says that it has brought an

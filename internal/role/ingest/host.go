@@ -45,6 +45,7 @@ func newHost(s *pipeline, assigned model.Host, stop context.CancelFunc) *host {
 		(*h.evict.Load())()
 	})
 	h.status.liveness.Spread = time.Duration(assigned.ID%5) * time.Second
+	h.status.pace.Lag = assigned.Lag
 	h.status.read, h.status.settled = assigned.Position, assigned.Position
 	h.status.report = model.HostReport{Host: assigned.ID, Name: assigned.Name, Since: time.Now()}
 	h.update(assigned)

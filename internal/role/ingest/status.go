@@ -140,6 +140,7 @@ func (s *status) nextReport(now time.Time) model.HostReport {
 		s.report.Behind = false
 	}
 	report := s.report
+	report.Lag = s.pace.Lag.Round(model.LagGrain)
 	if s.report.Sent, s.report.RefusedFor = (model.Traffic{}), ""; s.activity != starved {
 		s.report.Throttle = 0
 	}

@@ -86,6 +86,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{pressureInterval, o.measurePressure},
 		{releasePause, o.releaseParked},
 		{tickInterval, o.recordDiskUse},
+		{lagInterval, o.storeLags},
 		{tickInterval, o.watchTraffic()},
 		{tickInterval, o.reviewHosts()},
 		{time.Second, o.watchConnected()},

@@ -139,3 +139,17 @@ func TestADroppedBacklogGoesByNoClock(t *testing.T) {
 	slow.require(commits(3))
 	flood.require("commit sync")
 }
+
+func TestAQuietHostsLagOutlastsARestart(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	a := w.account("quiet")
+	a.Now = func() time.Time { return time.Now().Add(-time.Minute) }
+	a.post(1)
+	a.require("commit")
+	w.host.change(func() { w.host.late = 13 * time.Second })
+	a.post(1)
+	a.require(commits(2))
+	time.Sleep(6 * time.Second) // nothing shows when the lag is stored
+	w.restart(func() { a.post(1) })
+	a.require(commits(3))
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -142,12 +143,9 @@ func (c *CatchUp) lateness() time.Duration {
 
 // due is when the stream should bring the commit that was named. A wrong clock is in both terms, and cancels out.
 func (c *CatchUp) due(q Question) time.Time {
-	due, latest := q.named.Add(c.progress.Lag), q.asked
-	if lag := c.progress.Lag; lag > 0 && lag <= mostLag {
-		latest = latest.Add(lag)
-	}
-	if due.After(latest) {
-		return latest
+	due := q.named.Add(c.progress.Lag)
+	if due.Sub(q.asked) > mostLag || q.named.Sub(q.asked) > verify.MaxRevAhead+c.progress.Lag.Abs() {
+		return q.asked
 	}
 	return due
 }

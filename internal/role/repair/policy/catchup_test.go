@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -126,6 +127,7 @@ func TestCatchUp(t *testing.T) {
 		"busy, with a slow clock":           {scene{gap: second, skew: -24 * hour}, patience + 5*second},
 		"busy, with a clock an hour slow":   {scene{gap: second, skew: -hour}, patience + 5*second},
 		"late, on a node with a slow clock": {scene{gap: second, late: minute, skew: hour, nodeSlow: hour}, minute + 5*second},
+		"quiet and late, with a fast clock": {scene{gap: 2 * minute, late: 50 * second, skew: minute}, 70 * second},
 		"stalled":                           {scene{gap: second, stalls: true}, 6 * second},
 		"stalled, and slow to begin":        {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
 		"lost":                              {scene{gap: minute, lost: true}, overdue + second},
@@ -141,7 +143,7 @@ func TestCatchUp(t *testing.T) {
 			if test.lost && test.cutAfter == 0 || test.stalls {
 				require.NotZero(t, dials)
 			}
-			require.LessOrEqual(t, dials, 1+int(test.late/max(test.gap, patience)))
+			require.LessOrEqual(t, dials, 1+int(math.Ceil(test.late.Seconds()/max(test.gap, patience).Seconds())))
 		})
 	}
 }

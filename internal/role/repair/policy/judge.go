@@ -107,7 +107,7 @@ func Judge(c *Case) Decision {
 		return c.judgeSameHead()
 	case c.Answer.Rev <= c.Basis.Head.Rev:
 		return c.judgeRewind()
-	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant():
+	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant() || c.movedAsListed():
 		return conclude(model.InStep)
 	}
 	return c.judgeGap()
@@ -152,6 +152,12 @@ func (c *Case) hostIsAt(head model.Head) bool {
 func (c *Case) dormant() bool {
 	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && !leftListed(&c.Current, c.Answer) && !mayBeNew(&c.Current, c.Answer) &&
 		c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
+}
+
+// movedAsListed reports an account that consumers have only from our list, and that its new host has just so.
+func (c *Case) movedAsListed() bool {
+	a := &c.Current
+	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && !leftListed(a, c.Answer) && a.MovedWithin(settlingIn, c.Now)
 }
 
 func (c *Case) judgeStatus() Decision {

@@ -81,6 +81,7 @@ func TestJudge(t *testing.T) {
 		"same head, but commits are parked": {hostAt(5), []tweak{both(park), commits, repeated, movedOn}, resync},
 		"behind, but commits are parked":    {hostAt(3), []tweak{both(park), commits, repeated, movedOn}, resync},
 		"parked, and being read again":      {hostAt(7), []tweak{both(park), movedOn, both(func(a *model.Account) { a.Rereading = true })}, wait},
+		"listed, and moved":                 {hostAt(5), []tweak{headless, moved, caughtUp, both(func(a *model.Account) { a.Listed = hostAt(5).Listed() })}, inStep},
 		"behind once":                       {hostAt(3), nil, postponed},
 		"behind twice":                      {hostAt(3), []tweak{repeated}, rewound},
 		"another commit at our rev":         {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated}, rewound},

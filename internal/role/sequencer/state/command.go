@@ -89,6 +89,7 @@ type (
 // HostChanges are the leader's upkeep of the host table.
 type HostChanges struct {
 	Stored  []hosts.HostStored  `cbor:",omitempty"`
+	Lags    []hosts.HostLag     `cbor:",omitempty"`
 	Expire  []HostExpiry        `cbor:",omitempty"`
 	Refused []hosts.HostRefused `cbor:",omitempty"`
 	Release []string            `cbor:",omitempty"` // held accounts

@@ -99,6 +99,7 @@ func (m *Machine) tick(t *Tick) {
 
 func (m *Machine) changeHosts(changes *HostChanges) {
 	m.hosts.Note(changes.Stored, changes.Refused)
+	m.hosts.NoteLags(changes.Lags)
 	m.accounts.Release(changes.Release)
 	if changes.Mend != nil {
 		m.accounts.Mend(changes.Mend)

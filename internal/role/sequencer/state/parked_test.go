@@ -116,3 +116,20 @@ func TestAGapThatOutgrowsTheBoundDropsNoCommit(t *testing.T) {
 	require.Len(t, feed, len(claims))
 	require.Equal(t, []string{"alice 0>1", "alice 2>3 as sync", "alice 3>4"}, feed[:3])
 }
+
+func TestASecondReadingServesEveryAccountOfItsHost(t *testing.T) {
+	r := newRig(t)
+	claims := []model.Claim{r.commit(alice, 0, 1), r.commit(bob, 0, 1), r.commit(alice, 2, 3), r.commit(bob, 2, 3)}
+	r.stream(claims...)
+	r.restart()
+	r.now = r.ledger.At.Add(confirmTime)
+	r.must(Command{Tick: &Tick{Elapsed: 10 * time.Second, Retention: time.Hour}})
+	resync := func() {
+		r.resync(r.get(alice), 3)
+		r.resync(r.get(bob), 3)
+	}
+	resync()
+	r.stream(claims[2:]...)
+	resync()
+	r.expect("alice 2>3 as sync", "bob 2>3 as sync")
+}

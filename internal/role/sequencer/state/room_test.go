@@ -56,6 +56,8 @@ func TestACommitThatIsLetGoLeavesItsAccountMarkedAndNoRow(t *testing.T) {
 	r.expect("alice 0>1", "alice 1>2")
 	require.Equal(t, []string{alice}, r.markedOn(hostA))
 	r.resync(r.get(alice), 3)
+	r.expect() // its host is read again first, and does not bring the commit
+	r.resync(r.get(alice), 3)
 	r.expect("alice own sync 3", "alice 3>4", "alice 4>5")
 }
 

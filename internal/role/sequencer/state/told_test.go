@@ -30,6 +30,11 @@ func TestConsumersAreToldOfAnAccountThatIsOnlyListed(t *testing.T) {
 			r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: model.Listed{Rev: 7}}}}})
 			r.resync(r.get(alice), 7)
 		}, want: []string{"alice 6>7 as sync"}},
+		"a made-up rev": {change: func(r *rig) { r.submit(r.commit(alice, 2, 6)) }, want: []string{"alice 2>6"}},
+		"a move": {change: func(r *rig) {
+			r.resolve(alice, hostB, key1)
+			require.True(r.t, new(r.get(alice)).MovedWithin(time.Hour, start), "its new host has time to activate it")
+		}},
 		"a swap":        {change: func(r *rig) { r.submit(r.commit(alice, 6, 7), r.commit(alice, 5, 6)) }, want: []string{"alice 5>6", "alice 6>7"}},
 		"a deletion":    {change: find(model.Deleted), want: []string{`alice own status "deleted"`}},
 		"an activation": {listed: model.Status{Inactive: true, Reason: "deactivated"}, change: find(model.Status{}), want: []string{`alice own status ""`}},

@@ -103,7 +103,7 @@ func (m *Machine) followMove(a open) {
 	switch {
 	case h == nil:
 		a.Missed = a.Missed || owed && m.Upgraded()
-	case a.hasHead() || a.HostStatus.Inactive || a.OwesSync || owed:
+	case a.hasHead() || a.HostStatus.Inactive || a.OwesSync || owed || m.onlyListed(a):
 		m.mark(a, model.MovedTo+h.Name)
 	}
 }

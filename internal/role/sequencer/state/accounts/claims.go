@@ -154,9 +154,10 @@ func (m *Machine) chains(a open, c *model.Claim) bool {
 	return c.Kind == model.ClaimSync || first || (c.PrevData == a.Head.Root && (c.Since == a.Head.Rev || m.fillsSince(c)))
 }
 
-// leavesListed reports a first commit that is newer than the head which we have listed, and does not build on that.
+// leavesListed reports a first commit that builds on a later one than the head which we have listed.
+// An earlier since shows nothing, for a host may list an imported repository under a made-up rev.
 func (m *Machine) leavesListed(a open, c *model.Claim) bool {
-	return a.Listed.Rev != 0 && c.Head.Rev > a.Listed.Rev && c.Since != 0 && c.Since != a.Listed.Rev && m.Reached(model.Version5)
+	return a.Listed.Rev != 0 && c.Since > a.Listed.Rev && m.Reached(model.Version5)
 }
 
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.Upgraded() }

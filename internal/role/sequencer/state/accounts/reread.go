@@ -49,9 +49,10 @@ func (m *Machine) readAgain(a open) bool {
 		return false
 	}
 	m.change(a).Mislaid = mislaid{Reread: a.ParkedRev}
-	if l.Seq <= 0 || !h.Position.Covers(model.StreamPosition{Epoch: l.Epoch, Cursor: l.Seq}) || h.Position.Cursor-l.Seq > farthestBack {
+	if l.Seq <= 0 || l.Epoch != h.Position.Epoch || h.Position.Cursor-l.Seq > farthestBack {
 		return false
 	}
-	m.hosts.ReadAgain(h, l.Seq)
+	// The cursor may be further back already, for another account, or for an event that its reader has gone past.
+	m.hosts.ReadAgain(h, min(l.Seq, h.Position.Cursor+1))
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -55,6 +56,20 @@ type HostStored struct {
 	Host   model.HostID
 	Bytes  int64
 	Recent int64 `cbor:",omitempty"`
+}
+
+// HostLag is how late a host's stream runs. It needs Version5.
+type HostLag struct {
+	Host model.HostID
+	Lag  time.Duration
+}
+
+func (m *Machine) NoteLags(lags []HostLag) {
+	for _, l := range lags {
+		if h := m.ByID(l.Host); h != nil {
+			h.Lag, m.dirty.settings[h] = l.Lag, true
+		}
+	}
 }
 
 // Note stores what the leader has heard from the hosts' readers.

@@ -55,6 +55,7 @@ type hostSettings struct {
 	Limits     model.Limits
 	Admission  admission     `cbor:",omitempty"`
 	DiskUse    model.DiskUse `cbor:",omitzero"`
+	Lag        time.Duration `cbor:",omitempty"`
 	Held       int64         `cbor:",omitempty"`
 	Refused    model.Refusal `cbor:",omitzero"`
 }
@@ -189,7 +190,7 @@ func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
 		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.limits(), OwnLimits: h.Limits,
-		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Held: h.Held, Refused: h.Refused,
+		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Lag: h.Lag, Held: h.Held, Refused: h.Refused,
 	}
 }
 
