@@ -206,3 +206,19 @@ func TestAnAncientUnreadableTimeDoesNotEndTheSearch(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderGoesByTheStreamWhileExportRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 100, stream: true}
+		client := start(t, feed)
+		first := follow(t, client, "")
+		_, cursor := first.sync(t)
+		first.stop()
+		feed.change(func() { feed.exportStatus = http.StatusServiceUnavailable })
+		r := follow(t, client, cursor)
+		time.Sleep(time.Second)
+		feed.change(func() { feed.ops, feed.madeAt = 101, time.Now() })
+		require.True(t, r.passes(time.Second))
+		r.requireOps(t, 101, 101)
+	})
+}

@@ -93,6 +93,9 @@ func (f *follower) tendLink(ctx context.Context, now time.Time) time.Duration {
 		return heartbeat
 	case l.socket == nil:
 		return heartbeat
+	case s.failures > 0 && !l.rereads && l.checked.IsZero():
+		f.dropLink(errors.New("no poll confirms where it began"), now)
+		return 0
 	case l.seq >= s.at.Seq:
 		l.behind = time.Time{}
 	case l.behind.IsZero():
