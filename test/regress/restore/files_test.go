@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -174,4 +175,32 @@ func TestARestoreOverAGivenUpLossKeepsTheEventsBehindIt(t *testing.T) {
 	replay := n.Do(t, "tail", "--cursor", "0", "-n", "10")
 	require.Contains(t, replay, fmt.Sprint(all.Last().Seq))
 	n.Do(t, "accounts", "redact", w.account.DID, "--yes")
+}
+
+func TestAnErasureInABackupLeavesTheLaterEventsFiles(t *testing.T) {
+	t.Parallel()
+	onStoresAndInABucket(t, func(w *world, held func() []string, settled func(wire.Cluster) bool) {
+		n, culprit, host := w.nodes[0], atptest.NewAccount("culprit"), harness.NewHost(w.t)
+		erased := func(c wire.Cluster) bool { return c.Window.Erased == 1 && settled(c) }
+		w.directory.Publish(culprit.DID, culprit.Document(host.URL))
+		w.with(slowRewrite).restart() // which holds the erasure up
+		require.NoError(w.t, n.RequestCrawl(w.t.Context(), host.Name))
+		n.AwaitCursor(w.t, host.URL, host.Send(w.t, culprit.Post().Frame(1), culprit.Export(0)).Seq)
+		n.Do(w.t, "accounts", "redact", culprit.DID, "--yes", "--no-wait")
+		during := w.backup()
+		require.Zero(w.t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Window.Erased)
+		w.with(quickRewrite).restart()
+		w.awaitStatus(n, erased)
+		saved := w.flow(n)
+		w.awaitFiles(settled)
+		newer, files := w.backup(), held()
+
+		w.goBack(n, during)
+		w.start(n)
+		w.awaitStatus(n, erased)
+		require.Subset(w.t, held(), files)
+		w.goBack(n, newer)
+		w.start(n)
+		w.requireGoesOn(saved)
+	})
 }

@@ -35,6 +35,15 @@ func TestAnErasureEndsTheKeepingOfUnknownFiles(t *testing.T) {
 	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(500), r.Summary().IsUnknown(1500)})
 }
 
+func TestAnErasureFromBeforeARestoreEndsOnlyTheKeepingOfWhatWasOpenThen(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+	r.must(Command{Disband: true})
+	r.must(Command{FirstSeq: 1000})
+	r.must(Command{Erased: 1})
+	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(r.extent), r.Summary().IsUnknown(500)})
+}
+
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{Disband: true})

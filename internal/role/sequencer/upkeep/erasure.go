@@ -158,12 +158,13 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 	if addr := absentStore(summary); addr != "" {
 		return "waiting for the store " + addr + " to return after the restore"
 	}
+	suspect := func(id model.ExtentID) bool { return !summary.IsUnknownAfter(id, e.target.Made) }
 	for _, n := range summary.View.Nodes {
 		own := vitals(n.ID)
 		former := own.Stored > 0 || n.Down && own.Version == 0 // it has given up the role, or may have
 		switch left, answered := e.undeleted[n.ID]; {
 		case !n.Roles.Has(model.Store) && !former:
-		case !answered || len(left) > 0:
+		case !answered || slices.ContainsFunc(left, suspect):
 			return "waiting for the store " + n.Addr + " to delete its old copies"
 		case n.Roles.Has(model.Store) && archiving.lastRequest[n.ID] <= e.afterRequest:
 			return "waiting for the store " + n.Addr + " to end its upload, which takes a minute if the bucket has not answered"

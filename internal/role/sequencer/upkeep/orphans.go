@@ -24,8 +24,8 @@ type Orphans struct {
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
-// Erasing is set while an erasure waits for nothing but the deletion of files.
-func (o *Orphans) Offer(s State, offered *control.Orphans, erasing bool) (keep []model.ExtentID) {
+// Erasing is how many redactions wait for nothing but the deletion of files, or 0.
+func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep []model.ExtentID) {
 	summary := s.Summary()
 	bounds := summary.Bounds
 	var wanted []model.Segment
@@ -141,7 +141,10 @@ func (o *Orphans) Outdated(s State) *model.Segment {
 // OfferOrphans answers control.OfferOrphans.
 func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]model.ExtentID, error) {
 	l.mu.Lock()
-	erasing := l.erasure.undeleted != nil && l.erasure.target.Made > l.State.Summary().Bounds.Redactions.Erased
+	var erasing uint64
+	if l.erasure.undeleted != nil {
+		erasing = l.erasure.target.Made
+	}
 	l.mu.Unlock()
 	return new(l.orphans.Offer(l.State, offered, erasing)), nil
 }

@@ -13,8 +13,8 @@ import (
 // spare returns those of the offered files that are kept although no event is read from them, by id.
 //
 // A file that this history did not retire is unknown, and is kept for one retention: the state may be the wrong one. It goes
-// sooner for an erasure, or as far as its store is short of room. But what could not be read may hold the window's own events.
-func spare(summary *state.Summary, offered *control.Orphans, wanted []model.ExtentID, erasing bool) (spared []control.OrphanFile) {
+// sooner for a later redaction, or as far as its store is short of room. But what could not be read may hold the window's own events.
+func spare(summary *state.Summary, offered *control.Orphans, wanted []model.ExtentID, erasing uint64) (spared []control.OrphanFile) {
 	short := offered.Short
 	for _, file := range slices.SortedFunc(slices.Values(offered.Files), func(a, b control.OrphanFile) int { return cmp.Compare(a.ID, b.ID) }) {
 		_, read := slices.BinarySearch(wanted, file.ID)
@@ -22,7 +22,7 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		case read:
 		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
 			spared = append(spared, file)
-		case erasing || !summary.IsUnknown(file.ID):
+		case !summary.IsUnknownAfter(file.ID, erasing):
 		case short > 0 && file.Problem == "":
 			short -= int64(file.Size)
 		default:

@@ -27,21 +27,21 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 		},
 	}
 	var orphans Orphans
-	keeps := func(short int64, erasing bool) []model.ExtentID {
+	keeps := func(short int64, erasing uint64) []model.ExtentID {
 		offered.Short = short
 		return orphans.Offer(s, offered, erasing)
 	}
-	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0, false))
+	require.Equal(t, []model.ExtentID{10, 11, 12, 13, 14, 15}, keeps(0, 0))
 	require.Equal(t, control.UnknownFiles{Files: 5, Bytes: 500}, orphans.Unknown(s.summary.View))
 	require.Len(t, orphans.Unread(s.summary.View), 1)
-	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101, false))
-	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30, true))
+	require.Equal(t, []model.ExtentID{10, 11, 12, 15}, keeps(101, 0))
+	require.Equal(t, []model.ExtentID{10, 11, 12}, keeps(1<<30, 1))
 
 	s.summary.Bounds.Rewritten = 45
-	require.Equal(t, []model.ExtentID{11}, keeps(1<<30, false))
-	require.Empty(t, keeps(0, true))
+	require.Equal(t, []model.ExtentID{11}, keeps(1<<30, 0))
+	require.Empty(t, keeps(0, 1))
 	s.summary.Unknown = nil
-	require.Empty(t, keeps(0, false))
+	require.Empty(t, keeps(0, 0))
 	require.Empty(t, orphans.Unread(s.summary.View))
 }
 

@@ -14,8 +14,9 @@ type UnknownIDs struct {
 	At          time.Time     `cbor:",omitzero"` // of the jump that skipped them, if one did
 	// Expired is set one retention later, and their files are then kept no longer.
 	Expired bool `cbor:",omitempty"`
-	// Erased is Redactions.Erased at that time. The next erasure ends their keeping too, also on a store that turns up later.
-	Erased uint64 `cbor:",omitempty"`
+	// Redactions were made before those files were begun, so they hold nothing that those cover.
+	// The erasure of any later one ends their keeping, also on a store that turns up after it.
+	Redactions uint64 `cbor:",omitempty"`
 	// Stores are those that a restore forgot, which may have any file.
 	Stores []model.Node `cbor:",omitempty"`
 }
@@ -24,8 +25,12 @@ type UnknownIDs struct {
 func (u UnknownIDs) Has(id model.ExtentID) bool { return u.After < id && id <= u.Last }
 
 // IsUnknown reports whether a file that the state does not name is to be kept all the same.
-func (t *Totals) IsUnknown(id model.ExtentID) bool {
-	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && u.Erased == t.Redactions.Erased && u.Has(id) })
+func (t *Totals) IsUnknown(id model.ExtentID) bool { return t.IsUnknownAfter(id, 0) }
+
+// IsUnknownAfter is IsUnknown for when at least so many redactions are erased.
+func (t *Totals) IsUnknownAfter(id model.ExtentID, erased uint64) bool {
+	erased = max(erased, t.Redactions.Erased)
+	return slices.ContainsFunc(t.Unknown, func(u UnknownIDs) bool { return !u.Expired && erased <= u.Redactions && u.Has(id) })
 }
 
 // MayHaveUnknown reports whether any id is.

@@ -16,10 +16,13 @@ const keptExpired = 16
 
 // disown makes ids unknown from now on.
 func (m *Machine) disown(ids ledger.UnknownIDs) {
-	ids.Since, ids.Erased = m.Totals.Now, m.Totals.Redactions.Erased
+	ids.Since, ids.Redactions = m.Totals.Now, m.Totals.Redactions.Made
+	if ids.After < m.Totals.RedactedExtents { // it was open at the last redaction
+		ids.Redactions = m.Totals.Redactions.Erased
+	}
 	unknown := append(slices.Clone(m.Totals.Unknown), ids)
 	if len(unknown) > model.MaxJumps {
-		if oldest, next := unknown[0], &unknown[1]; !oldest.Expired && oldest.Erased == next.Erased { // to take a retired file for an unknown one only keeps it longer
+		if oldest, next := unknown[0], &unknown[1]; !oldest.Expired && oldest.Redactions == next.Redactions { // to take a retired file for an unknown one only keeps it longer
 			next.After, next.Last, next.At = min(oldest.After, next.After), max(oldest.Last, next.Last), time.Time{}
 		}
 		unknown = unknown[1:]
