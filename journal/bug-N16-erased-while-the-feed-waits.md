@@ -11,3 +11,5 @@
 **Cost.** An erasure can wait for the end of an outage of the directory.
 
 **Test.** `TestAnErasureWaitsForBytesThatWereNeverClaimed` (sequencer/upkeep).
+
+Both cases now give no verdict: the command waits through their outage, where it said "erased".

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing was read back from a bucket that had once refused a wrong checksum.
 
-**Fix.** The last 4 KiB of each upload are read back. The same page would have passed for an empty listing or a finished delete, and so ended an erasure, so an HTML answer with status 200 is an error for every request.
+**Fix.** The last 4 KiB of each upload are read back. The same page would have passed for an empty listing or a finished delete, and so ended an erasure, so such an answer is an error: see [N81 and N83](bug-N81-what-a-buckets-answer-is.md).
 
 An `ETag` in the answer would have been cheaper, but web servers send one too.
 

@@ -71,10 +71,15 @@ var LikeBackblaze = RefuseIf(http.StatusNotImplemented, "NotImplemented", func(r
 	return r.Method == http.MethodPut && r.Header.Get("If-None-Match") != ""
 })
 
-// LikeGoogle refuses a signature that covers Accept-Encoding, which Google's front end rewrites, and the parameter x-id.
-var LikeGoogle = RefuseIf(http.StatusForbidden, "SignatureDoesNotMatch", func(r *http.Request) bool {
-	return strings.Contains(r.Header.Get("Authorization"), "accept-encoding") || r.URL.Query().Has("x-id")
-})
+// LikeGoogle refuses a signature that covers Accept-Encoding, which Google's front end rewrites, and
+// the parameter x-id. It calls its empty answer to a PUT a web page, as Google is reported to.
+func LikeGoogle(w http.ResponseWriter, r *http.Request) bool {
+	if r.Method == http.MethodPut {
+		w.Header().Set("Content-Type", "text/html; charset=UTF-8")
+	}
+	refused := strings.Contains(r.Header.Get("Authorization"), "accept-encoding") || r.URL.Query().Has("x-id")
+	return refused && Refuse(http.StatusForbidden, "SignatureDoesNotMatch")(w, r)
+}
 
 // KeepVersions turns versioning on.
 func (s *Server) KeepVersions(tb testing.TB) {

@@ -13,7 +13,7 @@ type ArchiveAccess struct {
 	Lasting bool `cbor:",omitempty"`
 	// Pending is set until the node has had its first look.
 	Pending bool `cbor:",omitempty"`
-	// Stamp differs between a prefix and its copy, once a store has started on either. It is 0 before Version5.
+	// Stamp differs between a prefix and its copy, once a store has started on either. It outlasts a failed look, and is 0 before Version5.
 	Stamp uint64 `cbor:",omitempty"`
 	// Unstamped is why a store has not written its stamp yet. Until then it uploads nothing.
 	Unstamped string `cbor:",omitempty"`

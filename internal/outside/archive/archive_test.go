@@ -157,11 +157,14 @@ func TestASuccessThatIsNotTheBucketsCountsForNothing(t *testing.T) {
 	answer("")
 	require.Error(t, a.Upload(t.Context(), &model.Segment{ID: 2, Last: 2}, []byte("whole")))
 
-	answer("<html>Down for maintenance</html>")
-	require.Error(t, a.Delete(t.Context(), segment))
-	var failure error
-	for _, err := range a.List(t.Context()) {
-		failure = err
+	for _, page := range []string{"<html>Down for maintenance</html>", "Down for maintenance"} {
+		answer(page)
+		require.Error(t, a.Delete(t.Context(), segment), page)
+		var failure error
+		for _, err := range a.List(t.Context()) {
+			failure = err
+		}
+		require.Error(t, failure, page)
+		require.Error(t, a.Purge(t.Context(), 1, func(all []model.Segment) ([]model.Segment, error) { return all, nil }), page)
 	}
-	require.Error(t, failure)
 }

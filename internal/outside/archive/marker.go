@@ -72,7 +72,7 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 		id, err := a.Identify(look, writes)
 		if err != nil {
 			cancel()
-			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt})
+			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt, Stamp: a.Access().Stamp})
 			continue
 		}
 		if unstamped != nil {

@@ -1,7 +1,10 @@
 package bucket
 
 import (
+	"bytes"
+	"encoding/xml"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -21,14 +24,26 @@ type doubt struct {
 }
 
 // errPage is how a gateway's notice shows. Taken for success, it would be an empty listing, or a delete that was done.
-var errPage = errors.New("the answer is a web page, and not the bucket's")
+var errPage = errors.New("the answer is not the bucket's")
 
+// Do leaves the bytes of objects, read or written, for the caller to check.
 func (d *doubt) Do(request *http.Request) (*http.Response, error) {
 	answer, err := d.send(request)
-	if err == nil && answer.StatusCode == http.StatusOK && strings.HasPrefix(answer.Header.Get("Content-Type"), "text/html") {
-		return nil, errors.Join(errPage, answer.Body.Close())
+	if err != nil || answer.StatusCode != http.StatusOK || request.Method == http.MethodPut || request.Header.Get("Range") != "" {
+		return answer, err
 	}
-	return answer, err
+	body, err := io.ReadAll(answer.Body)
+	if err = errors.Join(err, answer.Body.Close()); err != nil {
+		return nil, err
+	}
+	var root struct{ XMLName xml.Name }
+	_ = xml.Unmarshal(body, &root) // what is not XML has no name
+	name := root.XMLName.Local
+	if !strings.HasSuffix(name, "Result") && name != "VersioningConfiguration" && (request.Method != http.MethodDelete || len(body) > 0) {
+		return nil, errPage
+	}
+	answer.Body = io.NopCloser(bytes.NewReader(body))
+	return answer, nil
 }
 
 func (d *doubt) send(request *http.Request) (*http.Response, error) {

@@ -236,6 +236,12 @@ func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	status := w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("different copies of the archive")(c) })
 	require.Equal(t, before, status.Window.Archived)
 
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("SlowDown")(c) })
+	w.save(1, 500)
+	require.Equal(t, before, w.await(func(wire.Cluster) bool { return true }).Window.Archived, "the others have not come to agree")
+	server.SetFault(nil)
+
 	w.restart(missed, fakebucket.Env(server.URL)...)
 	w.await(archived)
 	w.restart(w.first)

@@ -3,10 +3,13 @@
 package stores
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
@@ -34,4 +37,21 @@ func TestAnErasureMovesAnothersParkedCommitsOutOfItsWay(t *testing.T) {
 	send(func(seq int64) []byte { return bystander.AccountFrame(seq, true, "") })
 	history := harness.Subscribe(t, w.first.URL, 0).AwaitHead(t, bystander.DID, bystander.Head.Commit.String())
 	require.Equal(t, w.host.Sent().Of(bystander.DID, harness.Commit).Contents(), history.Of(bystander.DID, harness.Commit, harness.Sync).Contents())
+}
+
+func TestAnErasureDoesNotWaitForParkedCommitsThatAreGone(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	w.send(1, 500)
+	w.host.Send(t, w.author.AccountFrame(2, false, "deactivated"), nil)
+	secret := w.send(1, 500)
+	n.AwaitCursor(t, w.host.URL, 3)
+	w.restart(n) // which seals the extent
+	w.await(func(c wire.Cluster) bool { return c.Window.Rewritten >= 2 })
+	for _, path := range files(n) {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, secret) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	n.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes")
 }

@@ -187,10 +187,15 @@ func (l *Leader) SpareOn(n model.Node) (spare int) {
 	return spare
 }
 
-// settled reports whether each working node with files has had a plan, reported the files that
+// awaited reports whether a node must say what it holds before events are called lost. A failing disk may still have orphans.
+func (l *Leader) awaited(n model.Node) bool {
+	return l.hasFiles(n) && !n.Down && (!n.Failing || l.State.Summary().MayHaveUnknown())
+}
+
+// settled reports whether each awaited node has had a plan, reported the files that
 // are not in it, had those taken back or offered them as orphans, and reported again.
-func (s *StorePlans) settled(view *model.View, hasFiles func(model.Node) bool) bool {
-	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return hasFiles(n) && !n.Down && !n.Failing && !s.hasTold(n.ID) })
+func (s *StorePlans) settled(view *model.View, awaited func(model.Node) bool) bool {
+	return !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return awaited(n) && !s.hasTold(n.ID) })
 }
 
 func (s *StorePlans) hasTold(store model.NodeID) bool {

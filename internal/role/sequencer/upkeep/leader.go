@@ -49,8 +49,9 @@ type Leader struct {
 	oldest      atomic.Int64             // the log time of the oldest event
 	expired     atomic.Pointer[logPoint] // after the last event that is older than the retention
 
-	writing  sync.Mutex // held while the leader has an extent open
-	drafting sync.Mutex // held from the choice of a draft to its commit
+	writing   sync.Mutex                   // held while the leader has an extent open
+	goneSince map[model.ExtentID]time.Time // guarded by writing
+	drafting  sync.Mutex                   // held from the choice of a draft to its commit
 
 	mu         sync.Mutex
 	erasure    Erasure
@@ -164,7 +165,7 @@ func (l *Leader) FilesKnown(context.Context, *control.None) (*control.None, erro
 	if unread := l.orphans.Unread(view); len(unread) > 0 {
 		return nil, errors.New(unread[0])
 	}
-	if !l.plans.settled(view, l.hasFiles) || !l.archiving.listed(anyArchived(l.State)) {
+	if !l.plans.settled(view, l.awaited) || !l.archiving.listed(anyArchived(l.State)) {
 		return nil, errors.New("some events cannot be read, and the stores or the archive have yet to say what they hold")
 	}
 	return &control.None{}, nil

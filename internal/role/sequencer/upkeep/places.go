@@ -10,29 +10,30 @@ import (
 // splitPatience is longer than the nodes take to read a new stamp.
 const splitPatience = 15 * time.Second
 
-// comparePlaces returns the stamp that the nodes which are up find at the cluster's archive, or why they may not all look at the
-// same place. So few stores that the feed stands have nobody to be compared with. Nodes before Version5 state no stamp.
+// comparePlaces returns the stamp that the nodes which are up have last found at the cluster's archive, or why they may not all look
+// at the same place. As many stores as sync a batch must find it now, or one would be compared with itself. Nodes before Version5 state no stamp.
 func (l *Leader) comparePlaces() (stamp uint64, split string) {
 	summary, stores, first := l.State.Summary(), 0, ""
 	for _, n := range summary.View.Nodes {
 		if n.Down || !n.Roles.ReadsWindow() {
 			continue
 		}
-		if n.Roles.Has(model.Store) {
+		found := l.Vitals(n.ID).Archive
+		if n.Roles.Has(model.Store) && found.ID == summary.Archive {
 			stores++
 		}
-		switch found := l.Vitals(n.ID).Archive; {
+		switch {
 		case found.Pending:
 			split = n.Addr + " has yet to reach the bucket"
-		case found.ID != summary.Archive || found.Stamp == 0:
+		case found.ID != 0 && found.ID != summary.Archive, found.Stamp == 0:
 		case stamp == 0:
 			stamp, first = found.Stamp, n.Addr
 		case found.Stamp != stamp:
-			return 0, fmt.Sprintf("%s and %s have different copies of the archive: give every node the same --archive and endpoint", first, n.Addr)
+			return 0, fmt.Sprintf("%s and %s have different copies of the archive, or one cannot reach it: give every node the same --archive and endpoint", first, n.Addr)
 		}
 	}
 	if stamp != 0 && stores < summary.View.SyncCopies {
-		split = "too few stores are up"
+		split = "too few stores can read the archive"
 	}
 	return stamp, split
 }

@@ -2,9 +2,14 @@ package upkeep
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
+	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -14,6 +19,8 @@ const (
 	reparkCommits, reparkBytes = 2048, 32 << 20
 	// reparkPayload keeps the records small, since an edge reads a whole one for each commit that is released.
 	reparkPayload = 128 << 10
+	// goneTime is for how long every store must have denied the commits that are left in an extent.
+	goneTime = 10 * time.Second
 )
 
 // Records reads and writes the payloads of extents.
@@ -23,8 +30,8 @@ type Records interface {
 	Write(e model.Extent, payloads []model.Payload) ([]model.Location, error)
 }
 
-// repark copies parked commits out of the extents that an erasure waits for. Where that
-// fails, as for lack of room, it waits until they are released or their time is up.
+// repark copies parked commits out of the extents that an erasure waits for. Where that fails,
+// as for lack of room, it waits until they are released or their time is up, unless their bytes are gone.
 func (l *Leader) repark() error {
 	l.mu.Lock()
 	through := l.erasure.extents
@@ -53,10 +60,11 @@ func (l *Leader) repark() error {
 	if err != nil {
 		return err
 	}
-	moves, payloads, unread := l.gather(wanted)
+	moves, payloads, gone, unread := l.gather(wanted)
 	if len(moves) == 0 {
-		return unread
+		return cmp.Or(l.letGoneGo(gone), unread)
 	}
+	l.goneSince = nil
 	locations, err := l.Records.Write(opened.Extent, payloads)
 	if err != nil {
 		return fmt.Errorf("moving parked commits: %w", err)
@@ -72,27 +80,47 @@ func (l *Leader) repark() error {
 	return cmp.Or(err, unread)
 }
 
+// letGoneGo drops the extents whose parked commits no store has, as after a restore. Their hosts are then read again.
+func (l *Leader) letGoneGo(gone []model.ExtentID) error {
+	earlier := l.goneSince
+	l.goneSince = map[model.ExtentID]time.Time{}
+	if _, err := l.FilesKnown(context.Background(), nil); err != nil || len(gone) == 0 {
+		return err
+	}
+	gone = slices.DeleteFunc(gone, func(id model.ExtentID) bool {
+		l.goneSince[id] = cmp.Or(earlier[id], l.Now())
+		return l.Now().Sub(l.goneSince[id]) < goneTime
+	})
+	if len(gone) == 0 {
+		return nil
+	}
+	_, err := l.Commit(&state.Command{Tick: &state.Tick{Retention: l.Retention(), LetGo: gone}})
+	return err
+}
+
 // gather packs the events that can be read into payloads, and gives each move its index there.
-func (l *Leader) gather(wanted []state.Repark) (moves []state.Repark, payloads []model.Payload, unread error) {
-	sources, failed := map[model.Location]model.Payload{}, map[model.ExtentID]bool{}
+// It also names the extents in which every read that failed found the record gone.
+func (l *Leader) gather(wanted []state.Repark) (moves []state.Repark, payloads []model.Payload, gone []model.ExtentID, unread error) {
+	sources, onlyGone := map[model.Location]model.Payload{}, map[model.ExtentID]bool{}
 	read, index := 0, uint32(0)
 	for _, move := range wanted {
 		at := move.From.Location
-		if sources[at] == nil && (read >= reparkBytes || failed[at.Extent]) {
+		source, tried := sources[at]
+		if denied, failed := onlyGone[at.Extent]; source == nil && (tried || read >= reparkBytes || failed && !denied) {
 			continue
 		}
 		var err error
-		if sources[at] == nil {
-			sources[at], err = l.Records.Read(at)
-			read += int(at.Length)
+		if !tried {
+			source, err = l.Records.Read(at)
+			sources[at], read = source, read+len(source)
 		}
-		event, rest := sources[at], sources[at]
+		event, rest := source, source
 		for i := uint32(0); i <= move.From.Index && err == nil; i++ {
 			event = rest
 			_, rest, err = event.Skip()
 		}
 		if err != nil {
-			failed[at.Extent], unread = true, fmt.Errorf("moving the parked commits in extent %d: %w", at.Extent, err)
+			onlyGone[at.Extent], unread = errors.Is(err, extent.ErrGone), fmt.Errorf("moving the parked commits in extent %d: %w", at.Extent, err)
 			continue
 		}
 		if len(payloads) == 0 || len(payloads[len(payloads)-1]) >= reparkPayload {
@@ -103,5 +131,6 @@ func (l *Leader) gather(wanted []state.Repark) (moves []state.Repark, payloads [
 		move.To.Index, index = index, index+1
 		moves = append(moves, move)
 	}
-	return moves, payloads, unread
+	maps.DeleteFunc(onlyGone, func(_ model.ExtentID, denied bool) bool { return !denied })
+	return moves, payloads, slices.Sorted(maps.Keys(onlyGone)), unread
 }
