@@ -9,7 +9,7 @@ Each time, something that was alive could not get its work done, while another n
 | The leader reaches only the other voters | Only its own hearing counted | Each voter reports how many nodes it hears. The leader gives way to one that hears more, if its own are too few for the feed or half as many (`plan/successor.go`) |
 | Lookups fail for the leader alone | Only the change feed could move the lead | It has the voters look up an unknown DID, and gives way to one that is answered. Health and `explain` say that lookups fail. A 429 moves nothing |
 | One link to the leader drops large packets | One late link was held against nobody | Every ingest node probes the leader, and that link alone demotes it |
-| A node reaches the directory but no host | The directory spoke for the whole outside | The leader names three hosts that are connected, and the node must reach one |
+| A node reaches the directory but no host | The directory spoke for the whole outside | The leader names hosts that other nodes hear, and the node must reach one |
 | One host blocks one node | Hosts moved by load alone | A host whose reader fails to connect goes to the next node, with a doubling wait (`plan/stranded.go`) |
 | One node has lost the outside, and another its disk | A demotion took every role, and three nodes had room for one | A cause takes only the roles that it hampers, and the limit counts each cause apart |
 

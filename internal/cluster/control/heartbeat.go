@@ -84,7 +84,7 @@ type HeartbeatReply struct {
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`
-	// Witnesses are a few hosts that some node is connected to.
+	// Witnesses are a few hosts that nodes hear just now.
 	Witnesses []string `cbor:",omitempty"`
 	// DiskShare is what each host may write.
 	DiskShare model.DiskShare `cbor:",omitzero"`
@@ -107,6 +107,7 @@ type Progress struct {
 	Uptime  time.Duration
 	Stall   time.Duration // how long a goroutine that is ready has lately waited for a core
 	Intake  float64       // bytes a second from hosts
+	Heard   string        `cbor:",omitempty"` // a host that has just sent it a frame
 	Sockets int           // for hosts, in all
 
 	Disk    time.Duration // for a sync

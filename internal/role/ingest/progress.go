@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,10 +17,12 @@ import (
 
 const (
 	intakeLooks = 10
-	// One witness that is silent may just have gone down.
+	// A host counts as heard just now for heardLooks after a frame.
+	heardLooks = 3
+	// One witness may bar this node alone.
 	leastWitnesses = 2
 	// witnessPause spares a witness the dial if an earlier one soon succeeds.
-	witnessPause = 50 * time.Millisecond
+	witnessPause = 100 * time.Millisecond
 )
 
 // gauges measure how well this node carries its hosts' events. They are safe for concurrent use.
@@ -30,6 +33,7 @@ type gauges struct {
 	mu     sync.Mutex
 	reach  stream.Reach
 	intake float64
+	lively int // looks for which heard is still fresh
 }
 
 func (g *gauges) hear(host string, bytes int) {
@@ -45,6 +49,9 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	progress.Outside, progress.Intake, progress.Sockets = g.reach.Wait(time.Now()), g.intake, in.config.Sockets.Size()
+	if host := g.heard.Load(); host != nil && g.lively > 0 {
+		progress.Heard = *host
+	}
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {
@@ -62,7 +69,11 @@ func (g *gauges) look(elapsed time.Duration) (probe bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.intake += (float64(g.bytes.Swap(0))/elapsed.Seconds() - g.intake) / intakeLooks
-	return g.reach.Look(time.Now(), g.frames.Swap(0))
+	frames := g.frames.Swap(0)
+	if g.lively = max(0, g.lively-1); frames > 0 {
+		g.lively = heardLooks
+	}
+	return g.reach.Look(time.Now(), frames)
 }
 
 func (g *gauges) reached() {
@@ -71,8 +82,8 @@ func (g *gauges) reached() {
 	g.reach.Reached(time.Now())
 }
 
-// probeOutside dials the host that was last heard, and those that the leader knows to be connected.
-// The directory may be close by, so it speaks for them only if there are none, or one of them is down.
+// probeOutside dials the host that was last heard, and those that other nodes go on hearing.
+// The directory may be close by, so it speaks for them only if there are too few, or one of them refuses.
 func (in *Ingest) probeOutside(ctx context.Context) {
 	view := in.config.Control.View()
 	if self, _ := view.Node(in.config.Self); self.Degraded == "" && view.Taking(model.Ingest) < 2 {
@@ -98,19 +109,22 @@ func (in *Ingest) probeOutside(ctx context.Context) {
 	if host := in.gauges.heard.Load(); host != nil {
 		tries.Go(func() { _ = tryHost(*host) })
 	}
-	beatReply, _ := in.config.Control.LastReply()
-	if len(beatReply.Witnesses) < leastWitnesses {
-		_ = tryDirectory()
-		return
-	}
-	for _, host := range beatReply.Witnesses {
+	for tried := map[string]bool{}; ; {
+		beatReply, _ := in.config.Control.LastReply()
+		if len(beatReply.Witnesses) < leastWitnesses {
+			_ = tryDirectory()
+			return
+		}
 		if !wait.Sleep(ctx, witnessPause) {
 			return
 		}
-		tries.Go(func() {
-			if errors.Is(tryHost(host), syscall.ECONNREFUSED) {
-				_ = tryDirectory()
-			}
-		})
+		if i := slices.IndexFunc(beatReply.Witnesses, func(host string) bool { return !tried[host] }); i >= 0 {
+			tried[beatReply.Witnesses[i]] = true
+			tries.Go(func() {
+				if errors.Is(tryHost(beatReply.Witnesses[i]), syscall.ECONNREFUSED) {
+					_ = tryDirectory()
+				}
+			})
+		}
 	}
 }

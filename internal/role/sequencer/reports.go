@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -106,30 +105,24 @@ func (r *hostReports) reach(h *model.Host) plan.Reach {
 	return plan.Unknown
 }
 
-// witnesses is how many connected hosts the nodes are told of, to test their own way out by.
-const witnesses = 3
-
 // reportsWithin is how long a new leader waits for the readers' reports.
 const reportsWithin = 2 * time.Second
 
-// watchConnected notes whether the relay reads no host at all, and picks some of those that it does.
+// watchConnected notes whether the relay reads no host at all.
 func (o *leadership) watchConnected() func() error {
 	began := time.Now()
 	return func() error {
-		var connected []string
-		offline := false
+		none, offline := time.Since(began) > reportsWithin, false
 		for h := range o.state.Hosts(0) {
 			if status := o.reports.status(&h); status == control.HostOffline {
 				offline = true
 			} else if status != control.HostBanned {
-				connected = append(connected, h.Name)
+				none = false
+				break
 			}
 		}
-		none := len(connected) == 0 && time.Since(began) > reportsWithin
 		o.offlineHosts.Store(none && offline)
 		o.noHosts.Store(none)
-		rand.Shuffle(len(connected), func(i, j int) { connected[i], connected[j] = connected[j], connected[i] })
-		o.witnesses.Store(new(connected[:min(len(connected), witnesses)]))
 		return nil
 	}
 }

@@ -29,10 +29,12 @@ func (o *leadership) giveWay(to model.NodeID, why string) {
 	_ = o.term.HandOverTo(ctx, to) // the next look tries again
 }
 
+// compareHearing looks at what the nodes hear, of hosts and of each other.
 func (o *leadership) compareHearing() func() error {
 	content := time.Now()
 	return func() error {
 		contacts, _ := o.contacts.All(time.Now())
+		o.witnesses.Store(new(plan.Witnesses(contacts)))
 		if better := plan.BetterPlaced(o.state.Summary().View, contacts, o.Self.ID); better == 0 {
 			content = time.Now()
 		} else if time.Since(content) > betterFor {

@@ -3,6 +3,7 @@ package plan
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -97,7 +98,10 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 			m.retrials = retrials{}
 		}
 		m.retrials.retry(&p, hosts, now)
-		p.even(func(h HostLoad) bool { return h.Reach == Failing || m.retrials.pins(h.ID, now) })
+		p.suits = func(h HostLoad, to model.NodeID) bool {
+			return h.Reach != Failing && !slices.Contains(m.retrials[h.ID].bars(now), to)
+		}
+		p.even()
 	}
 	return p.moves
 }

@@ -227,3 +227,26 @@ func TestAHostThatOnlyItsReaderCannotReachMovesAndStays(t *testing.T) {
 	require.Less(t, unread, 15*time.Second)
 	require.InDelta(t, 7, deadMoves, 1, "one that nobody reaches moves ever more seldom")
 }
+
+func TestHostsThatWereDownForEveryoneStillSpreadOut(t *testing.T) {
+	y := newYard(3, 30)
+	for _, reach := range []Reach{Connected, Failing, Connected} {
+		for i := range y.hosts {
+			y.hosts[i].Reach = reach
+		}
+		y.run(20 * time.Second)
+	}
+	y.setDown(1, Contact{Gone: true})
+	y.run(time.Second)
+	y.setDown(1, Contact{})
+	y.run(30 * time.Second)
+	require.Greater(t, y.count(1), 6)
+}
+
+func TestWitnessesAreHostsThatOthersHearJustNow(t *testing.T) {
+	hears := func(host string, silence time.Duration) Contact {
+		return Contact{Silence: silence, Vitals: control.Vitals{Progress: control.Progress{Heard: host}}}
+	}
+	contacts := map[model.NodeID]Contact{1: hears("a", 0), 2: hears("", 0), 3: hears("c", time.Second), 4: hears("d", 0)}
+	require.ElementsMatch(t, []string{"a", "d"}, Witnesses(contacts))
+}

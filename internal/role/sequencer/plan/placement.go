@@ -37,6 +37,8 @@ type placement struct {
 	readers   []*reader
 	throttled bool // some reader is
 	moves     []state.Assignment
+	// suits says whether a slow move may take a host to a node.
+	suits func(HostLoad, model.NodeID) bool
 }
 
 func newPlacement(c Cluster) (p placement) {
@@ -112,10 +114,7 @@ func (p *placement) deal(hosts []HostLoad) {
 // even makes one round of slow moves: of busy hosts, which even out the traffic in the fewest moves,
 // and then of quiet ones, since a lost node's must all be dialled. A reader that throttles is given none, and stops
 // all moves of quiet hosts. Its busy ones may still go, or it could never be rid of what it took over from a node that is back.
-func (p *placement) even(stays func(HostLoad) bool) {
-	for _, r := range p.readers {
-		r.hosts = slices.DeleteFunc(r.hosts, stays)
-	}
+func (p *placement) even() {
 	busy := func(h HostLoad) int64 {
 		if h.Cost < quietCost {
 			return 0
@@ -156,7 +155,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		slices.SortFunc(from.hosts, costliestFirst)
 		for _, h := range from.hosts {
 			// A move that swapped the two readers' ranks could be undone by the next.
-			if to != nil && size(h) > 0 && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {
+			if to != nil && size(h) > 0 && p.suits(h, to.id) && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {
 				from.cost, from.count, budget = from.cost-h.Cost, from.count-1, budget-h.Cost
 				p.give(h, to)
 				to = taker()

@@ -12,8 +12,8 @@ import (
 const (
 	// Each move costs a host that is simply down a few quick dials, so they are rare.
 	retriesInARound = 20
-	// pinnedFor is how long a host stays with a node that reaches it, after another did not.
-	pinnedFor = time.Hour
+	// A host that connects promptly after a move was not simply down. It is then kept from the nodes that failed for barredFor.
+	promptly, barredFor = 4 * time.Second, time.Hour
 )
 
 var (
@@ -23,10 +23,12 @@ var (
 
 // retrial is what a term knows of a host that may be unreachable only from its reader.
 type retrial struct {
-	lively  bool      // it has been read in this term, or was sending just before
-	failing time.Time // since when with its present reader; zero while it is connected
-	moves   int       // since it was last connected
-	pinned  time.Time // until when
+	lively  bool           // it has been read in this term, or was sending just before
+	failing time.Time      // since when with its present reader; zero while it is connected
+	failed  []model.NodeID // the readers that it has left since it was last connected
+	moved   time.Time
+	barred  []model.NodeID
+	barEnds time.Time
 }
 
 type retrials map[model.HostID]*retrial
@@ -41,17 +43,18 @@ func (all retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time)
 			all[h.ID] = r
 		}
 		switch {
-		case h.Reach == Connected && r.moves > 0:
-			*r = retrial{lively: true, pinned: now.Add(pinnedFor)}
 		case h.Reach == Connected:
-			r.lively, r.failing = true, time.Time{}
+			if len(r.failed) > 0 && now.Sub(r.moved) <= promptly {
+				r.barred, r.barEnds = slices.Compact(slices.Sorted(slices.Values(append(r.failed, r.bars(now)...)))), now.Add(barredFor)
+			}
+			r.lively, r.failing, r.failed = true, time.Time{}, nil
 		case h.Reach != Failing:
 		case r.failing.IsZero():
 			r.failing = now
 		case left > 0 && now.Sub(r.failing) >= r.patience():
 			if to := p.readerAfter(h.Node); to != nil {
 				p.give(h, to)
-				r.failing, r.moves, left = time.Time{}, r.moves+1, left-1
+				r.failing, r.failed, r.moved, left = time.Time{}, append(r.failed, h.Node), now, left-1
 			}
 		}
 	}
@@ -59,14 +62,17 @@ func (all retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time)
 
 func (r *retrial) patience() time.Duration {
 	if r.lively {
-		return retriesIfLively.After(r.moves + 1)
+		return retriesIfLively.After(len(r.failed) + 1)
 	}
-	return retriesIfQuiet.After(r.moves + 1)
+	return retriesIfQuiet.After(len(r.failed) + 1)
 }
 
-func (all retrials) pins(id model.HostID, now time.Time) bool {
-	r := all[id]
-	return r != nil && now.Before(r.pinned)
+// bars returns the nodes that the host is not to be given to for balance.
+func (r *retrial) bars(now time.Time) []model.NodeID {
+	if r == nil || now.After(r.barEnds) {
+		return nil
+	}
+	return r.barred
 }
 
 // readerAfter returns the next in turn that can take a host, or nil.
@@ -81,4 +87,15 @@ func (p *placement) readerAfter(id model.NodeID) *reader {
 		}
 	}
 	return nil
+}
+
+// Witnesses returns a few hosts that nodes hear just now, for one that hears none to test its way out by.
+func Witnesses(contacts map[model.NodeID]Contact) (hosts []string) {
+	const enough = 3
+	for _, c := range contacts {
+		if heard := c.Vitals.Progress.Heard; heard != "" && c.Silence < DownAfter/2 && len(hosts) < enough {
+			hosts = append(hosts, heard)
+		}
+	}
+	return hosts
 }
