@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
 )
@@ -46,8 +45,9 @@ func newNetwork(t *testing.T) *network {
 // proxy returns an address that leads to another.
 func (n *network) proxy(target string) string {
 	addr := harness.FreeAddress(n.t)
-	listener, err := net.Listen("tcp", addr)
-	require.NoError(n.t, err)
+	var listener net.Listener
+	// A process that is being started can hold the socket that found the port free, until it has loaded its program.
+	harness.Await(n.t, func() (err error) { listener, err = net.Listen("tcp", addr); return err })
 	n.t.Cleanup(func() { listener.Close() })
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
