@@ -2,21 +2,25 @@
 
 **Found by** model-run checks of the feeds and of the whole system, at afaf386.
 
-## Parked commits (K46)
+## Parked commits (K46): open
 
-**How it showed.** A host parked 300 commits of 900 kB behind a gap, and then filled it. Another host's p99 at 61 consumers was 3.5 s. It is now 0.34 s.
+**How it shows.** A host parks 300 commits of 900 kB behind a gap, and then fills it. Another host's p99 at 61 consumers is 3.5 s.
 
-**Cause.** Only a resync released parked commits in steps. A filled gap, a reactivation or a lookup let all of them out in one command.
+**Cause.** Only a resync releases parked commits in steps. A filled gap, a reactivation or a lookup lets all of them out in one command.
 
-**Fix.** From format 5 a command may release 176 kB. An account that has more goes into a list in the state, and the leader gives each a turn with a command of its own. Those turns and the steps of resyncs share one pace. A batch now tells each event's size, since the size of the batch says little. The account's other events wait at its host meanwhile ([N59](bug-N59-paced-release-overtaken.md)), and a disputed commit stops the release.
+**The case `K46` does not hold: a real attempt failed, and was undone.** A command could release 176 kB. An account with more went into a list in the state, which the leader worked through at the consumers' pace, and claims told their sizes. The case then held, at 0.34 s. But a release that takes time can be overtaken, and model-run checks turned that into lost commits three times:
 
-**What failed on the way.** To let everything out before any other event of the account would keep their order in every case, and give the stranger his lump back for one `#account`.
+| Find | What overtook the commits | What was tried |
+|---|---|---|
+| [N59](bug-N59-paced-release-overtaken.md) | The account's own `#account` or `#sync` | It waited at its host, under a new assignment |
+| [N71](bug-N71-release-list-stops-a-host.md) | The host's replay window, while it so waited; a new key | Undone |
+| [N72](bug-N72-restart-during-a-release.md) | The host's `#sync`, after a restart | Undone |
 
-**Cost.** One byte for each claim in the log, and a new command. If an account moves or changes its key while its commits are going out, the rest are refused as any commit in flight then is, and a `#sync` stands in.
+The slow list and the restart could be mended. A new key or a move cannot wait, and may not be overtaken by commits under the old one either, so any pause between a commit's chaining and its seq can cost it. To release everything before such events gives the stranger his lump back for one `#identity`. The old bug only delays, so it is the lesser.
 
-**Left open.** An account that is at its limit of parked commits still pushes one out for each that comes, whatever its size.
+**What may work.** Pace before the chain closes, where a wait already costs nothing that it does not cost today: let the gap's last commit wait in ingest, and charge its host for the bytes behind it. That limits how often a lump comes, and not its size.
 
-**Tests.** `TestOthersGoOnWhileParkedCommitsAreReleased` (regress/edge), which fails at afaf386, and `TestLargeParkedCommitsGoOutInStepsWhateverFreesThem` (sequencer/state).
+**Test.** `TestOthersGoOnWhileParkedCommitsAreReleased` (regress/edge) is expected to fail.
 
 ## Records that swell
 

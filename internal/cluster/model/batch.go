@@ -1,7 +1,6 @@
 package model
 
 import (
-	"math/bits"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -33,18 +32,7 @@ type Batch struct {
 	Disputed []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`
-	// Sizes has the size of each claim's event. It is empty before Version5.
-	Sizes []Size `cbor:",omitempty"`
 }
-
-// Size is a number of bytes, to within a half. It is 0 if that is not known.
-type Size uint8
-
-// SizeOf rounds a number of bytes.
-func SizeOf(bytes int) Size { return Size(bits.Len(uint(bytes))) }
-
-// Bytes is the middle of the numbers that have the size.
-func (s Size) Bytes() int { return 3 << s >> 2 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.
 type HostProgress struct {

@@ -91,11 +91,6 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
 	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
-	if s.config.Control.View().Reached(model.Version5) {
-		for _, it := range batch.Items {
-			sub.message.Sizes = append(sub.message.Sizes, model.SizeOf(it.Cost))
-		}
-	}
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
 }

@@ -84,7 +84,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{admitInterval, o.mendHomes()},
 		{expireInterval, o.expireDeadHosts},
 		{pressureInterval, o.measurePressure},
-		{releasePause, o.releaseParked},
 		{tickInterval, o.recordDiskUse},
 		{lagInterval, o.storeLags},
 		{tickInterval, o.watchTraffic()},

@@ -37,8 +37,6 @@ type pressure struct {
 	steady    plan.Steady // of the hosts that are not large
 	large     map[model.HostID]bool
 	warning   string
-	// releaseDue is when the parked commits that have gone out are paid for.
-	releaseDue time.Time
 }
 
 func (p *pressure) share() model.DiskShare {
@@ -69,6 +67,14 @@ func (p *pressure) noteTraffic(sent traffic.ByHost, elapsed time.Duration) {
 		}
 	}
 	p.steady.Add(live, elapsed, p.share().Recent)
+}
+
+// pauseAfter lets parked commits out at 1,500 a second at most, and in bytes to all consumers a little faster than a flood may bring more.
+func (p *pressure) pauseAfter(bytes int) time.Duration {
+	const least, fanOut = 20 * time.Millisecond, 1.2e9
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(least, time.Duration(float64(bytes*p.audience.Consumers)/fanOut*float64(time.Second)))
 }
 
 func (o *leadership) measurePressure() error {

@@ -25,7 +25,6 @@ type Command struct {
 	Identities   *Identities          `cbor:",omitempty"`
 	Suspect      *control.Suspicion   `cbor:",omitempty"`
 	Conclude     *model.Finding       `cbor:",omitempty"`
-	Release      int                  `cbor:",omitempty"` // so many bytes of parked commits may go out; it needs Version5
 	Compared     *control.Comparison  `cbor:",omitempty"`
 	Listing      *control.Listing     `cbor:",omitempty"`
 	Copies       *control.StoreReport `cbor:",omitempty"`

@@ -11,7 +11,6 @@ import (
 
 func (m *Machine) execute(c *Command) (r Result) {
 	m.ledger.At = c.At
-	m.accounts.Begin()
 	switch {
 	case c.Batch != nil:
 		isNext, err := m.members.TakeBatch(c.Batch)
@@ -28,8 +27,6 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.accounts.Suspect(c.Suspect)
 	case c.Conclude != nil:
 		r.Account, r.More = m.accounts.Conclude(c.Conclude)
-	case c.Release > 0:
-		r.More = m.accounts.ReleaseNext(c.Release)
 	case c.Compared != nil:
 		m.hosts.NoteCompared(c.Compared)
 	case c.Listing != nil:

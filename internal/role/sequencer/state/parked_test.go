@@ -133,3 +133,18 @@ func TestASecondReadingServesEveryAccountOfItsHost(t *testing.T) {
 	resync()
 	r.expect("alice 2>3 as sync", "bob 2>3 as sync")
 }
+
+func TestParkedCommitsAreOutBeforeAnythingCanOvertakeThem(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	for rev := tid.TID(2); rev < 5; rev++ {
+		const size = 1 << 20
+		batch := r.batch(r.commit(alice, rev, rev+1))
+		batch.Location.Length, r.offset = size, batch.Location.Offset+size
+		r.must(Command{Batch: batch})
+	}
+	r.feed()
+	r.submit(r.commit(alice, 1, 2))
+	require.Len(t, r.feed(), 4)
+	require.Equal(t, head(5), r.get(alice).Head)
+}

@@ -6,7 +6,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
@@ -17,9 +16,6 @@ func (m *Machine) Judge(b *model.Batch) (refused []model.RefusedClaim) {
 		c := &b.Claims[i]
 		if i < len(b.Ops) && m.Upgraded() {
 			at.Width = max(b.Ops[i], 1)
-		}
-		if m.claimSize = 0; i < len(b.Sizes) {
-			m.claimSize = b.Sizes[i]
 		}
 		var verdict model.Verdict
 		if _, disputed := slices.BinarySearch(b.Disputed, i); disputed {
@@ -74,11 +70,6 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at storage.Spot) mode
 	m.moveHome(a, h)
 	if a.Held {
 		return m.judgeHeld(a, c)
-	}
-	if c.Kind != model.ClaimCommit && c.Kind != model.ClaimRefusal && m.releasing(a) {
-		// Only a commit can wait behind them here. Anything else waits at its host, which is read again from its cursor.
-		m.hosts.Assign([]hosts.Assignment{{Host: h.ID, Node: h.Node}})
-		return model.StaleAssignment
 	}
 	switch c.Kind {
 	case model.ClaimCommit, model.ClaimSync:
@@ -215,7 +206,6 @@ func (m *Machine) judgeDisputed(from model.NodeID, c model.Claim, at storage.Spo
 		return m.judgeHeld(a, &c)
 	}
 	m.park(a, &c, at)
-	m.stopReleasing(a) // until the directory has answered
 	m.mark(a, trouble)
 	return model.Parked
 }

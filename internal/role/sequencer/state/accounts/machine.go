@@ -39,9 +39,6 @@ type Machine struct {
 	opened, dirty map[string]*account // by the current Apply
 	verdicts      map[model.Verdict]uint64
 	arrivals      map[model.HostID]int64
-
-	allowance int        // the bytes of parked commits that the present command may yet release
-	claimSize model.Size // of the claim that is being judged
 }
 
 // New returns a machine that reads accounts as they are needed.

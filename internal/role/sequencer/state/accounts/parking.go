@@ -18,7 +18,7 @@ const (
 
 // ReleaseStep is the most parked commits that a finding releases each time it is applied.
 // Live events would wait behind thousands, at the stores and on every consumer's link.
-// Where a claim does not tell its size, a commit from a largeBatch counts as all of that. A step ends at stepBytes.
+// A claim does not tell its size, so a commit from a largeBatch counts as all of that, and ends the step.
 const ReleaseStep, stepBytes, largeBatch = 32, 32 * 5500, 512 << 10
 
 func (m *Machine) maxParked() uint32 {
@@ -32,7 +32,6 @@ func (m *Machine) maxParked() uint32 {
 type parkedCommit struct {
 	Claim model.Claim
 	At    storage.Spot
-	Size  model.Size `cbor:",omitempty"`
 
 	// place ends its key. It is the commit's since, or the highest that a missing or impossible one can be.
 	place tid.TID
@@ -96,7 +95,7 @@ func (m *Machine) parkWithin(a open, c *model.Claim, at storage.Spot, bounded bo
 	if a.Parked == 0 || place < a.ParkedFrom {
 		a.ParkedFrom = place
 	}
-	m.Write.Visible.Set(parkedKey(a.did, place), codec.Marshal(&parkedCommit{Claim: *c, At: at, Size: m.claimSize}))
+	m.Write.Visible.Set(parkedKey(a.did, place), codec.Marshal(&parkedCommit{Claim: *c, At: at}))
 	m.countParked(a, at, +1)
 }
 
@@ -136,17 +135,16 @@ func (m *Machine) takeParked(a open, due func(*parkedCommit) bool) *parkedCommit
 // releaseParked accepts the parked commits that now chain, and drops those that
 // never can. The account is active, and a move has already dropped what its old
 // host sent.
-func (m *Machine) releaseParked(a open) {
-	if m.Reached(model.Version5) {
-		m.releaseAllowed(a, false)
-	} else {
-		m.releaseSome(a, model.MaxParked)
-	}
-}
+func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
 
-// releaseSome serves the versions before Version5. It accepts no more than limit, and returns stepBytes if that stopped it.
+// releaseSome accepts no more than limit, and returns stepBytes if that stopped it.
 func (m *Machine) releaseSome(a open, limit int) (more int) {
-	due := func(p *parkedCommit) bool { return p.place <= a.Head.Rev || m.chains(a, &p.Claim) }
+	due := func(p *parkedCommit) bool {
+		if m.Reached(model.Version5) { // the others are left to the account's check
+			return outdated(a.account, p) || m.releasable(a.account, p) && m.chains(a, &p.Claim)
+		}
+		return p.place <= a.Head.Rev || m.chains(a, &p.Claim)
+	}
 	for a.Parked > 0 && limit > 0 {
 		p := m.takeParked(a, due)
 		if p == nil {

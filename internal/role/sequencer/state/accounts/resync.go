@@ -25,7 +25,6 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	unsigned := f.Kind == model.InStep && !a.HostStatus.Inactive || f.Kind == model.HostRewound
 	switch {
-	case f.Kind != model.Resynced && m.releasing(a): // the host's answer is about a later moment
 	case unsigned && a.Parked > 0 && m.Reached(model.Version5): // a host's answer drops no commit that it has signed
 	case f.Kind == model.Resynced && m.Reached(model.Version3):
 		more = m.resync(a, f, sameMark)
@@ -82,8 +81,8 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 			if chains := m.chains(a, &p.Claim); m.releasable(a.account, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
 				a.OwesSync = a.OwesSync || !chains
 				m.accept(a, &p.Claim, p.At)
-				if m.allowance -= p.bytes(); m.allowance < 0 && m.Reached(model.Version4) {
-					return stepBytes - m.allowance
+				if size := int(p.At.Location.Length); size > largeBatch && m.Reached(model.Version4) {
+					return size
 				}
 			}
 		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head):

@@ -91,9 +91,6 @@ type Totals struct {
 	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
-	// Releasing is set while that table may have an account, and LastReleased had the last turn.
-	Releasing    bool   `cbor:",omitempty"`
-	LastReleased string `cbor:",omitempty"`
 }
 
 // Policy is what operators have decided.
@@ -152,7 +149,6 @@ const (
 	Order        Table = 'o' // last seq: model.OrderRecord
 	Parked       Table = 'p' // DID, 0, since: parkedCommit
 	PolicyRow    Table = 'q' // policy
-	Releasing    Table = 'k' // DID: nothing; its next commit is parked, and waits only for its turn
 	Redactions   Table = 'r' // number: model.Redaction
 	Segments     Table = 'w' // last seq: model.Segment
 	Notices      Table = 'u' // DID: the times of its earlier notices
