@@ -17,7 +17,7 @@ type Segment struct {
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
-	// SkipsLost is unused, but the logs of Version2 hold it.
+	// SkipsLost is set if an operator has given up events of this very file.
 	SkipsLost bool `cbor:",omitempty"`
 	// FileLast is set if this is only a run of a file's events, and is the last seq in the file.
 	FileLast Seq `cbor:",omitempty"`

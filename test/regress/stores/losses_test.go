@@ -104,3 +104,38 @@ func TestAStoreIsHealthyAgainOnceItsMissingSegmentIsGivenUp(t *testing.T) {
 	harness.AwaitHealth(t, n)
 	w.await(func(c wire.Cluster) bool { return c.UnderReplicated == 0 && len(c.Window.Problems) == 0 })
 }
+
+func TestWhatWasGivenUpOnceDoesNotCoverTheNextLoss(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=3s")
+	n := w.add()
+	w.save(100, 60_000)
+	name := files(n)[0]
+	for _, at := range []int64{size(name) / 5, size(name) * 4 / 5} { // what is given up spans sound events too
+		w.flip(n, name, at)
+	}
+	w.await(hasLost)
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	w.eventually("the damaged file to go", func() bool { return size(name) < 0 })
+	before := w.await(func(c wire.Cluster) bool { return !hasLost(c) }).Window.Events
+
+	name = files(n)[0]
+	w.flip(n, name, size(name)/2)
+	after := w.await(func(c wire.Cluster) bool { return hasLost(c) || c.Window.Events < before })
+	require.Equal(t, before, after.Window.Events)
+}
+
+func TestAFileThatReturnsAsItIsGivenUpIsNotGivenUpLater(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	saved := w.save(3, 500)
+	name, aside := files(n)[0], filepath.Join(t.TempDir(), "aside")
+	require.NoError(t, os.Rename(name, aside))
+	w.await(hasLost)
+	require.NoError(t, os.Rename(aside, name))
+	n.Do(t, "cluster", "skip-lost", "--yes") // the row outlasts the loss for a while
+	w.eventually("the file to be written again", func() bool { return size(name) < 0 })
+	harness.RequireReplay(t, saved, n)
+
+	require.NoError(t, os.Rename(files(n)[0], aside))
+	require.EqualValues(t, 3, w.await(func(c wire.Cluster) bool { return hasLost(c) || c.Window.Events < 3 }).Window.Events)
+}

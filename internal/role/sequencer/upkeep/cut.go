@@ -171,5 +171,5 @@ func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &control.Task{Write: &result.Segment, Skip: l.losses.skip(l.State), Urgent: urgent}, nil
+	return &control.Task{Write: &result.Segment, Skip: l.losses.skip(l.State, d.After), Urgent: urgent}, nil
 }

@@ -130,7 +130,7 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, r := range l.problems {
-		givenUp := r.Lost.Last > 0 && (l.losses.skip(l.State).Includes(r.Lost) || key.work == rewriting && r.Lost.Last <= summary.Bounds.Spent())
+		givenUp := r.Lost.Last > 0 && (l.losses.skip(l.State, r.Lost.After).Includes(r.Lost) || key.work == rewriting && r.Lost.Last <= summary.Bounds.Spent())
 		if n, member := summary.View.Node(key.node); member && !n.Down && r.Problem != "" && !givenUp {
 			status.Problems = append(status.Problems, fmt.Sprintf("%s cannot %s: %s", n.Addr, key.work, r.Problem))
 		}

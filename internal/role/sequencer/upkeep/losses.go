@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,10 +18,22 @@ const recentLoss = 45 * time.Second
 // A store skips only what it finds lost again. The zero value is a new leader's.
 type losses struct {
 	inExtents, inSegment loss
-	beforeVersion5       model.SeqRange // what was given up, while the state cannot hold that
+	// beforeVersion5 is what was given up while the state could not hold that, in the files up to issued.
+	beforeVersion5 model.SeqRange
+	issued         model.ExtentID
 }
 
-func (l *losses) skip(s State) model.SeqRange { return cmp.Or(s.Summary().GivenUp, l.beforeVersion5) }
+// skip is what has been given up of the file that holds the first event above after. A segment that was written since is not covered.
+func (l *losses) skip(s State, after model.Seq) model.SeqRange {
+	segment := segmentAfter(s, after)
+	switch givenUp := s.Summary().GivenUp; {
+	case givenUp.Last > 0 && (segment.ID == 0 || segment.SkipsLost):
+		return givenUp
+	case segment.ID <= l.issued:
+		return l.beforeVersion5
+	}
+	return model.SeqRange{}
+}
 
 // loss is as a store last found it.
 type loss struct {
@@ -35,7 +46,7 @@ type loss struct {
 func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Time) {
 	known, found := &l.inExtents, loss{SeqRange: r.Lost, damaged: r.Damaged, first: now, last: now}
 	if work != rewriting {
-		known, found.segment = &l.inSegment, segmentAfter(s, r.Lost.After)
+		known, found.segment = &l.inSegment, segmentAfter(s, r.Lost.After).ID
 	}
 	switch stands := l.stands(s, known, now); {
 	case !l.stands(s, &found, now), stands && found.After > known.After:
@@ -48,8 +59,8 @@ func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Tim
 
 // stands is false once the events have been given up, written or trimmed.
 func (l *losses) stands(s State, lost *loss, now time.Time) bool {
-	return lost.Last > 0 && !l.skip(s).Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
-		lost.segment == segmentAfter(s, lost.After) && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
+	return lost.Last > 0 && !l.skip(s, lost.After).Includes(lost.SeqRange) && lost.After >= s.Summary().Bounds.Trimmed &&
+		lost.segment == segmentAfter(s, lost.After).ID && (lost.segment == 0 || now.Sub(lost.last) < recentLoss)
 }
 
 // stoppedAt is the loss that the operator is asked about. Rewriting comes first, since the feed depends on it.
@@ -62,12 +73,12 @@ func (l *losses) stoppedAt(s State, now time.Time) model.SeqRange {
 	return model.SeqRange{}
 }
 
-// segmentAfter is the id of the segment that holds the first event above after, or 0.
-func segmentAfter(s State, after model.Seq) model.ExtentID {
+// segmentAfter is the segment that holds the first event above after, or the zero value.
+func segmentAfter(s State, after model.Seq) model.Segment {
 	for segment := range s.SegmentsAbove(after) {
-		return segment.ID
+		return segment
 	}
-	return 0
+	return model.Segment{}
 }
 
 // GiveUp answers control.GiveUp.
@@ -88,7 +99,7 @@ func (l *Leader) giveUp(lost model.SeqRange) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.losses.beforeVersion5 = lost
+	l.losses.beforeVersion5, l.losses.issued = lost, l.State.Summary().LastExtent
 	return nil
 }
 
@@ -111,6 +122,14 @@ func (l *Leader) giveUpDamage() error {
 // again. Trying that saves what can be had of it, or shows the operator what to give up, so that its stores can be well again, or removed.
 func unwhole(s State, ids map[model.ExtentID]bool) *model.Segment {
 	summary := s.Summary()
+	// One that was given up is written again even if its file is back, since the mark must not wait for another loss.
+	for segment := range s.SegmentsAbove(summary.GivenUp.After) {
+		if segment.After >= summary.GivenUp.Last {
+			break
+		} else if segment.SkipsLost && !replacing(summary.Drafts, segment.ID) {
+			return &segment
+		}
+	}
 	mayReturn := func(id model.NodeID) bool {
 		n, _ := summary.View.Node(id)
 		return !n.WrittenOff

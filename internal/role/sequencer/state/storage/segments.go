@@ -46,7 +46,7 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		m.abandonDraft(c.Abandon)
 		return model.Segment{}, nil
 	case c.GiveUp != nil:
-		m.Totals.GivenUp = *c.GiveUp
+		m.giveUp(*c.GiveUp)
 		return model.Segment{}, nil
 	case c.SkipLost:
 		return model.Segment{}, nil
@@ -54,6 +54,15 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive)
 	}
 	return model.Segment{}, m.useArchive(c.Archive)
+}
+
+// giveUp marks the segments that the loss is in, so that it does not cover those that replace them.
+func (m *Machine) giveUp(lost model.SeqRange) {
+	m.Totals.GivenUp = lost
+	for rest := m.segmentsAbove(lost.After); len(rest) > 0 && rest[0].After < lost.Last; rest = rest[1:] {
+		rest[0].SkipsLost = true
+		m.storeSegment(&rest[0])
+	}
 }
 
 func (m *Machine) beginDraft(d ledger.Draft) model.Segment {
