@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
 )
 
 // stream submits claims of hostA with its cursor, under its present assignment.
@@ -147,4 +148,24 @@ func TestParkedCommitsAreOutBeforeAnythingCanOvertakeThem(t *testing.T) {
 	r.submit(r.commit(alice, 1, 2))
 	require.Len(t, r.feed(), 4)
 	require.Equal(t, head(5), r.get(alice).Head)
+}
+
+func TestAHostsOwnEventsDoNotOvertakeWhatAResyncIsLettingOut(t *testing.T) {
+	for _, kind := range []model.ClaimKind{model.ClaimAccount, model.ClaimSync} {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, 1))
+		const last = 2 * accounts.ReleaseStep
+		for rev := tid.TID(3); rev <= last; rev++ {
+			r.submit(r.commit(alice, rev-1, rev))
+		}
+		r.feed()
+		require.Positive(t, r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(last)}}).More)
+		next := r.status(alice, "deleted")
+		if kind == model.ClaimSync {
+			next = r.commit(alice, 0, last+1)
+			next.Kind = kind
+		}
+		r.submit(next)
+		require.Len(t, r.feed(), last-2+1, "every parked commit, and then the event")
+	}
 }

@@ -71,6 +71,10 @@ func (m *Machine) judge(from model.NodeID, c *model.Claim, at storage.Spot) mode
 	if a.Held {
 		return m.judgeHeld(a, c)
 	}
+	// A resync lets parked commits out in steps. These would pass over the rest, so that goes first.
+	if (c.Kind == model.ClaimSync || c.Kind == model.ClaimAccount) && a.Parked > 0 && !a.status().Inactive && m.Reached(model.Version5) {
+		m.releaseParked(a)
+	}
 	switch c.Kind {
 	case model.ClaimCommit, model.ClaimSync:
 		return m.judgeCommit(a, c, at)
