@@ -1,0 +1,26 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// A reader takes the answer to FilesKnown as proof that the order it has read is the present one.
+func TestALeaderThatHasYetToLearnOfItsEndVouchesForNoLoss(t *testing.T) {
+	r := newRig(t, Config{})
+	over := r.leadership.Load().term
+	r.restart()
+	call(r, control.ConfirmBounds, control.None{})
+	present := r.leadership.Load()
+	deposed := &leadership{Service: r.Service, ctx: t.Context(), term: over, upkeep: present.upkeep, fence: present.fence}
+	deposed.archive.Store(present.archive.Load())
+	deposed.witnesses.Store(present.witnesses.Load())
+	r.leadership.Store(deposed)
+
+	_, err := control.FilesKnown.Call(t.Context(), r.Net, rpc.LoneAddr, &control.None{})
+	require.ErrorIs(t, err, control.ErrNotLeader)
+}
