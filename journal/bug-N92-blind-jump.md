@@ -14,4 +14,4 @@ Waiting for the directory at every start would end that, but a lone node could t
 
 **Cost.** A lone node whose clock is behind its seq serves nothing until the directory answers.
 
-**Test.** `TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt` (plan).
+**Test.** `TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt` (plan). `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` is expected to fail.

@@ -11,4 +11,4 @@ A present follower is always left what one sync covers, or on a nearly full disk
 
 **Cost.** Below 16 GiB a voter that is behind needs a snapshot sooner. Below about 1.1 GiB the share comes out of the cache of accounts, which has 72 MiB instead of 102 at the least budget.
 
-**Test.** `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core).
+**Test.** `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.

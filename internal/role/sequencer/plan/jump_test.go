@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 var newYear = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -63,4 +65,16 @@ func TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt(t *testing.T) {
 	require.Greater(t, first.Bounds.Head, ahead.Bounds.Head)
 	require.Equal(t, first.Bounds.Head+1e6, resumed(ahead, 0, false, newYear.Add(time.Second)).Bounds.Head)
 	require.Greater(t, resumed(first, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, first.Bounds.Head)
+}
+
+// N92 is open for a jump that no other clock could check.
+func TestABackupFromBeforeAJumpByAWrongClockJumpsHigher(t *testing.T) {
+	backup := resumed(stateAt(model.Version5, 7), 0, false, newYear)
+	fast := resumed(backup, 0, false, newYear.Add(time.Hour))
+	corrected := resumed(fast, 0, false, newYear.Add(time.Minute))
+	var broken error
+	if restored := resumed(backup, 0, false, newYear.Add(24*time.Hour)); restored.Bounds.Head < corrected.Bounds.Head {
+		broken = fmt.Errorf("the seq fell from %d to %d", corrected.Bounds.Head, restored.Bounds.Head)
+	}
+	testkit.OpenBug(t, "N92", broken)
 }
