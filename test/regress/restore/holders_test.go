@@ -3,16 +3,21 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -168,4 +173,32 @@ func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
 		broken = fmt.Errorf("the copy has deleted %s, and said: %s", needed, said)
 	}
 	testkit.OpenBug(t, "K3", broken)
+}
+
+func TestAQuickCopyWaitsToSeeABusyOriginal(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, append(archiveEnv(server), "DRIFTWOOD_REWRITE_AFTER=15s")...).found()
+	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	w.flow(original)
+	w.stop(original)
+	twin.Data, twin.Env = w.copyOf(original.Data), append(slices.Clone(original.Env), quickRewrite)
+	w.start(original)
+	loading, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() {
+		for wait.Sleep(loading, 500*time.Millisecond) {
+			w.post()
+		}
+	})
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Archived > 1 })
+	needed := w.objects(server)
+
+	w.start(twin)
+	harness.AwaitHealth(t, twin)
+	_, err := twin.Try(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
+	require.ErrorContains(t, err, "another relay writes")
+	require.Subset(t, w.objects(server), needed)
 }

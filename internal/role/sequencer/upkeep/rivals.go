@@ -30,6 +30,33 @@ func hasRival(summary *state.Summary, offered *control.Orphans) bool {
 	})
 }
 
+// tooEarly reports that a rival with traffic may not have uploaded since the last jump. Its pace shows in the segments from before that.
+func tooEarly(s State, offered *control.Orphans) bool {
+	const samples, usualSpan, uploadTime = 8, 30 * time.Second, 2 * time.Second
+	summary := s.Summary()
+	if offered.Store != 0 || len(offered.Files) == 0 || !summary.MayHaveUnknown() {
+		return false
+	}
+	jump := summary.Unknown[len(summary.Unknown)-1]
+	var spans []time.Duration
+	for segment := range s.SegmentsAbove(0) {
+		if segment.Last < model.Seq(jump.Last) {
+			spans = append(spans[max(len(spans)-samples+1, 0):], segment.LastTime-segment.FirstTime)
+		}
+	}
+	// Nobody has said that a history which went on from this state is over, unless the jump followed a restore.
+	restored := slices.ContainsFunc(summary.Unknown, func(u ledger.UnknownIDs) bool { return u.After == u.Last && u.Last == jump.After })
+	for _, run := range offered.Runs {
+		if jump.Has(run.ID) {
+			spans = append(spans, run.LastTime-run.FirstTime)
+		}
+		if jump.Has(run.ID) && !restored {
+			spans = append(spans, usualSpan)
+		}
+	}
+	return summary.Now-jump.Since < 2*slices.Max(append(spans, 0))+uploadTime
+}
+
 // Rival reports what the last sweep of the whole archive found.
 func (o *Orphans) Rival() bool {
 	o.mu.RLock()
