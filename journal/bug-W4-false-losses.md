@@ -16,4 +16,4 @@ Whatever the answers, a loss is told only after a second look 1.5 s later, and e
 
 **Cost.** A consumer hears of a real loss 1.5 s later. A file with a lasting I/O error gives 1011 until an operator deletes it. A store that dies during its drain needs the drain given again. Before version 5, so does one that is replaced at its address.
 
-**Tests.** `TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain` and `TestFilesThatCannotBeOpenedAreNotLostAndThosePutBackAreSeen` (test/regress/stores); `TestAFileThatIsPutBackIsTakenUpEvenUnderAWriter` (store/disk).
+**Tests.** `TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain` and `TestFilesThatCannotBeOpenedAreNotLostAndThosePutBackAreSeen` (test/regress/stores); `TestAFileThatIsPutBackIsTakenUpEvenUnderAWriter` (store/disk). The four cases hold.

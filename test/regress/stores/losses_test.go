@@ -3,14 +3,21 @@
 package stores
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -138,4 +145,35 @@ func TestAFileThatReturnsAsItIsGivenUpIsNotGivenUpLater(t *testing.T) {
 
 	require.NoError(t, os.Rename(files(n)[0], aside))
 	require.EqualValues(t, 3, w.await(func(c wire.Cluster) bool { return hasLost(c) || c.Window.Events < 3 }).Window.Events)
+}
+
+func TestALeaderWithoutItsVotersVouchesForNoLoss(t *testing.T) {
+	w := newWorld(t)
+	nodes := []*harness.Node{w.add(), w.add(), w.add()}
+	w.await(func(c wire.Cluster) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return !n.Voter })
+	})
+	var leader string
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	secret, _ := strings.CutPrefix(w.first.Env[1], "DRIFTWOOD_CLUSTER_SECRET=")
+	peer, err := rpc.New(listener, listener.Addr().String(), secret)
+	require.NoError(t, err)
+	defer peer.Close()
+	ask := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := control.FilesKnown.Call(ctx, peer, leader, &control.None{})
+		return err
+	}
+	harness.Await(t, func() error {
+		leader = w.await(func(wire.Cluster) bool { return true }).Leader
+		return ask()
+	})
+	for _, n := range nodes {
+		if n.ClusterAddr != leader {
+			n.Kill()
+		}
+	}
+	require.Error(t, ask(), "every look for lost events begins with this call")
 }
