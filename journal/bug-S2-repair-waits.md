@@ -7,7 +7,7 @@
 | A stream stalled but answered pings, or a host ended each replay at 1,000 events | A second connection saw newer events, and nothing acted on that | The stream itself is dialled again ([L10](bug-L10-late-host.md)). `requestCrawl` does the same after 15 s of silence |
 | A host answered no pings, or took one subscription at a time | The only proof was a second connection with a pong | The same rule needs neither |
 | One DID got no answer, and no account of its host was repaired | Repair waited for all of the host's events to settle | It waits for the account's own |
-| A few such accounts filled their host's buffer | Only a `did:web` was ever given up on | So is an account that alone gets no answer: after 2 minutes if it holds up its host, and else after an hour |
+| A few such accounts filled their host's buffer | Their events wait for an answer without end | Only as in the next row. Giving up on them was [undone](bug-N01-giving-up-on-a-did.md), so with no server that answers this stays open |
 | A replica failed for one DID, or a stand-in was down | The last directory's error replaced an earlier answer | An answer stands. The feed's server is asked if no other answers |
 | One page of a list failed | It was tried for ever, and earlier pages were acted on only at the end | After 30 s the sweep ends with what it has, and is soon repeated |
 
@@ -19,4 +19,4 @@ that event's documented 30 s, and its control fails in the same way. `TestOneDir
 **Cost.** While `--plc-url` fails, its lookups go to `--plc-feed-url`.
 
 **Tests.** That one, `TestAStalledStreamIsDialledAgain`, `TestAHostThatTakesOneSubscriptionIsRepaired`, `TestABarrierWaitsOnlyForItsOwnAccount`,
-`TestAnAccountThatAloneGetsNoAnswerDoesNotStopItsHost`, `TestAPageThatFailsHoldsBackNoEarlierOne`.
+`TestAPageThatFailsHoldsBackNoEarlierOne`.

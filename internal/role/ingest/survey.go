@@ -19,8 +19,6 @@ const (
 	nodeSurveys       = 256
 	surveyedPerSecond = 16 << 20
 	mostSurveyed      = 1 << 30
-	// surveyLull ends a replay.
-	surveyLull = 5 * time.Second
 	// surveyPrecedence is how long a survey keeps its connection from being replaced.
 	surveyPrecedence = 90 * time.Second
 )
@@ -31,11 +29,16 @@ var errUnsurveyed = errors.New("the host's old events cannot be read to their en
 func (r *reader) beginSurvey(ctx context.Context) {
 	ctx, r.endSurvey = context.WithCancel(ctx)
 	h, opened := r.host, r.opened
+	// After an import it does no harm to end early, so what is dated later counts as new, in case the first connection has stalled.
+	var until time.Time
+	if r.passed.Epoch == 0 {
+		until = opened
+	}
 	h.status.surveying(opened, true)
 	r.pipeline.readers.Go(func() {
-		last, err := h.survey(ctx)
+		last, err := h.survey(ctx, until)
 		h.status.surveying(opened, false)
-		if err == nil && ctx.Err() == nil {
+		if err == nil && ctx.Err() == nil && last.Cursor > 0 { // silence alone shows nothing
 			h.status.redial(opened, &last)
 		}
 	})
@@ -64,8 +67,8 @@ func (s *status) takeSurveyed() (last *model.StreamPosition) {
 	return last
 }
 
-// survey returns the position of the host's last event, with no epoch.
-func (h *host) survey(ctx context.Context) (last model.StreamPosition, _ error) {
+// survey returns the position of the host's last event, with no epoch. If until is set, it ends at the first event from then on.
+func (h *host) survey(ctx context.Context, until time.Time) (last model.StreamPosition, _ error) {
 	wait.Sleep(ctx, model.StreamLag) // a busy host needs none
 	if err := h.pipeline.surveys.Acquire(ctx, 1); err != nil {
 		return last, err
@@ -77,8 +80,8 @@ func (h *host) survey(ctx context.Context) (last model.StreamPosition, _ error) 
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for total, patience := 0, model.StreamPatience; total < mostSurveyed; {
-		silence := time.AfterFunc(patience, func() { conn.Close() })
+	for total := 0; total < mostSurveyed; {
+		silence := time.AfterFunc(model.StreamPatience, func() { conn.Close() })
 		ev, size, err := h.surveyFrame(conn)
 		switch ended := !silence.Stop(); {
 		case ended && size == 0:
@@ -87,8 +90,11 @@ func (h *host) survey(ctx context.Context) (last model.StreamPosition, _ error) 
 			return last, err
 		case ev != nil && ev.Kind == event.Error:
 			return last, errUnsurveyed
-		case ev != nil && ev.Seq > last.Cursor:
-			last, patience = stream.After(ev), surveyLull
+		case ev == nil || ev.Seq <= last.Cursor:
+		case !until.IsZero() && !stream.MadeBefore(ev, until):
+			return last, nil
+		default:
+			last = stream.After(ev)
 		}
 		size = max(size, outbound.FirstPiece)
 		if err := h.pipeline.surveyRate.WaitN(ctx, size); err != nil {

@@ -125,6 +125,21 @@ func TestAHeadThatTrailsDropsNoParkedCommit(t *testing.T) {
 	a.require("commit sync commit commit")
 }
 
+func TestAnImportedHostLosesNothingInAStall(t *testing.T) {
+	w := newRelay(t)
+	earlier, a := w.account("earlier"), w.account("quiet")
+	earlier.post(1)
+	list := filepath.Join(t.TempDir(), "hosts.txt")
+	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
+	w.relay.Do(t, "hosts", "import", list)
+	w.host.awaitDials(t, 1)
+	w.host.change(func() { w.host.stalled = 1 })
+	time.Sleep(time.Second) // so that the commits are plainly later than the connection
+	a.post(3)
+	a.require(commits(3))
+	require.Empty(t, w.feed.History().Of(earlier.DID))
+}
+
 func TestADroppedBacklogGoesByNoClock(t *testing.T) {
 	w := newWorld(t)
 	flood, slow := w.known("flood"), w.account("slow")

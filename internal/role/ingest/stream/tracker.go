@@ -98,10 +98,11 @@ func After(ev *event.Event) model.StreamPosition {
 	return model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
 }
 
-// Waited says how long the socket was empty before the next frame. What follows a lull is no replay, whatever its time.
-func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < model.StreamLag }
+// Waited says how long the socket was empty before the next frame. What follows a long lull is no replay, whatever its time.
+func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < 2*model.StreamPatience }
 
-func madeBefore(ev *event.Event, moment time.Time) bool {
+// MadeBefore goes by the host's clock, and is false for an event that has no time.
+func MadeBefore(ev *event.Event, moment time.Time) bool {
 	made := cmp.Or(madeAt(ev), ev.Time)
 	return !made.IsZero() && made.Before(moment)
 }
@@ -146,7 +147,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		return Skip
 	case ev.Seq <= 0:
 		return Take
-	case t.skipping && madeBefore(ev, t.position.Start()):
+	case t.skipping && MadeBefore(ev, t.position.Start()):
 		t.passedOver = ev.Seq
 		return Skip
 	case ev.Seq > t.position.Cursor:

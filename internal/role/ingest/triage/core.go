@@ -22,8 +22,7 @@ type Core struct {
 	claimed claimed
 	batcher batcher
 
-	lastAnswer time.Time // of the directory, to any lookup
-	handedOut  int       // checks and queries that have yet to come back
+	handedOut int // checks and queries that have yet to come back
 }
 
 type lineKey struct {

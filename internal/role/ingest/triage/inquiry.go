@@ -16,8 +16,6 @@ const (
 	// webPatience ends the wait for a did:web server that gives no answer. Unlike
 	// the directory it may be gone for good, and would hold its host's cursor for ever.
 	webPatience = 2 * time.Minute
-	// lonePatience ends the wait for an account that alone gets no answer, if it holds up only its host's cursor.
-	lonePatience = time.Hour
 	// denialMemory is how long one lookup stands for all that a host sends for another's account.
 	denialMemory = time.Hour
 
@@ -44,14 +42,13 @@ type stall struct {
 	// owed asks for a lookup that begins after this moment, though no event waits for it.
 	owed time.Time
 
-	queried        time.Time // when the last answered query began
-	answered       time.Time // when the last answered lookup began
-	looked         time.Time // when the last lookup ended
-	unanswered     time.Time // since when lookups have got no answer
-	othersAnswered time.Time // since when, in that time, those of other accounts have
-	followed       bool      // the change feed keeps the stored identity current
-	looking        bool      // a lookup is queued or running
-	denied         bool      // the last answer left events in doubt
+	queried    time.Time // when the last answered query began
+	answered   time.Time // when the last answered lookup began
+	looked     time.Time // when the last lookup ended
+	unanswered time.Time // since when lookups have got no answer
+	followed   bool      // the change feed keeps the stored identity current
+	looking    bool      // a lookup is queued or running
+	denied     bool      // the last answer left events in doubt
 }
 
 func (s *stall) settled() bool { return !s.looking && s.owed.IsZero() }
@@ -264,9 +261,7 @@ func (c *Core) LookedUp(lookup *Lookup, id model.Identity, err error, now time.T
 	}
 	l.stall.looked, l.stall.looking = now, false
 	if err == nil {
-		if l.stall.unanswered = (time.Time{}); !isWeb(l.did) {
-			c.lastAnswer = now
-		}
+		l.stall.unanswered = time.Time{}
 		c.answered(lookup, id, now)
 	} else {
 		c.unanswered(l, now)
@@ -343,21 +338,11 @@ func (it *Item) endsWithItsDocument() bool {
 
 func isWeb(did string) bool { return strings.HasPrefix(did, "did:web:") }
 
-// failsAlone reports that the directory has long answered for other accounts, and never for this one.
-func (c *Core) failsAlone(l *line, now time.Time) bool {
-	st := l.stall
-	if st.othersAnswered.Before(st.unanswered) || now.Sub(c.lastAnswer) > webPatience {
-		st.othersAnswered = c.lastAnswer
-	}
-	span := c.lastAnswer.Sub(st.othersAnswered)
-	return span >= lonePatience || span >= webPatience && l.source.paused
-}
-
 func (c *Core) unanswered(l *line, now time.Time) {
 	if l.stall.unanswered.IsZero() {
 		l.stall.unanswered = now
 	}
-	if !isWeb(l.did) && !c.failsAlone(l, now) {
+	if !isWeb(l.did) {
 		return
 	}
 	l.stall.owed = time.Time{} // its next event is looked up anyway

@@ -121,7 +121,7 @@ var (
 	errWrongHost  = refusal{string(model.WrongHost), "the directory names another host for the account"}
 	errOverShare  = refusal{"over_share", "too many of the account's events were waiting for the directory"}
 	errTakenDown  = refusal{string(model.TakenDown), "the account is taken down"}
-	errNoDocument = refusal{"unresolved", "the account's DID document could not be fetched"}
+	errNoDocument = refusal{"unresolved", "the account's did:web document could not be fetched"}
 )
 
 // Label returns one of a few fixed words for why an event was refused.
