@@ -18,13 +18,14 @@ A change that the directory has lost stays in force here until the host that it 
 A feed without seqs is read by `createdAt`, and each poll went back 1 s. It now goes back by count: over the last 8 operations at each poll, and the last 500 every 2 s.
 A fixed minute was the other option, and would be 60,000 entries a poll at a busy directory and too little at a quiet one. The cursor keeps how far back that is, so a new leader looks too. What it reads again is news only where it differs from the stored identity, so an election repeats only the `#identity` of the last second's operations. Those stay news, since a late change of handle would otherwise go untold.
 
-## What the first fixes broke (N61, N62, N63, N73)
+## What the first fixes broke (N61, N62, N63, N73, N74)
 
 A model-run check of the fix found four faults in it.
 
 - The reference directory keeps microseconds and prints milliseconds, so `after=T` gives the operation at T again. The look back had just forgotten that one, took it for news, and sent an account back to its old host and key. Nothing at or below the floor counts now. The same test showed that a place found by time had its last second read after the later operations.
 - While polls failed, a fresh operation on a new stream opened the fence before the place was confirmed, and a poll that missed our place was such a failure. A stream that is dialled then starts one seq earlier, and confirms the place itself. A new leader dials before its first poll has failed, so at first it never had such a stream, and stood still for as long as `/export` refused (N73). It now dials again.
 - Five polls took 0.6 s, so a replica that trailed by 2 s had the last hour read again, with an `#identity` for each change. Operations from before our newest are now news only where they differ.
+- A new operation on a reused seq passed for a repeat, and so neither outranked a cached lookup nor gave an `#identity` (N74). Every operation now outranks lookups, and none that is later than the last confirmed one is a repeat.
 - With pages of ten, the look back took 56 requests, and events waited for them. It takes two pages at most.
 
 ## A stream that stalls (K17): open

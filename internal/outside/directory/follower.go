@@ -29,9 +29,7 @@ type follower struct {
 	sources []*source
 	source  *source // the one in use
 	// newest is the latest time on an emitted entry. A source that has nothing so late is trailing.
-	newest int64
-	// forgone is what newest was when a directory said that it had gone back.
-	forgone          int64
+	newest           int64
 	backlog          map[string]entry // by DID
 	taken            int
 	status, reported Status

@@ -149,8 +149,8 @@ func (f *follower) sought(at position, err error, now time.Time) {
 		return
 	}
 	s := f.source
-	s.resume(cursor{position: at, Floor: at.Millis}, max(f.newest, f.forgone))
-	s.unsaved, s.seekTo = at != position{}, 0
+	s.resume(cursor{position: at, Floor: at.Millis}, cmp.Or(s.wentBackAt, f.newest))
+	s.unsaved, s.seekTo, s.wentBackAt, s.emitted.Seq = at != position{}, 0, 0, 0
 	f.poll.more, f.poll.next = true, at
 }
 
@@ -225,7 +225,8 @@ func (f *follower) seekAgain() {
 	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.anchor().Seq)
 	f.closeLink()
 	f.poll.cancel()
-	s.seekTo = s.anchor().Millis - rewind.Milliseconds()
+	s.wentBackAt = s.anchor().Millis
+	s.seekTo = s.wentBackAt - rewind.Milliseconds()
 }
 
 // preferFirst goes back to the first server once it answers, since the others may be replicas that trail it.

@@ -44,8 +44,10 @@ type source struct {
 	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
 	recent map[string]int64
 	floor  int64
-	// An entry up to this seq or this time may have been emitted before the source was resumed.
+	// emitted is how far entries may have been emitted before the source was resumed. It has no seq if the place was found by time.
 	emitted position
+	// wentBackAt is the time of the last operation that was confirmed before the feed went back, until the place is found again.
+	wentBackAt int64
 
 	failures int
 	retryAt  time.Time
@@ -57,7 +59,7 @@ type source struct {
 func (s *source) resume(c cursor, newest int64) {
 	s.settled, s.at, s.trail, s.lostSince, s.recent = c, cmp.Or(c.Polled, c.position), nil, time.Time{}, map[string]int64{}
 	s.newest, s.floor = s.at.Millis, cmp.Or(c.Floor, max(c.Millis-overlap.Milliseconds(), 1))
-	s.emitted = position{Seq: c.Seq, Millis: newest - overlap.Milliseconds()}
+	s.emitted = position{Seq: c.Seq, Millis: newest}
 	if s.at.Seq != 0 {
 		s.trail = []position{s.at}
 	}
@@ -77,8 +79,16 @@ func (s *source) advance(e *entry) bool {
 		return false
 	}
 	s.newest = max(s.newest, e.millis)
-	e.MayRepeat = e.seq != 0 && e.seq <= s.emitted.Seq || e.millis != 0 && e.millis <= s.emitted.Millis
+	e.MayRepeat = s.mayHaveEmitted(e)
 	return true
+}
+
+// mayHaveEmitted goes by the time even where there is a seq, which may have been given out again.
+func (s *source) mayHaveEmitted(e *entry) bool {
+	if s.emitted.Seq != 0 {
+		return e.seq <= s.emitted.Seq && e.millis <= s.emitted.Millis
+	}
+	return e.millis != 0 && e.millis <= s.emitted.Millis-overlap.Milliseconds()
 }
 
 // anchor is the operation with which the next poll of a feed with seqs must begin.

@@ -222,3 +222,27 @@ func TestANewLeaderGoesByTheStreamWhileExportRefuses(t *testing.T) {
 		r.requireOps(t, 101, 101)
 	})
 }
+
+func TestANewOperationOnAReusedSeqIsNews(t *testing.T) {
+	for name, restart := range map[string]bool{"to this leader": false, "to the next": true} {
+		bubble(t, name, func(t *testing.T) {
+			feed := &fakeFeed{ops: 100, stream: true}
+			client := start(t, feed)
+			r := follow(t, client, "")
+			r.awaitStream(t, feed)
+			feed.change(func() { feed.ops = 103 })
+			before, cursor := r.sync(t)
+			if restart {
+				r.stop()
+			}
+			feed.change(func() { feed.redoneFrom, feed.ops = 102, 104 })
+			if restart {
+				r, before = follow(t, client, cursor), nil
+			}
+			r.keepWanting(2 * checkGap)
+			seen, _ := r.sync(t)
+			i := slices.Index(seen[len(before):], 102)
+			require.False(t, r.changes[len(before)+i].MayRepeat)
+		})
+	}
+}

@@ -242,6 +242,6 @@ func (f *follower) dropLink(cause error, now time.Time) {
 	f.redial, f.redials = now.Add(max(outbound.RetryAfter(cause), gap)), f.redials+1
 	if closed, ok := errors.AsType[*outbound.CloseError](cause); ok && closed.Reason == "FutureCursor" {
 		f.seekAgain()
-		f.forgone, f.newest, f.poll.more = max(f.forgone, f.newest), 0, true // it has said so itself, so it is no replica that trails
+		f.newest, f.poll.more = 0, true // it has said so itself, so it is no replica that trails
 	}
 }

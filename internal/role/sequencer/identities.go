@@ -61,15 +61,20 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	changes := make([]state.IdentityChange, len(update.Changes))
+	var repeats []int
+	marksRepeats := ids.o.state.Summary().View.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = &c.Identity
 		if l := ids.lookups[c.DID]; l != nil {
 			l.changed = &c.Identity
 		}
-		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: !c.MayRepeat}
+		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
+		if c.MayRepeat && marksRepeats {
+			repeats = append(repeats, i)
+		}
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Cursor: update.Cursor}})
 }
 
 func (ids *identities) applied(update directory.Update) {

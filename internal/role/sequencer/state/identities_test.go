@@ -27,3 +27,14 @@ func TestDisputedCommitsWaitForTheDirectory(t *testing.T) {
 		require.Equal(t, want, r.Summary().Bounds.Head)
 	}
 }
+
+func TestARepeatedChangeOutranksLookupsAndIsNotAnnouncedAgain(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 4, 5))
+	identity := r.get(alice).Identity
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: identity, FromFeed: true}}, Repeats: []int{0}}})
+	require.False(t, r.get(alice).OwesIdentity)
+	recent, err := r.RecentChange(alice)
+	require.NoError(t, err)
+	require.Equal(t, &identity, recent)
+}

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -16,6 +17,8 @@ const imported = 1
 // Identities installs what the directory said, and moves its change feed's cursor if one is given.
 type Identities struct {
 	Changes []IdentityChange
+	// Repeats has the indexes, in rising order, of changes from the feed that may have been applied before. It needs Version5.
+	Repeats []int `cbor:",omitempty"`
 	Cursor  string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
@@ -55,7 +58,8 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 			continue
 		}
 		// An operation that leaves host and key alone has changed something else, such as the handle.
-		changed := change.FromFeed || change.Identity != a.Identity
+		_, repeats := slices.BinarySearch(ids.Repeats, i)
+		changed := change.FromFeed && !repeats || change.Identity != a.Identity
 		m.setIdentity(a, change.Identity, resolved, changed)
 		if ids.Refused != 0 && !a.hasHead() {
 			m.noteUnheard(a, &model.Claim{Head: model.Head{Rev: ids.Refused}})
