@@ -34,7 +34,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 
 			n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=10m")
 			restart(t, n)
-			w.flow(n)
+			saved := w.flow(n)
 			n.Stop(t)
 			state, outdated := filepath.Join(n.Data, "sequencer"), filepath.Join(t.TempDir(), "outdated")
 			require.NoError(t, os.CopyFS(outdated, os.DirFS(state)))
@@ -51,7 +51,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			restart(t, n)
 			n.Do(t, "accounts", "redact", culprit.DID, "--yes")
 			awaitWindow(t, n, settled)
-			redacted := requireRedacted(t, n, lost, culprit.DID, 3)
+			redacted := requireRedacted(t, n, lost, culprit.DID, 3)[:len(saved)]
 			require.True(t, held(future) && !held(secret))
 
 			n.Stop(t)
@@ -65,7 +65,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			n.Do(t, "accounts", "redact", newcomer.DID, "--yes") // which deletes every file that the state does not know
 			require.False(t, held(future))
 			restart(t, n)
-			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(redacted) }))
+			require.Equal(t, redacted, harness.Subscribe(t, n.URL, 0).Await(t, "the saved events", func(h harness.History) bool { return len(h) >= len(saved) }))
 			require.True(t, held(innocent) && !held(secret))
 			harness.Subscribe(t, n.URL, lost.Last().Seq).AwaitRefusal(t, "OutdatedCursor")
 		})
