@@ -8,6 +8,9 @@
 
 **Fix.** A clock that has leapt is no witness, so the directory is asked, and together with a wall clock it overrules the old time. Until then a node whose own clock has leapt ahead judges revs by that (`Client.Latest`): a refused commit is lost, and a future rev is only its host's fault.
 
+That was not enough, as a second check showed (N03). The old time still counted as proved while the directory was away, and a node that had started with a right clock, and so had not leapt, refused its hosts' backlog.
+A time is now proved only while most nodes bear it out, or the outside has been weighed against every clock that differs. Otherwise new sessions wait for the directory, and every node judges revs by the later time.
+
 **Cost.** While a clock has wrongly leapt ahead, its node takes future revs, as at afaf386. Events of the 5 s after a right leap are dated by the old time.
 
-**Test.** `TestWhichClockCounts` (plan), the rows for clocks that have been put right.
+**Tests.** `TestWhichClockCounts` and `TestATimeIsNoLongerProved…` (plan), and `TestOnlyAProvedTimeOverrules…` (control).

@@ -75,11 +75,12 @@ func (c *Client) Now() time.Time {
 	return c.beatReply.Time.Add(time.Since(c.heard))
 }
 
-// Latest is the time to judge revs by. It is Now, unless this node's clock has leapt ahead of that: the
-// cluster may have yet to learn that it was put right, or that the machine slept, and a commit that is refused is lost.
+// Latest is the time to judge revs by. A commit that is refused is lost, so that is this node's own if it is ahead of Now and may
+// be right: the cluster's is in doubt, or the leader may have yet to hear that this clock has leapt, as it does when a machine wakes.
 func (c *Client) Latest() time.Time {
+	beatReply, _ := c.LastReply()
 	now, wall := c.Now(), time.Now().Round(0)
-	if wall.After(now) && !model.ClocksAgree(wall, clock.Now()) {
+	if wall.After(now) && (!beatReply.TimeProved || !model.ClocksAgree(wall, clock.Now())) {
 		return wall
 	}
 	return now

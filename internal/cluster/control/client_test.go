@@ -124,3 +124,12 @@ func TestTheLeadersViewReplacesOneFromALostLog(t *testing.T) {
 	client.absorb("worker", time.Now(), lost)
 	require.EqualValues(t, 8, client.View().Version)
 }
+
+func TestOnlyAProvedTimeOverrulesALaterClockAboutRevs(t *testing.T) {
+	slow := time.Now().Round(0).Add(-time.Hour)
+	for proved, want := range map[bool]time.Time{true: slow, false: time.Now()} {
+		client := NewClient(nil, nil, nil)
+		client.absorb("leader", time.Now(), HeartbeatReply{Term: 1, Leading: true, Time: slow, TimeProved: proved})
+		require.WithinDuration(t, want, client.Latest(), 10*time.Minute)
+	}
+}

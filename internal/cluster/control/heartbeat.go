@@ -77,6 +77,8 @@ type HeartbeatReply struct {
 	Formed bool // the first voters are in place
 	// Time is the cluster's. A leader of Version4 gives none.
 	Time time.Time `cbor:",omitzero"`
+	// TimeProved is set while that has been borne out against every node's clock that differs.
+	TimeProved bool `cbor:",omitempty"`
 	// Following is what ingest nodes set their budgets by.
 	Following model.Following
 	// EdgeShare is the weight of consumers that each edge would have if all had as much.

@@ -68,7 +68,7 @@ func (o *leadership) datesOfHosts() []time.Time {
 
 // proveClock comes before a jump. One by a clock that is behind the seq can never be taken back, so that waits for the directory.
 func (o *leadership) proveClock(jumps bool) {
-	for warned := false; o.checkClock() && jumps && !o.FlowInOutage && !o.clock.Proved() && plan.Behind(o.state.Summary(), o.now()); warned = true {
+	for warned := false; o.checkClock() && jumps && !o.FlowInOutage && !o.clock.Proved(time.Now()) && plan.Behind(o.state.Summary(), o.now()); warned = true {
 		if !warned {
 			o.Log.Warn("this node's clock is behind the seq, so it waits for the directory to tell the time")
 		}
@@ -76,38 +76,23 @@ func (o *leadership) proveClock(jumps bool) {
 			return
 		}
 	}
-	if jumps && !o.clock.Proved() {
-		o.unproved.Store(&clockSetting{o.now(), time.Now()})
-	}
 }
 
-// clockSetting is the cluster's time at a moment of the leader's monotonic clock.
-type clockSetting struct{ cluster, local time.Time }
-
-// watchClock makes a jump again if it was made by a clock that has since proved slow, since a lost past may lie above it.
 func (o *leadership) watchClock() error {
-	o.checkClock()
-	if !o.clock.Proved() {
-		return nil
-	}
-	if was := o.unproved.Swap(nil); was != nil && o.now().Sub(was.cluster)-time.Since(was.local) > model.MaxSkew/2 {
-		return o.resumeSeq(false)
-	}
+	o.checkClock() // health says so if the directory is out of reach
 	return nil
 }
 
 // awaitClock keeps hosts from being read by an unproved clock while the feed waits for the directory anyway.
 func (o *leadership) awaitClock(ctx context.Context) error {
-	if o.clock.Proved() || o.FlowInOutage {
+	if o.clock.Proved(time.Now()) || o.FlowInOutage {
 		return nil
 	}
 	if err := o.fence.pass(ctx, time.Now()); err != nil {
 		return err
 	}
 	before := o.now()
-	if err := o.watchClock(); err != nil {
-		return err
-	}
+	o.checkClock()
 	if o.now().Sub(before).Abs() > model.MaxSkew {
 		wait.Sleep(ctx, 2*control.HeartbeatInterval) // for the nodes to hear of it
 	}

@@ -36,7 +36,6 @@ type leadership struct {
 	offlineHosts  atomic.Bool
 	witnesses     atomic.Pointer[[]string]
 	lookupProblem atomic.Pointer[string]
-	unproved      atomic.Pointer[clockSetting] // the clock by which this term jumped, until the time is proved
 	recentStatus  recentStatus
 	archive       atomic.Pointer[model.ArchiveStatus]
 	pressure      pressure

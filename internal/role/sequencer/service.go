@@ -164,7 +164,9 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
 		o.pressure.tell(&beatReply)
-		beatReply.Formed, beatReply.Time = summary.Formed, s.now()
+		beatReply.Formed = summary.Formed
+		beatReply.TimeProved = s.clock.Proved(time.Now()) // first, so that no earlier time passes for proved
+		beatReply.Time = s.now()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses = *o.witnesses.Load()

@@ -16,6 +16,7 @@ type Clock struct {
 	inUse, proved reading
 	mostAgree     bool
 	walls         []reading
+	weighed       []reading // the walls at the last Consult since most agreed
 	logged        time.Time
 }
 
@@ -53,7 +54,7 @@ func (c *Clock) Observe(own Face, heard []Face, logged, now time.Time) {
 	slices.SortFunc(steady, time.Time.Compare)
 	c.mostAgree = len(steady) > 1 && agreeing(steady, steady[len(steady)/2]) > len(believed)/2
 	if c.mostAgree {
-		c.proved = reading{steady[len(steady)/2], now}
+		c.proved, c.weighed = reading{steady[len(steady)/2], now}, nil
 	}
 	// Of clocks that disagree the earliest counts, since only a time that is too early can be put right.
 	c.inUse = c.proved
@@ -71,11 +72,15 @@ func agreeing(times []time.Time, with time.Time) int {
 
 func (c *Clock) followsTheLog(t time.Time) bool { return t.After(c.logged.Add(-model.MaxSkew)) }
 
-// Proved reports whether anything has borne the time out.
-func (c *Clock) Proved() bool {
+// Proved reports whether the time has been borne out against every clock that now differs from it.
+func (c *Clock) Proved(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.proved.at.IsZero()
+	contests := func(wall reading) bool {
+		agrees := func(r reading) bool { return r.agrees(wall.on(now), now) }
+		return !agrees(c.proved) && !slices.ContainsFunc(c.weighed, agrees)
+	}
+	return c.mostAgree || !c.proved.at.IsZero() && !slices.ContainsFunc(c.walls, contests)
 }
 
 // Doubts reports whether the outside's time could settle something.
@@ -101,6 +106,7 @@ func (c *Clock) shows(t, now time.Time) bool {
 func (c *Clock) Consult(directory time.Time, hosts []time.Time, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.weighed = c.walls
 	outside := append(slices.Clip(hosts), directory)
 	voices := func(t time.Time) int {
 		n := agreeing(outside, t)
@@ -118,7 +124,7 @@ func (c *Clock) Consult(directory time.Time, hosts []time.Time, now time.Time) {
 	}
 	for _, candidate := range append([]reading{{directory, now}}, c.walls...) {
 		if n := voices(candidate.on(now)); n > most {
-			c.proved, most = candidate, n
+			c.proved, c.inUse, most = candidate, candidate, n
 		}
 	}
 }

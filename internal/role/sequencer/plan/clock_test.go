@@ -79,3 +79,22 @@ func TestAClockStaysKnownAsBadWhileTooFewAreHeardToSay(t *testing.T) {
 	require.Equal(t, 1, model.Count(h.Clocks(view, now), func(face Face) bool { return face.Bad }))
 	require.False(t, verdicts(0)[0].BadClock)
 }
+
+func TestATimeIsNoLongerProvedOnceTheClocksThatBoreItOutHaveLeapt(t *testing.T) {
+	now := time.Now()
+	right, slow := now.Round(0), now.Round(0).Add(-time.Hour)
+	booted, putRight, late := Face{Wall: slow, Believed: slow}, Face{Wall: right, Believed: slow}, Face{Wall: right, Believed: right}
+	var c Clock
+	c.Observe(booted, []Face{booted, booted}, time.Time{}, now)
+	require.True(t, c.Proved(now))
+	c.Observe(putRight, []Face{putRight, putRight, late}, time.Time{}, now)
+	require.False(t, c.Proved(now))
+	c.Consult(right, nil, now)
+	require.Equal(t, right, c.Now(now))
+	require.True(t, c.Proved(now))
+
+	var lone Clock
+	lone.Observe(booted, []Face{booted}, time.Time{}, now)
+	lone.Consult(right, nil, now)
+	require.True(t, lone.Proved(now), "the directory has been weighed against this clock")
+}
