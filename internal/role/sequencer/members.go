@@ -55,9 +55,13 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 		status.Hosts[o.reports.status(&h)]++
 		status.Accounts, status.Marked, status.Held = status.Accounts+h.Accounts, status.Marked+h.Marked, status.Held+h.Held
 	}
+	settled := o.upkeep.StoresHaveTold() // first, so that the census shows what they told
 	census := plan.CountCopies(summary.View, o.state.Catalog().All(), summary.Now)
 	status.Extents, status.Bytes = census.Extents, census.Bytes
 	status.UnderReplicated, status.Unavailable = census.UnderReplicated, census.Unavailable
+	if !settled { // after a restore an extent is on no store until one reports it, and may then have a single copy
+		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable)
+	}
 	for _, n := range summary.View.Nodes {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}

@@ -204,3 +204,17 @@ func TestAfterARestoreAFormerStoresNewerFilesAreRead(t *testing.T) {
 	harness.AwaitHealth(t, head)
 	harness.RequireReplay(t, saved, head)
 }
+
+func TestAfterARestoreCopiesAreShortUntilTheyAreMade(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	w.save(3, 500)
+	n.Stop(t)
+	_, err := harness.Run(t, nil, "restore", "--data", n.Data)
+	require.NoError(t, err)
+	n.Start(t)
+	w.await(func(c wire.Cluster) bool {
+		require.False(t, c.Unavailable > 0 && c.UnderReplicated == 0, "the manual lets the next node go at that")
+		return c.Unavailable == 0
+	})
+}
