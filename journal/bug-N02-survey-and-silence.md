@@ -6,7 +6,7 @@
 
 **Cause.** 5 s of silence on both connections counted as proof, and so did a replay that brought nothing at all.
 
-**Fix.** After an import the survey ends at the first event that is dated after the connection, since ending early does no harm there. A replay that brings nothing gives no cursor.
+**Fix.** After an import the survey ends at the first event that is dated after the connection, since ending early does no harm there. After `drop-backlog` a replay has 30 s to begin. Taking no cursor from an empty replay failed: see [N07](bug-N07-slow-clock-again.md).
 Silence counts after 15 s, as it does elsewhere.
 
 **Cost.** A large import finds its quiet hosts' cursors at about 17 a second for each node.

@@ -10,8 +10,11 @@ import (
 // in order or not. The reference host polls its own log once a second.
 const StreamLag = 2 * time.Second
 
-// StreamPatience is how long a host may stall, or take to begin a replay, before its silence counts.
+// StreamPatience is how long a host may stall before its silence counts.
 const StreamPatience = 15 * time.Second
+
+// ReplayPatience is how long a host may take to begin a replay that is known to have an event.
+const ReplayPatience = 90 * time.Second
 
 // LagGrain is how finely a host's lag is reported and stored.
 const LagGrain = 5 * time.Second

@@ -54,7 +54,11 @@ func (s *status) redial(openedBy time.Time, surveyed *model.StreamPosition) bool
 
 // redialIfSilent is for a host that says that it has news. Anyone can say so, which costs one dial in each StreamPatience at most.
 func (s *status) redialIfSilent(now time.Time) {
-	if p := s.progress(); !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= model.StreamPatience {
+	p, patience := s.progress(), model.StreamPatience
+	if !p.Begun {
+		patience = model.ReplayPatience
+	}
+	if !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= patience {
 		s.redial(p.Opened, nil)
 	}
 }

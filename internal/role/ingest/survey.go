@@ -38,7 +38,7 @@ func (r *reader) beginSurvey(ctx context.Context) {
 	r.pipeline.readers.Go(func() {
 		last, err := h.survey(ctx, until)
 		h.status.surveying(opened, false)
-		if err == nil && ctx.Err() == nil && last.Cursor > 0 { // silence alone shows nothing
+		if err == nil && ctx.Err() == nil {
 			h.status.redial(opened, &last)
 		}
 	})
@@ -81,7 +81,11 @@ func (h *host) survey(ctx context.Context, until time.Time) (last model.StreamPo
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for total := 0; total < mostSurveyed; {
-		silence := time.AfterFunc(model.StreamPatience, func() { conn.Close() })
+		patience := model.StreamPatience
+		if until.IsZero() && last.Cursor == 0 { // a host with a flood in its log is slow to begin
+			patience *= 2
+		}
+		silence := time.AfterFunc(patience, func() { conn.Close() })
 		ev, size, err := h.surveyFrame(conn)
 		switch ended := !silence.Stop(); {
 		case ended && size == 0:

@@ -370,3 +370,8 @@ func TestAnEpochThatMayNotLastIsNotRecordedAsCompared(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	w.do(func() { require.Zero(t, w.compared) })
 }
+
+func TestASweepWaitsOutARateLimit(t *testing.T) {
+	require.True(t, waitsForPage(&outbound.StatusError{Status: http.StatusTooManyRequests, RetryAfter: time.Second}, time.Hour))
+	require.False(t, waitsForPage(&outbound.StatusError{Status: http.StatusInternalServerError}, time.Hour))
+}

@@ -99,6 +99,11 @@ type page struct {
 	cursor  string
 }
 
+// waitsForPage has no end for a host that asks for a pause: a new sweep would only spend its quota on the same first pages.
+func waitsForPage(err error, waited time.Duration) bool {
+	return err != nil && (waited < pagePatience || outbound.RetryAfter(err) > 0)
+}
+
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
 // It gives up, with the cause, on a page that keeps failing.
 func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
@@ -112,7 +117,7 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 			repos, next, err = h.readPage(cursor)
 			if refused = isRefused(err); refused {
 				h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
-			} else if err != nil && time.Since(began) < pagePatience {
+			} else if waitsForPage(err, time.Since(began)) {
 				return err
 			} else {
 				failure = err

@@ -74,7 +74,7 @@ func TestTracker(t *testing.T) {
 			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(0), frame{fresh(5), Skip},
 		}, 1, model.Live},
 		"a lull ends what is passed over": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
-			dial(0), frame{old(69), Skip}, lull(time.Minute), frame{old(70), Take},
+			dial(0), frame{old(69), Skip}, lull(3 * time.Second), frame{old(70), Take},
 		}, 0, 70},
 		"outdated, as an error": {at10, []any{
 			dial(9), frame{expired, Redial}, dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),

@@ -98,8 +98,8 @@ func After(ev *event.Event) model.StreamPosition {
 	return model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
 }
 
-// Waited says how long the socket was empty before the next frame. What follows a long lull is no replay, whatever its time.
-func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < 2*model.StreamPatience }
+// Waited says how long the socket was empty before the next frame. What follows a lull is no replay, whatever its time.
+func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < model.StreamLag }
 
 // MadeBefore goes by the host's clock, and is false for an event that has no time.
 func MadeBefore(ev *event.Event, moment time.Time) bool {

@@ -13,6 +13,8 @@ const (
 	patience  = model.StreamPatience
 	// overdue is the patience for an event that the host is known to have.
 	overdue = 2 * patience
+	// firstEvent is the least that a connection gets for its first event, since a new one would begin that wait again.
+	firstEvent = 25 * time.Second
 	// mostLag is the most that a silent stream is believed to run late. Beyond that, its clock is wrong.
 	mostLag = 12 * time.Hour
 	// skewMemory outlasts the usual time between sweeps, which renew it.
@@ -87,7 +89,7 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 	case !c.idle():
 	case p.Begun && p.Opened.After(p.Advanced):
 		c.drained = p.Opened
-	case c.trial.After(p.Advanced) && (tried >= overdue || tried >= patience && !p.Echoes):
+	case c.trial.After(p.Advanced) && (tried >= model.ReplayPatience || tried >= patience && !p.Echoes):
 		c.drained = c.trial
 	}
 }
@@ -155,5 +157,6 @@ func (c *CatchUp) WantsDial(q Question) bool {
 	p := &c.progress
 	onTrial := p.Opened.After(p.Advanced) && p.Opened.After(c.drained)
 	expected := c.now.Sub(c.due(q)) < StreamLag && c.now.Sub(p.Advanced) < patience-StreamLag
-	return c.idleFor(StreamLag) && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
+	beginning := !p.Begun && c.now.Sub(p.Opened) < firstEvent
+	return c.idleFor(StreamLag) && !beginning && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
 }

@@ -128,12 +128,13 @@ func TestCatchUp(t *testing.T) {
 		"busy, with a clock an hour slow":   {scene{gap: second, skew: -hour}, patience + 5*second},
 		"late, on a node with a slow clock": {scene{gap: second, late: minute, skew: hour, nodeSlow: hour}, minute + 5*second},
 		"quiet and late, with a fast clock": {scene{gap: 2 * minute, late: 50 * second, skew: minute}, 70 * second},
+		"stalled, and very slow to begin":   {scene{gap: second, stalls: true, slowStart: minute}, minute + 6*second},
 		"stalled":                           {scene{gap: second, stalls: true}, 6 * second},
 		"stalled, and slow to begin":        {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
 		"lost":                              {scene{gap: minute, lost: true}, overdue + second},
 		"lost, with a slow clock":           {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
 		"lost on a late stream":             {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
-		"lost, and a dial brings none":      {scene{gap: minute, lost: true, slowStart: 2 * hour}, overdue + 5*second},
+		"lost, and a dial brings none":      {scene{gap: minute, lost: true, slowStart: 2 * hour}, model.ReplayPatience + 5*second},
 		"lost, with no event to repeat":     {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -165,9 +166,9 @@ func TestAStallDoesNotShowThatTheStreamHasMovedOn(t *testing.T) {
 	require.Equal(t, MovedOn, c.Since(q))
 }
 
-func TestAHostThatPausesForAMinuteLosesNoCommit(t *testing.T) {
+func TestAHostThatPausesForMinutesLosesNoCommit(t *testing.T) {
 	var lost error
-	if after, brought, _ := (scene{gap: time.Second, stalls: true, slowStart: time.Minute}).play(t); !brought {
+	if after, brought, _ := (scene{gap: time.Second, stalls: true, slowStart: 2 * time.Minute}).play(t); !brought {
 		lost = fmt.Errorf("its commit counts as lost after %v", after)
 	}
 	testkit.OpenBug(t, "L10", lost)
@@ -187,4 +188,15 @@ func TestSeqsShowThatAStreamHasMovedOnOnlyWithinAnEpoch(t *testing.T) {
 		c.Observe(p, at(3))
 		require.Equal(t, test.want, c.Since(q), name)
 	}
+}
+
+func TestAConnectionIsNotReplacedJustBeforeItsFirstEvent(t *testing.T) {
+	var c CatchUp
+	p := model.StreamProgress{Connected: true, IdleSince: epoch, StreamPace: model.StreamPace{Opened: epoch}}
+	c.Observe(p, at(1))
+	q := c.Ask(head(0).Rev)
+	c.Observe(p, at(20))
+	require.False(t, c.WantsDial(q))
+	c.Observe(p, at(30))
+	require.True(t, c.WantsDial(q))
 }
