@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -75,6 +76,13 @@ func (o *leadership) proveClock(jumps bool) {
 		if !wait.Sleep(o.ctx, dateInterval/10) {
 			return
 		}
+	}
+	// Clocks that agree still differ, so the last jump may have been made a little ahead of this one.
+	soonPasses := func(s *state.Summary) bool {
+		return plan.Behind(s, o.now()) && !plan.Behind(s, o.now().Add(2*model.MaxSkew))
+	}
+	for jumps && soonPasses(o.state.Summary()) && wait.Sleep(o.ctx, control.HeartbeatInterval) {
+		o.compareClocks()
 	}
 }
 

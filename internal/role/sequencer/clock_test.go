@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
 func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
@@ -25,4 +26,15 @@ func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
 	require.Equal(t, model.Sequenced, <-r.send())
 	records := call(r, control.ReadOrder, control.OrderRequest{}).Records
 	require.WithinDuration(t, truth(), time.UnixMicro(records[len(records)-1].Micros), time.Minute)
+}
+
+func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
+	r := newRig(t, Config{})
+	ahead := plan.Resume(r.state.Summary(), 0, false, time.Now().Add(3*time.Second))
+	_, err := r.leadership.Load().commit(t.Context(), ahead)
+	require.NoError(t, err)
+	r.restart()
+	head := call(r, control.ConfirmBounds, control.None{}).Head
+	require.Greater(t, head, ahead.FirstSeq-1)
+	require.Less(t, head, ahead.FirstSeq+time.Hour.Microseconds())
 }
