@@ -1,6 +1,6 @@
 # N46: a 200 from something that was not the bucket counted as an upload
 
-**Found by** a model-run check of this round's fixes. It is in afaf386 too.
+**Found by** a model-run check of the stores' fixes. It is in afaf386 too.
 
 **How it showed.** A gateway served a maintenance page with status 200 for 3 s at a time. The stores dropped their copies, and up to 210 of 657 events were gone for good.
 
