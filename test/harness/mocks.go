@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gobwas/ws"
@@ -51,7 +52,9 @@ func (d *Directory) Publish(did string, document []byte) { d.documents.Store(did
 // Host streams the frames that it is given, and answers for each account as they leave it. It is safe for concurrent use.
 type Host struct {
 	URL, Name string
-	mux       *http.ServeMux
+	// Deaf, while it is set, makes new streams answer no pings.
+	Deaf atomic.Bool
+	mux  *http.ServeMux
 
 	mu      sync.Mutex
 	sent    History
@@ -116,7 +119,7 @@ func (h *Host) subscribe(w http.ResponseWriter, r *http.Request) {
 	if given, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64); err == nil {
 		cursor = given
 	}
-	socket.Stream{Wake: wake, Fill: func(batch *socket.Batch) socket.Step {
+	socket.Stream{Wake: wake, Deaf: h.Deaf.Load(), Fill: func(batch *socket.Batch) socket.Step {
 		for _, e := range h.Sent() {
 			if e.Seq > cursor {
 				batch.Add(ws.OpBinary, e.Frame)

@@ -101,6 +101,8 @@ func (r *hostReports) reach(h *model.Host) plan.Reach {
 		return plan.Connected
 	case report.Problem != "" && time.Until(report.NextDial) < longestOwnPause:
 		return plan.Failing
+	case report.Problem == "" && report.Host != 0:
+		return plan.Dialling
 	}
 	return plan.Unknown
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -112,6 +113,22 @@ func (n *network) callerOf(conn ports) string {
 		n.learnSockets()
 	}
 	return n.callers[conn]
+}
+
+// someCallerOf returns a node that has a connection to a proxy.
+func (n *network) someCallerOf(addr string) (caller string) {
+	n.learning.Lock()
+	defer n.learning.Unlock()
+	harness.Await(n.t, func() error {
+		n.learnSockets()
+		for conn, name := range n.callers {
+			if caller = name; conn.callee == int(netip.MustParseAddrPort(addr).Port()) {
+				return nil
+			}
+		}
+		return fmt.Errorf("nobody has called %s", addr)
+	})
+	return caller
 }
 
 func (n *network) learnSockets() {

@@ -106,6 +106,20 @@ func TestAHostThatOneNodeCannotReachGoesToAnother(t *testing.T) {
 	w.requireFlow(w.nodes[0])
 }
 
+// S4. To a reader, hosts that answer no pings are like connections that die before their first pong.
+func TestHostsLeaveANodeThatLostThemBeforeAnyPong(t *testing.T) {
+	w := newWorld(t, alike(3))
+	w.deafHosts = true
+	w.addAuthors(6)
+	w.keepPosting()
+	w.requireFlow(w.nodes[0])
+	reader := w.someCallerOf(w.authors[0].addr)
+	for _, a := range w.authors {
+		w.cut(a.addr, reader)
+	}
+	w.requireFlow(w.nodes[0])
+}
+
 // S4.
 func TestALeaderWhoseLookupsFailGivesWay(t *testing.T) {
 	w := newWorld(t, alike(3))

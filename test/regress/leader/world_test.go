@@ -32,6 +32,7 @@ type world struct {
 	directory *harness.Directory
 	nodes     []*node
 	authors   []*author
+	deafHosts bool
 }
 
 type node struct {
@@ -87,6 +88,7 @@ func (w *world) awaitHealth(nodes ...*node) {
 func (w *world) addAuthors(count int) {
 	for range count {
 		a := &author{Account: atptest.NewAccount(fmt.Sprint("author", len(w.authors))), host: harness.NewHost(w.t)}
+		a.host.Deaf.Store(w.deafHosts)
 		a.addr = w.proxy(a.host.Name)
 		w.directory.Publish(a.DID, a.Document("http://"+a.name()))
 		harness.Await(w.t, func() error { return w.nodes[0].RequestCrawl(w.t.Context(), a.name()) })

@@ -27,15 +27,17 @@ type Signs struct {
 	Heard     time.Time // the last byte, or when the reader came back to the socket
 	LastEvent time.Time
 	Ponged    bool
+	Resumable bool // a new connection would miss nothing
 }
 
-// Liveness tells a quiet connection from a dead one. A missing pong counts only
-// against a host that has given one: some never read their socket.
+// Liveness tells a quiet connection from a dead one. Some hosts never read their socket, so a missing pong
+// ends one connection and no more, until the host gives one. A connection can die before its first.
 type Liveness struct {
 	// Spread is added to the silence of a quiet host, so that those dialled together are pinged apart.
 	Spread  time.Duration
 	pinged  time.Time
 	answers bool
+	deaf    bool // it has been cut for a missing pong
 }
 
 // Opened begins a connection.
@@ -49,8 +51,8 @@ func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
 		allowed = quietSilence + l.Spread
 	}
 	switch unanswered := l.pinged.After(signs.Heard); {
-	case unanswered && l.answers && now.Sub(l.pinged) > pongTimeout:
-		l.answers = false // its software may have changed
+	case unanswered && (l.answers || signs.Resumable && !l.deaf) && now.Sub(l.pinged) > pongTimeout:
+		l.answers, l.deaf = false, true // its software may have changed
 		return false, ErrNoPong
 	case unanswered && silence > deafSilence:
 		return false, ErrSilent

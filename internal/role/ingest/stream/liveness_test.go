@@ -65,3 +65,18 @@ func TestADeadConnectionToAHostThatAnswersNoPingsIsSoonFound(t *testing.T) {
 	}
 	testkit.OpenBug(t, "K121", late)
 }
+
+func TestAConnectionThatDiesBeforeItsFirstPongIsCutOnce(t *testing.T) {
+	var l Liveness
+	check := func(silence time.Duration) error {
+		began := time.Unix(1000, 0)
+		signs := Signs{Heard: began, Resumable: true}
+		l.Opened()
+		ping, _ := l.Check(signs, began.Add(time.Second))
+		require.True(t, ping)
+		_, dead := l.Check(signs, began.Add(silence))
+		return dead
+	}
+	require.Equal(t, ErrNoPong, check(10*time.Second))
+	require.NoError(t, check(9*time.Minute), "it may be a host that answers none")
+}

@@ -40,6 +40,7 @@ const (
 	Unknown Reach = iota
 	Connected
 	Failing
+	Dialling // for the first time
 )
 
 // Cluster is what a Mover knows of the nodes.
@@ -94,12 +95,9 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 	}
 	p.deal(p.sort(hosts, budgets))
 	if newRound && len(p.moves) == 0 {
-		if m.retrials == nil {
-			m.retrials = retrials{}
-		}
 		m.retrials.retry(&p, hosts, now)
 		p.suits = func(h HostLoad, to model.NodeID) bool {
-			return h.Reach != Failing && !slices.Contains(m.retrials[h.ID].bars(now), to)
+			return h.Reach != Failing && !slices.Contains(m.retrials.hosts[h.ID].bars(now), to)
 		}
 		p.even()
 	}

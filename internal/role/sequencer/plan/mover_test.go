@@ -250,3 +250,34 @@ func TestWitnessesAreHostsThatOthersHearJustNow(t *testing.T) {
 	contacts := map[model.NodeID]Contact{1: hears("a", 0), 2: hears("", 0), 3: hears("c", time.Second), 4: hears("d", 0)}
 	require.ElementsMatch(t, []string{"a", "d"}, Witnesses(contacts))
 }
+
+func TestAReaderThatReachesNoHostIsNotFedOneAfterAnother(t *testing.T) {
+	y := newYard(3, 60)
+	y.run(5 * time.Second)
+	const cutOff, dialTimeout = 2, 30
+	tried, unread := make([]int, len(y.hosts)), 0
+	for second := range 290 {
+		for i := range y.hosts {
+			switch h := &y.hosts[i]; {
+			case h.Node != cutOff || second == 0:
+				h.Reach, tried[i] = Connected, 0
+			case tried[i] < dialTimeout:
+				h.Reach, tried[i] = Dialling, tried[i]+1
+			default:
+				h.Reach = Failing
+			}
+		}
+		if y.run(time.Second); y.count(cutOff) > 0 {
+			unread++
+		}
+	}
+	require.Less(t, unread, 15, "seconds for which some host was not read")
+
+	for range 120 {
+		for i := range y.hosts {
+			y.hosts[i].Reach = Connected
+		}
+		y.run(time.Second)
+	}
+	require.Positive(t, y.count(cutOff), "it gets another chance")
+}

@@ -14,6 +14,8 @@ const (
 	retriesInARound = 20
 	// A host that connects promptly after a move was not simply down. It is then kept from the nodes that failed for barredFor.
 	promptly, barredFor = 4 * time.Second, time.Hour
+	// A reader that was left with no connection that way is given no host for balance for shunnedFor.
+	shunnedFor = 5 * time.Minute
 )
 
 var (
@@ -24,6 +26,7 @@ var (
 // retrial is what a term knows of a host that may be unreachable only from its reader.
 type retrial struct {
 	lively  bool           // it has been read in this term, or was sending just before
+	read    bool           // in this term
 	failing time.Time      // since when with its present reader; zero while it is connected
 	failed  []model.NodeID // the readers that it has left since it was last connected
 	moved   time.Time
@@ -31,24 +34,36 @@ type retrial struct {
 	barEnds time.Time
 }
 
-type retrials map[model.HostID]*retrial
+// retrials finds the hosts and the readers that do not reach each other. The zero value is ready for use.
+type retrials struct {
+	hosts   map[model.HostID]*retrial
+	shunned map[model.NodeID]time.Time // until when
+}
 
-// retry moves each host that its reader has long failed to connect to on to the next reader.
-func (all retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time) {
+// retry moves each host that its reader has long failed to connect to on to the next reader. It then takes the weight
+// from each reader that has no connection and has failed where another did not, or may be about to: such a one only looks idle.
+func (all *retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time) {
+	if all.hosts == nil {
+		all.hosts, all.shunned = map[model.HostID]*retrial{}, map[model.NodeID]time.Time{}
+	}
+	connected, onTrial, outdone := map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}
 	left := retriesInARound
 	for h := range hosts {
-		r := all[h.ID]
+		r := all.hosts[h.ID]
 		if r == nil {
 			r = &retrial{lively: h.Cost >= quietCost}
-			all[h.ID] = r
+			all.hosts[h.ID] = r
 		}
 		switch {
 		case h.Reach == Connected:
 			if len(r.failed) > 0 && now.Sub(r.moved) <= promptly {
+				for _, id := range r.failed {
+					outdone[id] = true
+				}
 				r.barred, r.barEnds = slices.Compact(slices.Sorted(slices.Values(append(r.failed, r.bars(now)...)))), now.Add(barredFor)
 			}
-			r.lively, r.failing, r.failed = true, time.Time{}, nil
-		case h.Reach != Failing:
+			r.lively, r.read, r.failing, r.failed, connected[h.Node] = true, true, time.Time{}, nil, true
+		case h.Reach == Unknown, h.Reach == Dialling && !r.read:
 		case r.failing.IsZero():
 			r.failing = now
 		case left > 0 && now.Sub(r.failing) >= r.patience():
@@ -57,7 +72,32 @@ func (all retrials) retry(p *placement, hosts iter.Seq[HostLoad], now time.Time)
 				r.failing, r.failed, r.moved, left = time.Time{}, append(r.failed, h.Node), now, left-1
 			}
 		}
+		if id := r.suspect(h.Node, now); id != 0 {
+			onTrial[id] = true
+		}
 	}
+	for _, r := range p.readers {
+		switch {
+		case connected[r.id]:
+			delete(all.shunned, r.id)
+		case outdone[r.id]:
+			all.shunned[r.id] = now.Add(shunnedFor)
+		}
+		if !connected[r.id] && onTrial[r.id] || now.Before(all.shunned[r.id]) {
+			r.weight = 0
+		}
+	}
+}
+
+// suspect returns the first reader to fail with a host that was being read, until the next has had its chance, or else 0.
+func (r *retrial) suspect(reader model.NodeID, now time.Time) model.NodeID {
+	switch {
+	case r.read && len(r.failed) == 0 && now.Sub(r.failing) <= r.patience():
+		return reader
+	case r.read && len(r.failed) == 1 && now.Sub(r.moved) <= promptly:
+		return r.failed[0]
+	}
+	return 0
 }
 
 func (r *retrial) patience() time.Duration {
