@@ -11,6 +11,19 @@ Silence counts after 15 s, as it does elsewhere.
 
 **Cost.** A large import finds its quiet hosts' cursors at about 17 a second for each node.
 
-**What remains.** After `drop-backlog` no clock can be trusted, so a pause or a stall of over 15 s still puts the cursor in the wrong place.
+## The second fix
 
-**Test.** `TestAnImportedHostLosesNothingInAStall`.
+A pause of over 15 s still put the cursor in the wrong place, and after a cut connection 2 s was enough. The release before had relayed no dropped backlog at all.
+
+Silence no longer ends a dropped backlog. After 15 s the survey asks for the seq after its last, and takes a cursor if the host answers `FutureCursor`.
+Otherwise the position keeps its moment, which [N07](bug-N07-slow-clock-again.md)'s fix has made safe. The one exception is a host that gives no such answer and whose old events
+are dated after the moment, or not at all: silence is then all that there is to go by.
+
+**Rejected.** A longer patience only moves the limit. Never taking a cursor leaves a wrong clock to decide after every restart.
+
+**Cost.** A host that knows no `FutureCursor` has no cursor until its first event, and is surveyed on each connection, from its oldest event after a restart.
+
+**What remains.** Two faults together: a fast clock and a cut within the survey relay as much of the backlog as that clock is fast. So do a fast clock, a pause and no `FutureCursor`.
+A host that takes one subscription at a time, and is cut, still has a lull of 2 s end its backlog.
+
+**Tests.** `TestAnImportedHostLosesNothingInAStall`, `TestAPauseInAReplayRelaysNoDroppedBacklog`, `TestASurveyAfterADroppedBacklog`.

@@ -8,7 +8,7 @@
 
 **Fix.** The first attempt had rejected reading a host's old events as too costly. It is the only way that needs no clock, so it is back, with limits (`ingest/survey.go`).
 While the first connection stays silent, a second reads from cursor 0. Whatever that brings and the first does not came before, so its last event is the cursor.
-Repair does not replace the first connection meanwhile. The moment is left for a restart before the survey ends, and there it stops counting at the first lull of 2 s. [N02](bug-N02-survey-and-silence.md) has the faults of this first form.
+Repair does not replace the first connection meanwhile. The moment is left for a restart before the survey ends. [N02](bug-N02-survey-and-silence.md) and [N07](bug-N07-slow-clock-again.md) have the faults of this first form.
 
 **Cost.** Each quiet host that is imported has its window read once, and each dropped flood too: 256 hosts at a time, 16 MiB/s for a node, and 1 GiB for a host at most. Nothing of it is verified or stored.
 

@@ -35,13 +35,16 @@ type StreamPace struct {
 	Lag time.Duration
 }
 
+// droppedBit, in the Digest of a Live position, marks a backlog that was dropped. The other bits are its Start.
+const droppedBit = 1 << 63
+
 // Start is zero, except for a position that is Live and has been dialled. No event has come since then,
-// so the moment stands in for one, unless a survey finds it: a new connection reads from the oldest, and passes over those before it.
+// so the moment stands in for one, until a survey finds it.
 func (p StreamPosition) Start() time.Time {
 	if p.Cursor != Live || p.Digest == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(int64(p.Digest))
+	return time.UnixMilli(int64(p.Digest &^ droppedBit))
 }
 
 // StartingAt gives a Live position its Start.
@@ -49,6 +52,15 @@ func (p StreamPosition) StartingAt(moment time.Time) StreamPosition {
 	p.Digest = uint64(moment.UnixMilli())
 	return p
 }
+
+// DroppedAt is StartingAt where no earlier event may be relayed.
+func (p StreamPosition) DroppedAt(moment time.Time) StreamPosition {
+	p.Digest = uint64(moment.UnixMilli()) | droppedBit
+	return p
+}
+
+// Dropped reports a position that DroppedAt has made.
+func (p StreamPosition) Dropped() bool { return p.Cursor == Live && p.Digest&droppedBit != 0 }
 
 // IsCounter reports a rev from before the protocol, which says nothing of when it was made.
 func IsCounter(rev tid.TID) bool { return rev != 0 && rev.Time().Year() < 2020 }

@@ -150,9 +150,7 @@ func (r *reader) sleep(pause time.Duration) {
 
 // connect also tells the loop of an epoch that begins with the connection.
 func (r *reader) connect(ctx context.Context) error {
-	if last := r.status.takeSurveyed(); last != nil {
-		r.tracker.Surveyed(*last)
-	}
+	r.tracker.Surveyed(r.status.takeSurveyed())
 	conn, err := r.dial(ctx)
 	if err != nil {
 		return err
@@ -320,6 +318,8 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	switch action := r.tracker.Frame(ev, it.Read); {
 	case ev.Kind == event.Error:
 		return fmt.Errorf("the host sent the error %q: %q", ev.Name, ev.Message)
+	case action == stream.Redial && r.tracker.FromNow():
+		return errRedial
 	case action == stream.Redial:
 		return errStreamChanged
 	case action == stream.Skip || ev.Kind == event.Unknown:

@@ -23,14 +23,13 @@ type status struct {
 	report        model.HostReport
 	read, settled model.StreamPosition
 
-	conn       *outbound.Stream
-	activity   activity
-	since      time.Time // when the activity began
-	liveness   stream.Liveness
-	pace       stream.Pace
-	surveyRuns bool
-	surveyed   *model.StreamPosition
-	cut        error // why the watchdog closed conn
+	conn     *outbound.Stream
+	activity activity
+	since    time.Time // when the activity began
+	liveness stream.Liveness
+	pace     stream.Pace
+	survey   surveyStatus
+	cut      error // why the watchdog closed conn
 }
 
 type activity uint8
@@ -45,7 +44,7 @@ const (
 func (s *status) connect(conn *outbound.Stream, echoes bool, now, clusterNow time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.cut, s.surveyRuns = conn, nil, false
+	s.conn, s.cut, s.survey = conn, nil, surveyStatus{}
 	s.liveness.Opened()
 	s.pace.Open(now, echoes)
 	s.pace.Slow = max(0, clusterNow.Round(0).Sub(now))
@@ -128,6 +127,9 @@ func (s *status) progress() model.StreamProgress {
 	}
 	if s.activity == listening {
 		progress.IdleSince = s.since
+		if s.survey.heard.After(s.since) {
+			progress.IdleSince = s.survey.heard
+		}
 	}
 	return progress
 }

@@ -34,20 +34,20 @@ func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
 // Redial replaces the connection that was opened at a moment, and reports whether that was still open and idle.
 func (in *Ingest) Redial(id model.HostID, opened time.Time) bool {
 	h := in.reading(id)
-	return h != nil && h.status.redial(opened, nil)
+	return h != nil && h.status.redial(opened)
 }
 
-// redial ends the connection, if it is idle and was opened no later than a moment. A survey gives what it has found.
-func (s *status) redial(openedBy time.Time, surveyed *model.StreamPosition) bool {
+// redial ends the connection, if it is idle and was opened no later than a moment.
+func (s *status) redial(openedBy time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil || s.cut != nil || s.activity != listening || s.pace.Opened.After(openedBy) {
 		return false
 	}
-	if s.surveyRuns && time.Since(s.pace.Opened) < surveyPrecedence {
+	if s.survey.busy && time.Since(s.pace.Opened) < surveyPrecedence {
 		return false
 	}
-	s.cut, s.surveyed = errRedial, surveyed
+	s.cut = errRedial
 	s.conn.Close()
 	return true
 }
@@ -59,7 +59,7 @@ func (s *status) redialIfSilent(now time.Time) {
 		patience = model.ReplayPatience
 	}
 	if !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= patience {
-		s.redial(p.Opened, nil)
+		s.redial(p.Opened)
 	}
 }
 

@@ -12,8 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// A host that is read from now has no cursor until its first event. While that connection is silent, a survey
-// reads the host's old events on a second one. The last of them is where the first began, whatever any clock says.
+// This file does the I/O of a stream.Survey.
 
 const (
 	nodeSurveys       = 256
@@ -21,25 +20,30 @@ const (
 	mostSurveyed      = 1 << 30
 	// surveyPrecedence is how long a survey keeps its connection from being replaced.
 	surveyPrecedence = 90 * time.Second
+	// nextPatience is how long a host has to say what follows a survey's last event.
+	nextPatience = 2 * model.StreamLag
 )
 
 var errUnsurveyed = errors.New("the host's old events cannot be read to their end")
 
+// surveyStatus is the survey of the present connection, or else of the last.
+type surveyStatus struct {
+	stream.Survey
+	busy  bool      // it has yet to fall silent
+	heard time.Time // its last frame
+}
+
 // beginSurvey lasts until the connection ends or brings an event.
 func (r *reader) beginSurvey(ctx context.Context) {
 	ctx, r.endSurvey = context.WithCancel(ctx)
-	h, opened := r.host, r.opened
-	// After an import it does no harm to end early, so what is dated later counts as new, in case the first connection has stalled.
-	var until time.Time
-	if r.passed.Epoch == 0 {
-		until = opened
-	}
-	h.status.surveying(opened, true)
+	h, opened, s := r.host, r.opened, surveyStatus{Survey: r.tracker.Survey(r.opened), busy: true}
+	tell := func() { h.status.surveying(opened, s) }
+	tell()
 	r.pipeline.readers.Go(func() {
-		last, err := h.survey(ctx, until)
-		h.status.surveying(opened, false)
-		if err == nil && ctx.Err() == nil {
-			h.status.redial(opened, &last)
+		err := h.survey(ctx, &s, tell)
+		s.busy = false
+		if tell(); ctx.Err() == nil && (s.Found || err != nil && s.Resumed) {
+			h.status.redial(opened)
 		}
 	})
 }
@@ -51,77 +55,116 @@ func (r *reader) stopSurvey() {
 	}
 }
 
-func (s *status) surveying(opened time.Time, running bool) {
+func (s *status) surveying(opened time.Time, survey surveyStatus) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pace.Opened.Equal(opened) {
-		s.surveyRuns = running
+	if s.conn != nil && s.pace.Opened.Equal(opened) {
+		s.survey = survey
 	}
 }
 
-// takeSurveyed returns what the survey found that has ended the last connection, or nil.
-func (s *status) takeSurveyed() (last *model.StreamPosition) {
+func (s *status) takeSurveyed() (last stream.Survey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last, s.surveyed = s.surveyed, nil
+	last, s.survey = s.survey.Survey, surveyStatus{}
 	return last
 }
 
-// survey returns the position of the host's last event, with no epoch. If until is set, it ends at the first event from then on.
-func (h *host) survey(ctx context.Context, until time.Time) (last model.StreamPosition, _ error) {
+// survey calls tell after each change to s.
+func (h *host) survey(ctx context.Context, s *surveyStatus, tell func()) error {
 	wait.Sleep(ctx, model.StreamLag) // a busy host needs none
 	if err := h.pipeline.surveys.Acquire(ctx, 1); err != nil {
-		return last, err
+		return err
 	}
 	defer h.pipeline.surveys.Release(1)
-	conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, 0)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	frames, err := h.surveyFrames(ctx, s.Last.Cursor)
 	if err != nil {
-		return last, err
+		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for total := 0; total < mostSurveyed; {
-		patience := model.StreamPatience
-		if until.IsZero() && last.Cursor == 0 { // a host with a flood in its log is slow to begin
-			patience *= 2
+	works, quiet := time.After(model.StreamLag), time.Now()
+	for total, silence := 0, time.Duration(0); !s.Found && total < mostSurveyed && silence < model.ReplayPatience; tell() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-works:
+			s.Worked = true
+		case <-time.After(time.Until(quiet.Add(model.StreamPatience))):
+			s.Silence(func(cursor int64) stream.Next { return h.askNext(ctx, cursor) })
+			s.busy, quiet, silence = false, time.Now(), silence+model.StreamPatience
+		case f := <-frames:
+			if f.err != nil || f.ev != nil && f.ev.Kind == event.Error {
+				s.Worked = false
+				return errUnsurveyed
+			}
+			if f.ev != nil {
+				s.Event(f.ev)
+			}
+			size := max(f.size, outbound.FirstPiece)
+			if err := h.pipeline.surveyRate.WaitN(ctx, size); err != nil {
+				return err
+			}
+			quiet = time.Now()
+			s.heard, total, silence = quiet, total+size, 0
 		}
-		silence := time.AfterFunc(patience, func() { conn.Close() })
-		ev, size, err := h.surveyFrame(conn)
-		switch ended := !silence.Stop(); {
-		case ended && size == 0:
-			return last, nil
-		case err != nil:
-			return last, err
-		case ev != nil && ev.Kind == event.Error:
-			return last, errUnsurveyed
-		case ev == nil || ev.Seq <= last.Cursor:
-		case !until.IsZero() && !stream.MadeBefore(ev, until):
-			return last, nil
-		default:
-			last = stream.After(ev)
-		}
-		size = max(size, outbound.FirstPiece)
-		if err := h.pipeline.surveyRate.WaitN(ctx, size); err != nil {
-			return last, err
-		}
-		total += size
 	}
-	return last, errUnsurveyed
+	return nil
 }
 
-// surveyFrame gives no event for a frame that cannot be read. The size is 0 if none has begun.
-func (h *host) surveyFrame(conn *outbound.Stream) (ev *event.Event, size int, err error) {
-	defer func() { h.holder.Add(-int64(size)) }()
+func (h *host) askNext(ctx context.Context, cursor int64) stream.Next {
+	ctx, cancel := context.WithTimeout(ctx, nextPatience)
+	defer cancel()
+	frames, err := h.surveyFrames(ctx, cursor)
+	if err != nil {
+		return stream.Nothing
+	}
+	switch f, _ := wait.Receive(ctx, frames); {
+	case f.ev == nil:
+	case f.ev.Kind == event.Error && f.ev.Name == "FutureCursor":
+		return stream.End
+	case f.ev.Seq > 0:
+		return stream.More
+	}
+	return stream.Nothing
+}
+
+// surveyed has no event for a frame that cannot be read.
+type surveyed struct {
+	ev   *event.Event
+	size int
+	err  error
+}
+
+// surveyFrames reads from a cursor until the context ends, or up to the first error.
+func (h *host) surveyFrames(ctx context.Context, cursor int64) (<-chan surveyed, error) {
+	conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, cursor)
+	if err != nil {
+		return nil, err
+	}
+	frames := make(chan surveyed)
+	h.pipeline.readers.Go(func() {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		for h.surveyFrame(ctx, conn, frames) {
+		}
+	})
+	return frames, nil
+}
+
+func (h *host) surveyFrame(ctx context.Context, conn *outbound.Stream, frames chan<- surveyed) (more bool) {
+	var f surveyed
+	defer func() { h.holder.Add(-int64(f.size)) }()
 	frame, err := conn.Receive(func(begun []byte, wanted int) ([]byte, error) {
-		if !h.holder.TryTake(int64(wanted - size)) {
+		if !h.holder.TryTake(int64(wanted - f.size)) {
 			return nil, errUnsurveyed
 		}
-		size = wanted
+		f.size = wanted
 		return outbound.Allocate(begun, wanted)
 	})
-	if errors.Is(err, outbound.ErrUnreadable) {
-		return nil, size, nil
+	if !errors.Is(err, outbound.ErrUnreadable) {
+		f.ev, _ = event.Parse(frame) // one that would be refused still has its place
+		f.err = err
 	}
-	ev, _ = event.Parse(frame) // one that would be refused still has its place
-	return ev, size, err
+	return wait.Send(ctx, frames, f) && f.err == nil
 }

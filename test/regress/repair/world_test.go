@@ -30,11 +30,15 @@ type host struct {
 	URL, Name string
 	calls     *harness.Lister
 
-	mu       sync.Mutex
-	log      []logged // by seq - 1
-	late     time.Duration
-	dials    int
-	stalled  int // so many of the first connections bring nothing more
+	mu      sync.Mutex
+	log     []logged // by seq - 1
+	late    time.Duration
+	dials   int
+	open    int
+	stalled int // so many of the first connections bring nothing more
+	cut     int // so many of the first connections are ended
+	// Nothing from this seq on is replayed, but for what is logged while a connection is open.
+	pausesAt int
 	replaced map[string]http.HandlerFunc
 	wakers   socket.Wakers
 }
@@ -80,21 +84,27 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var stream socket.Stream
-	var dial, next int
+	var dial, next, opened int
 	h.change(func() {
-		h.dials++
+		h.dials, h.open = h.dials+1, h.open+1
 		stream.Wake, dial = h.wakers.Add(), h.dials
 		for next < len(h.log) && time.Now().After(h.log[next].due) {
 			next++
 		}
 	})
+	defer h.change(func() { h.open-- })
+	opened = next
 	if cursor, err := strconv.Atoi(r.FormValue("cursor")); err == nil {
 		next = cursor
 	}
 	stream.Fill = func(batch *socket.Batch) socket.Step {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		for ; dial > h.stalled && next < len(h.log) && !time.Now().Before(h.log[next].due); next++ {
+		if dial <= h.cut {
+			return socket.End
+		}
+		paused := func() bool { return h.pausesAt > 0 && next+1 >= h.pausesAt && next < opened }
+		for ; dial > h.stalled && !paused() && next < len(h.log) && !time.Now().Before(h.log[next].due); next++ {
 			batch.Add(ws.OpBinary, h.log[next].frame)
 		}
 		return socket.Continue
@@ -112,6 +122,13 @@ func (h *host) stream(frame func(seq int64) []byte) {
 func (h *host) awaitDials(t *testing.T, count int) {
 	require.Eventually(t, func() (ok bool) {
 		h.change(func() { ok = h.dials >= count })
+		return ok
+	}, harness.Patience, 10*time.Millisecond)
+}
+
+func (h *host) awaitHangUp(t *testing.T) {
+	require.Eventually(t, func() (ok bool) {
+		h.change(func() { ok = h.open == 0 })
 		return ok
 	}, harness.Patience, 10*time.Millisecond)
 }

@@ -42,6 +42,7 @@ func TestTracker(t *testing.T) {
 		}
 	)
 	at10 := model.StreamPosition{Cursor: 10, Digest: digest(old(10))}
+	dropped := model.StreamPosition{Epoch: 1, Cursor: model.Live}.DroppedAt(start)
 	for name, c := range map[string]struct {
 		from   model.StreamPosition
 		steps  []any
@@ -71,8 +72,20 @@ func TestTracker(t *testing.T) {
 			dial(0), frame{old(69), Skip}, dial(69), frame{future, Redial}, dial(0), frame{fresh(1), Take},
 		}, 0, 1},
 		"a dropped backlog stays dropped": {model.StreamPosition{Epoch: 1, Cursor: model.Live}, []any{
-			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(0), frame{fresh(5), Skip},
+			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(model.Live), frame{fresh(6), Redial}, dial(0), frame{fresh(5), Skip},
 		}, 1, model.Live},
+		"a slow clock loses no live commit": {dropped, []any{
+			dial(model.Live), known(0), frame{old(6), Redial}, dial(0), frame{old(5), Skip}, frame{old(6), Take},
+		}, 1, 6},
+		"a pause relays no dropped backlog": {dropped, []any{
+			dial(model.Live), known(0), frame{fresh(6), Redial}, dial(0), frame{old(3), Skip}, lull(time.Hour), frame{old(4), Skip}, frame{fresh(5), Take},
+		}, 1, 5},
+		"dropped, and no survey works": {dropped, []any{
+			dial(model.Live), known(0), dial(model.Live), known(0), dial(model.Live), known(0), dial(0), frame{old(4), Skip}, frame{fresh(5), Take},
+		}, 1, 5},
+		"dropped, with no way to the oldest event": {dropped, []any{
+			dial(model.Live), known(0), frame{old(6), Redial}, dial(0), frame{expired, Redial}, dial(5), frame{old(6), Take},
+		}, 2, 6},
 		"a lull ends what is passed over": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
 			dial(0), frame{old(69), Skip}, lull(3 * time.Second), frame{old(70), Take},
 		}, 0, 70},

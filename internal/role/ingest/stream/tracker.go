@@ -4,7 +4,6 @@
 package stream
 
 import (
-	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -22,8 +21,6 @@ const (
 	missedGap = time.Second
 	// newFor is how long after a host is added it cannot have lost an event that we should have read.
 	newFor = 10 * time.Second
-	// clockSlack is how slow an imported host's clock may be. Earlier events do no harm there, as they would after a dropped backlog.
-	clockSlack = 25 * time.Hour
 )
 
 // Action is what to do with a frame.
@@ -47,15 +44,15 @@ type Tracker struct {
 	position model.StreamPosition
 	// newest is the latest time on any event so far, or when tracking began. It
 	// tells a replay from a new event under an old seq.
-	newest  time.Time
-	strikes int // unreadable frames since the cursor last moved
-	// passedOver is the last seq that was made before the position's Start.
-	passedOver int64
+	newest     time.Time
+	strikes    int // unreadable frames since the cursor last moved
 	lastMissed time.Time
+	seam
 
 	// The rest describes the present connection.
 	dialled  int64
 	skipping bool // it replays from before the position's Start
+	resumed  bool // it is live, and an earlier one gave the position its Start
 	joined   bool // the stream is known to continue ours
 	fallen   time.Time
 	// unwatched: we have no event of the host's yet, and it is not new.
@@ -77,34 +74,8 @@ func (t *Tracker) Dial() int64 {
 	if !t.joined && t.position.Digest != 0 {
 		t.dialled--
 	}
-	if t.skipping = !t.position.Start().IsZero(); t.skipping {
-		t.dialled = t.passedOver
-	}
+	t.dialSeam()
 	return t.dialled
-}
-
-// FromNow reports a connection that began at the host's newest event, and has brought none.
-func (t *Tracker) FromNow() bool { return t.dialled == model.Live && t.position.Cursor == model.Live }
-
-// Surveyed takes the last event that the host had before such a connection.
-func (t *Tracker) Surveyed(last model.StreamPosition) {
-	if t.FromNow() {
-		t.position.Cursor, t.position.Digest = last.Cursor, last.Digest
-	}
-}
-
-// After is the position behind an event, with no epoch.
-func After(ev *event.Event) model.StreamPosition {
-	return model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
-}
-
-// Waited says how long the socket was empty before the next frame. What follows a lull is no replay, whatever its time.
-func (t *Tracker) Waited(d time.Duration) { t.skipping = t.skipping && d < model.StreamLag }
-
-// MadeBefore goes by the host's clock, and is false for an event that has no time.
-func MadeBefore(ev *event.Event, moment time.Time) bool {
-	made := cmp.Or(madeAt(ev), ev.Time)
-	return !made.IsZero() && made.Before(moment)
 }
 
 // Echoes reports whether the connection has asked for an event that we have.
@@ -113,12 +84,7 @@ func (t *Tracker) Echoes() bool { return t.dialled < t.position.Cursor }
 // Opened says that the connection is open, and how long ago the host was added.
 // With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
 func (t *Tracker) Opened(known time.Duration, now time.Time) {
-	if t.dialled == model.Live {
-		if t.position.Epoch == 0 {
-			now = now.Add(-clockSlack)
-		}
-		t.position = t.position.StartingAt(now)
-	}
+	t.openSeam(now)
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
 	if t.unwatched && t.position.Cursor == model.Live {
 		t.position.Epoch++
@@ -134,6 +100,8 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 			t.restart()
 		case ev.Name == "FutureCursor":
 			t.passedOver = 0
+		case ev.Name == "OutdatedCursor" && t.dialled == 0 && t.firstLive > 1:
+			t.position, t.seam = model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: t.firstLive - 1}, seam{}
 		case ev.Name == "OutdatedCursor" && t.dialled == 0: // it has no way to ask for its oldest event
 			t.position = model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: model.Live}
 		case ev.Name == "OutdatedCursor": // the protocol has it as an #info
@@ -147,7 +115,10 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		return Skip
 	case ev.Seq <= 0:
 		return Take
-	case t.skipping && MadeBefore(ev, t.position.Start()):
+	case t.resumed && ev.Seq != t.passedOver+1 && t.FromNow():
+		t.boundSeam(ev.Seq)
+		return Redial
+	case t.isOld(ev):
 		t.passedOver = ev.Seq
 		return Skip
 	case ev.Seq > t.position.Cursor:
@@ -230,7 +201,7 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 
 func (t *Tracker) moveTo(ev *event.Event) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
-	t.joined, t.strikes, t.fallen, t.unwatched = true, 0, time.Time{}, false
+	t.joined, t.strikes, t.fallen, t.unwatched, t.seam = true, 0, time.Time{}, false, seam{}
 	if ev.Time.After(t.newest) {
 		t.newest = ev.Time
 	}
@@ -238,7 +209,7 @@ func (t *Tracker) moveTo(ev *event.Event) {
 
 func (t *Tracker) restart() {
 	t.position = model.StreamPosition{Epoch: t.position.Epoch + 1}
-	t.strikes, t.unwatched = 0, false
+	t.strikes, t.unwatched, t.seam = 0, false, seam{}
 }
 
 // digest is stored with the cursor, so its definition never changes. It leaves

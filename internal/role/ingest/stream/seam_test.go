@@ -1,0 +1,52 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+func TestASurveyAfterADroppedBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		resumed bool
+		events  []*event.Event
+		next    Next
+		// dial is the cursor of the next connection, and from that of its survey.
+		dial, from int64
+	}{
+		"the host says that it ends":   {events: []*event.Event{old(4)}, next: End, dial: 3},
+		"a pause is no end":            {events: []*event.Event{old(4)}, next: Nothing, dial: model.Live, from: 4},
+		"nor is a slow beginning":      {next: Nothing, dial: model.Live},
+		"a fast clock leaves no other": {events: []*event.Event{old(3), fresh(4)}, next: Nothing, dial: 3},
+		"unless the host has more":     {events: []*event.Event{old(3), fresh(4)}, next: More, dial: model.Live, from: 3},
+		"it wrote during a break":      {resumed: true, events: []*event.Event{old(3), fresh(4)}, dial: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker := NewTracker(model.StreamPosition{Epoch: 1, Cursor: model.Live}, start)
+			connect := func(now time.Time) int64 {
+				defer tracker.Opened(0, now)
+				return tracker.Dial()
+			}
+			if connect(start); c.resumed {
+				connect(start.Add(time.Hour))
+			}
+			s := tracker.Survey(start)
+			for _, ev := range c.events {
+				s.Event(ev)
+			}
+			if !s.Found {
+				s.Silence(func(cursor int64) Next {
+					require.Equal(t, s.Last.Cursor+1, cursor)
+					return c.next
+				})
+			}
+			tracker.Surveyed(s)
+			require.Equal(t, c.dial, connect(start.Add(time.Hour)))
+			require.Equal(t, c.from, tracker.Survey(start).Last.Cursor)
+		})
+	}
+}

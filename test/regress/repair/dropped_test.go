@@ -1,0 +1,68 @@
+//go:build regress
+
+package repair
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// dropFlood returns an account of which 20 commits have been dropped, and how often the host had been dialled by then.
+func (w *world) dropFlood() (flood account, dials int) {
+	flood = w.known("flood")
+	w.relay.Do(w.t, "hosts", "ban", w.host.Name)
+	w.host.awaitHangUp(w.t)
+	flood.post(20)
+	w.relay.Do(w.t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	w.host.change(func() { dials = w.host.dials })
+	return flood, dials
+}
+
+func TestAPauseInAReplayRelaysNoDroppedBacklog(t *testing.T) {
+	w := newWorld(t)
+	flood, _ := w.dropFlood()
+	w.host.change(func() { w.host.pausesAt = 10 })
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	time.Sleep(25 * time.Second)
+	w.host.change(func() { w.host.pausesAt = 0 })
+	w.known("later")
+	flood.require("commit sync")
+}
+
+func TestASlowClockLosesNoCommitWithoutASurvey(t *testing.T) {
+	w := newWorld(t)
+	slow := w.account("slow")
+	slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	flood, dials := w.dropFlood()
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.host.awaitDials(t, dials+2) // the survey has begun
+	w.host.change(func() { w.host.cut = w.host.dials })
+	w.host.awaitDials(t, dials+3)
+	slow.post(3)
+	slow.require(commits(3))
+	flood.require("commit sync")
+}
+
+func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
+	w := newRelay(t)
+	var open atomic.Int32
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		defer open.Add(-1)
+		if open.Add(1) > 1 {
+			out.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.host.honest(out, r)
+	})
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	a := w.known("quiet")
+	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	w.host.awaitDials(t, 2)
+	time.Sleep(2 * time.Second) // nothing shows when the position is saved
+	w.restart(func() { a.post(3) })
+	a.require(commits(4))
+}
