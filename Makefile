@@ -1,4 +1,5 @@
 FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
+LONG_TESTS := ./test/blackbox ./test/dst/...
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
 .PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress interop upgrade lint release dist
@@ -14,9 +15,9 @@ shifted:
 demo: build
 	@exec $(SIMULATE) scenarios/demo.yaml
 
-# The tests of the built program mostly wait, so they start first and run four at a time, whatever the cores.
+# All but the long tests, which `make regress` runs. Many wait, so four run at a time, whatever the cores.
 test:
-	go test -parallel 4 ./test/blackbox ./...
+	@go test -parallel 4 $(filter-out $(shell go list $(LONG_TESTS)),$(shell go list ./...))
 
 # The fixed benchmark. Its figures come last.
 bench: build
@@ -51,9 +52,10 @@ interop:
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
-# Staged faults that take too long for `make test`. They mostly wait, so many run at once.
+# The seeded simulations, the built program from outside, and the staged faults behind fixed bugs. The second line runs even if the first has failed.
 regress:
-	go test -tags regress -count=1 -parallel 8 ./test/regress/...
+	go test -count=1 -parallel 8 $(LONG_TESTS); long=$$?; \
+	go test -tags regress -count=1 -parallel 8 ./test/regress/... && exit $$long
 
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:
