@@ -27,10 +27,10 @@ A jump now records the ids that it skips (`state/storage/unknown.go`), and a res
 
 A lease in the bucket needs a write every few seconds, leaves versions behind, delays deletion after each restart, and goes to the copy whenever the original pauses. The listing serves instead: an object of the last hour, with an id that this history did not issue, uploaded after the jump that skipped it and with events from after that, shows a running rival (`upkeep/rivals.go`). Neither can tell which is the copy, so whichever sees the other deletes nothing, and warns. A new leader's full sweeps start close together, so a copy sees the original before a lower retention can apply. Both feeds go on.
 
-Left open: a copy sees nothing while the original uploads nothing, and a redaction or a short retention there then deletes their common segments (`TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`, expected to fail). A lease would close that. And if the two jump within moments of each other, their seqs can meet, and after its next jump one could read the other's segment for its own. That was not staged.
+A copy saw nothing while the original uploaded nothing. [A lease](bug-K3-lease.md) has since closed that. If the two jump within moments of each other, their seqs can meet, and after its next jump one could read the other's segment for its own. That was not staged.
 
 **Cost.** Version 5. After a restore, the later events take their room for one retention. A restore waits for every `--join` address, or `skip-recovery`. Two small synced writes a minute on each sequencer. About seven more listings of the bucket for each new leader.
 
-**Tests.** `test/regress/restore`: `steps_test.go`, `files_test.go`, and `TestACopyOfAFolderDeletesNothingOfTheOriginals`. They fail at afaf386. `room_test.go`, `node/founding` and `state/keeping_test.go` cover the new rules.
+**Tests.** `test/regress/restore`: `steps_test.go`, `files_test.go`, and `rivals_test.go`. They fail at afaf386. `room_test.go`, `node/founding` and `state/keeping_test.go` cover the new rules.
 
 **Cases.** All hold but `K21`, for which no fix is possible: its lost lone node has no address and no bucket in common with the restored one, and its folder is the same as after any power cut. `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail.

@@ -12,3 +12,5 @@ That alone failed the check's own case, whose original had only just been given 
 **Cost.** With the defaults and steady traffic, an erasure in the bucket ends no sooner than about a minute after a jump. An original with few events has short spans, and can still be missed.
 
 **Test.** `TestAQuickCopyWaitsToSeeABusyOriginal` fails without the fix.
+
+The wait and its test have been replaced by [a lease](bug-K3-lease.md).

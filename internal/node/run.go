@@ -63,7 +63,7 @@ func (n *Node) Run(ctx context.Context) error {
 		fail(err)
 	} else if found, err := n.awaitEntrance(ctx); err != nil {
 		fail(err)
-	} else if ctx.Err() == nil {
+	} else if n.awaitLaterHistory(ctx); ctx.Err() == nil {
 		n.startRoles(front, intake, core, found)
 	}
 
@@ -96,6 +96,9 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	front.start(n.api.Run)
 	if n.archive != nil && n.Roles.ReadsWindow() {
 		core.start(func(ctx context.Context) error { n.archive.Watch(ctx, n.store != nil); return nil })
+	}
+	if n.archive != nil && n.store != nil {
+		core.start(func(ctx context.Context) error { n.archive.KeepLease(ctx); return nil })
 	}
 	if n.store != nil {
 		core.start(n.store.Run)

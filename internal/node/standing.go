@@ -42,6 +42,9 @@ func (n *Node) lookAtState() error {
 	stamp, err := n.dir.Stamp()
 	record, folder := n.dir.Record(), n.dir.Path(datadir.SequencerFolder)
 	restored, outdated := stamp.Restore.Founds() || record.ForceAlone, stamp.Used.Before(record.Used)
+	for _, voter := range record.Voters {
+		n.entrance.former = append(n.entrance.former, voter.Addr)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -55,9 +58,6 @@ func (n *Node) lookAtState() error {
 	contents, err := sequencer.Inspect(folder, record.Node)
 	for _, member := range contents.Members {
 		n.entrance.former = append(n.entrance.former, member.Addr)
-	}
-	for _, voter := range record.Voters {
-		n.entrance.former = append(n.entrance.former, voter.Addr)
 	}
 	switch {
 	case err != nil && restored:
@@ -193,7 +193,7 @@ func (n *Node) highestArchived(ctx context.Context) (seen model.Seq) {
 		}
 		seen = max(seen, object.Last)
 	}
-	return seen
+	return max(seen, n.archive.LastHistory(ctx))
 }
 
 func (n *Node) yield(reason string) error {

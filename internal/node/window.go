@@ -26,6 +26,9 @@ func (n *Node) openArchive() error {
 		return fmt.Errorf("--archive: %w", err)
 	}
 	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster, State: archiveState{n}}
+	if n.Roles.Has(model.Store) {
+		n.archive.Lease = &archive.Lease{History: n.history, Met: n.noteJump}
+	}
 	return nil
 }
 

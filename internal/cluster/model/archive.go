@@ -17,6 +17,8 @@ type ArchiveAccess struct {
 	Stamp uint64 `cbor:",omitempty"`
 	// Unstamped is why a store has not written its stamp yet. Until then it uploads nothing.
 	Unstamped string `cbor:",omitempty"`
+	// Rival is set while a store knows that another history of the cluster uses the archive.
+	Rival bool `cbor:",omitempty"`
 }
 
 // Fault says why a node that does not read the cluster's archive does not.
@@ -35,6 +37,8 @@ type ArchiveStatus struct {
 	Readable bool `cbor:",omitempty"`
 	// Split is set unless all nodes that are up are known to look at the same place. Nothing there is then changed, or called lost.
 	Split bool `cbor:",omitempty"`
+	// History is the seq of the last jump since Version5, or 1. It is 0 until the leader has looked.
+	History Seq `cbor:",omitempty"`
 	// Paused keeps all segments on the stores.
 	Paused  bool   `cbor:"Held,omitempty"`
 	Warning string `cbor:",omitempty"`

@@ -1,6 +1,7 @@
 // Package archive keeps a cluster's segments in an S3 bucket:
 //
 //	PREFIX/driftwood.json            whose prefix it is
+//	PREFIX/driftwood.lease           which history of that cluster runs
 //	PREFIX/CLUSTER/LAST-ID.segment   in the order of their seqs
 package archive
 
@@ -42,6 +43,7 @@ type Archive struct {
 	Bucket  Bucket
 	Cluster func() uint64
 	State   State
+	Lease   *Lease // on a store
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
@@ -131,8 +133,14 @@ func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) err
 // Unanswered reports whether an upload that was given up on may still arrive. The archive may be nil.
 func (a *Archive) Unanswered() bool { return a != nil && a.Bucket.Unanswered() }
 
-// Delete removes a segment's object, if it has one.
+// ErrNotAlone means that another history may need the segment.
+var ErrNotAlone = errors.New("another relay may use the archive")
+
+// Delete removes a segment's object, if it has one, or gives ErrNotAlone.
 func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
+	if !a.Lease.Alone() {
+		return ErrNotAlone
+	}
 	return a.Bucket.Delete(ctx, a.name(s))
 }
 

@@ -38,7 +38,9 @@ func (a *Archive) Access() model.ArchiveAccess {
 		return model.ArchiveAccess{}
 	}
 	if access := a.access.Load(); access != nil {
-		return *access
+		found := *access
+		found.Rival = a.Lease.HasRival()
+		return found
 	}
 	return model.ArchiveAccess{Problem: a.Bucket.String() + " has not answered yet", Lasting: true, Pending: true}
 }

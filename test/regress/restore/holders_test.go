@@ -3,24 +3,16 @@
 package restore
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
-	"driftwood.example/driftwood/internal/system/wait"
-	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // awaitProblem fails if any events are called lost meanwhile.
@@ -100,33 +92,6 @@ func TestAStoreWithTheOnlyOrphansIsWaitedFor(t *testing.T) {
 	harness.RequireReplay(t, saved, head)
 }
 
-func TestACopyOfAFolderDeletesNothingOfTheOriginals(t *testing.T) {
-	t.Parallel()
-	server := fakebucket.Start(t)
-	w := newWorld(t, 1, archiveEnv(server)...).found()
-	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
-	w.flow(original)
-	w.awaitFiles(allArchived)
-	w.stop(original)
-	twin.Data, twin.Env = w.copyOf(original.Data), original.Env
-	w.start(original, twin)
-	harness.AwaitHealth(t, original, twin)
-	harness.Await(t, func() error {
-		w.post()
-		w.awaitStatus(original, allArchived)
-		return w.health(twin, http.StatusOK, "another relay writes")
-	})
-	saved := w.flow(original)
-	w.awaitStatus(original, allArchived)
-
-	_, err := twin.Try(t, "accounts", "redact", w.account.DID, "--yes")
-	require.ErrorContains(t, err, "another relay writes")
-	twin.Kill()
-	w.restart()
-	w.requireGoesOn(saved)
-	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
-}
-
 func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 	t.Parallel()
 	w, head, store := newSplit(t)
@@ -152,53 +117,4 @@ func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 	for _, file := range files {
 		require.NoFileExists(t, file)
 	}
-}
-
-// Only an upload shows the original, and it has nothing to upload.
-func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
-	t.Parallel()
-	server := fakebucket.Start(t)
-	w := newWorld(t, 1, archiveEnv(server)...).found()
-	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
-	w.flow(original)
-	w.awaitFiles(allArchived)
-	needed := w.objects(server)[0]
-	w.stop(original)
-	twin.Data, twin.Env = w.copyOf(original.Data), original.Env
-	w.start(original, twin)
-	harness.AwaitHealth(t, original, twin)
-	said, _ := twin.Try(t, "accounts", "redact", w.account.DID, "--yes") // it is right to fail
-	var broken error
-	if !slices.Contains(w.objects(server), needed) {
-		broken = fmt.Errorf("the copy has deleted %s, and said: %s", needed, said)
-	}
-	testkit.OpenBug(t, "K3", broken)
-}
-
-func TestAQuickCopyWaitsToSeeABusyOriginal(t *testing.T) {
-	t.Parallel()
-	server := fakebucket.Start(t)
-	w := newWorld(t, 1, append(archiveEnv(server), "DRIFTWOOD_REWRITE_AFTER=15s")...).found()
-	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
-	w.flow(original)
-	w.stop(original)
-	twin.Data, twin.Env = w.copyOf(original.Data), append(slices.Clone(original.Env), quickRewrite)
-	w.start(original)
-	loading, stop := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	defer load.Wait()
-	defer stop()
-	load.Go(func() {
-		for wait.Sleep(loading, 500*time.Millisecond) {
-			w.post()
-		}
-	})
-	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Archived > 1 })
-	needed := w.objects(server)
-
-	w.start(twin)
-	harness.AwaitHealth(t, twin)
-	_, err := twin.Try(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
-	require.ErrorContains(t, err, "another relay writes")
-	require.Subset(t, w.objects(server), needed)
 }

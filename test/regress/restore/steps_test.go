@@ -241,7 +241,7 @@ func TestALostOnlyVoterThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
 	w.requireGoesOn(saved)
 }
 
-// Nothing that the lost node can reach knows of the restore.
+// With no bucket, nothing that the lost node can reach knows of the restore.
 func TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1).found()

@@ -202,6 +202,9 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}
+	if status.History = history(summary); l.hasRival() {
+		status.Warning = cmp.Or(status.Warning, rivalWarning)
+	}
 	_, split := l.comparePlaces()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -104,7 +104,7 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	if outcome.Swept != nil && outcome.Swept.Through == control.NoEnd && l.orphans.unsettled(l.State.Summary()) {
 		outcome.Swept.Unfinished = true
 	}
-	if outcome.Swept != nil && l.orphans.Rival() {
+	if outcome.Swept != nil && l.hasRival() {
 		outcome.Swept.Kept = rivalWarning
 	}
 	l.archiving.Swept(outcome.Swept)

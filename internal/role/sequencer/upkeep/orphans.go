@@ -21,7 +21,6 @@ type Orphans struct {
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
 	spared map[model.NodeID][]control.OrphanFile
 	rival  bool // writes to the archive
-	early  bool // the last sweep was too early to tell
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
@@ -42,8 +41,8 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 	}
 	slices.Sort(keep)
 	spared := spare(summary, offered, keep, erasing)
-	rival, early, kept := hasRival(summary, offered), tooEarly(s, offered), spared
-	if rival || early {
+	rival, kept := hasRival(summary, offered), spared
+	if rival {
 		kept = offered.Files
 	}
 	for _, file := range kept {
@@ -57,7 +56,7 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 	}
 	o.offers[offered.Store], o.spared[offered.Store] = wanted, spared
 	if offered.Store == 0 {
-		o.rival, o.early = rival, early
+		o.rival = rival
 	}
 	if len(wanted) == 0 {
 		delete(o.offers, offered.Store)

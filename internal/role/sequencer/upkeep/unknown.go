@@ -70,11 +70,11 @@ func (o *Orphans) Unknown(view *model.View) (unknown control.UnknownFiles) {
 	return unknown
 }
 
-// unsettled reports that the archive has a file that is kept only for now: the window needs it, or may, or a rival may.
+// unsettled reports that the archive has a file that is kept only for now: the window needs it, or may.
 func (o *Orphans) unsettled(summary *state.Summary) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return o.early || len(o.offers[0]) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
+	return len(o.offers[0]) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
 		return file.Problem != "" || file.Damaged && awaitsOrphans(&summary.Bounds, file.ID)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
+	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
@@ -47,7 +48,9 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 			deletes.Go(func() error { return r.Archive.Delete(deleting, &object) })
 		}
 	}
-	if err := deletes.Wait(); err != nil {
+	if err := deletes.Wait(); errors.Is(err, archive.ErrNotAlone) {
+		sweep.Unfinished = true
+	} else if err != nil {
 		return err
 	}
 	var unasked error
@@ -61,9 +64,6 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	return unasked
 }
 
-// rivalTime is how long after its last upload another writer counts as running.
-const rivalTime = time.Hour
-
 func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model.Segment, recent []control.Written, err error) {
 	for object, err := range r.Archive.List(ctx) {
 		if err != nil {
@@ -72,7 +72,7 @@ func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model
 		if object.Last > through {
 			break
 		}
-		if objects = append(objects, object.Segment); time.Since(object.Modified) < rivalTime {
+		if objects = append(objects, object.Segment); time.Since(object.Modified) < archive.RivalTime {
 			recent = append(recent, control.Written{ID: object.ID, At: object.Modified})
 		}
 	}

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/bucket"
+)
+
+// shelf is a bucket that takes a while to answer.
+type shelf struct {
+	Bucket
+	objects *sync.Map
+	full    bool
+}
+
+func (s shelf) String() string { return "shelf/" }
+
+func (s shelf) Get(_ context.Context, name string, _, _ int64) ([]byte, error) {
+	defer time.Sleep(30 * time.Millisecond)
+	if data, found := s.objects.Load(name); found {
+		return bytes.Clone(data.([]byte)), nil
+	}
+	return nil, bucket.ErrNotFound
+}
+
+func (s shelf) Put(_ context.Context, name string, data []byte) error {
+	if s.full {
+		return io.ErrShortWrite
+	}
+	s.objects.Store(name, data)
+	return nil
+}
+
+func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(name); return nil }
+
+func (s shelf) open(history model.Seq) *Archive {
+	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {}}}
+	a.access.Store(&model.ArchiveAccess{ID: 1})
+	s.objects.Store(markerName, a.marker(1))
+	return a
+}
+
+// run starts the stores of a history, each at another moment.
+func (s shelf) run(t *testing.T, history model.Seq, count int, random *rand.Rand) (stores []*Archive, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	for range count {
+		a := s.open(history)
+		stores = append(stores, a)
+		running.Go(func() { a.KeepLease(ctx) })
+		time.Sleep(time.Duration(random.IntN(3)*random.IntN(1000)) * time.Millisecond)
+	}
+	t.Cleanup(running.Wait)
+	return stores, cancel
+}
+
+func mayDelete(a *Archive) bool { return a.Delete(context.Background(), &model.Segment{}) == nil }
+
+func requireNoneDeletes(t *testing.T, span time.Duration, stores ...*Archive) {
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
+		require.Zero(t, model.Count(stores, mayDelete))
+	}
+}
+
+func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			s, random, count := shelf{objects: new(sync.Map)}, rand.New(rand.NewPCG(seed, 0)), 1+int(seed%3)*2
+			_, stop := s.run(t, 5, count, random)
+			time.Sleep(10 * time.Second)
+			stop()
+			original, _ := s.run(t, 10, count, random)
+			time.Sleep(25 * time.Second)
+			require.Equal(t, count, model.Count(original, mayDelete), "a restart makes no rival")
+
+			copies, stop := s.run(t, 20, count, random)
+			requireNoneDeletes(t, time.Minute, copies...)
+			stop()
+			require.Equal(t, count, model.Count(original, func(a *Archive) bool { return a.Access().Rival }))
+			if seed == 0 {
+				requireNoneDeletes(t, RivalTime-time.Minute, original...)
+				time.Sleep(2 * time.Minute)
+				require.True(t, mayDelete(original[0]))
+			}
+		})
+	}
+}
+
+func TestAFullBucketGetsRoomBackUnlessAnotherHistoryAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := shelf{objects: new(sync.Map)}, rand.New(rand.NewPCG(1, 0))
+		_, stopOriginal := s.run(t, 10, 1, random)
+		time.Sleep(time.Minute)
+		s.full = true
+		copies, stop := s.run(t, 20, 1, random)
+		requireNoneDeletes(t, 10*time.Minute, copies...)
+		stop()
+		stopOriginal()
+		restarted, _ := s.run(t, 30, 1, random)
+		requireNoneDeletes(t, 5*time.Minute, restarted...)
+		time.Sleep(time.Minute)
+		require.True(t, mayDelete(restarted[0]))
+	})
+}
+
+func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := shelf{objects: new(sync.Map)}
+		// Each of three nodes asks for a minute.
+		lastAnswers := func(jumped model.Seq) (last [3]Answer, waiting [3]bool) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var nodes sync.WaitGroup
+			for i := range last {
+				nodes.Go(func() {
+					for answer := range s.open(0).AskLater(ctx, jumped) {
+						last[i] = answer
+					}
+					waiting[i] = ctx.Err() != nil
+				})
+			}
+			nodes.Wait()
+			return last, waiting
+		}
+		_, stop := s.run(t, 20, 1, rand.New(rand.NewPCG(1, 0)))
+		time.Sleep(time.Second)
+		_, waiting := lastAnswers(20)
+		require.Zero(t, waiting)
+
+		time.AfterFunc(20*time.Second, stop)
+		last, waiting := lastAnswers(10)
+		require.Equal(t, [3]Answer{Runs, Runs, Runs}, last)
+		require.Equal(t, [3]bool{true, true, true}, waiting, "it may only be restarting")
+
+		_, waiting = lastAnswers(10)
+		require.Zero(t, waiting, "a snapshot of the folder has been put back")
+	})
+}

@@ -1,0 +1,149 @@
+//go:build regress
+
+package restore
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+const rivalWarning = "another relay writes"
+
+// snapshot returns a node with a copy of a running one's folder. Its start cannot be told from one after a crash.
+func (w *world) snapshot(original *harness.Node) *harness.Node {
+	twin := harness.NewNode(w.t, w.directory.URL)
+	defer original.Pause()()
+	twin.Data, twin.Env = w.copyOf(original.Data), slices.Clone(original.Env)
+	return twin
+}
+
+func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	server.SetFault(fakebucket.LikeBackblaze)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original := w.nodes[0]
+	saved := w.flow(original)
+	w.awaitFiles(allArchived)
+	needed, twin := w.objects(server), w.snapshot(original)
+	w.start(twin)
+	harness.AwaitHealth(t, twin)
+	_, err := twin.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.Subset(t, w.objects(server), needed)
+	require.ErrorContains(t, err, rivalWarning)
+	w.awaitHealth(original, http.StatusOK, rivalWarning)
+
+	w.restart() // it was not lost, so it does not give way
+	twin.Kill()
+	w.restart()
+	w.requireGoesOn(saved)
+	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
+}
+
+func TestAnOlderCopyThatIsToldToGoOnDeletesNothingOfABusyOriginals(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original, twin := w.nodes[0], harness.NewNode(t, w.directory.URL)
+	w.flow(original)
+	w.stop(original)
+	twin.Data, twin.Env = w.copyOf(original.Data), slices.Clone(original.Env)
+	w.with("DRIFTWOOD_REWRITE_AFTER=5s").start(original)
+	loading, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() {
+		for wait.Sleep(loading, 500*time.Millisecond) {
+			w.post()
+		}
+	})
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Archived > 1 })
+	needed := w.objects(server)
+
+	w.start(twin)
+	w.awaitWaiting(twin, "another history")
+	twin.Do(t, "cluster", "skip-recovery", "--yes")
+	harness.AwaitHealth(t, twin)
+	_, err := twin.Try(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
+	require.Subset(t, w.objects(server), needed)
+	require.ErrorContains(t, err, rivalWarning)
+}
+
+func TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed(t *testing.T) {
+	t.Parallel()
+	harness.OnBothShapes(t, func(t *testing.T, count int) {
+		server := fakebucket.Start(t)
+		w := newWorld(t, count, archiveEnv(server)...).found()
+		lost, fresh := w.nodes, harness.NewNode(t, w.directory.URL)
+		saved := w.flow(lost[0])
+		w.awaitStatus(lost[0], allArchived)
+		backup := w.backup()
+		w.stop(lost...)
+		w.nodes, fresh.Env = []*harness.Node{fresh}, lost[0].Env
+		require.NoError(t, w.restore(fresh, backup))
+		w.start(fresh)
+		w.requireGoesOn(saved)
+		w.awaitStatus(fresh, allArchived)
+
+		w.start(lost...)
+		for _, n := range lost {
+			w.awaitWaiting(n, "another history")
+		}
+		w.awaitHealth(fresh, http.StatusOK, rivalWarning)
+		w.requireGoesOn(saved)
+		for _, n := range lost {
+			require.NotContains(t, n.Output(), "leading")
+		}
+	})
+}
+
+func TestASnapshotOfAWholeFolderGoesOnWhenTheLaterHistoryIsOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
+	w.stop(n)
+	older := w.copyOf(n.Data)
+	w.start(n)
+	w.flow(n)
+	w.awaitStatus(n, allArchived)
+	w.stop(n)
+	n.Data = older
+	w.start(n)
+	w.requireGoesOn(saved)
+}
+
+// The copy cannot be told from a relay that has been moved.
+func TestACopyOfAFolderDeletesNothingOfAStoppedOriginals(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original := w.nodes[0]
+	w.flow(original)
+	w.awaitFiles(allArchived)
+	needed, twin := w.objects(server)[0], w.snapshot(original)
+	w.stop(original)
+	w.start(twin)
+	harness.AwaitHealth(t, twin)
+	said, _ := twin.Try(t, "accounts", "redact", w.account.DID, "--yes") // it would be right to fail
+	var broken error
+	if !slices.Contains(w.objects(server), needed) {
+		broken = fmt.Errorf("the copy has deleted %s, and said: %s", needed, said)
+	}
+	testkit.OpenBug(t, "K3", broken)
+}
