@@ -37,6 +37,8 @@ type Log struct {
 	length, durable int
 	end             end
 	hasSpare        bool
+	// mayLeave is unset in a new segment, and after a failed write, whose record may be whole all the same.
+	mayLeave bool
 
 	state core.State
 	base  core.Base
@@ -85,8 +87,15 @@ func (l *Log) Write(changes []core.Change) error {
 	b.Oldest = needed[0].number
 	at := position{needed[len(needed)-1].number, l.length}
 	record := encodeRecord(at, l.durable, b)
+	// The last record of a segment passes the room that was reserved. A full disk has none for that, while the spare has.
+	if l.mayLeave && l.length+len(record) > l.segmentBytes && volume.IsFull(l.file.Preallocate(int64(l.length), int64(len(record)))) {
+		if err := l.beginSegment(); err != nil {
+			return err
+		}
+		return l.Write(changes)
+	}
 	written, err := l.end.write(l.file, at, record, sync)
-	if err != nil {
+	if l.mayLeave = err == nil; err != nil {
 		return err
 	}
 	l.end, l.length = written, l.length+len(record)
@@ -161,7 +170,7 @@ func (l *Log) beginSegment() error {
 	if err := errors.Join(err, volume.SyncFolder(l.fs, l.dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.file, l.end, l.segments, l.length, l.durable = file, written, segments, len(record), len(record)
+	l.file, l.end, l.segments, l.length, l.durable, l.mayLeave = file, written, segments, len(record), len(record), false
 	if len(segments) > 1 {
 		l.release(next.number - 1)
 	}

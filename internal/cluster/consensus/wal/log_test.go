@@ -150,6 +150,42 @@ func TestAFullDiskSpoilsNothingAndSegmentsAreFreed(t *testing.T) {
 	require.Less(t, len(names), 20)
 }
 
+// reservedOnly is a full disk, on which a file has only the room that was set aside for it.
+type reservedOnly struct{ vfs.FS }
+
+type reservedFile struct{ vfs.File }
+
+func (fs reservedOnly) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category)
+	return reservedFile{file}, err
+}
+
+func (f reservedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if int(offset)+len(data) > testSegment {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (reservedFile) Preallocate(offset, length int64) error {
+	if offset+length > testSegment {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestOnAFullDiskTheLogGoesOnInItsSpareFile(t *testing.T) {
+	fs, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 0))
+	log, want := open(t, reservedOnly{fs})
+	for range 50 {
+		var change core.Change
+		change, want = want.next(random)
+		require.NoError(t, log.Write([]core.Change{change}))
+	}
+	_, got := open(t, fs)
+	require.Equal(t, want, got)
+}
+
 func TestRestartsDoNotPileUpReservedRoom(t *testing.T) {
 	const reserve = 1 << 20
 	dir := t.TempDir()
