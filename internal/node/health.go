@@ -33,7 +33,7 @@ func (n *Node) Health() (warning string, err error) {
 	case self.Failing:
 		return "", errors.New("the disk fails or hangs: repair it, or replace the node")
 	case self.Full || n.sequencerIsShort():
-		return "", errors.New("the disk is full: add room or stores, or wait for old events to expire")
+		return "", n.whyFull()
 	case self.Voter && n.whyNoVote() != nil:
 		return "", n.whyNoVote()
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
@@ -75,6 +75,14 @@ func (n *Node) Health() (warning string, err error) {
 		err = n.edge.Health()
 	}
 	return warning, err
+}
+
+// whyFull leaves the answer to a store that is full too, as it is if it shares the sequencer's disk.
+func (n *Node) whyFull() error {
+	if n.store != nil && (n.store.Usage().Full || !n.sequencerIsShort()) {
+		return n.store.WhyFull()
+	}
+	return errors.New("the disk is full at sequencer/, where no expiry of events frees room: add room, or remove files that are not the relay's")
 }
 
 func (n *Node) sequencerIsShort() bool {

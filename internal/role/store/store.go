@@ -148,7 +148,7 @@ func (s *Store) watchSpace(ctx context.Context) {
 		}
 		usage := s.Usage()
 		if usage.Full && !wasFull {
-			s.Log.Error("the store is full and takes no records: add a store or disk space, or shorten the retention", "stored", usage.Stored, "free", usage.DiskFree)
+			s.Log.Error("the store is full and takes no records", "problem", s.WhyFull(), "stored", usage.Stored, "free", usage.DiskFree)
 		} else if wasFull && !usage.Full {
 			s.Log.Info("the store has room again", "stored", usage.Stored, "free", usage.DiskFree)
 		}

@@ -239,7 +239,7 @@ func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("SlowDown")(c) })
 	w.save(1, 500)
-	require.Equal(t, before, w.await(func(wire.Cluster) bool { return true }).Window.Archived, "the others have not come to agree")
+	require.Equal(t, before, w.status().Window.Archived, "the others have not come to agree")
 	server.SetFault(nil)
 
 	w.restart(missed, fakebucket.Env(server.URL)...)

@@ -24,7 +24,7 @@ import (
 // requireNotCalledLost replays until the relay gives up, which it must do without a cursor to go on from.
 func (w *world) requireNotCalledLost(after int64) {
 	w.Helper()
-	w.await(func(wire.Cluster) bool { return true })
+	w.status()
 	harness.Subscribe(w.T, w.first.URL, after).AwaitRefusal(w.T, "1011")
 }
 
@@ -167,7 +167,7 @@ func TestALeaderWithoutItsVotersVouchesForNoLoss(t *testing.T) {
 		return err
 	}
 	harness.Await(t, func() error {
-		leader = w.await(func(wire.Cluster) bool { return true }).Leader
+		leader = w.status().Leader
 		return ask()
 	})
 	for _, n := range nodes {

@@ -80,14 +80,17 @@ func (w *world) restart(n *harness.Node, env ...string) {
 // send commits records of random bytes, and returns a part of the last, which no compressor can hide.
 func (w *world) send(count, size int) (secret []byte) {
 	for range count {
-		noise := make([]byte, size)
-		rand.Read(noise)
 		writes := w.author.NewPosts(1)
-		head := binary.BigEndian.AppendUint16([]byte("\xa1\x61x\x59"), uint16(size))
-		writes[0].Record, secret = append(head, noise...), noise[:32]
+		writes[0].Record, secret = noise(size)
 		w.host.Send(w.T, w.author.Commit(writes...).Frame(w.host.Sent().Last().Seq+1), nil)
 	}
 	return secret
+}
+
+func noise(size int) (record, part []byte) {
+	random := make([]byte, size)
+	rand.Read(random)
+	return append(binary.BigEndian.AppendUint16([]byte("\xa1\x61x\x59"), uint16(size)), random...), random[:32]
 }
 
 // relayed returns the feed, once it has all that was sent.
@@ -122,6 +125,8 @@ func (w *world) await(met func(wire.Cluster) bool) (status wire.Cluster) {
 	})
 	return status
 }
+
+func (w *world) status() wire.Cluster { return w.await(func(wire.Cluster) bool { return true }) }
 
 func (w *world) eventually(what string, met func() bool) {
 	w.Helper()

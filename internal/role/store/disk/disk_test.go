@@ -376,3 +376,24 @@ func BenchmarkOpen64000(b *testing.B) {
 		require.Len(b, d.Copies(), 64_000)
 	}
 }
+
+func TestAFullStoreKnowsWhetherExpiryWouldHelp(t *testing.T) {
+	s, files := newSample(600), vfs.NewMem()
+	put(t, files, path, s.file)
+	measure := func(maxBytes int64, free uint64) disk.Usage {
+		files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 1600})
+		usage := open(t, files, maxBytes).Usage()
+		require.True(t, usage.Full)
+		return usage
+	}
+	const needed = 1600/4 + 1600/8 + 1600/16 // the reserve, the workspace and the margin
+	stored := uint64(s.length())
+	require.Zero(t, measure(0, needed-stored).Lacks)
+	others := measure(0, needed-stored-10)
+	require.True(t, others.Lacks == 10 && !others.Limited)
+	require.Zero(t, measure(int64(stored), 900).Lacks, "its own events fill the limit")
+
+	d := open(t, vfs.NewMem(), 500)
+	require.ErrorIs(t, s.append(create(t, d), 0), extent.ErrFull)
+	require.True(t, d.Usage().Lacks > 0 && d.Usage().Limited, "one record is above the limit")
+}

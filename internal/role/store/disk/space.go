@@ -20,6 +20,9 @@ type Usage struct {
 	Room                        int64 // what new events may still take
 	Full                        bool
 	Tight                       bool // it has refused a further copy, and still has no room for that
+	// Lacks is how much more room it would need even if it stored nothing. Limited is set if the limit, not the disk, denies it that.
+	Lacks   int64
+	Limited bool
 }
 
 // space accounts for room. DiskFree is an estimate between measurements.
@@ -51,6 +54,9 @@ func (s *space) room() int64 {
 
 func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 
+// needed is the room with which a full store goes on.
+func (s *space) needed() int64 { return max(s.margin(), s.refused) }
+
 // admit makes the store full if a new record does not fit.
 func (s *space) admit(n int64) error {
 	if !s.Full && n > s.room() {
@@ -68,7 +74,7 @@ func (s *space) measured(free, total int64) {
 	switch room := s.room(); {
 	case room <= 0:
 		s.Full = true
-	case room >= max(s.margin(), s.refused):
+	case room >= s.needed():
 		s.Full, s.refused = false, 0
 	}
 }
@@ -120,6 +126,10 @@ func (d *Disk) Usage() Usage {
 	defer d.mu.Unlock()
 	usage := d.space.Usage
 	usage.Room = max(d.space.room(), 0)
+	empty := d.space
+	empty.add(-empty.Stored)
+	usage.Lacks = max(empty.needed()-empty.room(), 0)
+	usage.Limited = empty.limit > 0 && empty.unused(volume.Reserve(empty.DiskTotal)) == empty.limit
 	if limit := d.space.limit; limit > 0 {
 		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
 	}
