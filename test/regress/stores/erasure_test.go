@@ -4,8 +4,10 @@ package stores
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,4 +56,31 @@ func TestAnErasureDoesNotWaitForParkedCommitsThatAreGone(t *testing.T) {
 		}
 	}
 	n.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes")
+}
+
+func TestParkedCommitsThatAreReleasedOneByOneHoldUpNoErasure(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	send := func(frame func(seq int64) []byte) { w.host.Send(t, frame(w.host.Sent().Last().Seq+1), nil) }
+	waiting := make([]*atptest.Account, 300)
+	for i := range waiting {
+		a := atptest.NewAccount(fmt.Sprint("bystander", i))
+		w.directory.Publish(a.DID, a.Document(w.host.URL))
+		send(a.Post().Frame)
+		send(func(seq int64) []byte { return a.AccountFrame(seq, false, "deactivated") })
+		send(a.Post().Frame)
+		waiting[i] = a
+	}
+	secret := w.send(1, 500)
+	n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	n.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	for _, a := range waiting { // each release comes before the last is rewritten
+		send(func(seq int64) []byte { return a.AccountFrame(seq, true, "") })
+		if w.status().Window.Erased == 1 {
+			require.False(t, holds(n, secret))
+			return
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	t.Fatal("the erasure has outlasted every parked commit")
 }

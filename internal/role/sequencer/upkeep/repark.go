@@ -36,18 +36,10 @@ func (l *Leader) repark() error {
 	l.mu.Lock()
 	through := l.erasure.extents
 	l.mu.Unlock()
-	var extents []model.ExtentID
-	_, parked := l.State.Unsettled()
-	for _, e := range parked {
-		if e.ID <= through {
-			extents = append(extents, e.ID)
-		}
-	}
-	stores := l.Stores().NewExtent(0, nil, nil)
+	extents, stores := l.State.Pinned(through), l.Stores().NewExtent(0, nil, nil)
 	if len(extents) == 0 || stores == nil || !l.State.Summary().View.Reached(model.Version5) {
 		return nil
 	}
-	slices.Sort(extents)
 
 	l.writing.Lock()
 	defer l.writing.Unlock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -53,6 +54,20 @@ func (m *Machine) AwaitsStores() bool {
 // overridesPins reports whether an extent must go for a redaction's sake.
 func (m *Machine) overridesPins(e *Row, retention time.Duration) bool {
 	return !m.Reached(model.Version5) && e.ID <= m.Totals.RedactedExtents && m.Totals.Now-m.Totals.RedactedAt >= min(pinGrace, retention)
+}
+
+// Pinned returns, in rising order, the sealed extents up to an id that hold parked commits.
+// They may have events that are yet to be rewritten too, as they do again after each release.
+func (q Queries) Pinned(through model.ExtentID) (extents []model.ExtentID) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for e := range q.Catalog().Expiring(0, control.NoEnd) {
+		if e.ID <= through && q.m.extents[e.ID].Pins > 0 {
+			extents = append(extents, e.ID)
+		}
+	}
+	slices.Sort(extents)
+	return extents
 }
 
 // Overstayed returns, in rising order, the extents that may be kept no longer for their parked commits, given those whose room is wanted.
