@@ -74,7 +74,12 @@ type Node struct {
 	// Degraded says how the node lags behind its peers, if it does. Relieved are the roles that others then do for it.
 	Degraded string `cbor:",omitempty"`
 	Relieved Roles  `cbor:",omitempty"`
+	// FormerStore is set, from Version5 on, while a node without the role has files of events.
+	FormerStore bool `cbor:",omitempty"`
 }
+
+// HasFiles reports whether the node is a store, or a former one that has not handed everything over.
+func (n Node) HasFiles() bool { return n.Roles.Has(Store) || n.FormerStore }
 
 // Takes reports whether the node should be given new work of a role.
 func (n Node) Takes(role Roles) bool {

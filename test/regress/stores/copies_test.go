@@ -218,3 +218,29 @@ func TestAfterARestoreCopiesAreShortUntilTheyAreMade(t *testing.T) {
 		return c.Unavailable == 0
 	})
 }
+
+func TestANewLeaderWaitsForAFormerStoreThatIsDown(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=5s")
+	head, former := w.add(noStore), w.add(storeOnly)
+	w.send(3, 500)
+	saved, backup := w.relayed(), filepath.Join(t.TempDir(), "backup")
+	head.Do(t, "backup", backup)
+	w.save(0, 0)
+	head.Stop(t)
+	former.Stop(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(head.Data, "sequencer")))
+	_, err := harness.Run(t, nil, "restore", "--data", head.Data, backup)
+	require.NoError(t, err)
+	head.Start(t)
+	former.Env = append(former.Env, "DRIFTWOOD_ROLES=ingest")
+	former.Start(t)
+	w.await(func(c wire.Cluster) bool { return len(c.Nodes) == 2 })
+
+	former.Kill()
+	w.restart(head)
+	w.add(storeOnly)
+	w.requireNotCalledLost(saved[0].Seq)
+	former.Start(t)
+	w.await(func(c wire.Cluster) bool { return c.Window.Rewritten >= saved.Last().Seq && c.Unavailable == 0 })
+	harness.RequireReplay(t, saved, head)
+}

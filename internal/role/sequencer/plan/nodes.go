@@ -29,6 +29,7 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
 			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, skews.wrong(c.Skew, old.BadClock)
+			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0 && view.Reached(model.Version5)
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
 		}

@@ -161,9 +161,9 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 	suspect := func(id model.ExtentID) bool { return !summary.IsUnknownAfter(id, e.target.Made) }
 	for _, n := range summary.View.Nodes {
 		own := vitals(n.ID)
-		former := own.Stored > 0 || n.Down && own.Version == 0 // it has given up the role, or may have
+		mayBeFormer := own.Stored > 0 || own.Version == 0 && !summary.View.Reached(model.Version5)
 		switch left, answered := e.undeleted[n.ID]; {
-		case !n.Roles.Has(model.Store) && !former:
+		case !n.HasFiles() && !mayBeFormer:
 		case !answered || slices.ContainsFunc(left, suspect):
 			return "waiting for the store " + n.Addr + " to delete its old copies"
 		case n.Roles.Has(model.Store) && archiving.lastRequest[n.ID] <= e.afterRequest:

@@ -67,7 +67,5 @@ func (l *Leader) OrphansOn(n model.Node) int {
 	return len(files)
 }
 
-// hasFiles reports whether a node is a store, or a former one that has not handed everything over.
-func (l *Leader) hasFiles(n model.Node) bool {
-	return n.Roles.Has(model.Store) || l.Vitals(n.ID).Stored > 0
-}
+// hasFiles also goes by a node's heartbeats, since the state knows no former store before Version5.
+func (l *Leader) hasFiles(n model.Node) bool { return n.HasFiles() || l.Vitals(n.ID).Stored > 0 }

@@ -147,7 +147,7 @@ func (m *Machine) Disband() {
 	var open []model.ExtentID
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		n := m.nodes[id]
-		if open = append(open, n.Open...); n.Roles.Has(model.Store) && !n.WrittenOff {
+		if open = append(open, n.Open...); n.HasFiles() && !n.WrittenOff {
 			stores = append(stores, model.Node{ID: id, Addr: n.Addr})
 		}
 		m.Remove(&RemoveNode{ID: id})
