@@ -1,6 +1,6 @@
 # M902: on a full disk the Raft log never reached its spare file
 
-**Found by** a model-run check of the voters, as a lead. A test on a file system in memory then showed it.
+**Found by** a model-run check of the voters, as a lead. The log alone then showed it on a tmpfs that was filled: it took 167 more records of 100 KB, and with the fix 334.
 
 **How it showed.** The log waited for room while 16 MiB lay reserved for it.
 
