@@ -95,7 +95,7 @@ func (t *tenure) alone(now time.Time) bool {
 type Lease struct {
 	// History is the seq of the cluster's last jump, with which each copy begins. It is 0 without a leader.
 	History func() model.Seq
-	// Met is given each history that the lease names.
+	// Met is given each history that the lease names, or is about to.
 	Met func(model.Seq)
 
 	mu sync.Mutex
@@ -135,8 +135,8 @@ func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) {
 	a.Lease.mu.Lock()
 	write := a.Lease.see(c, history, time.Now())
 	a.Lease.mu.Unlock()
+	a.Lease.Met(max(c.History, history)) // first, or a restart could take its own claim for a later one
 	if write && a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0}) != nil && c.History != 0 {
 		_ = a.Bucket.Delete(ctx, leaseName) // a history that can write answers that too
 	}
-	a.Lease.Met(c.History)
 }
