@@ -18,8 +18,12 @@ Having a node probe the hosts that it last heard would keep it demoted for as lo
 
 **Cost.** A host that is down for everyone is moved a few times in its first hour, and each new reader dials it quickly at first. At most 20 move in a second.
 
-**Still open: five nodes split three to two** (`split-3-2`). A batch has its seq once two stores have it. If just those two are then cut off, every edge waits for it until they return. Nothing is lost.
-The case held when it was last run, by chance: nothing here touches its cause. Asking for three synced copies would cover five nodes but not six, and would stop writes at each store's failure.
+**Five nodes that split three to two** (`split-3-2`). A batch had its seq once two stores had it. If just those two were then cut off, every edge waited for it until they returned.
+With five voters a writer now waits for a third copy, while the view has three stores (`extent/placement/third.go`). So the small side confirms nothing in the moment for which it still reaches the leader.
+Waiting without end was rejected: with three stores, one bad link would stop a node's hosts for good. A writer makes do with two after 1 s, by when one that is being cut off has lost its session.
+With five voters an event now takes as long as the slowest of three syncs, and a store that hangs holds its writers for 0.4 s, or for 1 s if there is no other. The case holds, but it often did before as well, so the unit test is the evidence.
 
-**Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. The other eight cases hold.
+**Still open.** Two stores that go on alone for over a second, and lose the leader only then, still stop the feed. Nothing is lost. Sending the third copy by way of the leader is left to try.
+
+**Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. `TestTheSmallSideOfASplitConfirmsNothing…` (placement). The other eight cases hold.
 `TestTheLargerSideOfASplitGoesOn` is expected to fail.

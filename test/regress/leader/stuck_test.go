@@ -146,7 +146,7 @@ func TestALeaderWhoseLookupsFailGivesWay(t *testing.T) {
 	w.requireFlow(leader)
 }
 
-// S4 is open for five nodes that split three to two, just after the two alone have stored an event.
+// S4 is open for five nodes that split three to two, after the two have long been without a third store, and have stored an event alone.
 func TestTheLargerSideOfASplitGoesOn(t *testing.T) {
 	const writer = "ingest,store,sequencer"
 	w := newWorld(t, []string{"sequencer", "store,sequencer", "sequencer", writer, writer, "ingest,store,edge"})

@@ -21,6 +21,7 @@ type Machine[T any] struct {
 	view   *model.View
 	peers  peers
 	supply supply
+	third  third
 
 	queue    []record[T]    // unconfirmed, in order
 	placed   int            // how many of queue have a place
@@ -101,6 +102,9 @@ func (m *Machine[T]) Greeted(store model.NodeID) { m.peers.get(store).state = li
 // Synced reports that a store has made an extent durable up to end.
 func (m *Machine[T]) Synced(store model.NodeID, id model.ExtentID, end uint32, now time.Time) {
 	m.peers.get(store).synced(id, end, now)
+	if e := m.current; e != nil && e.ID == id && e.holders(end) >= model.Copies {
+		m.third.givenUp = false
+	}
 }
 
 // Failed reports that a store's link has ended.
@@ -118,6 +122,7 @@ func (m *Machine[T]) Step(now time.Time) Output[T] {
 	m.place(good, now)
 	m.confirm(now)
 	m.orderSpare(good, now)
+	m.third.watch(len(m.queue) == 0, len(m.out.Confirmed) > 0, now)
 	return m.out
 }
 
@@ -182,9 +187,12 @@ func (m *Machine[T]) confirm(now time.Time) {
 
 func (r record[T]) end() uint32 { return r.offset + r.length }
 
-// need is how many synced copies confirm a record of e. It never falls.
+// need is how many synced copies confirm a record of e. It never falls below what a view has asked for.
 func (m *Machine[T]) need(e *extent) int {
 	e.need = max(e.need, m.view.SyncCopies, 1)
+	if m.wantsThird() {
+		return model.Copies
+	}
 	return e.need
 }
 

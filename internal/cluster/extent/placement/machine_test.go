@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,10 +15,14 @@ import (
 const batch = 50_000
 
 func TestInvariantsHoldThroughRandomFaults(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(72) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newWorld(t, seed, 1+int(seed%6))
 			w.ignoreAvoid = seed%5 == 0
+			if seed >= 60 {
+				w = withFiveVoters(t, 5+int(seed%2))
+				w.rng = rand.New(rand.NewPCG(seed, 0))
+			}
 			for range 25 {
 				w.disturb()
 				for range w.rng.IntN(200) {
