@@ -11,4 +11,8 @@ A present follower is always left what one sync covers, or on a nearly full disk
 
 **Cost.** Below 16 GiB a voter that is behind needs a snapshot sooner. Below about 1.1 GiB the share comes out of the cache of accounts, which has 72 MiB instead of 102 at the least budget.
 
-**Test.** `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.
+**What the fix broke.** A snapshot is of use only if the log still reaches back to it once it is installed. At 6,000 commits/s the log grows by an estimated 1.5 MB/s, so with 1 GiB a transfer and restore of over 45 s would have been repeated without end, and one of 15 M accounts takes about that.
+This was found by reading, and shown in the core alone. Once a snapshot has been sent in vain, the leader keeps four times the share for that follower until it has caught up, which from 4 GiB on is the old 1 GiB. A follower whose disk takes no snapshot never gets that.
+Spooling the entries to the disk would have no such limit, but needs either I/O in the core or a second kind of replication.
+
+**Tests.** `TestASnapshotThatTheLogOutranIsNotSentWithoutEnd` and `TestTheLogThatIsKeptForOthersFitsMemoryAndDisk` (core). Both cases hold.

@@ -35,6 +35,7 @@ func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err e
 			return nil
 		}
 	}
+	watch.start() // a disk can hang here too
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -14,14 +14,17 @@ type Retention struct {
 	// ForAbsent and ForPresent are the most that a leader keeps for a follower,
 	// before it falls back on a snapshot. The others keep what it keeps, up to ForAbsent.
 	ForAbsent, ForPresent int
+	// ForOutrun, if it is more, is kept for one that has been sent a snapshot in vain, because the log had moved on meanwhile.
+	ForOutrun int
 }
 
 // DefaultRetention covers a restart, or the transfer of a snapshot, at full load.
-var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30}
+var DefaultRetention = Retention{SyncEvery: 16 << 20, ForAbsent: 128 << 20, ForPresent: 1 << 30, ForOutrun: 1 << 30}
 
 // Within lowers the limits to what so many bytes of memory hold.
+// ForOutrun borrows from the heap's room for garbage, since its follower would otherwise never catch up.
 func (r Retention) Within(bytes int) Retention {
-	r.ForAbsent, r.ForPresent = min(r.ForAbsent, bytes/2), min(r.ForPresent, bytes)
+	r.ForAbsent, r.ForPresent, r.ForOutrun = min(r.ForAbsent, bytes/2), min(r.ForPresent, bytes), min(r.ForOutrun, 4*bytes)
 	return r
 }
 
@@ -36,6 +39,7 @@ func (c *Core) SetRoom(bytes int) { c.room = bytes }
 func (c *Core) affordable() Retention {
 	r, half := c.Retention, max(0, c.room+sizeOf(c.log.entries()))/2
 	r.ForAbsent, r.ForPresent = min(r.ForAbsent, half), min(r.ForPresent, max(half, r.SyncEvery))
+	r.ForOutrun = max(r.ForPresent, min(r.ForOutrun, half))
 	return r
 }
 
@@ -84,6 +88,11 @@ func (c *Core) neededByFollowers() uint64 {
 		if c.reachable(id) {
 			limit = keep.ForPresent
 		}
+		if sent := c.leadership.snapshots[id]; sent != nil && p.Match >= c.log.tail(keep.ForPresent) {
+			delete(c.leadership.snapshots, id)
+		} else if sent != nil && sent.inVain && c.reachable(id) {
+			limit = keep.ForOutrun
+		}
 		needed = min(needed, max(p.Match, c.log.tail(limit)))
 	}
 	return needed
@@ -91,6 +100,19 @@ func (c *Core) neededByFollowers() uint64 {
 
 func (c *Core) baseAt(index uint64) Base {
 	return Base{Position: c.log.position(index), Membership: c.history.since(index)[0]}
+}
+
+// delivery is what a leader knows of a follower that has had a snapshot from it, and has not caught up since.
+type delivery struct{ justMade, inVain bool }
+
+func (c *Core) askForSnapshot(to model.NodeID) {
+	c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+	if sent := c.leadership.snapshots[to]; sent != nil && sent.justMade {
+		if sent.inVain {
+			c.Log.Warn("the log moves on faster than a snapshot reaches this member: give the voters more --memory or disk, or a faster link", "member", c.locate(to))
+		}
+		*sent = delivery{inVain: true}
+	}
 }
 
 // Describe heads a snapshot that the state machine took at index. It fails if
@@ -109,6 +131,9 @@ func (c *Core) SnapshotSent(to model.NodeID, ok bool) {
 	status := raft.SnapshotFailure
 	if ok {
 		status = raft.SnapshotFinish
+	}
+	if all := c.leadership.snapshots; ok && c.leadership.term != 0 {
+		all[to] = &delivery{justMade: true, inVain: all[to] != nil && all[to].inVain}
 	}
 	c.raft.ReportSnapshot(uint64(to), status)
 }

@@ -109,7 +109,7 @@ func (c *Core) send(m *pb.Message) {
 	case to == c.Self.ID:
 		c.step(m)
 	case m.GetType() == pb.MsgSnap:
-		c.out.Snapshot = append(c.out.Snapshot, c.locate(to))
+		c.askForSnapshot(to)
 	case m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgPreVoteResp:
 		c.post(Envelope{To: c.locate(to), Raft: m, Committed: c.membership.Position})
 	case m.GetType() == pb.MsgHeartbeat:
