@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
@@ -64,8 +65,10 @@ func TestDashboardSaysWhatALiftedBanLeaves(t *testing.T) {
 	r.Do(t, "domains", "ban", "example.com", "pds.example.com")
 	p := openDashboard(t, r.Node)
 	for subject, wider := range map[string]string{"192.0.2.7/32": "the range 192.0.2.0/24", "pds.example.com": "the domain example.com"} {
-		p.act(fmt.Sprintf("#bans [data-subject=%q]", subject))
+		row := fmt.Sprintf("#bans [data-subject=%q]", subject)
+		p.act(row)
 		p.await("#notice", "stays banned", wider)
+		p.do(chromedp.WaitNotPresent(chromedp.CSS(row)))
 	}
 }
 

@@ -123,12 +123,7 @@ func (p *page) fill(selector, text string) {
 // act clicks an action's button, fills the form with pairs of a name and a text, and submits it.
 func (p *page) act(button string, fields ...string) {
 	p.t.Helper()
-	harness.Await(p.t, func() error { // a refresh can move the button between finding it and the click
-		if p.click(button); !evaluate[bool](p, `document.querySelector('#action').open`) {
-			return fmt.Errorf("a click on %s opens no form", button)
-		}
-		return nil
-	})
+	p.click(button)
 	p.submit(fields...)
 }
 

@@ -61,7 +61,7 @@ export function ask(given, done) {
     el('h2', '', action.title),
     el('p', '', action.effect, action.final ? el('strong', 'bad', ' This cannot be undone.') : ''),
     field('subject', action.subject, given.subject),
-    present,
+    action.present ? present : '',
     ...Object.entries(action.fields ?? {}).map(([name, label]) => field(name, label)),
     action.final ? field('again', 'Type it again to confirm') : '',
   );

@@ -14,7 +14,7 @@ const words = (label) => label.replaceAll('_', ' ');
 
 function note(id, { items, total, silent }, order, lead = '') {
   const shown = items.length < total ? `${items.length} of ${count(total)}` : count(total);
-  byId(id).textContent = [lead, total ? `showing ${shown}, ${order}` : '', silent.length ? `no answer from ${silent.join(', ')}` : ''].filter(Boolean).join('; ');
+  draw(id, [lead, total ? `showing ${shown}, ${order}` : '', silent.length ? `no answer from ${silent.join(', ')}` : ''].filter(Boolean).join('; '));
 }
 
 export function clusterProblems(cluster) {
