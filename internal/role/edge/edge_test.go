@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,8 +63,15 @@ func TestConnectionLimits(t *testing.T) {
 		status, _ := e.refused(t, http.MethodGet, "", true)
 		require.Equal(t, want, status)
 		first.conn.Close()
-		require.Eventually(t, func() bool { return e.Audience().Consumers == 1 }, deadline, poll)
-		e.connect(t, "", 0)
+		require.Eventually(t, func() bool { // the edge must first notice
+			conn, _, _, err := ws.Dial(t.Context(), "ws"+strings.TrimPrefix(e.server.URL, "http"))
+			if err == nil {
+				t.Cleanup(func() { conn.Close() })
+			}
+			return err == nil
+		}, deadline, poll)
+		status, _ = e.refused(t, http.MethodGet, "", true)
+		require.Equal(t, want, status)
 	}
 }
 

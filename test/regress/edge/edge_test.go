@@ -5,6 +5,7 @@ package edge
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/atproto/cbor"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
@@ -74,6 +76,19 @@ func (w *world) dial(target string) (net.Conn, io.Reader) {
 	return conn, conn
 }
 
+// awaitStall waits until the relay has written nothing more to its one consumer for so long.
+func (w *world) awaitStall(span time.Duration) {
+	var written int64
+	for since, deadline := time.Now(), time.Now().Add(span+harness.Patience); written == 0 || time.Since(since) < span; time.Sleep(time.Second) {
+		require.True(w.t, time.Now().Before(deadline), "the relay has written %d bytes, and does not stall", written)
+		var listed []wire.Consumer
+		require.NoError(w.t, json.Unmarshal([]byte(w.relay.Do(w.t, "consumers", "list", "--json")), &listed))
+		if len(listed) > 0 && listed[0].Bytes != written {
+			written, since = listed[0].Bytes, time.Now()
+		}
+	}
+}
+
 func TestASlowConsumerThatPingsGetsItsError(t *testing.T) {
 	w := newWorld(t)
 	a := w.author()
@@ -93,7 +108,7 @@ func TestASlowConsumerThatPingsGetsItsError(t *testing.T) {
 	}
 
 	// It stalls, reads until the relay has let go of it, and comes back over a minute later.
-	time.Sleep(35 * time.Second)
+	w.awaitStall(32 * time.Second)
 	for strings.Contains(w.relay.Do(t, "consumers"), "127.0.0.1") {
 		require.NotContains(t, string(next().Payload), "ConsumerTooSlow", "the error must still be on its way")
 	}
@@ -115,9 +130,9 @@ func TestALastingFloodLeavesTheOthersTheirRoom(t *testing.T) {
 		others[i] = w.author()
 	}
 	// The others need 40 MB for a window, and the flood would take 170.
-	tick := time.NewTicker(step)
-	defer tick.Stop()
-	for end := time.Now().Add(window * 9 / 10); time.Now().Before(end); <-tick.C {
+	start := time.Now()
+	for due := time.Duration(0); due < window*9/10; due += step {
+		time.Sleep(time.Until(start.Add(due))) // a step that is late is not left out, which would lower the rates
 		flood.send(flood.commit(470_000))
 		for _, a := range others {
 			a.send(a.commit(13_000))
