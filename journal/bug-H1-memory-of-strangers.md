@@ -9,7 +9,7 @@
 | Eight `listRepos` pages of 4 kB, gzipped, each became 1.4 million entries: 1.5 to 1.7 GiB | Entries are counted as they are decoded, and a page may have 32,768, which are compared a thousand at a time. Any answer over 64 KiB, once inflated, needs a place until it is decoded | 146 and 94 MiB |
 | 2,000 commits that left their records out were all completed at once: 1 GiB | Eight commits of a host at a time. Each is charged to the host at the most that it can come to before anything is fetched, and an eviction ends the fetches | 213 MiB |
 | 256 deflated `options_update` of 1 kB each became 349,000 DIDs: 0.8 to 1.6 GiB | A message needs a place before it inflates beyond 16 KiB, and keeps it until it is parsed. Its entries are counted before they are decoded | 89 MiB |
-| Records of empty byte strings became 14 times their size in JSON: 588 to 757 MiB | A record's JSON may be three times its CBOR, with 32 KiB to spare for each commit. Beyond that it gets a note | 287 MiB |
+| Records of empty byte strings became 14 times their size in JSON: 588 to 757 MiB | A record's JSON may be three times its CBOR, with a spare for each commit ([H1b](bug-H1b-records-that-swell.md)). Beyond that it gets a note | 287 MiB |
 
 The same mistake was also mended in a CAR of tiny blocks, in `X-Forwarded-For`, and in filters, which were charged only once their consumer's loop took them. Floats in records went through a general decoder, and a map with unsorted keys was read again for each level above it; both are now written in one pass.
 

@@ -19,10 +19,6 @@ var (
 	errRepeated = errors.New("the record is that of an earlier operation of this commit, with the same CID")
 )
 
-// A record's JSON may be maxSwelling times its CBOR, and those of a commit spareBytes more between them. Text is about the
-// same size in both, and lists of numbers double. All that bounds the time and memory of a feed counts the bytes of frames.
-const maxSwelling, spareBytes = 3, 32 << 10
-
 // Event writes the messages of one frame. It can be loaded again to reuse its memory.
 type Event struct {
 	frame       []byte
@@ -36,7 +32,7 @@ type Event struct {
 // Load takes a canonical frame, with or without proofs, and returns how many
 // messages it has. Micros is the time of the first.
 func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) {
-	e.frame, e.seq, e.micros, e.repeated, e.spare = frame, seq, micros, 0, spareBytes
+	e.frame, e.seq, e.micros, e.repeated, e.spare = frame, seq, micros, 0, event.SpareJSONBytes
 	if err := e.view.Load(frame); err != nil {
 		return 0, err
 	}
@@ -126,7 +122,7 @@ func (e *Event) appendRecord(dst []byte, i int) ([]byte, error) {
 			return dst, errRepeated
 		}
 	}
-	start, limit := len(dst), maxSwelling*len(record.Data)+e.spare
+	start, limit := len(dst), event.MaxSwelling*len(record.Data)+e.spare
 	dst, err := cbor.AppendJSON(dst, record.Data, limit)
 	if e.spare = min(e.spare, limit-(len(dst)-start)); errors.Is(err, cbor.ErrTooLong) {
 		e.spare = 0

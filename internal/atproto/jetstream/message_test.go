@@ -82,7 +82,7 @@ func TestOneRecordAtManyPathsIsNotMultiplied(t *testing.T) {
 		require.Len(t, got, 200)
 		ev, err := event.Parse(commit.Frame(1))
 		require.NoError(t, err)
-		require.Equal(t, min(199*len(writes[0].Record), event.MaxRepeatedBytes), ev.RepeatedBytes(), "what its host pays for")
+		require.Equal(t, min(199*len(writes[0].Record), event.MaxRepeatedBytes), ev.HiddenBytes(), "what its host pays for")
 		require.Equal(t, wantNotes, strings.Count(strings.Join(got, ""), `"note"`))
 	}
 }
@@ -151,7 +151,9 @@ func TestARecordThatSwellsGetsANote(t *testing.T) {
 		record []byte
 		given  bool
 	}{
-		{list("\xf4", 5000), true}, // a board of flags, within the commit's spare bytes
+		{list("\xf4", 166_000), true}, // a board of flags, of the 1 MB of JSON that the reference PDS takes
+		{list("\x40", 70_000), true},
+		{atptest.Record(strings.Repeat("\x01", 166_000)), true},
 		{list("\x40", 500_000), false},
 		{list("\xf4", 5001), false},
 		{list("\x01", 500_000), true},
@@ -163,6 +165,18 @@ func TestARecordThatSwellsGetsANote(t *testing.T) {
 	}
 	for i, text := range messages(t, atptest.NewAccount("alice").Commit(writes...).Frame(1)) {
 		require.Equal(t, records[i].given, !strings.Contains(text, `"record":{},"note":"the record would be many times`), i)
+	}
+}
+
+func TestAHostPaysForRecordsThatSwell(t *testing.T) {
+	for _, item := range []string{"\xf4", "\xf6", "\x40", "\x41a", "\x37", "\x01", "\x60", "\x80", "\x62\x01\x02", "\x64text"} {
+		record := append(cbor.AppendArray([]byte("\xa1\x61a"), 10_000), strings.Repeat(item, 10_000)...)
+		frame := atptest.NewAccount("alice").Commit(atptest.Write{Path: "a.b.c/d", Record: record}).Frame(1)
+		ev, err := event.Parse(frame)
+		require.NoError(t, err)
+		unpaid := len(messages(t, frame)[0]) - event.MaxSwelling*len(frame)
+		require.GreaterOrEqual(t, ev.HiddenBytes(), unpaid, "%q", item)
+		require.LessOrEqual(t, ev.HiddenBytes(), max(unpaid, 0)+2*len(frame), "%q", item)
 	}
 }
 

@@ -327,7 +327,7 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:
 		it.Event, it.Frame, it.Err = ev, r.frame, invalid
-		it.Cost += len(*r.frame) + it.Event.RepeatedBytes()
+		it.Cost += len(*r.frame) + it.Event.HiddenBytes()
 	}
 	return nil
 }

@@ -204,6 +204,17 @@ func (c *Cache) finish(e *entry, b *block.Block, err error, file bool) {
 	}
 }
 
+// finishShort returns an entry for a block that ends sooner than was claimed. Those who wait for the claim look again.
+func (c *Cache) finishShort(claimed *entry, b *block.Block) *entry {
+	e := newEntry(claimed.form, b.After, b.Last, claimed.selection)
+	c.mu.Lock()
+	c.put(e)
+	c.mu.Unlock()
+	c.finish(e, b, nil, true)
+	c.finish(claimed, nil, errAgain, false)
+	return e
+}
+
 // pass notes that a reader is done with the block that ends at a seq.
 func (c *Cache) pass(form render.Form, last model.Seq) {
 	c.mu.Lock()

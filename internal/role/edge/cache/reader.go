@@ -216,17 +216,25 @@ func (s *search) derive(want render.Want) (*block.Block, error) {
 }
 
 func (s *search) render(source *block.Block, want render.Want) *entry {
-	selection := source.Selection()
+	selection, after := source.Selection(), source.After
 	if want.Form.Records {
 		selection.Detail = model.WithoutProofs
 	}
-	mine := newEntry(want.Form, source.After, source.Last, selection)
-	e := s.claim(mine, want.After)
-	if e == mine {
-		s.config.Rendered(want.Form, len(source.Events))
-		b, err := render.Make(source, want.Form)
-		s.finish(e, b, err, true)
-		s.pass(want.Form.Source(), source.Last)
+	if want.Form.Compression == render.Uncompressed { // records, of which an earlier block may have ended within this source
+		after = want.After
 	}
-	return e
+	mine := newEntry(want.Form, after, source.Last, selection)
+	if e := s.claim(mine, want.After); e != mine {
+		return e
+	}
+	b, err := render.Make(source, want.Form, after)
+	if err == nil {
+		s.config.Rendered(want.Form, source.FirstAbove(b.Last)-source.FirstAbove(after))
+	}
+	if err == nil && b.Last < source.Last {
+		return s.finishShort(mine, b)
+	}
+	s.finish(mine, b, err, true)
+	s.pass(want.Form.Source(), source.Last)
+	return mine
 }

@@ -45,13 +45,17 @@ func (f Form) Source() Form {
 	return f
 }
 
-// Make returns a block in a form, given the same in the form's source. It keeps no reference to that.
-func Make(source *block.Block, form Form) (*block.Block, error) {
+// fullRecords ends a block of records. Repeats, and records that swell, can be hundreds of times their frames.
+const fullRecords = 4 << 20
+
+// Make returns a block in a form that continues from after, given one in the form's source. It may end sooner than that does,
+// and keeps no reference to it.
+func Make(source *block.Block, form Form, after model.Seq) (*block.Block, error) {
 	w := workspaces.Get().(*workspace)
 	w.Framer, w.slot = block.NewFramer(), work.Enter(source.Class())
 	defer w.release()
 	if form.Compression == Uncompressed {
-		return w.renderRecords(source, form)
+		return w.renderRecords(source, form, after)
 	}
 	return w.compress(source, form), nil
 }
@@ -84,13 +88,19 @@ func (w *workspace) release() {
 	workspaces.Put(w)
 }
 
-func (w *workspace) renderRecords(source *block.Block, form Form) (*block.Block, error) {
+func (w *workspace) renderRecords(source *block.Block, form Form, after model.Seq) (*block.Block, error) {
 	write := w.event.Append
 	if form.V2 {
 		write = w.event.AppendV2
 	}
-	for i, ev := range source.Events {
-		w.slot = w.slot.Renew()
+	read, written := 0, 0
+	for i := source.FirstAbove(after); i < len(source.Events); i++ {
+		ev := source.Events[i]
+		if written >= fullRecords {
+			source = source.Until(source.Events[i-1].Seq)
+			break
+		}
+		w.slot, read = w.slot.Renew(), read+len(source.Frame(i))
 		messages, err := w.event.Load(source.Frame(i), ev.Seq, ev.Micros)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
@@ -104,11 +114,11 @@ func (w *workspace) renderRecords(source *block.Block, form Form) (*block.Block,
 			w.message = write(w.message[:0], part)
 			w.Add(ev, ws.OpText, false, w.message)
 			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
-			ev.Micros++
+			ev.Micros, written = ev.Micros+1, written+len(w.message)
 		}
 	}
 	b := w.finish(source, w.subjects)
-	b.Shrink = float64(len(source.Data)) / float64(max(len(b.Data), 1))
+	b.After, b.Shrink = after, float64(read)/float64(max(len(b.Data), 1))
 	b.Detail, b.Collections = model.WithoutProofs, make([]string, len(w.collections))
 	for name, number := range w.collections {
 		b.Collections[number] = name

@@ -37,7 +37,7 @@ func TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand(t *testing.T) {
 		var renderings []*block.Block
 		for range 3 {
 			for after := model.Seq(0); after < head; after = renderings[len(renderings)-1].Last {
-				b, err := Make(framesOf(after, min(head, after+1+random.Int64N(20))), Form{Compression: Deflate})
+				b, err := Make(framesOf(after, min(head, after+1+random.Int64N(20))), Form{Compression: Deflate}, after)
 				require.NoError(t, err)
 				renderings = append(renderings, b)
 			}

@@ -24,9 +24,9 @@ func (c *Core) Completed(it *Item, blocks []byte) {
 		return
 	}
 	ev := it.Event
-	before := len(ev.Blocks) + ev.RepeatedBytes()
+	before := len(ev.Blocks) + ev.HiddenBytes()
 	ev.Blocks = blocks
-	added := len(ev.Blocks) + ev.RepeatedBytes() - before
+	added := len(ev.Blocks) + ev.HiddenBytes() - before
 	it.Cost += added
 	c.buffer.charge(it.line, added)
 	c.checks.add(it)

@@ -1,0 +1,30 @@
+package cbor
+
+// JSONExcess is about how much longer a record is in JSON than factor times its CBOR, or 0. It is quick, and needs no memory.
+func JSONExcess(record []byte, factor int) int {
+	const bytesWrapping, escape, longestWord = len(`{"$bytes":""},`), len(`\u0000`), len("false,")
+	excess := -factor * len(record)
+	for {
+		major, argument, size := head(record)
+		if size == 0 {
+			return max(excess, 0)
+		}
+		record = record[size:]
+		content := record[:min(argument, uint64(len(record)))]
+		switch major {
+		case majorBytes:
+			excess, record = excess+bytesWrapping+(len(content)*4+2)/3, record[len(content):]
+		case majorText:
+			excess, record = excess+len(`"",`)+len(content), record[len(content):]
+			for _, c := range content {
+				if c < ' ' {
+					excess += escape - 1
+				}
+			}
+		case majorSimple:
+			excess += longestWord * size
+		default:
+			excess += 3*size + 1
+		}
+	}
+}
