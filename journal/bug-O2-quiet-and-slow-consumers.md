@@ -9,9 +9,13 @@
 | A quiet shard alone on its edge got no `progress` | Its blocks had no event, and so no time | A block carries the time of its last seq | `TestAQuietShardAloneOnItsEdgeIsToldItsProgress` |
 | A quiet shard of the whole feed lost its cursor (K77) | Only filters of DIDs were told their progress | Shards are too | the same |
 | While the bucket failed, a time after the last archived event got nothing | The reader began one event early, to drop it | It starts after a segment whose ops are all older | `TestSeekAroundTheEndOfASegment` |
-| A client of the second version was refused at its last `seq`, once just that event had expired | That cursor is inclusive | It is taken, since those clients resume at a message that they have | `TestTheSecondVersionResumesAtItsLastMessageOnceThatHasExpired` |
+| A client was refused at the time of its last message, once just that event had expired | That cursor is inclusive | It is taken if the op is alone: see below | `TestTheTimeOfAnExpiredOpIsACursorUnlessItCouldSkipThatOp` (regress/edge) |
 
-**The case `85IdleForLongerThanTheWindow` does not hold**, and stays open. It resumes the first version at the last event's own time, after that event has expired. The ops of a commit are a microsecond apart, so the same cursor comes from a consumer that resumes at its last time plus one, and lacks that op. To take it would skip an event silently. A notice in place of the error would weaken P5. To tell the two apart the state would have to keep whether another op lay just before, and would still refuse when one did; that was not built.
+**The time of the last expired op** (case `85IdleForLongerThanTheWindow`). Stock clients resume at their last time, and the manual's at that plus one. Ops can be a microsecond apart, so one number can come from a consumer that has the op and from one that lacks it.
+
+The first fix took that cursor on the second version, always. A model-run review saw that this skips an op in silence for a consumer that adds one, and the test above shows it. Now the leader decides, for both versions: when the last op that expires has none a microsecond before it, the lowest valid cursor is that op's own time. A segment notes this when it is cut (`EndsAlone`, from format 5), since expiry reads no store.
+
+**What stays open.** After a commit of several ops, or a batch, the two consumers send the same request, and one must be refused or the other skipped. The relay refuses, as afaf386 did. Only other times for ops could end that, and those of stored events must not change. `TestAConsumerResumesAtTheLastOfSeveralOpsThatHaveExpired` (regress/edge) is expected to fail.
 
 **K75** has no fix: an error cannot be put into a connection that takes no bytes, or into the middle of a frame. Such a consumer finds its connection cut, and its next one gets every event after its cursor, or `OutdatedCursor`. Jetstream's Go client ignores `Progress`, which the relay cannot change.
 

@@ -185,7 +185,7 @@ type OrderReply struct {
 type Bounds struct {
 	Trimmed model.Seq // the last seq that expired; 0 if none has
 	Head    model.Seq
-	// TrimmedMicros is just above the time of the last op that expired.
+	// TrimmedMicros is the lowest time cursor that has missed nothing: the time of the last op that expired, or just above.
 	TrimmedMicros int64 `cbor:",omitempty"`
 	// Rewritten is the last seq that is in a segment.
 	Rewritten  model.Seq        `cbor:",omitempty"`

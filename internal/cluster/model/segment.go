@@ -14,6 +14,8 @@ type Segment struct {
 	FirstTime, LastTime time.Duration
 	// EndMicros is just above the time of its last op.
 	EndMicros int64
+	// EndsAlone is set if none of its ops is a microsecond before the last. It needs Version5.
+	EndsAlone bool `cbor:",omitempty"`
 	// Redactions is how many redactions had been made when it was written. It holds nothing that they cover.
 	Redactions uint64 `cbor:",omitempty"`
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestATimeInsideAJumpGoesOnWithANotice(t *testing.T) {
@@ -42,19 +41,4 @@ func TestACursorAmongJumpsThatAreNoLongerListedGoesOnWithANotice(t *testing.T) {
 	require.Equal(t, "OutdatedCursor", l.record().Info.Name)
 	require.EqualValues(t, 100, l.record().Cursor)
 	require.EqualValues(t, 100, w.subscribeAt(t, 100).record().Cursor)
-}
-
-// Stock clients of the first version resume at the time of their last message.
-func TestTheFirstVersionResumesAtItsLastMessageOnceThatHasExpired(t *testing.T) {
-	t.Parallel()
-	w := startWorld(t)
-	for range 3 {
-		w.emit(t, w.commit(w.accounts[0], 1, 100))
-	}
-	w.log.trim(2)
-	var refused error
-	if got := w.subscribeAt(t, testTimes.Micros(2)).record(); got.Cursor != 3 {
-		refused = fmt.Errorf("a consumer that missed nothing gets %s", got.text)
-	}
-	testkit.OpenBug(t, "O2", refused)
 }

@@ -77,9 +77,6 @@ func TestTheSecondVersionRefusesBeforeTheUpgrade(t *testing.T) {
 		w.emit(t, w.commit(w.accounts[0], 2, 100))
 	}
 	w.log.trim(2)
-	w.log.mu.Lock()
-	w.log.bounds.TrimmedMicros++ // the commit has a second op
-	w.log.mu.Unlock()
 	for query, name := range map[string]string{
 		fmt.Sprint("cursor=", testTimes.Micros(2)): "CursorTooOld", "cursor=24664288881": "InvalidRequest", "zstdDictionary=5": "UnknownZstdDictionary",
 		"wantedDids=did:web:a.test": "InvalidRequest", "kinds=post": "InvalidRequest", "kinds=sync&collections=a.b.c": "InvalidRequest",
@@ -139,14 +136,4 @@ func TestInvalidTextAndCloseFramesAreAnsweredAsTheRFCSays(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestTheSecondVersionResumesAtItsLastMessageOnceThatHasExpired(t *testing.T) {
-	t.Parallel()
-	w := startWorld(t)
-	for range 3 {
-		w.emit(t, w.commit(w.accounts[0], 1, 100))
-	}
-	w.log.trim(2)
-	w.listen(t, fmt.Sprint("/v2?cursor=", testTimes.Micros(2)), "").expectV2(w.records(t, 2), nil)
 }

@@ -102,8 +102,6 @@ func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 			c.Cursor.Kind = admit.FromSeq
 			return c.locate(ctx, bounds)
 		}
-		// Clients of the second version resume at the last time that they have had, so they miss nothing with it.
-		expired = expired && (!c.Form.V2 || c.Cursor.Value != bounds.TrimmedMicros-1)
 		c.messages.Start, c.told = render.Start{Micros: c.Cursor.Value, Head: bounds.Head}, c.Cursor.Value
 	}
 	return after, expired || after < bounds.Trimmed, nil

@@ -48,7 +48,7 @@ func Urgent(s *state.Summary, d *state.Draft, workspace int64) bool {
 
 // Replacement is the draft that writes a segment again.
 func Replacement(old *model.Segment, writer model.NodeID) state.Draft {
-	fresh := model.Segment{After: old.After, Last: old.Last, FirstTime: old.FirstTime, LastTime: old.LastTime, EndMicros: old.EndMicros}
+	fresh := model.Segment{After: old.After, Last: old.Last, FirstTime: old.FirstTime, LastTime: old.LastTime, EndMicros: old.EndMicros, EndsAlone: old.EndsAlone}
 	return state.Draft{Segment: fresh, Writer: writer, Replaces: old.ID}
 }
 
@@ -62,12 +62,14 @@ type Cut struct {
 	room      int64 // in bytes of payloads
 	untimed   model.Untimed
 	payload   model.Location
+
+	notesAlone bool
 }
 
 // NewCut starts at the first seq that is in no segment and no draft. The segment
 // will span less than so much log time, and end once its payloads fill the room.
 func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
-	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed}
+	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed, notesAlone: s.View.Reached(model.Version5)}
 	after := s.Bounds.Spent()
 	for _, d := range s.Drafts {
 		if d.After > after {
@@ -99,6 +101,7 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 			c.room -= int64(r.Location.Length)
 		}
 		c.room -= int64(len(r.Inline))
+		s.EndsAlone = c.notesAlone && isOneOp(&r) && s.EndMicros < r.Micros
 		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.untimed), r.Location
 	}
 	return len(records) > 0

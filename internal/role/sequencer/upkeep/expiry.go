@@ -27,8 +27,19 @@ func trimGrace(retention time.Duration) time.Duration { return min(retention/2, 
 // logPoint is the place just after an event.
 type logPoint struct {
 	seq    model.Seq
-	micros int64 // just above the time of its last op
+	micros int64 // the lowest time cursor that misses nothing up to here
 }
+
+// then returns a later point, whose ops end just before a time. Consumers resume at the time of their last op, or at that plus
+// one. So the time of an op that is alone can only come from one who has it, and that of any other also from one who lacks it.
+func (p logPoint) then(seq model.Seq, end int64, alone bool) logPoint {
+	if last := end - 1; alone && p.micros < last-1 {
+		return logPoint{seq, last}
+	}
+	return logPoint{seq, end}
+}
+
+func isOneOp(r *model.OrderRecord) bool { return r.Micros > 0 && r.Count == 1 && len(r.Widths) == 0 }
 
 // Free gives up all that the window does not need, and needs no room on any store to do so. Call it every second.
 func (l *Leader) Free() error {
@@ -141,7 +152,7 @@ func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 				l.oldest.Store(int64(segments[0].FirstTime))
 				return through, nil
 			}
-			through = logPoint{segments[0].Last, segments[0].EndMicros}
+			through = through.then(segments[0].Last, segments[0].EndMicros, segments[0].EndsAlone)
 			continue
 		}
 		_, records, chunk, err := l.State.Order(through.seq, limit)
@@ -159,7 +170,7 @@ func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 				l.oldest.Store(int64(r.Time))
 				return through, nil
 			}
-			through = logPoint{r.Last(), r.EndMicros(untimed)}
+			through = through.then(r.Last(), r.EndMicros(untimed), isOneOp(&r))
 		}
 	}
 }
