@@ -146,7 +146,7 @@ func fromFiles(frames []*block.Block) {
 }
 
 func convert(b *block.Block, form render.Form) *block.Block {
-	return must(render.Make(b, form), b.After)
+	return must(render.Make(b, form, b.After))
 }
 
 func network() *rpc.Network {
