@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
@@ -33,12 +35,12 @@ func (w *world) records(query string) func() record {
 	conn, input := w.dial(firstVersion + query)
 	return func() (r record) {
 		require.NoError(w.t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
-		frame, err := ws.ReadFrame(input)
-		for err == nil && frame.Header.OpCode != ws.OpText {
-			frame, err = ws.ReadFrame(input)
-		}
+		text, err := wsutil.ReadServerText(struct {
+			io.Reader
+			io.Writer
+		}{input, conn})
 		require.NoError(w.t, err)
-		require.NoError(w.t, json.Unmarshal(frame.Payload, &r))
+		require.NoError(w.t, json.Unmarshal(text, &r))
 		return r
 	}
 }
