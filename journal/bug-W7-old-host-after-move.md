@@ -35,9 +35,4 @@ The public directory allows 500 requests in five minutes. The same rule would ma
 
 **Tests.** `directory/source_test.go`; each fails without its fix. `TestStalledStreamHidesNothing` has the open half as an expected failure.
 
-## A commit that is read after the move back (K119): open
-
-A host writes while its account is elsewhere, the account returns, and only then does the stream bring the commit. It has the present key, chains, and comes from the host that the directory names, just like the commit of a new host that writes a moment early, which must be relayed.
-Only its rev, by the host's own clock, hints at the difference. The fix left to try is to park a commit whose rev is from before the move until the host's next signed commit, or its head, bears it out.
-
-The cases `118PolledDirectoryGoesBack` and `late-operation` hold. `Caveat15` (K17) and `Caveat8` (K119) still show. The test of the latter is `TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn`.
+The cases `118PolledDirectoryGoesBack` and `late-operation` hold. `Caveat15` (K17) still shows. For `Caveat8`, see [K119](bug-K119-stray-commit.md).

@@ -14,7 +14,7 @@
 
 **A case that does not hold.** `flow-no-sync`, like K120, wants a `#sync` while the host's head has a lower rev than the one relayed. No valid one exists. One of the
 host's head breaks the promise that revs never go back. One that repeats ours names a commit that the host does not have, and after a move has the wrong key.
-An `#account` with `desynchronized` could tell consumers, and was not tried. It stays open, with `TestConsumersAreToldThatAHostHasGoneBack`. The other seven hold.
+Consumers get a status instead: see [K120](bug-K120-host-goes-back.md). The other seven hold.
 
 **Cost.** A host that is over 5 s late with its `#identity` gives consumers two. A gap in a listed account costs a resync. The state has a new table, from format 5 on.
 

@@ -10,6 +10,14 @@
 
 Treating every older `#identity` after a reset as a replay was rejected: a host whose clock was set back would lose its next ones.
 
-**Cost.** A lost status is announced no sooner than 10 s after the host was first asked.
+## `hosts restore`
 
-**Tests.** `TestAStatusThatTrailsIsNotAnnounced`, `TestNoIdentityIsRepeatedAfterAReset`, `TestSuspect`. All four cases hold.
+A host's takedown drops its backlog, so the stored status of its accounts is old at the restore. They were announced as active at once, and one that had been deleted meanwhile was corrected 10 to 30 s later.
+Now such an account stays `takendown` on the feed until its check ends, or its host sends a commit or a status. An inactive status goes out at once.
+
+Waiting without end was rejected, since a restore must also work for a host that is gone, and an unreachable host changes no status. So the last known one goes out after two minutes, plus 50 ms for each account ahead.
+`getRepoStatus` gives the last known status from the restore on.
+
+**Cost.** A restored account is announced after one call to its host, or with its resync. A lost status is announced no sooner than 10 s after the host was first asked.
+
+**Tests.** `TestAStatusThatTrailsIsNotAnnounced`, `TestNoIdentityIsRepeatedAfterAReset`, `TestSuspect`, `TestARestoreCallsNoAccountActiveBeforeItsHostIsAsked`, `TestARestoredHostsInactiveAccountIsNeverActive`. All four cases hold.

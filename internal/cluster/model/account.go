@@ -55,6 +55,8 @@ type Account struct {
 	OwesSync, OwesIdentity bool `cbor:",omitempty"`
 	// Rereading is set while its host is to bring again the parked commits that were lost. It needs Version5.
 	Rereading bool `cbor:",omitempty"`
+	// Returned is set while its parked commits may be from when it was at another host. It needs Version5.
+	Returned bool `cbor:",omitempty"`
 	// Miscounted is set if it was deleted before Version2, and its host's count still has it.
 	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
@@ -96,7 +98,7 @@ func (a *Account) Status() Status {
 	case a.Listed.Rev != 0 && a.StatusSeq == 0:
 		return a.Listed.Status
 	case a.Rewound && !a.HostStatus.Inactive:
-		return Status{Reason: "desynchronized"}
+		return Desynchronized
 	}
 	return a.HostStatus
 }
@@ -135,13 +137,15 @@ const (
 	// relay announces it, unless an #account was relayed since Basis. The mark stays.
 	StatusDiffers
 	// HostRewound: the host's rev is not above ours, and its commit differs. It
-	// sets Account.Rewound and clears the mark; the next commit marks it again.
+	// sets Account.Rewound, tells consumers, and clears the mark; the next commit marks it again.
 	HostRewound
 	// Resynced: the repository was fetched and verified. The parked commits go
 	// out, each run of them starting with a #sync, or else a #sync of that head.
 	Resynced
 	// Unannounced: the stream has had its turn, and brought no #identity. The mark stays. It needs Version3.
 	Unannounced
+	// Named: the host of an account that has Returned is at Head.Rev. The parked commits that lead there go out. The mark stays.
+	Named
 )
 
 // MovedTo, followed by the new host, is the Trouble of an account that has moved.
@@ -158,6 +162,8 @@ var (
 	Deleted = Status{Inactive: true, Reason: "deleted"}
 	// Absent is that of an account that its host does not have. The host may be on the wrong disk, so it gives no reason.
 	Absent = Status{Inactive: true}
+	// Desynchronized is that of an active account whose host has gone back.
+	Desynchronized = Status{Reason: "desynchronized"}
 )
 
 // Gone reports whether the account's repository may no longer exist.

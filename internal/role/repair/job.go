@@ -25,7 +25,7 @@ var errGone = errors.New("the account is no longer marked at this host")
 
 var outcomes = map[model.FindingKind]string{
 	model.InStep: "in_step", model.StatusDiffers: "status_corrected", model.HostRewound: "rewound", model.Resynced: "resynced",
-	model.Unannounced: "identity_announced",
+	model.Unannounced: "identity_announced", model.Named: "returned",
 }
 
 // job is one attempt to bring an account in step. Other goroutines may read its atomic fields.
@@ -85,7 +85,7 @@ func (j *job) check(ctx context.Context) error {
 	case decision.Action == policy.Postpone:
 		return errors.New(decision.Reason)
 	}
-	return j.conclude(ctx, model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+	return j.conclude(ctx, j.facts.Finding(decision.Finding))
 }
 
 // question reads the account and then asks the host, in that order.
@@ -155,6 +155,8 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 		applied = account.HostStatus == finding.Status
 	case model.Unannounced:
 		applied = !account.OwesIdentity
+	case model.Named:
+		applied = !account.Returned || account.ParkedRev != finding.Basis.ParkedRev
 	case model.Resynced:
 		applied = account.Head.Rev >= finding.Head.Rev || account.Head != finding.Basis.Head
 	}

@@ -166,7 +166,7 @@ func (j *job) check() error {
 	case decision.Action == policy.Postpone:
 		return errors.New(decision.Reason)
 	}
-	j.conclude(model.Finding{Kind: decision.Finding, Basis: j.facts.Basis, Status: j.facts.Answer.Status})
+	j.conclude(j.facts.Finding(decision.Finding))
 	return nil
 }
 
@@ -194,6 +194,7 @@ func (j *job) decide() (decision policy.Decision, err error) {
 
 var findingNames = map[model.FindingKind]string{
 	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced", model.Unannounced: "unannounced",
+	model.Named: "named",
 }
 
 func (j *job) conclude(f model.Finding) model.Account {

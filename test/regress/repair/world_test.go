@@ -222,6 +222,8 @@ func (a account) require(story string) {
 		switch {
 		case e.Type != harness.Account:
 			got = append(got, e.Type[1:])
+		case e.Active && e.Status != "":
+			got = append(got, "active:"+e.Status)
 		case e.Active:
 			got = append(got, "active")
 		default:

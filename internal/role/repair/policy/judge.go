@@ -99,6 +99,8 @@ func Judge(c *Case) Decision {
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
+	case c.Current.Returned && c.Current.Parked > 0:
+		return c.judgeReturn()
 	case c.Current.Parked > 0 && c.Current.ParkedRev > c.Current.Head.Rev:
 		return c.judgeGap() // signed commits outweigh any head that the host names
 	case c.Current.OwesSync && (c.hostIsAt(c.Current.Head) || c.Answer.Rev > c.Basis.Head.Rev):
@@ -196,10 +198,47 @@ func (c *Case) judgeRewind() Decision {
 	switch {
 	case c.Current.Head != c.Basis.Head:
 		return overtaken
-	case !c.Repeated && !c.Basis.Rewound:
+	case c.Basis.Rewound:
+		return conclude(model.HostRewound)
+	case !c.Repeated:
 		return postpone("the host's head is older than ours")
+	case c.Evidence < CaughtUp:
+		return waitForStream // which may bring a higher rev, or our head under a new signature
 	}
-	return conclude(model.HostRewound)
+	return c.onceItStands(model.HostRewound)
+}
+
+// judgeReturn lets the host say which of the parked commits are in the account's history.
+func (c *Case) judgeReturn() Decision {
+	switch named := c.Answer.Rev; {
+	case c.Basis.Parked == 0:
+		return overtaken
+	case named < c.Basis.ParkedRev:
+		return c.onceItStands(model.Named)
+	case named > c.Current.ParkedRev && c.Evidence < CaughtUp:
+		return waitForStream
+	}
+	return conclude(model.Named)
+}
+
+// onceItStands concludes from an answer that is older than what the stream has brought, if the host keeps to it.
+func (c *Case) onceItStands(kind model.FindingKind) Decision {
+	switch {
+	case c.Again == nil:
+		return Decision{Action: AskAgain}
+	case *c.Again != c.Answer:
+		return postpone("the host's head has changed during the check")
+	}
+	return conclude(kind)
+}
+
+// Finding is what a decision to conclude reports.
+func (c *Case) Finding(kind model.FindingKind) model.Finding {
+	f := model.Finding{Kind: kind, Basis: c.Basis, Status: c.Answer.Status}
+	if kind == model.Named {
+		f.Head.Rev = c.Answer.Rev
+	}
+	return f
 }
 
 func (c *Case) judgeGap() Decision {

@@ -158,7 +158,7 @@ func TestRevsNeverGoBack(t *testing.T) {
 	require.Equal(t, "desynchronized", new(r.get(alice)).Status().Reason)
 	r.submit(r.commit(alice, 3, 6))
 	r.resync(r.get(alice), 6)
-	r.expect("alice 4>5", "alice 3>6 as sync")
+	r.expect("alice 4>5", `alice own status "desynchronized"`, "alice 3>6 as sync", `alice own status ""`)
 	require.Zero(t, new(r.get(alice)).Status())
 }
 

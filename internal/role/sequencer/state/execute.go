@@ -84,7 +84,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 func (m *Machine) tick(t *Tick) {
 	m.ledger.Totals.Now += t.Elapsed
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
-	m.accounts.PayIdentities()
+	m.accounts.PayOwed()
 	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)
 	if t.SealIdle {

@@ -1,26 +1,83 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/testkit"
 )
 
-func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.T) {
+func minute(n int) tid.TID { return atptest.RevAt(start.Add(time.Duration(n) * time.Minute)) }
+
+// awayForAnHour has an account with a head of minute 0 leave its host, and return.
+func awayForAnHour(t *testing.T) *rig {
 	r := newRig(t)
-	first, stray := atptest.RevAt(start), atptest.RevAt(start.Add(time.Minute))
-	r.submit(r.commit(alice, 0, first))
+	r.submit(r.commit(alice, 0, minute(0)))
 	r.moveTo(alice, hostNames[hostB])
 	r.now = start.Add(time.Hour)
 	r.moveTo(alice, hostNames[hostA])
+	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
 	r.feed()
-	r.submit(r.commit(alice, first, stray))
-	var broken error
-	if events := r.feed(); len(events) > 0 {
-		broken = fmt.Errorf("consumers got %q", events)
+	return r
+}
+
+func (r *rig) named(basis model.Account, rev tid.TID) {
+	r.must(Command{Conclude: &model.Finding{Kind: model.Named, Basis: basis, Head: model.Head{Rev: rev}}})
+}
+
+func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.T) {
+	for name, c := range map[string]struct {
+		word func(*rig) (later []model.Claim)
+		kept int // of the two commits from that hour
+	}{
+		"a commit builds on neither":   {func(r *rig) []model.Claim { return []model.Claim{r.commit(alice, minute(0), minute(61))} }, 0},
+		"a commit builds on the first": {func(r *rig) []model.Claim { return []model.Claim{r.commit(alice, minute(1), minute(61))} }, 1},
+		"a commit builds on both":      {func(r *rig) []model.Claim { return []model.Claim{r.commit(alice, minute(2), minute(61))} }, 2},
+		"the host is at neither":       {func(r *rig) []model.Claim { r.named(r.get(alice), minute(0)); return nil }, 0},
+		"the host is at the first":     {func(r *rig) []model.Claim { r.named(r.get(alice), minute(1)); return nil }, 1},
+		"the host is at the second":    {func(r *rig) []model.Claim { r.named(r.get(alice), minute(2)); return nil }, 2},
+		"the host is elsewhere":        {func(r *rig) []model.Claim { r.named(r.get(alice), minute(3)); return nil }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := awayForAnHour(t)
+			early := []model.Claim{r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))}
+			r.submit(early...)
+			r.submit(r.status(alice, ""))
+			r.resync(r.get(alice), minute(2))
+			require.Len(t, r.feed(), 1, "only the status")
+			later := c.word(r)
+			r.submit(later...)
+			var want []string
+			for _, claim := range append(early[:c.kept], later...) {
+				want = append(want, label(claim))
+			}
+			r.expect(want...)
+			require.Zero(t, r.get(alice).Parked)
+		})
 	}
-	testkit.OpenBug(t, "K119", broken)
+}
+
+func TestASlowClockWaitsOnceAfterAReturn(t *testing.T) {
+	r := awayForAnHour(t)
+	first, second, third := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2)), r.commit(alice, minute(2), minute(3))
+	r.submit(first)
+	basis := r.get(alice)
+	r.submit(second)
+	r.named(basis, minute(1))
+	r.submit(third)
+	r.expect(label(first), label(second), label(third))
+}
+
+func TestAFirstMoveMakesNoCommitWait(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	r.now = start.Add(time.Hour)
+	r.moveTo(alice, hostNames[hostB])
+	early := from(hostB, r.commit(alice, minute(0), minute(1)))
+	r.submit(early)
+	require.Contains(t, r.feed(), label(early))
 }

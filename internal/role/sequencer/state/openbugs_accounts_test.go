@@ -20,17 +20,6 @@ func unless(right bool, feed []string) error {
 	return fmt.Errorf("consumers got %q", feed)
 }
 
-func TestConsumersAreToldThatAHostHasGoneBack(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2))
-	r.feed()
-	r.submit(r.commit(alice, 0, 1))
-	r.must(Command{Conclude: &model.Finding{Kind: model.HostRewound, Basis: r.get(alice)}})
-	require.True(t, r.get(alice).Rewound)
-	feed := r.feed()
-	testkit.OpenBug(t, "K120", unless(len(feed) > 0, feed))
-}
-
 func TestACommitFromJustBeforeAnAccountReturnsGoesOut(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1))
@@ -40,18 +29,6 @@ func TestACommitFromJustBeforeAnAccountReturnsGoesOut(t *testing.T) {
 	r.resync(r.get(alice), 2)
 	feed := r.feed()
 	testkit.OpenBug(t, "K24", unless(slices.Contains(feed, "alice 1>2"), feed))
-}
-
-func TestARestoreCallsNoAccountActiveBeforeItsHostIsAsked(t *testing.T) {
-	r := newRig(t)
-	r.submit(r.commit(alice, 0, 1))
-	for _, undo := range []bool{false, true} {
-		r.must(Command{TakeDown: &HostTakedown{DIDs: []string{alice}, Host: hostNames[hostA], Undo: undo}})
-	}
-	r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: model.Deleted}})
-	feed := r.feed()
-	require.Contains(t, feed, `alice own status "deleted"`)
-	testkit.OpenBug(t, "W9", unless(!slices.Contains(feed, `alice own status ""`), feed))
 }
 
 func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {

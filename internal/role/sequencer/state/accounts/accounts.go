@@ -3,7 +3,6 @@ package accounts
 import (
 	"strings"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -26,7 +25,11 @@ func (m *Machine) change(a open) open {
 
 func (m *Machine) setHead(a open, head model.Head) {
 	m.change(a)
-	a.Head, a.Rewound, a.Refused, a.OwesSync, a.Listed = head, false, false, false, model.Listed{}
+	a.Head, a.Refused, a.OwesSync, a.Listed = head, false, false, model.Listed{}
+	m.setRewound(a, false)
+	if head.Rev >= a.Returned {
+		a.Returned = 0
+	}
 	if a.ParkedRev <= head.Rev {
 		a.ParkedRev, a.Mislaid = 0, mislaid{}
 	}
@@ -95,8 +98,9 @@ func (m *Machine) followMove(a open) {
 		h = m.hosts.Discover(a.Identity.Host)
 	}
 	owed := a.Mark != 0 || a.Missed && m.Upgraded()
+	m.noteMove(a, h)
 	m.moveHome(a, h)
-	a.Rewound = false
+	a.Rewound = a.Rewound && m.Reached(model.Version5) // until the new host has been asked
 	if a.relayed() || m.onlyListed(a) && a.Identity.Deleted() {
 		m.announce(a)
 	}
@@ -110,10 +114,7 @@ func (m *Machine) followMove(a open) {
 
 // announce tells consumers of a status that no host's event has told them.
 func (m *Machine) announce(a open) {
-	if status := a.status(); status != a.Announced {
-		m.setAnnounced(a, status)
-		a.StatusSeq = m.storage.SequenceOwn(model.Payload(nil).Append(event.NewAccount(a.did, !status.Inactive, status.Reason), m.At))
-	}
+	m.tell(a)
 	m.resume(a)
 }
 

@@ -121,9 +121,17 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.noteUnheard(a, c)
 		m.change(a).Missed = true
 		return model.TakenDown
+	}
+	switch stray := m.mayBeStray(a, c); {
+	case a.hasHead() && c.Head.Rev <= a.Head.Rev && !m.signsAgain(a, c): // the commits that it has borne out reach so far
+		return model.Replayed
 	case a.HostStatus.Inactive:
 		m.park(a, c, at)
 		m.mark(a, "the host sent a commit while the account was inactive")
+		return model.Parked
+	case stray:
+		m.park(a, c, at)
+		m.mark(a, "a commit may be from when the account was at another host")
 		return model.Parked
 	case !m.chains(a, c):
 		m.parkBehindGap(a, c, at)
@@ -158,6 +166,7 @@ func (m *Machine) leavesListed(a open, c *model.Claim) bool {
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.Upgraded() }
 
 func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
+	m.hearHost(a)
 	m.payIdentity(a)
 	breaks := m.followsUnheard(a, c) || a.OwesSync || c.Kind == model.ClaimSync
 	if breaks {

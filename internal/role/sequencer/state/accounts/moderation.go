@@ -19,12 +19,13 @@ func (m *Machine) TakeDown(did string, down bool) {
 		m.change(a).WithHost, a.DownWith = false, nil
 	}
 	if a.TakenDown == down {
+		m.hearHost(a) // an operator who names the account need not wait for its host
 		return
 	}
 	m.change(a).TakenDown = down
 	if down {
 		m.Write.Blind.Set(ledger.Takedowns.ByName(did), nil)
-		a.Missed = a.Missed || a.Mark != 0
+		a.Missed, a.Unasked = a.Missed || a.Mark != 0, false
 		m.unmark(a)
 	} else {
 		m.Write.Blind.Delete(ledger.Takedowns.ByName(did))
@@ -57,6 +58,9 @@ func (m *Machine) TakeDownWithHost(t *HostTakedown) (changed int) {
 		if a.TakenDown && (!t.Undo || len(downWith) > 0) {
 			m.change(a).DownWith = downWith
 			continue
+		}
+		if t.Undo && t.Host != "" && a.Identity.Host == t.Host {
+			m.awaitHost(a)
 		}
 		m.TakeDown(did, !t.Undo)
 		a.WithHost, a.DownWith = !t.Undo, downWith

@@ -42,28 +42,37 @@ const paidPerTick = 2048
 
 func (m *Machine) oweIdentity(a open) {
 	if !a.OwesIdentity && m.Reached(model.Version5) {
-		m.Write.Visible.Set(append(ledger.Owed.ByNumber(uint64(m.Totals.Now+identityGrace)), a.did...), nil)
+		m.Write.Visible.Set(m.owedKey(a, identityGrace), nil)
 	}
 	m.change(a).OwesIdentity = true
 }
 
-// PayIdentities sends those that no host has sent in time. An account that is taken down pays once it is restored.
-func (m *Machine) PayIdentities() {
+// owedKey has an empty value for an #identity.
+func (m *Machine) owedKey(a open, grace time.Duration) []byte {
+	return append(ledger.Owed.ByNumber(uint64(m.Totals.Now+grace)), a.did...)
+}
+
+// PayOwed sends the identities that no host has sent in time, and the statuses for which no host has answered.
+// An account that is taken down pays once it is restored.
+func (m *Machine) PayOwed() {
 	if !m.Reached(model.Version5) {
 		return
 	}
 	var due [][]byte
+	var isStatus []bool
 	now := ledger.Number(uint64(m.Totals.Now))
-	m.Check(m.Write.Scan(ledger.Owed.Key(), nil, func(key, _ []byte) (bool, error) {
+	m.Check(m.Write.Scan(ledger.Owed.Key(), nil, func(key, value []byte) (bool, error) {
 		isDue := bytes.Compare(key[:len(now)], now) <= 0
 		if isDue {
-			due = append(due, bytes.Clone(key))
+			due, isStatus = append(due, bytes.Clone(key)), append(isStatus, len(value) > 0)
 		}
 		return isDue && len(due) < paidPerTick, nil
 	}))
-	for _, key := range due {
+	for i, key := range due {
 		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
-		if a := m.account(string(key[len(now):])); !a.TakenDown {
+		if a := m.account(string(key[len(now):])); isStatus[i] {
+			m.hearHost(a)
+		} else if !a.TakenDown {
 			m.payIdentity(a)
 		}
 	}

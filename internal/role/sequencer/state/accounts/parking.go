@@ -141,7 +141,7 @@ func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
 func (m *Machine) releaseSome(a open, limit int) (more int) {
 	due := func(p *parkedCommit) bool {
 		if m.Reached(model.Version5) { // the others are left to the account's check
-			return outdated(a.account, p) || m.releasable(a.account, p) && m.chains(a, &p.Claim)
+			return outdated(a.account, p) || a.Returned == 0 && m.releasable(a.account, p) && m.chains(a, &p.Claim)
 		}
 		return p.place <= a.Head.Rev || m.chains(a, &p.Claim)
 	}

@@ -21,32 +21,40 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
 		return a.export(a.did), 0
 	}
+	sameMark, sameStatus := a.Mark != 0 && a.Mark == basis.Mark, a.StatusSeq == basis.StatusSeq
+	if f.Kind != model.StatusDiffers && f.Kind != model.Unannounced {
+		m.hearHost(a)
+	}
 	m.payIdentity(a)
-	sameMark := a.Mark != 0 && a.Mark == basis.Mark
 	unsigned := f.Kind == model.InStep && !a.HostStatus.Inactive || f.Kind == model.HostRewound
 	switch {
 	case unsigned && a.Parked > 0 && m.Reached(model.Version5): // a host's answer drops no commit that it has signed
+	case f.Kind == model.Named:
+		m.concludeNamed(a, f)
+	case f.Kind == model.Resynced && a.Returned != 0 && a.Parked > 0: // they need the host's word first
 	case f.Kind == model.Resynced && m.Reached(model.Version3):
 		more = m.resync(a, f, sameMark)
-	case f.Kind == model.InStep && sameMark && a.StatusSeq == basis.StatusSeq:
+	case f.Kind == model.InStep && sameMark && sameStatus:
 		m.unmark(a)
-		a.Rewound, a.Refused = false, a.Refused && !a.hasHead()
+		m.setRewound(a, false)
+		a.Refused = a.Refused && !a.hasHead()
 		// An inactive account's head cannot be compared, so that waits for its return.
 		// One with no head may be inactive too, since that is not announced.
 		a.Missed = a.HostStatus.Inactive || !a.hasHead() && m.Upgraded()
 		if !a.HostStatus.Inactive {
 			m.dropParked(a)
 		}
-	case f.Kind == model.StatusDiffers && a.StatusSeq == basis.StatusSeq:
+	case f.Kind == model.StatusDiffers && sameStatus:
 		if m.onlyListed(a) {
 			m.change(a).Announced = a.Listed.Status
 		}
 		m.setHostStatus(a, f.Status)
+		a.Unasked = false
 		m.announce(a)
 	case f.Kind == model.HostRewound && sameMark && a.Head == basis.Head:
 		m.unmark(a)
 		m.dropParked(a)
-		a.Rewound = true
+		m.setRewound(a, true)
 	case f.Kind == model.Resynced && a.Head == basis.Head && f.Head.Rev > a.Head.Rev && !a.HostStatus.Inactive:
 		m.storage.SequenceOwn(f.Frame)
 		m.setHead(a, f.Head)

@@ -27,14 +27,17 @@ type account struct {
 	StatusSeq              model.Seq
 	TakenDown              bool
 	Rewound                bool
-	Missed                 bool     // commits may have gone by while it was inactive
-	Refused                bool     // its host's last commit was
-	Uncounted              bool     // it is deleted, and left out of Home's count
-	Held                   bool     // it turned up while Home had its limit of accounts
-	OwesSync               bool     // consumers may lack something, so its chain goes on with a #sync
-	OwesIdentity           bool     // its identity has changed since its last #identity
-	WithHost               bool     // it was taken down with its whole host
-	DownWith               []string // the names of those hosts, from Version5 on
+	Missed                 bool         // commits may have gone by while it was inactive
+	Refused                bool         // its host's last commit was
+	Uncounted              bool         // it is deleted, and left out of Home's count
+	Held                   bool         // it turned up while Home had its limit of accounts
+	OwesSync               bool         // consumers may lack something, so its chain goes on with a #sync
+	OwesIdentity           bool         // its identity has changed since its last #identity
+	WithHost               bool         // it was taken down with its whole host
+	DownWith               []string     // the names of those hosts, from Version5 on
+	Unasked                bool         // it was restored with its host, and consumers have yet to hear that it is active
+	Former                 model.HostID // its last home
+	Returned               tid.TID      // when it came back to a former home, until a later commit
 	Mark                   uint64
 	Parked                 uint32
 	Mislaid                mislaid
@@ -63,8 +66,7 @@ func (m *Machine) onlyListed(a open) bool {
 	return a.Listed.Rev != 0 && a.StatusSeq == 0 && m.Reached(model.Version5)
 }
 
-// status is what consumers should have been told. A rewind is not announced:
-// it ends in a #sync.
+// status is what consumers should have been told, but for a rewind.
 func (a *account) status() model.Status {
 	return (&model.Account{Identity: a.Identity, HostStatus: a.HostStatus, TakenDown: a.TakenDown}).Status()
 }
@@ -74,7 +76,7 @@ func (a *account) export(did string) model.Account {
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
 		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, DownWith: a.DownWith, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
-		Rereading: a.Mislaid.Reread > a.Head.Rev, OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
+		Returned: a.Returned != 0, Rereading: a.Mislaid.Reread > a.Head.Rev, OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
 }
@@ -113,8 +115,12 @@ func (a *account) pack(p *codec.Packer) {
 	a.Announced.Pack(p)
 	codec.Number(p, &a.StatusSeq)
 	listed, unheard, named := a.Listed.Rev != 0, a.Unheard != 0, len(a.DownWith) > 0
-	hasMislaid := a.Mislaid != mislaid{}
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named, &a.Paused, &hasMislaid)
+	hasMislaid, moved := a.Mislaid != mislaid{}, a.Former != 0 || a.Returned != 0
+	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named, &a.Paused, &hasMislaid, &a.Unasked, &moved)
+	if moved {
+		codec.Number(p, &a.Former)
+		codec.Number(p, &a.Returned)
+	}
 	if hasMislaid {
 		a.Mislaid.pack(p)
 	}
