@@ -82,6 +82,8 @@ type TaskRequest struct {
 	Damaged bool `cbor:",omitempty"`
 	// Unanswered is set while an upload that the store gave up on may still reach the bucket.
 	Unanswered bool `cbor:",omitempty"`
+	// Doubted are the segments, by ID and Last, of which a conditional upload of this store may arrive at any time.
+	Doubted []model.Segment `cbor:",omitempty"`
 }
 
 // Task has at most one of Write, Search, Upload and Sweep.
@@ -103,6 +105,8 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
+	// Doubted are those of all stores. The ones that are garbage get a plug. It needs Version5.
+	Doubted []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.
 	Unfinished bool
 	// Kept says why garbage, or its old versions, could not be removed.

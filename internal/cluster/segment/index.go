@@ -147,17 +147,35 @@ func (x *Index) Matching(keys []byte, wanted func(shardKey uint32) bool) (blocks
 	return blocks, nil
 }
 
+// Check tests every checksum of a whole segment, and decodes nothing.
+func Check(file []byte) error {
+	x, err := parseWhole(file)
+	for i := 0; err == nil && i < len(x.Blocks); i++ {
+		if _, err = cutChecksum(x.Blocks[i].Records.In(file, 0)); err == nil {
+			_, err = cutChecksum(x.Blocks[i].Proofs.In(file, 0))
+		}
+	}
+	return err
+}
+
+// parseWhole checks all of a file but its blocks.
+func parseWhole(file []byte) (*Index, error) {
+	x, err := ParseIndex(file)
+	if err != nil {
+		return nil, err
+	}
+	if int(x.Size) != len(file) {
+		return nil, ErrCorrupt
+	}
+	_, err = cutChecksum(x.Keys.In(file, 0))
+	return x, err
+}
+
 // Walk visits every event of a whole segment, with its proof, and checks every checksum.
 // An event's frame is valid only during its visit.
 func Walk(file []byte, visit func(Event) error) error {
-	x, err := ParseIndex(file)
+	x, err := parseWhole(file)
 	if err != nil {
-		return err
-	}
-	if int(x.Size) != len(file) {
-		return ErrCorrupt
-	}
-	if _, err := cutChecksum(x.Keys.In(file, 0)); err != nil {
 		return err
 	}
 	for _, b := range x.Blocks {

@@ -68,6 +68,7 @@ func checkRoundTrip(t *testing.T, events []Event) *Index {
 	require.NoError(t, err)
 	var whole, bare, wantBare []Event
 	require.NoError(t, Walk(file, collect(&whole)))
+	require.NoError(t, Check(file))
 	require.Equal(t, events, whole)
 
 	cover := model.Cover{{Index: 1, Of: 2}}
@@ -158,6 +159,7 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 		damaged := slices.Clone(file)
 		damaged[i] ^= 0x10
 		require.ErrorIs(t, Walk(damaged, ignore), ErrCorrupt, "byte %d", i)
+		require.ErrorIs(t, Check(damaged), ErrCorrupt, "byte %d", i)
 		require.ErrorIs(t, Walk(file[:i], ignore), ErrCorrupt, "cut at %d", i)
 	}
 }

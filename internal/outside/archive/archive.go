@@ -2,17 +2,15 @@
 //
 //	PREFIX/driftwood.json            whose prefix it is
 //	PREFIX/driftwood.lease           which history of that cluster runs
-//	PREFIX/CLUSTER/LAST-ID.segment   in the order of their seqs
+//	PREFIX/CLUSTER/LAST-ID.segment   in the order of their seqs; an empty one is a plug
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,16 +18,13 @@ import (
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
-const (
-	nameFormat = "%016x/%020d-%020d.segment"
-	checkStep  = 8 << 20
-	checkedEnd = 4096
-)
+const nameFormat = "%016x/%020d-%020d.segment"
 
 // Bucket is what a *bucket.Bucket does.
 type Bucket interface {
 	fmt.Stringer
 	Put(ctx context.Context, name string, data []byte) error
+	Create(ctx context.Context, name string, data []byte) (atOnce bool, err error)
 	Unanswered() bool
 	RefusesDamage(ctx context.Context, name string) bool
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
@@ -47,6 +42,7 @@ type Archive struct {
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
+	conditional   atomic.Bool // the server refuses to create an object that it has
 }
 
 func (a *Archive) name(s *model.Segment) string {
@@ -101,34 +97,6 @@ func (a *Archive) Answers(ctx context.Context) error {
 }
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }
-
-// Upload returns once the bucket is known to have the same bytes. Since reading is dear, it reads
-// only their end back from a bucket that has shown that it checks them itself. That proves who answered.
-func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) error {
-	if why := a.Access().Unstamped; why != "" {
-		return errors.New(why)
-	}
-	checked := a.refusesDamage.Load() || a.Bucket.RefusesDamage(ctx, a.folder()+bucket.Probe)
-	a.refusesDamage.Store(checked)
-	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil {
-		return err
-	}
-	offset := uint32(0)
-	if checked {
-		offset = uint32(max(len(file)-checkedEnd, 0))
-	}
-	for want := range slices.Chunk(file[offset:], checkStep) {
-		got, err := a.Read(ctx, s, offset, uint32(len(want)))
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(got, want) {
-			return fmt.Errorf("%s%s came back with other bytes than were written", a.Bucket, a.name(s))
-		}
-		offset += uint32(len(want))
-	}
-	return nil
-}
 
 // Unanswered reports whether an upload that was given up on may still arrive. The archive may be nil.
 func (a *Archive) Unanswered() bool { return a != nil && a.Bucket.Unanswered() }

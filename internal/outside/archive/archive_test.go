@@ -24,6 +24,11 @@ func open(t *testing.T, server *fakebucket.Server, cluster uint64) *archive.Arch
 	return &archive.Archive{Bucket: b, Cluster: func() uint64 { return cluster }, State: new(state)}
 }
 
+func upload(t *testing.T, a *archive.Archive, s *model.Segment, file []byte) error {
+	_, err := a.Upload(t.Context(), s, file)
+	return err
+}
+
 type state struct {
 	inUse    uint64
 	archived []model.Segment
@@ -42,7 +47,7 @@ func inUse(t *testing.T, server *fakebucket.Server) (*archive.Archive, *model.Se
 	a, segment := open(t, server, 1), model.Segment{ID: 1, Last: 1}
 	id, err := a.Identify(t.Context(), true)
 	require.NoError(t, err)
-	require.NoError(t, a.Upload(t.Context(), &segment, []byte("whole")))
+	require.NoError(t, upload(t, a, &segment, []byte("whole")))
 	a.State = &state{id, []model.Segment{segment}}
 	return a, &segment, id
 }
@@ -141,10 +146,10 @@ func TestAnUploadIsReadBackWholeOnlyFromABucketThatTakesDamage(t *testing.T) {
 			return false
 		})
 		a := open(t, server, 1)
-		require.NoError(t, a.Upload(t.Context(), &model.Segment{ID: 1, Last: 1}, make([]byte, 5000)))
+		require.NoError(t, upload(t, a, &model.Segment{ID: 1, Last: 1}, make([]byte, 5000)))
 		assert.Equal(t, checks, reads.Load() == 0)
 		damage.Store(true)
-		assert.Error(t, a.Upload(t.Context(), &model.Segment{ID: 2, Last: 2}, []byte("whole")))
+		assert.Error(t, upload(t, a, &model.Segment{ID: 2, Last: 2}, []byte("whole")))
 	}
 }
 
@@ -155,7 +160,7 @@ func TestASuccessThatIsNotTheBucketsCountsForNothing(t *testing.T) {
 		server.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { _, _ = io.WriteString(w, text); return true })
 	}
 	answer("")
-	require.Error(t, a.Upload(t.Context(), &model.Segment{ID: 2, Last: 2}, []byte("whole")))
+	require.Error(t, upload(t, a, &model.Segment{ID: 2, Last: 2}, []byte("whole")))
 
 	for _, page := range []string{"<html>Down for maintenance</html>", "Down for maintenance"} {
 		answer(page)

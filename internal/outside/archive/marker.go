@@ -61,10 +61,7 @@ type State interface {
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
-	var unstamped error
-	if writes {
-		unstamped = errors.New("it was not tried")
-	}
+	var own stamper
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
 		before := inUse
 		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && !a.State.Split() && time.Since(worked) < watchInterval {
@@ -77,8 +74,9 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt, Stamp: a.Access().Stamp})
 			continue
 		}
-		if unstamped != nil {
-			unstamped = a.stamp(look)
+		var unstamped error
+		if writes {
+			unstamped = a.stamp(look, &own)
 		}
 		found := &model.ArchiveAccess{ID: id, Stamp: a.readStamp(look)}
 		cancel()

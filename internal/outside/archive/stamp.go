@@ -2,9 +2,12 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+
+	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
 // A copy of the prefix has the same marker. So each store writes a new stamp when it
@@ -14,8 +17,33 @@ const (
 	noStamp   = 1
 )
 
-func (a *Archive) stamp(ctx context.Context) error {
-	return a.Bucket.Put(ctx, stampName, fmt.Appendf(nil, "%016x\n", rand.Uint64()))
+// conditionTries outlast a passing fault, and end for a server that refuses the condition.
+const conditionTries = 8
+
+// stamper is a store's own stamp.
+type stamper struct {
+	text    []byte
+	written bool
+	tries   int
+}
+
+// stamp writes it once. It then tries to create it again, which shows whether the server has conditional writes.
+func (a *Archive) stamp(ctx context.Context, own *stamper) error {
+	if !own.written {
+		own.text = fmt.Appendf(nil, "%016x\n", rand.Uint64())
+		if err := a.Bucket.Put(ctx, stampName, own.text); err != nil {
+			return err
+		}
+		own.written, own.tries = true, conditionTries
+	}
+	if own.tries > 0 {
+		_, err := a.Bucket.Create(ctx, stampName, own.text)
+		a.conditional.Store(errors.Is(err, bucket.ErrExists))
+		if own.tries--; err == nil || a.conditional.Load() {
+			own.tries = 0
+		}
+	}
+	return nil
 }
 
 // readStamp sums what the prefix shows. Keys that may only get cannot tell a missing object from a fault, so none are told apart.

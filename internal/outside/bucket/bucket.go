@@ -42,6 +42,8 @@ var (
 	ErrDenied = errors.New(`the server answers "AccessDenied"`)
 	// ErrShort means that an object ends before the range that was asked for.
 	ErrShort = errors.New("the object is shorter than it was written")
+	// ErrExists means that Create has left an object as it was.
+	ErrExists = errors.New("the object exists")
 )
 
 const (
@@ -133,6 +135,8 @@ func (b *Bucket) failure(action, name string, err error) error {
 		err = ErrDenied
 	} else if answered(err, "InvalidRange") {
 		err = ErrShort
+	} else if answered(err, "PreconditionFailed") {
+		err = ErrExists
 	} else if refusal, ok := errors.AsType[smithy.APIError](err); ok { // its text may name accounts and keys, and health is public
 		err = fmt.Errorf("the server answers %.60q", refusal.ErrorCode())
 	}
@@ -141,26 +145,43 @@ func (b *Bucket) failure(action, name string, err error) error {
 
 // Put writes an object, of at most 5 GB, with its checksum. Readers see all of it or none.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
-	sum := md5.New() // the only checksum that all servers take
+	_, err := b.put(ctx, name, data, checksum(data), nil)
+	return b.failure("writing", name, err)
+}
+
+// Create is Put for a name that no object has. Some servers refuse the condition, and some ignore it.
+// Unless it has succeeded at once, a try may still be on its way.
+func (b *Bucket) Create(ctx context.Context, name string, data []byte) (atOnce bool, err error) {
+	answer, err := b.put(ctx, name, data, checksum(data), aws.String("*"))
+	if err != nil {
+		return false, b.failure("writing", name, err)
+	}
+	tries, _ := retry.GetAttemptResults(answer.ResultMetadata)
+	return len(tries.Results) == 1, nil
+}
+
+// checksum is the only one that all servers take.
+func checksum(data []byte) []byte {
+	sum := md5.New()
 	for part := range slices.Chunk(data, hashStep) {
 		work.Do(work.Upkeep, func() { sum.Write(part) })
 	}
-	return b.failure("writing", name, b.put(ctx, name, data, sum.Sum(nil)))
+	return sum.Sum(nil)
 }
 
 // RefusesDamage writes an object with a wrong checksum, and reports whether the server refused it for that.
 func (b *Bucket) RefusesDamage(ctx context.Context, name string) bool {
-	other := md5.Sum([]byte("sent"))
-	return answered(b.put(ctx, name, []byte("damaged"), other[:]), "BadDigest", "InvalidDigest")
+	_, err := b.put(ctx, name, []byte("damaged"), checksum([]byte("sent")), nil)
+	return answered(err, "BadDigest", "InvalidDigest")
 }
 
-func (b *Bucket) put(ctx context.Context, name string, data, sum []byte) error {
+func (b *Bucket) put(ctx context.Context, name string, data, sum []byte, ifNoneMatch *string) (*s3.PutObjectOutput, error) {
 	ctx, cancel := withDeadline(ctx, int64(len(data)))
 	defer cancel()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+	return b.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &b.name, Key: aws.String(b.prefix + name), Body: bytes.NewReader(data), ContentMD5: aws.String(base64.StdEncoding.EncodeToString(sum)),
+		IfNoneMatch: ifNoneMatch,
 	})
-	return err
 }
 
 // Get reads length bytes from an offset, or fewer where the object ends first.

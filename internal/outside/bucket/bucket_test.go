@@ -64,9 +64,32 @@ func checkContract(t *testing.T, endpoint string) {
 	assert.Equal(t, names, list(t, b, ""))
 	assert.Equal(t, []string{"owner"}, list(t, neighbour, ""))
 
+	checkPlug(t, neighbour)
+
 	_, err = open(t, endpoint, "s3://absent").Get(ctx, "owner", 0, 10)
 	require.Error(t, err)
 	assert.NotErrorIs(t, err, bucket.ErrNotFound, "a wrong bucket is not a lost object")
+}
+
+// checkPlug holds for every S3 server with conditional writes. It leaves "p/retired" plugged.
+func checkPlug(t *testing.T, b *bucket.Bucket) {
+	create := func(data string) error {
+		atOnce, err := b.Create(t.Context(), "p/retired", []byte(data))
+		assert.Equal(t, err == nil, atOnce)
+		return err
+	}
+	require.NoError(t, create("secret"))
+	require.ErrorIs(t, create(""), bucket.ErrExists)
+	require.NoError(t, b.Delete(t.Context(), "p/retired"))
+	require.NoError(t, create(""))
+	require.NoError(t, b.Purge(t.Context(), "p/", "q", everything))
+	require.ErrorIs(t, create("secret"), bucket.ErrExists)
+	_, err := b.Get(t.Context(), "p/retired", 0, 6)
+	require.ErrorIs(t, err, bucket.ErrShort)
+	for object, err := range b.List(t.Context(), "p/") {
+		require.NoError(t, err)
+		require.Zero(t, object.Size)
+	}
 }
 
 func TestContract(t *testing.T) { checkContract(t, fakebucket.Start(t).URL) }
@@ -121,6 +144,12 @@ func checkPurge(t *testing.T, endpoint string) {
 	assert.Equal(t, []string{"versioned/s/2-replaced", "versioned/s/2-replaced", "versioned/s/3-beyond"}, keys, "only deleted objects are touched")
 	assert.Len(t, left.DeleteMarkers, 1)
 	assert.Equal(t, []string{"s/2-replaced"}, list(t, b, "s/"))
+
+	checkPlug(t, b)
+	left, err = client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: aws.String(fakebucket.Name), Prefix: aws.String("versioned/p/")})
+	require.NoError(t, err)
+	require.Len(t, left.Versions, 1, "nothing is left under a plug")
+	assert.Zero(t, *left.Versions[0].Size)
 }
 
 func TestPurge(t *testing.T) { checkPurge(t, fakebucket.Start(t).URL) }

@@ -22,13 +22,14 @@ const Probe = ".probe"
 var errOtherVersions = errors.New("the server does not list versions as S3 does")
 
 type version struct {
-	name           string
-	id             *string
-	latest, marker bool
+	name                  string
+	id                    *string
+	latest, marker, empty bool
 }
 
 // Purge removes what a bucket with versioning has kept of the deleted objects whose names begin with start
 // and sort before end. Without an error, nothing is left of those that retired has picked from their names.
+// An empty object counts as deleted too, and stays, while the versions under it go.
 //
 // A listing alone proves nothing: SeaweedFS shows a version that is being written as an old one.
 func (b *Bucket) Purge(ctx context.Context, start, end string, retired func(names []string) ([]string, error)) error {
@@ -45,13 +46,13 @@ func (b *Bucket) Purge(ctx context.Context, start, end string, retired func(name
 	if err != nil && !answered(err, "NotImplemented") {
 		return b.failure("listing the versions of", start, err)
 	}
-	deleted := map[string]bool{}
+	hidden := map[string]bool{} // by a marker, and not only by an empty object
 	for _, v := range listed {
-		if v.marker && v.latest {
-			deleted[v.name] = true
+		if v.latest && (v.marker || v.empty) {
+			hidden[v.name] = hidden[v.name] || v.marker
 		}
 	}
-	names, err := retired(slices.Sorted(maps.Keys(deleted)))
+	names, err := retired(slices.Sorted(maps.Keys(hidden)))
 	if err != nil {
 		return err
 	}
@@ -61,6 +62,7 @@ func (b *Bucket) Purge(ctx context.Context, start, end string, retired func(name
 		// Even a latest version goes: SeaweedFS calls one from before versioning so, under a marker too.
 		switch _, unwanted := slices.BinarySearch(names, v.name); {
 		case !unwanted && (v.name != start+Probe || v.latest):
+		case v.empty && !hidden[v.name]:
 		case v.marker:
 			markers = append(markers, v)
 		default:
@@ -103,7 +105,7 @@ func (b *Bucket) listVersions(ctx context.Context, start, end string) (listed []
 		}
 		for _, m := range page.DeleteMarkers {
 			if wanted(m.Key) {
-				listed = append(listed, version{strings.TrimPrefix(*m.Key, b.prefix), m.VersionId, aws.ToBool(m.IsLatest), true})
+				listed = append(listed, version{strings.TrimPrefix(*m.Key, b.prefix), m.VersionId, aws.ToBool(m.IsLatest), true, false})
 			}
 		}
 		for _, v := range page.Versions {
@@ -112,7 +114,7 @@ func (b *Bucket) listVersions(ctx context.Context, start, end string) (listed []
 			case v.VersionId == nil && !aws.ToBool(v.IsLatest):
 				return nil, errOtherVersions
 			default:
-				listed = append(listed, version{strings.TrimPrefix(*v.Key, b.prefix), v.VersionId, aws.ToBool(v.IsLatest), false})
+				listed = append(listed, version{strings.TrimPrefix(*v.Key, b.prefix), v.VersionId, aws.ToBool(v.IsLatest), false, v.Size != nil && *v.Size == 0})
 			}
 		}
 		more := aws.ToBool(page.IsTruncated)

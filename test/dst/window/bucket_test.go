@@ -70,6 +70,8 @@ func (c client) Put(_ context.Context, name string, data []byte) error {
 	return c.store.interrupt("uploaded")
 }
 
+func (client) Create(context.Context, string, []byte) (bool, error) { return false, errRefused }
+
 func (client) Unanswered() bool { return false }
 
 func (client) RefusesDamage(context.Context, string) bool { return false }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -139,73 +140,105 @@ func TestAConsumerIsLedPastARottenObject(t *testing.T) {
 	harness.Subscribe(t, n.URL, saved[2].Seq).AwaitHead(t, w.author.DID, w.author.Head.Commit.String())
 }
 
-// lateUpload relays a record whose first upload is answered by a fault, and returns what applies that upload.
+// lateUpload relays a record whose first upload is answered by a fault, and returns what hands that upload to the server.
 func (w *world) lateUpload(server *fakebucket.Server, fault fakebucket.Fault) (secret []byte, apply func()) {
 	var taken atomic.Bool
-	var key string
+	var late *http.Request
 	bodies := make(chan []byte, 1)
 	server.SetFault(func(answer http.ResponseWriter, r *http.Request) bool {
+		if w.unconditional && fakebucket.LikeBackblaze(answer, r) {
+			return true
+		}
 		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, ".segment") || taken.Swap(true) {
 			return false
 		}
 		body, _ := io.ReadAll(r.Body) // a short one fails the check below
-		key = strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/")
+		late, _ = http.NewRequestWithContext(w.Context(), r.Method, server.URL+r.URL.RequestURI(), bytes.NewReader(body))
+		late.Header = r.Header.Clone()
 		bodies <- body
 		return fault(answer, r)
 	})
 	secret = w.send(1, 500)
 	w.eventually("the upload", func() bool { return len(bodies) > 0 })
-	body := <-bodies
-	require.True(w, bytes.Contains(body, secret))
+	require.True(w, bytes.Contains(<-bodies, secret))
 	return secret, func() {
-		_, err := server.Backend.PutObject(fakebucket.Name, key, map[string]string{}, bytes.NewReader(body), int64(len(body)), nil)
+		answer, err := http.DefaultClient.Do(late)
 		require.NoError(w, err)
+		require.NoError(w, answer.Body.Close())
+		require.Contains(w, []int{http.StatusOK, http.StatusPreconditionFailed}, answer.StatusCode)
 	}
+}
+
+// withoutConditions is withBucket for a server that has no conditional write.
+func (w *world) withoutConditions() *fakebucket.Server {
+	server := w.withBucket()
+	server.SetFault(fakebucket.LikeBackblaze)
+	w.unconditional = true
+	return server
 }
 
 var gatewayTimeout = fakebucket.Refuse(http.StatusGatewayTimeout, "GatewayTimeout")
 
-// requireErased applies a late upload once the erasure has done all else.
-func (w *world) requireErased(server *fakebucket.Server, secret []byte, apply func()) {
+func hang(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); return true }
+
+// erase calls meanwhile once the erasure has done all else, and is well into its minute's wait for an upload.
+func (w *world) erase(meanwhile func()) {
 	w.first.Do(w.T, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
 	since := time.Now()
 	w.await(func(c wire.Cluster) bool {
 		if !strings.Contains(c.Window.Erasing, "upload") {
 			since = time.Now()
 		}
-		return c.Window.Erased == 1 || time.Since(since) > 10*time.Second
+		return c.Window.Erased == 1 || time.Since(since) > 25*time.Second
 	})
-	apply()
+	meanwhile()
 	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
-	require.False(w, server.Holds(w.T, secret))
+}
+
+func (w *world) crash(n *harness.Node) {
+	n.Kill()
+	n.Start(w.T)
+	harness.AwaitHealth(w.T, n)
 }
 
 func TestAnErasureWaitsForAnUploadThatGotNoAnswer(t *testing.T) {
 	w := newWorld(t)
-	server := w.withBucket()
+	server := w.withoutConditions()
 	w.add()
 	secret, apply := w.lateUpload(server, gatewayTimeout)
-	w.requireErased(server, secret, apply)
+	w.erase(apply)
+	require.False(t, server.Holds(t, secret))
 }
 
 func TestAnErasureWaitsForTheUploadOfAKilledStore(t *testing.T) {
 	w := newWorld(t)
-	server := w.withBucket()
+	server := w.withoutConditions()
 	n := w.add()
-	secret, apply := w.lateUpload(server, func(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); return true })
-	n.Kill()
-	n.Start(t)
-	harness.AwaitHealth(t, n)
-	w.requireErased(server, secret, apply)
+	secret, apply := w.lateUpload(server, hang)
+	w.crash(n)
+	w.erase(apply)
+	require.False(t, server.Holds(t, secret))
 }
 
-func TestAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *testing.T) {
+func TestAnUploadThatArrivesAfterTheErasureIsRefused(t *testing.T) {
 	w := newWorld(t)
 	server := w.withBucket()
+	server.KeepVersions(t)
 	n := w.add()
+	secret, apply := w.lateUpload(server, hang)
+	w.crash(n)
+	w.erase(func() {})
+	n.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes") // a later sweep must not open the way again
+	apply()
+	require.False(t, server.Holds(t, secret))
+}
+
+func TestWithoutConditionsAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *testing.T) {
+	w := newWorld(t)
+	server := w.withoutConditions()
+	w.add()
 	secret, apply := w.lateUpload(server, gatewayTimeout)
-	n.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
-	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	w.erase(func() {})
 	apply()
 	var broken error
 	if server.Holds(t, secret) {
@@ -266,4 +299,37 @@ func TestAnEdgeThatMayOnlyGetIsLedPastAGoneSegment(t *testing.T) {
 	}))
 	edge := w.add("DRIFTWOOD_ROLES=edge", "AWS_ACCESS_KEY_ID=reader")
 	require.Regexp(t, `(?s)OutdatedCursor.*lost from every store.*commit`, edge.Do(t, "tail", "--cursor", "0", "-n", "1"))
+}
+
+func TestAWrongAnswerIsNotUploadedOverTheOnlyCopy(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	n := w.add()
+	isUpload := func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".segment")
+	}
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", isUpload))
+	saved, backup := w.save(3, 500), filepath.Join(t.TempDir(), "backup")
+	n.Do(t, "backup", backup)
+	server.SetFault(nil)
+	w.await(func(c wire.Cluster) bool { return archived(c) && c.Nodes[0].Stored == 0 })
+	w.destroy(n)
+	_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
+	require.NoError(t, err)
+
+	var garbled atomic.Bool
+	server.SetFault(func(answer http.ResponseWriter, r *http.Request) bool {
+		object, err := server.Backend.GetObject(fakebucket.Name, strings.TrimPrefix(r.URL.Path, "/"+fakebucket.Name+"/"), nil)
+		if err != nil || r.Header.Get("Range") != fmt.Sprint("bytes=0-", object.Size-1) || garbled.Swap(true) {
+			return false
+		}
+		answer.Header().Set("Content-Length", fmt.Sprint(object.Size))
+		_, _ = answer.Write(make([]byte, object.Size))
+		return true
+	})
+	n.Start(t)
+	w.await(func(c wire.Cluster) bool { return c.Window.Segments > 0 && c.Window.Archived == c.Window.Segments })
+	require.True(t, garbled.Load())
+	harness.AwaitHealth(t, n)
+	harness.RequireReplay(t, saved, n)
 }

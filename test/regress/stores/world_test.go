@@ -39,6 +39,8 @@ type world struct {
 	author    *atptest.Account
 	env       []string
 	first     *harness.Node
+	// unconditional is set if the bucket refuses conditional writes.
+	unconditional bool
 }
 
 // newWorld gives every node the variables, which unlike flags outlast a restart.

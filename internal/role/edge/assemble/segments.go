@@ -27,7 +27,7 @@ func (a *Assembler) ReadSegment(ctx context.Context, s *model.Segment, stores []
 			moved, absent := a.archive.Read(ctx, s, offset, length)
 			if absent == nil {
 				return moved, nil
-			} else if errors.Is(err, extent.ErrGone) && !errors.Is(absent, bucket.ErrNotFound) {
+			} else if errors.Is(err, extent.ErrGone) && !errors.Is(absent, bucket.ErrNotFound) && !errors.Is(absent, bucket.ErrShort) {
 				err = absent
 			}
 		}

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -30,6 +32,8 @@ type Archiving struct {
 	// A store that has made a request has ended the upload before it.
 	requests    uint64
 	lastRequest map[model.NodeID]uint64
+	unanswered  map[model.NodeID]request // the first since the last that has counted
+	doubted     map[model.NodeID][]model.Segment
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
 	fullAfter        uint64 // a full sweep with a higher number is wanted
@@ -45,13 +49,12 @@ type Archiving struct {
 func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
 	if a.lastRequest == nil {
-		a.lastRequest = map[model.NodeID]uint64{}
+		a.lastRequest, a.unanswered, a.doubted = map[model.NodeID]uint64{}, map[model.NodeID]request{}, map[model.NodeID][]model.Segment{}
 	}
 	a.requests++
+	a.doubted[r.Node] = r.Doubted
 	a.inUse = a.inUse || r.Archives
-	if !r.Unanswered {
-		a.lastRequest[r.Node] = a.requests
-	}
+	a.noteRequest(r, summary.Now)
 	a.leases.release(r.Node, summary.View, now)
 	if r.Archive == 0 {
 		return task
@@ -62,6 +65,9 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	}
 	a.uploadNext = task.Sweep != nil
 	if task.Sweep != nil {
+		if task.Sweep.Through == control.NoEnd && summary.View.Reached(model.Version5) {
+			task.Sweep.Doubted = a.doubtedAbove(summary.Bounds.Trimmed)
+		}
 		return task
 	}
 	for _, after := range []model.Seq{a.handedOut, 0} {
@@ -79,6 +85,24 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 		}
 	}
 	return task
+}
+
+type request struct {
+	number uint64
+	at     time.Duration
+}
+
+// noteRequest counts one that follows an unanswered upload once that has had its time, even if later ones get no answer either.
+func (a *Archiving) noteRequest(r *control.TaskRequest, now time.Duration) {
+	switch first, waits := a.unanswered[r.Node]; {
+	case !r.Unanswered:
+		a.lastRequest[r.Node] = a.requests
+		delete(a.unanswered, r.Node)
+	case !waits:
+		a.unanswered[r.Node] = request{a.requests, now}
+	case now-first.at > bucket.LateTime+MaxTick:
+		a.lastRequest[r.Node], a.unanswered[r.Node] = first.number, request{a.requests, now}
+	}
 }
 
 func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.Duration, now time.Time) *control.Sweep {
@@ -99,6 +123,13 @@ func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.
 	}
 	a.sweeps, a.sweptAt = a.sweeps+1, now
 	return &control.Sweep{Number: a.sweeps, Through: through}
+}
+
+func (a *Archiving) doubtedAbove(trimmed model.Seq) []model.Segment {
+	all := slices.Concat(slices.Collect(maps.Values(a.doubted))...)
+	all = slices.DeleteFunc(all, func(s model.Segment) bool { return s.Last <= trimmed })
+	slices.SortFunc(all, func(a, b model.Segment) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b model.Segment) bool { return a.ID == b.ID })
 }
 
 // Swept takes a sweep that has ended, or nil.

@@ -148,3 +148,24 @@ func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	require.Zero(t, step())
 	require.EqualValues(t, 1, step())
 }
+
+func TestLaterUploadsThatGetNoAnswerHoldUpNoErasure(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Store}}})
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	var archiving Archiving
+	step := func(elapsed time.Duration) uint64 {
+		w.apply(state.Command{Tick: &state.Tick{Elapsed: elapsed, Retention: time.Hour}})
+		erasure.Reported(1, 1, nil, nil)
+		archiving.Next(w, &control.TaskRequest{Node: 1, Unanswered: true}, time.Hour, time.Unix(1.8e9, 0))
+		return erasure.Step(w, &archiving, noVitals, 0)
+	}
+	require.Zero(t, step(0))
+	require.Zero(t, step(70*time.Second), "only a request from before the erasure has had its time")
+	require.Zero(t, step(59*time.Second))
+	require.EqualValues(t, 1, step(11*time.Second))
+}

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/outside/bucket"
+	"driftwood.example/driftwood/internal/system/work"
 )
 
 func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.NodeID) error {
@@ -20,13 +22,22 @@ func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.
 	if err != nil {
 		return err
 	}
+	// The bytes may be the archive's own answer, and are about to replace what it has.
+	if work.Do(work.Upkeep, func() { err = segment.Check(file) }); err != nil {
+		return fmt.Errorf("segment %d: %w", s.ID, err)
+	}
 	r.trace.leave()
-	return r.Archive.Upload(ctx, s, file)
+	first := r.doubts.add(s)
+	doubted, err := r.Archive.Upload(ctx, s, file)
+	if first && !doubted {
+		r.doubts.drop(func(other model.Segment) bool { return other.ID == s.ID })
+	}
+	return err
 }
 
 // sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.
 func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
-	objects, recent, err := r.list(ctx, sweep.Through)
+	objects, plugs, recent, err := r.list(ctx, sweep.Through)
 	if err != nil {
 		return err
 	}
@@ -48,7 +59,10 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 			deletes.Go(func() error { return r.Archive.Delete(deleting, &object) })
 		}
 	}
-	if err := deletes.Wait(); errors.Is(err, archive.ErrNotAlone) {
+	if err = deletes.Wait(); err == nil {
+		err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep))
+	}
+	if errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
 		sweep.Unfinished = true
 	} else if err != nil {
 		return err
@@ -64,19 +78,31 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	return unasked
 }
 
-func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model.Segment, recent []control.Written, err error) {
+// list counts a plug among the objects only for a sweep of what has expired.
+func (r *Rewriter) list(ctx context.Context, through model.Seq) (objects []model.Segment, plugs []model.ExtentID, recent []control.Written, err error) {
 	for object, err := range r.Archive.List(ctx) {
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		if object.Last > through {
 			break
 		}
-		if objects = append(objects, object.Segment); time.Since(object.Modified) < archive.RivalTime {
+		if object.IsPlug() && through == control.NoEnd {
+			plugs = append(plugs, object.ID)
+		} else if objects = append(objects, object.Segment); time.Since(object.Modified) < archive.RivalTime {
 			recent = append(recent, control.Written{ID: object.ID, At: object.Modified})
 		}
 	}
-	return objects, recent, nil
+	return objects, plugs, recent, nil
+}
+
+// plug stops the late uploads of the doubted segments that are retired, unless their names are taken.
+func (r *Rewriter) plug(ctx context.Context, doubted []model.Segment, taken []model.ExtentID) error {
+	retired, err := r.unused(ctx, slices.DeleteFunc(slices.Clone(doubted), func(s model.Segment) bool { return slices.Contains(taken, s.ID) }))
+	for i := 0; i < len(retired) && err == nil; i++ {
+		err = r.Archive.Plug(ctx, &retired[i])
+	}
+	return err
 }
 
 // unused asks the leader which of the objects no segment uses.

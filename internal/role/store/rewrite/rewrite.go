@@ -51,15 +51,17 @@ type Rewriter struct {
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
 	Log        *slog.Logger
-	// TraceFile is made while an upload is under way.
-	TraceFile string
+	// TraceFile is made while an upload is under way, and DoubtsDir names those that may still arrive.
+	TraceFile, DoubtsDir string
 
-	trace trace
+	trace  trace
+	doubts doubts
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
 	r.trace.inherit(r.TraceFile)
+	r.doubts.load(r.DoubtsDir)
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -77,6 +79,8 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			access := r.Archive.Access()
 			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
 			request.Stamp, request.Unanswered = access.Stamp, r.trace.settle(r.Archive.Unanswered())
+			beatReply, _ := r.Control.LastReply()
+			request.Doubted = r.doubts.above(beatReply.Bounds.Trimmed)
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)

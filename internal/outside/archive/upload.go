@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/bucket"
+)
+
+// A server may apply a write long after the client has given it up, and so bring back a segment that was erased. Where it
+// has conditional writes, an upload only creates its object. It then fails on the segment itself, or on a plug in its place.
+
+const (
+	checkStep  = 8 << 20
+	checkedEnd = 4096
+)
+
+var errOtherBytes = errors.New("it came back with other bytes than were written")
+
+// Upload returns once the bucket is known to have the same bytes. Since reading is dear, it reads
+// only their end back from a bucket that has shown that it checks them itself. That proves who answered.
+// It reports whether a try may still arrive that Plug would stop.
+func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) (doubted bool, err error) {
+	if why := a.Access().Unstamped; why != "" {
+		return false, errors.New(why)
+	}
+	from := 0
+	if a.refusesDamage.Load() || a.Bucket.RefusesDamage(ctx, a.folder()+bucket.Probe) {
+		a.refusesDamage.Store(true)
+		from = max(len(file)-checkedEnd, 0)
+	}
+	if !a.conditional.Load() {
+		return false, a.overwrite(ctx, s, file, from)
+	}
+	atOnce, err := a.Bucket.Create(ctx, a.name(s), file)
+	if err == nil {
+		err = a.compare(ctx, s, file, from)
+	} else if errors.Is(err, bucket.ErrExists) {
+		if err = a.compare(ctx, s, file, 0); errors.Is(err, errOtherBytes) || errors.Is(err, bucket.ErrShort) {
+			err = a.overwrite(ctx, s, file, from)
+		}
+	}
+	return !atOnce || err != nil, err
+}
+
+func (a *Archive) overwrite(ctx context.Context, s *model.Segment, file []byte, checkFrom int) error {
+	if err := a.Bucket.Put(ctx, a.name(s), file); err != nil {
+		return err
+	}
+	return a.compare(ctx, s, file, checkFrom)
+}
+
+func (a *Archive) compare(ctx context.Context, s *model.Segment, file []byte, offset int) error {
+	for want := range slices.Chunk(file[offset:], checkStep) {
+		got, err := a.Read(ctx, s, uint32(offset), uint32(len(want)))
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(got, want) {
+			return fmt.Errorf("%s%s: %w", a.Bucket, a.name(s), errOtherBytes)
+		}
+		offset += len(want)
+	}
+	return nil
+}
+
+// Plug puts an empty object where a retired segment was, if that stops its late uploads. It gives bucket.ErrExists if one has come first.
+func (a *Archive) Plug(ctx context.Context, s *model.Segment) error {
+	if !a.conditional.Load() {
+		return nil
+	} else if !a.Lease.Alone() {
+		return ErrNotAlone
+	}
+	_, err := a.Bucket.Create(ctx, a.name(s), nil)
+	return err
+}
+
+// IsPlug tells one from a segment.
+func (o Object) IsPlug() bool { return o.Size == 0 }
