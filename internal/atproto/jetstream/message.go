@@ -4,6 +4,7 @@ package jetstream
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -29,11 +30,11 @@ type Event struct {
 	spare       int
 }
 
-// Load takes a canonical frame, with or without proofs, and returns how many
+// Load takes a canonical frame, with or without proofs, and any aside, and returns how many
 // messages it has. Micros is the time of the first.
-func (e *Event) Load(frame []byte, seq, micros int64) (messages int, err error) {
+func (e *Event) Load(frame, aside []byte, seq, micros int64) (messages int, err error) {
 	e.frame, e.seq, e.micros, e.repeated, e.spare = frame, seq, micros, 0, event.SpareJSONBytes
-	if err := e.view.Load(frame); err != nil {
+	if err := cmp.Or(e.view.Load(frame), e.view.AddAside(aside)); err != nil {
 		return 0, err
 	}
 	if len(e.view.Ops) > 0 {

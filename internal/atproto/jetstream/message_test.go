@@ -29,9 +29,9 @@ func canonical(tb testing.TB, frame []byte) (whole, stripped []byte) {
 func messages(t *testing.T, frame []byte) (texts []string) {
 	whole, stripped := canonical(t, frame)
 	var with, without Event
-	count, err := with.Load(whole, 7, 1000)
+	count, err := with.Load(whole, nil, 7, 1000)
 	require.NoError(t, err)
-	_, err = without.Load(stripped, 7, 1000)
+	_, err = without.Load(stripped, nil, 7, 1000)
 	require.NoError(t, err)
 	for i := range count {
 		texts = append(texts, string(with.Append(nil, i)))
@@ -107,7 +107,7 @@ func sampleWriter(tb testing.TB) func() {
 	var out []byte
 	return func() {
 		for _, frame := range frames {
-			count, _ := e.Load(frame, 7, 1000)
+			count, _ := e.Load(frame, nil, 7, 1000)
 			for i := range count {
 				out = e.Append(out[:0], i)
 			}
@@ -133,7 +133,7 @@ func TestTheSyncThatStandsForACommitGivesItsRecordsFirst(t *testing.T) {
 	sync := slices.Concat(before[:slot], event.AppendSeq(nil, 7), before[slot:])
 
 	var e Event
-	count, err := e.Load(sync, 7, 1000)
+	count, err := e.Load(sync, nil, 7, 1000)
 	require.NoError(t, err)
 	require.Equal(t, 3, count)
 	for i, want := range messages(t, frame) {

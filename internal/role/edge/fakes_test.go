@@ -41,7 +41,13 @@ type loggedEvent struct {
 }
 
 func (e loggedEvent) frame() []byte {
-	return slices.Concat(e.Before, event.AppendSeq(nil, e.seq), e.After)
+	after, _ := event.CutAside(e.Before, e.After)
+	return slices.Concat(e.Before, event.AppendSeq(nil, e.seq), after)
+}
+
+func (e loggedEvent) aside() []byte {
+	_, aside := event.CutAside(e.Before, e.After)
+	return aside
 }
 
 func newFakeLog(net *rpc.Network) *fakeLog {
@@ -200,7 +206,7 @@ func (l *fakeLog) order(record model.OrderRecord) model.OrderRecord {
 		stored, rest, _ = rest.Next()
 		if i >= record.Skip {
 			l.bounds.Head++
-			l.events = append(l.events, loggedEvent{l.bounds.Head, stored})
+			l.events = append(l.events, loggedEvent{l.bounds.Head, stored.WithSince(record.Since)})
 		}
 	}
 	l.records = append(l.records, record)

@@ -96,6 +96,9 @@ func (w *world) bustle(tb testing.TB, batches int) {
 			frames = append(frames, w.commit(someone(), 3, 150_000))
 		}
 		w.emit(tb, frames...)
+		if i%5 == 3 {
+			w.log.order(model.OrderRecord{Inline: payloadOf(tb, w.commit(someone(), 2, 300)), Count: 1, Since: model.AsPlainSync})
+		}
 	}
 }
 
@@ -120,7 +123,7 @@ func parseRecord(tb testing.TB, text []byte) record {
 func (w *world) records(tb testing.TB, after model.Seq) (all []record) {
 	var e jetstream.Event
 	for _, logged := range w.log.since(after) {
-		count, err := e.Load(logged.frame(), logged.seq, testTimes.Micros(logged.seq))
+		count, err := e.Load(logged.frame(), logged.aside(), logged.seq, testTimes.Micros(logged.seq))
 		require.NoError(tb, err)
 		for i := range count {
 			all = append(all, parseRecord(tb, e.Append(nil, i)))

@@ -220,6 +220,8 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 	}
 	if named >= 0 && !a.taken[named] {
 		h.judgeOpsOfSync(a, a.sent[named], d)
+	} else if d.Ops != 0 && (named < 0 || a.sent[named].Ops != d.Ops) {
+		h.blame(Chain, a, "the #sync at seq %d has ops that no host sent with it", d.Seq)
 	}
 	if bridges {
 		c.bridged = append(c.bridged, bridge, revs{d.Rev - 1, d.Rev})
@@ -231,7 +233,7 @@ func (h *history) judgeSync(a *account, c *chain, d *delivery) {
 // judgeOpsOfSync judges a #sync that stands in the place of a commit. Behind a gap, the relay had that commit whole.
 func (h *history) judgeOpsOfSync(a *account, sent *record.Event, d *delivery) {
 	switch {
-	case d.Ops == sent.Ops:
+	case d.Ops == sent.Ops || d.erased:
 	case d.Ops != 0:
 		h.blame(Chain, a, "the #sync at seq %d has other ops than its host sent", d.Seq)
 	case sent.Verdict == record.Must && a.isOwed(sent):

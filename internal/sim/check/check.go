@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -101,6 +102,8 @@ type Input struct {
 	HostClocks map[uint32]int64
 	// Records holds every consumer, and the final replays.
 	Records []*consumer.Record
+	// SyncLines holds what the records feed gave, after the run, at the seqs of UnwitnessedSyncs.
+	SyncLines map[int64][]frame.Line
 	// Crawled is when the relay was told of the hosts, and Start is time zero of the load.
 	Crawled, Start int64
 	// Outages are the times when the whole relay was down.

@@ -22,6 +22,8 @@ type delivery struct {
 	arrived int64
 	// source is the host's event that it carries, and nil for the relay's own.
 	source *record.Event
+	// erased is set for a #sync that was redacted before its ops were read.
+	erased bool
 }
 
 // history is the feed as the witnesses saw it, in seq order, beside the ledger.
@@ -64,6 +66,7 @@ func newHistory(in Input, findings *Findings) *history {
 			findings.Add(SameBytes, "seq %d is in two shards", h.events[i].Seq)
 		}
 	}
+	h.addOpsOfSyncs()
 	return h
 }
 

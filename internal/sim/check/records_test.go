@@ -16,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -236,12 +237,15 @@ func TestACatchUpEndsWithinASecondOfTheHead(t *testing.T) {
 func TestTheSyncBehindAGapMustBringItsCommitsRecords(t *testing.T) {
 	const at = 2
 	for name, c := range map[string]struct {
-		inFrame, inLines bool
-		want             check.Rule
+		inFrame, inLines, fetched bool
+		want                      check.Rule
 	}{
-		"both feeds":      {true, true, ""},
-		"the frame alone": {true, false, check.Records},
-		"neither":         {false, false, check.ThrownAway},
+		"both feeds":             {true, true, false, ""},
+		"the frame alone":        {true, false, false, check.Records},
+		"the records feed alone": {false, true, false, ""},
+		"neither":                {false, false, false, check.ThrownAway},
+		"read after the run":     {false, true, true, ""},
+		"lacking after the run":  {false, false, true, check.ThrownAway},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -257,7 +261,12 @@ func TestTheSyncBehindAGapMustBringItsCommitsRecords(t *testing.T) {
 			if !c.inLines {
 				lines = without(2*at, 2*at+2)(lines)
 			}
-			rules, _ := w.judge(heard(recordsWitness, lines))
+			others := []*consumer.Record{heard(recordsWitness, lines)}
+			if c.fetched {
+				w.syncLines = map[int64][]frame.Line{at + 1: slices.DeleteFunc(others[0].Lines, func(line frame.Line) bool { return line.Seq != at+1 })}
+				others = nil
+			}
+			rules, _ := w.judge(others...)
 			assertRules(t, c.want, rules)
 		})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"driftwood.example/driftwood/internal/sim/check"
 	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/frame"
 	"driftwood.example/driftwood/internal/sim/record"
 	"driftwood.example/driftwood/internal/sim/scenario"
 )
@@ -33,6 +34,8 @@ type event struct {
 
 // world is a correct run for tests to break: one account on one host commits once a second.
 type world struct {
+	syncLines map[int64][]frame.Line
+
 	t          *testing.T
 	scenario   *scenario.Scenario
 	ledger     record.Ledger
@@ -142,7 +145,7 @@ func (w *world) judge(others ...*consumer.Record) (rules []check.Rule, m check.M
 	var findings check.Findings
 	m = check.Judge(check.Input{
 		Ledger: &ledger, HostClocks: map[uint32]int64{0: w.hostClock}, Records: append(others, witness),
-		Start: start, Outages: w.outages, Strikes: w.strikes, Disturbed: w.disturbed, Censuses: w.censuses, Memory: w.memory, Redactions: w.redactions, Scenario: w.scenario,
+		Start: start, Outages: w.outages, Strikes: w.strikes, Disturbed: w.disturbed, Censuses: w.censuses, Memory: w.memory, SyncLines: w.syncLines, Redactions: w.redactions, Scenario: w.scenario,
 	}, &findings)
 	for _, v := range findings.Violations() {
 		rules = append(rules, v.Rule)

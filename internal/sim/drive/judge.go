@@ -49,6 +49,8 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	in.Memory = r.meter.bySecond()
 	r.judgeHostStatus(ctx, in.Ledger)
 	consumers := slices.Concat(pools...)
+	in.Records = consumers
+	r.fetchSyncLines(ctx, &in)
 	readers, replays, err := r.replay(ctx, consumers)
 	if err != nil {
 		return nil, err

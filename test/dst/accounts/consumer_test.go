@@ -68,8 +68,8 @@ func (c *consumer) read(asked time.Duration) {
 		}
 		for _, stored := range c.stored[r.Location][r.Skip:][:r.Count] {
 			f := *stored
-			if r.Since == model.AsSync {
-				f.Kind, f.own = event.Sync, true
+			if r.Since >= model.AsPlainSync {
+				f.Kind, f.own = event.Sync, f.own || f.Kind == event.Commit
 			} else if r.Since != 0 && !c.sabotage.sinceNotFilled {
 				f.Since = r.Since
 				c.tally["since filled"]++

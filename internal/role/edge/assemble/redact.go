@@ -118,7 +118,8 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}
-	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), ev.After))
+	after, _ := event.CutAside(ev.Before, ev.After)
+	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
 	if err != nil {
 		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
 	}

@@ -25,6 +25,8 @@ type Block struct {
 
 	// The rest does not travel between edges.
 	Data []byte `cbor:"-"`
+	// AsideBytes at the end of Data belong to no message.
+	AsideBytes int64 `cbor:"-"`
 	// Events has an entry for each message, and one of no length for an event that has none.
 	Events []Event `cbor:"-"`
 	// Seen is when this edge learnt of the events from the live feed. It is zero for history.

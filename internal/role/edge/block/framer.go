@@ -15,6 +15,7 @@ import (
 type Framer struct {
 	data   bytes.Buffer
 	events []Event
+	asides []byte
 }
 
 var framers = sync.Pool{New: func() any { return new(Framer) }}
@@ -41,12 +42,18 @@ func (f *Framer) Add(ev Event, op ws.OpCode, deflated bool, parts ...[]byte) {
 // AddFrame appends a stored event with its seq. It is a visit, and never fails.
 func (f *Framer) AddFrame(ev segment.Event) error {
 	var seq [16]byte
-	f.Add(Event{Seq: ev.Seq, Time: ev.Time, ShardKey: ev.ShardKey, Micros: ev.Wall}, ws.OpBinary, false, ev.Before, event.AppendSeq(seq[:0], ev.Seq), ev.After)
+	after, aside := event.CutAside(ev.Before, ev.After)
+	if len(aside) > 0 {
+		f.asides = appendAside(f.asides, ev.Seq, aside)
+	}
+	f.Add(Event{Seq: ev.Seq, Time: ev.Time, ShardKey: ev.ShardKey, Micros: ev.Wall}, ws.OpBinary, false, ev.Before, event.AppendSeq(seq[:0], ev.Seq), after)
 	return nil
 }
 
 // Finish returns a block like head that has the messages.
 func (f *Framer) Finish(head Block) *Block {
+	f.data.Write(f.asides)
+	head.AsideBytes, f.asides = int64(len(f.asides)), nil
 	head.Data, head.Events = bytes.Clone(f.data.Bytes()), slices.Clone(f.events)
 	f.data.Reset()
 	f.events = f.events[:0]

@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -24,7 +25,7 @@ const seqKey = "\x63seq"
 func (b *Block) Pack(cover model.Cover) (Packed, error) {
 	encoder := encoders.Get().(*segment.Encoder)
 	defer encoders.Put(encoder)
-	field := []byte(seqKey)
+	field, asides := []byte(seqKey), b.Asides()
 	for i, ev := range b.Events {
 		if !cover.Has(ev.ShardKey) {
 			continue
@@ -38,6 +39,9 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 			return Packed{}, fmt.Errorf("the frame at seq %d does not hold its seq", ev.Seq)
 		}
 		stored := model.StoredEvent{Before: frame[:at+len(seqKey)], After: frame[at+len(field):], ShardKey: ev.ShardKey}
+		if aside := asides[ev.Seq]; aside != nil {
+			stored.After = slices.Concat(stored.After, aside)
+		}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
 	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros}}

@@ -93,7 +93,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 	if form.V2 {
 		write = w.event.AppendV2
 	}
-	read, written := 0, 0
+	read, written, asides := 0, 0, source.Asides()
 	for i := source.FirstAbove(after); i < len(source.Events); i++ {
 		ev := source.Events[i]
 		if written >= fullRecords {
@@ -101,7 +101,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			break
 		}
 		w.slot, read = w.slot.Renew(), read+len(source.Frame(i))
-		messages, err := w.event.Load(source.Frame(i), ev.Seq, ev.Micros)
+		messages, err := w.event.Load(source.Frame(i), asides[ev.Seq], ev.Seq, ev.Micros)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}

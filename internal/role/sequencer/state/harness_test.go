@@ -168,7 +168,7 @@ func (r *rig) feed() (events []string) {
 			switch stored := r.labels[storage.Spot{Location: record.Location, Index: record.Skip + i}]; {
 			case record.Inline != nil:
 				events = append(events, r.ownLabel(record.Inline))
-			case record.Since == model.AsSync:
+			case record.Since >= model.AsPlainSync:
 				events = append(events, stored+" as sync")
 			default:
 				events = append(events, stored)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
@@ -175,7 +176,9 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	switch {
 	case breaks && c.Kind == model.ClaimCommit && m.Reached(model.Version3):
 		at.Width = cmp.Or(at.Width, event.MaxOps) + 1 // the records feed gives its ops and then the break
-		m.storage.SequenceWithSince(at, model.AsSync)
+		m.storage.SequenceWithSince(at, m.syncLayout())
+	case c.Kind == model.ClaimSync && at.Width > 1 && m.Reached(model.Version5): // ingest made it of a commit
+		m.storage.SequenceWithSince(at, model.AsPlainSync)
 	case m.fillsSince(c) && a.hasHead():
 		m.storage.SequenceWithSince(at, a.Head.Rev)
 	default:
@@ -188,6 +191,13 @@ func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
 	if !a.LastCommit.sameStream(c) || c.HostSeq > a.LastCommit.Seq {
 		a.LastCommit = sightingOf(c)
 	}
+}
+
+func (m *Machine) syncLayout() tid.TID {
+	if m.Reached(model.Version5) {
+		return model.AsPlainSync
+	}
+	return model.AsSync
 }
 
 func sightingOf(c *model.Claim) sighting {
