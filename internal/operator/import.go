@@ -30,7 +30,7 @@ type hostsImport struct {
 	Source               string `arg:"" name:"file-or-url" help:"A list of hosts, - for standard input, or a relay's URL."`
 	OldAdminPasswordFile string `type:"existingfile" placeholder:"FILE" help:"Read that relay's admin password here, not from DRIFTWOOD_OLD_ADMIN_PASSWORD."`
 	DryRun               bool   `env:"-" help:"Print the summary, and change nothing."`
-	Yes                  bool   `env:"-" help:"Go on after the summary of a relay's settings."`
+	Yes                  bool   `env:"-" help:"Go on after the summary of what another relay has."`
 }
 
 func (*hostsImport) Help() string {
@@ -44,10 +44,13 @@ func (c *hostsImport) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing was imported from %s: %w", c.Source, err)
 	}
 	summary := summarize(found)
-	if c.DryRun || (withSettings && !c.Yes) {
+	if c.DryRun || (c.fromRelay() && !c.Yes) {
 		err := c.show(summary, summary.rows(withSettings)...)
 		if err == nil && !c.DryRun {
 			err = errors.New("nothing was imported yet: to import all this, add --yes")
+			if !withSettings {
+				err = fmt.Errorf("%w; for that relay's cursors, takedowns and limits too, set %s", err, oldPasswordVariable)
+			}
 		}
 		return err
 	}
@@ -139,8 +142,10 @@ func (c *hostsImport) apply(ctx context.Context, found wire.Import) (wire.Import
 	return total, nil
 }
 
+func (c *hostsImport) fromRelay() bool { return strings.Contains(c.Source, "://") }
+
 func (c *hostsImport) read(ctx context.Context) (found wire.Import, withSettings bool, err error) {
-	if strings.Contains(c.Source, "://") {
+	if c.fromRelay() {
 		return c.readRelay(ctx)
 	}
 	file := os.Stdin

@@ -82,6 +82,7 @@ func TestIndigosLimitOfZeroAdmitsNobody(t *testing.T) {
 	host := decode[[]wire.Host](t, n, "hosts", "list")[0]
 	require.Equal(t, []int64{wire.Nobody, 1}, []int64{host.AccountLimit, host.Held})
 	require.Contains(t, n.Do(t, "hosts", "limits"), "nobody")
+	awaitOutput(t, n, "newer ones are held", "hosts", "list", "--status=throttled")
 
 	n.Do(t, "hosts", "limit", alice.host.Name, "--accounts=0")
 	harness.Subscribe(t, n.URL, 0).AwaitHead(t, alice.DID, alice.Head.Commit.String())
@@ -101,7 +102,7 @@ func TestImportWaitsForANodeThatHasJustStarted(t *testing.T) {
 	t.Cleanup(relay.Close)
 	old := newIndigo(t, map[string]string{"/xrpc/com.atproto.sync.listHosts": `{"hosts":[{"hostname":"pds.example.com"}]}`})
 
-	output, err := harness.Run(t, []string{"DRIFTWOOD_ADMIN_PASSWORD=new"}, "hosts", "import", old, "--url", relay.URL)
+	output, err := harness.Run(t, []string{"DRIFTWOOD_ADMIN_PASSWORD=new"}, "hosts", "import", old, "--yes", "--url", relay.URL)
 	require.NoError(t, err)
 	require.Contains(t, output, "added 1 hosts")
 }

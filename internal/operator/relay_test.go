@@ -127,7 +127,9 @@ func TestImportStartsHostsAtTheirNewestEvent(t *testing.T) {
 	require.NoError(t, os.WriteFile(file, []byte(alice.host.URL+"\r\n"+bob.host.Name), 0o600))
 	old.Do(t, "hosts", "ban", bob.host.Name)
 	require.Equal(t, wire.Imported{Added: 1, Skipped: 1, Invalid: []string{}}, decode[wire.Imported](t, old, "hosts", "import", file))
-	require.Equal(t, wire.Imported{Added: 1, Skipped: 1, Invalid: []string{}}, decode[wire.Imported](t, fresh, "hosts", "import", old.URL))
+	_, err := fresh.Try(t, "hosts", "import", old.URL)
+	require.ErrorContains(t, err, "nothing was imported yet")
+	require.Equal(t, wire.Imported{Added: 1, Skipped: 1, Invalid: []string{}}, decode[wire.Imported](t, fresh, "hosts", "import", old.URL, "--yes"))
 	require.Equal(t, bob.host.Name, decode[[]wire.Host](t, fresh, "hosts", "list", "--status=banned")[0].Hostname)
 
 	awaitOutput(t, fresh, "is connected", "explain", alice.host.Name)

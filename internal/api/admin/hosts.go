@@ -46,7 +46,7 @@ func describeHost(h control.HostInfo, view *model.View) wire.Host {
 		LastRefusal: wire.Refusal{At: refusal.At.UTC(), DID: refusal.DID, Reason: refusal.Reason},
 	}
 	if h.Status == control.HostThrottled {
-		host.Problem = h.Report.Throttle.String()
+		host.Problem = h.WhyThrottled()
 	}
 	if h.Status == control.HostOffline {
 		host.Problem, host.NextDial = h.Report.Problem, h.Report.NextDial.UTC()

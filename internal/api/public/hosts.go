@@ -51,7 +51,7 @@ func getHostStatus(c *web.Call) any {
 	case h.Report.Unreadable():
 		answer.Problem = "its frames cannot be read: " + refusal.Reason
 	default:
-		answer.Problem = h.Report.Throttle.String()
+		answer.Problem = h.WhyThrottled()
 	}
 	return answer
 }
