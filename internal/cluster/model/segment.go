@@ -21,7 +21,7 @@ type Segment struct {
 	Archived   bool   `cbor:",omitempty"` // it is in the archive, and not on the stores
 	// SkipsLost is set if an operator has given up events of this very file.
 	SkipsLost bool `cbor:",omitempty"`
-	// FileLast is set if this is only a run of a file's events, and is the last seq in the file.
+	// FileLast is set if this is only a run of a file's events, and is the Last of the whole file.
 	FileLast Seq `cbor:",omitempty"`
 	// Contents is zero until the file is written.
 	Contents

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -203,4 +204,32 @@ func TestAnErasureInABackupLeavesTheLaterEventsFiles(t *testing.T) {
 		w.start(n)
 		w.requireGoesOn(saved)
 	})
+}
+
+func TestAnObjectWhoseLastEventsWereGivenUpIsReadAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, append(archiveEnv(fakebucket.Start(t)), slowRewrite)...).found()
+	n := w.nodes[0]
+	saved, backup := w.flow(n), w.backup()
+	w.restart()
+	sound := w.files(n)
+	w.flow(n)
+	w.stop(n)
+	for _, file := range w.files(n) {
+		if !slices.Contains(sound, file) {
+			require.NoError(t, os.Remove(file))
+		}
+	}
+	w.with("DRIFTWOOD_REWRITE_AFTER=15s").start(n) // so that one segment has both parts
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
+	n.Do(t, "cluster", "skip-lost", "--yes")
+	w.awaitFiles(allArchived)
+
+	w.with(quickRewrite).goBack(n, backup)
+	w.start(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool {
+		require.Zero(t, c.Window.Lost)
+		return allArchived(c)
+	})
+	w.requireGoesOn(saved)
 }

@@ -68,7 +68,7 @@ func (a *Assembler) readIndex(ctx context.Context, s *model.Segment, stores []mo
 		return nil, nil, err
 	}
 	index, err := segment.ParseIndex(start)
-	if err == nil && (index.Size != s.Size || (len(s.Lost) == 0 && index.FindSeq(max(s.Last, s.FileLast)) != len(index.Blocks)-1)) {
+	if err == nil && (index.Size != s.Size || !endsAsStated(index, s)) {
 		err = fmt.Errorf("%w: another is in its place", segment.ErrCorrupt)
 	} else if err == nil {
 		a.indexes.Add(s.ID, index)
@@ -125,4 +125,10 @@ func (a *Assembler) matching(ctx context.Context, s *model.Segment, stores []mod
 	}
 	blocks, err := index.Matching(start[index.Keys.Offset:], wanted)
 	return index, blocks, inSegment(s, err)
+}
+
+// endsAsStated allows for given-up events at the end, which an orphan's row does not list.
+func endsAsStated(index *segment.Index, s *model.Segment) bool {
+	last := len(index.Blocks) - 1
+	return len(s.Lost) > 0 || index.FindSeq(s.Last) <= last && index.FindSeq(max(s.Last, s.FileLast)) >= last
 }

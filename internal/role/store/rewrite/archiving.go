@@ -146,6 +146,9 @@ func (r *Rewriter) describe(ctx context.Context, object *model.Segment) (runs []
 		runs, err = segment.Runs(object.ID, object.Size, func(span segment.Span) ([]byte, error) {
 			return r.Archive.Read(ctx, object, span.Offset, span.Length)
 		})
+		for i := range runs {
+			runs[i].FileLast = object.Last // its name, which is above its last event if the rest were given up
+		}
 		if !errors.Is(err, segment.ErrCorrupt) && !errors.Is(err, bucket.ErrNotFound) {
 			return runs, file, err
 		}
