@@ -6,6 +6,6 @@
 
 **Cause.** It never asked the voters that it knew.
 
-**Fix.** It asks every member that its folder or its state names, and any node that follows a leader lets an old state start. Only `--join` addresses must answer, since former members are mostly lost.
+**Fix.** It asks every member that its folder or its state names, and any node that follows a leader lets an old state start. Only `--join` addresses must answer, since former members are mostly lost. [M34](bug-M34-silent-former-voters.md) added the last voters.
 
 **Test.** `TestTheOnlySeedAsksTheVotersThatItKnew` fails at afaf386.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -36,9 +37,10 @@ type greeting struct {
 	Version  model.ClusterVersion
 	FirstSeq model.Seq `cbor:",omitempty"` // its flag
 	Standing founding.Standing
-	// Restored are the addresses of the restored nodes that it knows of, and Seen is its highest seq. Only such a node is told them.
-	Restored []string  `cbor:",omitempty"`
-	Seen     model.Seq `cbor:",omitempty"`
+	// Restored are the addresses of the restored nodes that it knows of, Seen is its highest seq, and Stores are those of its record. Only such a node is told them.
+	Restored []string           `cbor:",omitempty"`
+	Seen     model.Seq          `cbor:",omitempty"`
+	Stores   []consensus.Member `cbor:",omitempty"`
 	err      error
 }
 
@@ -80,7 +82,7 @@ func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, 
 	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq}
 	var restored []string
 	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
-		g.Restored, g.Seen = restored, n.highestSeen()
+		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores
 	}
 	return g, n.admit(caller.Version)
 }

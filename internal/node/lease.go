@@ -47,7 +47,7 @@ func (n *Node) awaitLaterHistory(ctx context.Context) {
 		return p.Kind == founding.Current || p.Kind == founding.Unstated && p.ID != 0
 	}
 	for answer := range n.archive.AskLater(ctx, n.dir.Record().Jumped) {
-		if peers, _ := n.askPeers(ctx, false); slices.ContainsFunc(peers, current) { // the voters then judge its state
+		if peers, _, _ := n.askPeers(ctx, false); slices.ContainsFunc(peers, current) { // the voters then judge its state
 			return
 		}
 		changed, skip := e.hold(laterHistoryReasons[answer])

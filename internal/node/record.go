@@ -3,31 +3,44 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 // recordView keeps in the folder what the next start must know before it hears from the cluster.
 func (n *Node) recordView(ctx context.Context) error {
+	began, absent := time.Now(), slices.Clone(n.dir.Record().Stores)
 	return n.onChange(ctx, time.Second, func() error {
 		beatReply, led := n.control.LastReply()
 		if !led {
 			return nil // the view may come from a voter whose disk is old
 		}
 		view := n.control.View()
-		var voters []consensus.Member
+		var voters, stores []consensus.Member
 		for _, member := range view.Nodes {
 			if member.Voter {
 				voters = append(voters, consensus.Member{ID: member.ID, Addr: member.Addr})
 			}
+			if member.HasFiles() && !member.WrittenOff {
+				stores = append(stores, consensus.Member{ID: member.ID, Addr: member.Addr})
+			}
+		}
+		absent = slices.DeleteFunc(absent, func(m consensus.Member) bool {
+			return slices.ContainsFunc(view.Nodes, func(member model.Node) bool { return member.ID == m.ID || member.Addr == m.Addr })
+		})
+		if time.Since(began) < upkeep.ReturnTime { // after a restore the others may yet return, and it may be done again
+			stores = append(stores, absent...)
 		}
 		err := n.dir.Update(func(r *datadir.Record) {
 			if r.Format = max(r.Format, view.ClusterVersion); voters != nil {
 				r.Voters = voters
 			}
+			r.Stores = stores
 			for _, jump := range beatReply.Bounds.Jumps {
 				r.Jumped = max(r.Jumped, jump.Next)
 			}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
@@ -42,9 +43,6 @@ func (n *Node) lookAtState() error {
 	stamp, err := n.dir.Stamp()
 	record, folder := n.dir.Record(), n.dir.Path(datadir.SequencerFolder)
 	restored, outdated := stamp.Restore.Founds() || record.ForceAlone, stamp.Used.Before(record.Used)
-	for _, voter := range record.Voters {
-		n.entrance.former = append(n.entrance.former, voter.Addr)
-	}
 	switch {
 	case err != nil:
 		return err
@@ -113,7 +111,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 		return false, nil
 	}
 	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
-		peers, seen := n.askPeers(ctx, own.Kind == founding.Restored)
+		peers, seen, stores := n.askPeers(ctx, own.Kind == founding.Restored)
 		step, reason := founding.Decide(self, peers)
 		e.Lock()
 		if step == founding.WaitForSilent && e.skip {
@@ -127,7 +125,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 			return false, nil
 		case step == founding.Found:
 			seen = max(seen, n.highestArchived(ctx))
-			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters = max(r.FirstSeq, seen+1), nil })
+			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
 		case step == founding.Yield:
 			return false, n.yield(reason)
 		case reason != logged:
@@ -138,32 +136,41 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 	return false, nil
 }
 
-// askPeers asks former members too, but leaves out those that are silent. It also returns the highest seq of which this node or any peer has a trace.
-func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Peer, seen model.Seq) {
+// askPeers asks former members too, but leaves out those that are silent, unless the folder last knew them as voters: those can
+// be leading behind a partition. It also returns the highest seq, and the stores, of which this node or any peer has a trace.
+func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Peer, seen model.Seq, stores []consensus.Member) {
 	intro := introduction{Version: model.NewestVersion}
 	if restored {
 		intro.Restored = n.self.Addr
 	}
-	var former []string
+	var former, voters []string
 	if n.ClusterListen != "" {
-		former = model.Without(n.entrance.former, rpc.LoneAddr)
+		for _, voter := range n.lastVoters() {
+			if voter.ID != n.self.ID {
+				voters = append(voters, voter.Addr)
+			}
+		}
+		former, voters = model.Without(n.entrance.former, rpc.LoneAddr), model.Without(voters, rpc.LoneAddr)
 	}
-	seen = n.highestSeen()
+	seen, stores = n.highestSeen(), n.dir.Record().Stores
 	for asked := map[string]bool{n.self.Addr: true}; ; {
 		_, named := n.standing("")
-		awaited := slices.Concat(n.Join, named)
+		awaited := slices.Concat(n.Join, named, voters)
 		addrs := slices.DeleteFunc(slices.Concat(awaited, former), func(addr string) bool {
 			defer func() { asked[addr] = true }()
 			return asked[addr]
 		})
 		if len(addrs) == 0 {
-			return peers, seen
+			return peers, seen, stores
 		}
 		for i, g := range n.greet(ctx, addrs, &intro) {
 			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() || g.failed() && !slices.Contains(awaited, addrs[i]) {
 				continue
 			}
 			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen, g.FirstSeq-1)
+			for _, store := range g.Stores {
+				stores = append(model.Without(stores, store), store)
+			}
 			for _, addr := range g.Restored {
 				n.standing(addr)
 			}

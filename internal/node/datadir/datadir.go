@@ -47,6 +47,8 @@ type Record struct {
 	Clustered bool `json:"clustered"`
 	// Voters are those that the node last knew of.
 	Voters []consensus.Member `json:"voters,omitempty"`
+	// Stores are the members that it last knew to have files. A backup may be from before they joined.
+	Stores []consensus.Member `json:"stores,omitempty"`
 	// Used is the last Stamp.Used that this node has stored.
 	Used time.Time `json:"used,omitzero"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.

@@ -47,6 +47,8 @@ type Config struct {
 	Founders []model.Node
 	// ForceAlone makes this node the only member.
 	ForceAlone bool
+	// LastStores are then awaited, like those of the state.
+	LastStores []consensus.Member
 	// FirstSeq is the least that the next seq may be.
 	FirstSeq model.Seq
 
@@ -89,13 +91,17 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	disband := &state.Command{Disband: true}
+	for _, store := range cfg.LastStores {
+		disband.Awaited = append(disband.Awaited, model.Node{ID: store.ID, Addr: store.Addr})
+	}
 	raft, err := consensus.Open(consensus.Config{
 		Config: core.Config{
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log,
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
 		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS,
-		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: (&state.Command{Disband: true}).Encode(),
+		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(),
 	})
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())

@@ -5,6 +5,7 @@ package restore
 import (
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 )
 
@@ -51,6 +53,27 @@ func TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn(t *testing.T) {
 	w.awaitProblem(head, "has not returned since the restore")
 	w.start(store)
 	w.awaitStatus(head, allRewritten)
+	harness.RequireReplay(t, saved, head)
+}
+
+func TestAStoreThatJoinedAfterTheBackupIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved := w.found().flow(head)
+	w.awaitStatus(head, allRewritten)
+	backup, later := w.backup(), w.addStore(store)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.UnderReplicated == 0 && len(w.files(later)) == c.Window.Segments })
+	w.stop(later)
+	for range 2 {
+		w.goBack(head, backup)
+		require.NoError(t, os.RemoveAll(store.Data))
+		w.start(store, head)
+		harness.AwaitHealth(t, head)
+		head.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes", "--no-wait")
+		w.awaitProblem(head, later.ClusterAddr+" has not returned since the restore")
+	}
+	w.start(later)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	harness.RequireReplay(t, saved, head)
 }
 

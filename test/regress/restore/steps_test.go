@@ -84,6 +84,8 @@ func TestRestoredNodesThatAreInNobodysListMeet(t *testing.T) {
 	w.goBack(w.nodes[1], backup)
 	require.NoError(t, w.restore(w.nodes[2], backup))
 	w.start(w.nodes[:2]...)
+	w.awaitWaiting(w.nodes[1], "waits to hear from")
+	w.nodes[1].Do(t, "cluster", "skip-recovery", "--yes")
 	harness.AwaitHealth(t, w.nodes[:2]...)
 	w.start(w.nodes[2])
 	w.awaitWaiting(w.nodes[2], "the cluster lives on")
@@ -296,5 +298,24 @@ func TestTheOnlySeedAsksTheVotersThatItKnew(t *testing.T) {
 	w.stop(seed)
 	w.putState(seed, older)
 	w.start(seed)
+	w.requireGoesOn(saved)
+}
+
+func TestARestoredSeedWaitsForTheVotersThatAreSilent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	seed := w.nodes[0]
+	for _, n := range w.nodes {
+		n.Join = []string{seed.ClusterAddr}
+	}
+	w.found().awaitStatus(seed, voters(3))
+	saved := w.flow(seed)
+	w.stop(w.nodes...)
+	require.NoError(t, w.restore(seed))
+	w.start(seed)
+	w.awaitWaiting(seed, "waits to hear from")
+	require.NotContains(t, seed.Output(), "leading")
+	w.deleteState(w.nodes[1:]...)
+	w.start(w.nodes[1:]...)
 	w.requireGoesOn(saved)
 }

@@ -33,6 +33,7 @@ type Command struct {
 	SetNodes     []model.Node         `cbor:",omitempty"`
 	RemoveNode   *RemoveNode          `cbor:",omitempty"`
 	Disband      bool                 `cbor:",omitempty"` // applied at a restore, and never replicated
+	Awaited      []model.Node         `cbor:",omitempty"` // goes with Disband: stores that the state may not know
 	Tick         *Tick                `cbor:",omitempty"`
 	Repark       []Repark             `cbor:",omitempty"` // needs Version5
 	SealOrder    *Chunk               `cbor:",omitempty"`

@@ -42,7 +42,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.RemoveNode != nil:
 		m.members.Remove(c.RemoveNode)
 	case c.Disband:
-		m.members.Disband()
+		m.members.Disband(c.Awaited)
 	case c.Tick != nil:
 		m.tick(c.Tick)
 	case c.Repark != nil:

@@ -12,15 +12,15 @@ import (
 
 // After a jump any store may have events in files that the catalog does not list.
 
-// returnTime is how long after a restore the stores that it forgot are awaited. An operator cannot drain one, since it is no member.
-const returnTime = 5 * time.Minute
+// ReturnTime is how long after a restore the stores that it forgot are awaited. An operator cannot drain one, since it is no member.
+const ReturnTime = 5 * time.Minute
 
 // absentStore is the address of one that is still awaited, or "".
 func absentStore(summary *state.Summary) string {
 	for _, unknown := range summary.Unknown {
 		for _, former := range unknown.Stores {
 			back := slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.ID == former.ID || n.Addr == former.Addr })
-			if !back && summary.Now-unknown.Since < returnTime {
+			if !back && !summary.WasRemoved(former.ID) && summary.Now-unknown.Since < ReturnTime {
 				return former.Addr
 			}
 		}
@@ -32,7 +32,7 @@ func absentStore(summary *state.Summary) string {
 func (l *Leader) unheard(summary *state.Summary) error {
 	members := summary.View.Nodes
 	if addr := absentStore(summary); addr != "" {
-		return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", addr, returnTime)
+		return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", addr, ReturnTime)
 	}
 	for _, n := range members {
 		if l.hasFiles(n) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {

@@ -140,10 +140,10 @@ func (m *Machine) Remove(r *RemoveNode) {
 
 // Disband forgets every member, and so all that a restored state believes of where files are. The
 // stores that return say what they have, and an extent that none has is left without a store.
-func (m *Machine) Disband() {
+func (m *Machine) Disband(stores []model.Node) {
 	m.reviewRetention(0) // a state of any version takes its voters' along
 	defer m.reviewRetention(0)
-	var stores []model.Node
+	stores = slices.Clone(stores)
 	var open []model.ExtentID
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		n := m.nodes[id]
