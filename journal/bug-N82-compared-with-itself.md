@@ -8,6 +8,6 @@
 
 **Fix.** A node keeps stating its last stamp through failed looks, and as many stores as sync a batch must be able to read the archive.
 
-**Cost.** With two stores, uploads pause while either cannot read the bucket. They also pause if a store restarts while another node cannot. Health warns of both.
+**Cost.** With two stores, uploads pause while either cannot read the bucket. Health warns of that. They also paused if a store restarted while another node could not, which was [M31](bug-M31-cut-off-edge-stops-archiving.md).
 
 **Test.** `TestNothingIsUploadedWhileANodeHasACopyOfThePrefix` (test/regress/stores).

@@ -333,3 +333,20 @@ func TestAWrongAnswerIsNotUploadedOverTheOnlyCopy(t *testing.T) {
 	harness.AwaitHealth(t, n)
 	harness.RequireReplay(t, saved, n)
 }
+
+func TestAnEdgeThatCannotReachTheBucketStopsNoUpload(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	w.add(noStore)
+	store := w.add(storeOnly)
+	edge := w.add("DRIFTWOOD_ROLES=edge", "AWS_ACCESS_KEY_ID=expired")
+	w.save(3, 500)
+	w.await(archived)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "ExpiredToken", func(r *http.Request) bool {
+		return strings.Contains(r.Header.Get("Authorization"), "Credential=expired/")
+	}))
+	w.restart(store) // which writes a stamp that the edge cannot read
+	w.save(3, 500)
+	w.await(archived)
+	w.eventually("the edge to be unhealthy", func() bool { return edge.Health(t.Context()) != nil })
+}

@@ -41,6 +41,7 @@ type Leader struct {
 
 	writers     plan.Writers
 	plans       StorePlans
+	places      places
 	copies      plan.CopyWatch
 	orphans     Orphans
 	unmoved     atomic.Pointer[error] // why parked commits hold up an erasure
