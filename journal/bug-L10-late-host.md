@@ -28,6 +28,10 @@ One seed in 1,500 of the accounts' simulation showed it. Only a settled epoch is
 **Cost.** On a silent host a gap is mended after about 15 s, and a lost last commit after 30 s, where both took 3 to 5 s. A busy host is as quick as before.
 `make test` waits about that much longer in ten tests.
 
+**Why the seconds stay lost.** On a silent host, the only evidence that a commit will not come is silence. A parked commit does not show it either: its predecessor may be behind a stall
+(`TestCommitsOutOfOrderOutlastAStall`). The one quick sign, a new connection that repeats our last event and is then idle for 2 s, lost commits, and is gone: see [M24](bug-M24-outage-as-silence.md).
+`FutureCursor` would prove where a log ends, but not that a late host has written its commit there yet.
+
 **What remains.** A host whose events were punctual, which then says nothing for over 30 s on a new connection, cannot be told from one that lost the commit.
 
 **Tests.** `TestCatchUp`, `TestAnExportDoesNotOvertakeTheStream`, and in `test/regress/repair` `TestALateHostLosesNoCommit`,

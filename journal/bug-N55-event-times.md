@@ -9,6 +9,6 @@
 | A very busy host with a slow clock waited for minutes | A live event was known by a pause of 50 ms before it | 1 ms is enough |
 | A host that ends each connection after 1.5 s was not repaired (N56) | Silence counted only after 2 s on one connection | After one such connection, half a second does |
 
-A stream that advances with no commit for 30 s counts as silent.
+A stream that advanced with no commit for 30 s counted as silent, until [M22](bug-M22-run-of-notices.md).
 
 **Test.** `TestCatchUp`.

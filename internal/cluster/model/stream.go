@@ -27,9 +27,7 @@ type StreamPace struct {
 	Begun, Echoes bool
 	// Advanced is when the last new event was read, and Clock when the last commit was made, by the host's clock.
 	Advanced, Clock time.Time
-	// Dated is when that commit was read.
-	Dated time.Time
-	// Steady is when an event was last read that was surely no backlog.
+	// Steady is when a commit was last read that was surely no backlog.
 	Steady time.Time
 	// Lag is how old such commits are when they come. A slow clock adds to it.
 	Lag time.Duration

@@ -22,8 +22,12 @@ var inactiveErrors = map[string]model.Status{
 	"RepoSuspended":   {Inactive: true, Reason: "suspended"},
 }
 
-// errNoHead comes with an answer that has only a status.
-var errNoHead = errors.New("the host names no head for the account")
+var (
+	// errNoHead comes with an answer that has only a status.
+	errNoHead = errors.New("the host names no head for the account")
+	// errNoAnswer comes with one that has nothing, though its zero status reads as active.
+	errNoAnswer = errors.New("the host refuses every call about the account")
+)
 
 // call makes a small request within the limits of the host and the node.
 func (h *host) call(ctx context.Context, try attempt, request func(context.Context) error) error {
@@ -62,8 +66,12 @@ func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
 	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == did && r.Rev != 0 }); i >= 0 {
 		return answerOf(repos[i]), nil
 	}
-	if err == nil || isRefused(err) {
+	switch {
+	case err != nil && !isRefused(err):
+	case statusKnown:
 		err = errNoHead
+	default:
+		err = errNoAnswer
 	}
 	return policy.Answer{Status: repo.Status}, err
 }

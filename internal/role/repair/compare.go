@@ -20,8 +20,9 @@ type comparison struct {
 	*host
 	record model.Host
 	began  time.Time
-	gaveUp bool // on a page that kept failing
-	reset  bool // the host's stream is known to have lost events
+	dated  time.Time // began, by the cluster's clock
+	gaveUp bool      // on a page that kept failing
+	reset  bool      // the host's stream is known to have lost events
 
 	seed maphash.Seed
 	// ours has only accounts that we know at the host, so the host cannot make it grow.
@@ -154,9 +155,10 @@ func (c *comparison) markAbsent(accounts []model.Account) error {
 		case a.Miscounted:
 			miscounted = append(miscounted, entry{ours: *a})
 		case listed:
+		case a.Head.Rev == 0 && a.StatusSeq == 0 && c.dated.Sub(a.Resolved) <= time.Second: // it may have been unknown when its page was read
 		case policy.Missing(a):
 			missing = append(missing, a.DID)
-		case a.Listed.Rev != 0 && a.StatusSeq == 0 && a.Mark == 0 && c.began.Sub(a.Resolved) > time.Second: // or it was unknown when its page was read
+		case a.Listed.Rev != 0 && a.StatusSeq == 0 && a.Mark == 0:
 			gone = append(gone, entry{ours: *a})
 		}
 	}

@@ -95,8 +95,9 @@ func (j *job) question(ctx context.Context) (err error) {
 	}
 	j.facts.Basis = j.facts.Current
 	j.facts.Answer, err = j.ask(ctx, j.did)
-	if errors.Is(err, errNoHead) && j.facts.Basis.Parked > 0 {
-		j.facts.Answer.Rev, err = j.facts.Basis.ParkedRev, nil
+	// Parked commits stand in for a head, and never for a status.
+	if basis := &j.facts.Basis; basis.Parked > 0 && (errors.Is(err, errNoHead) || errors.Is(err, errNoAnswer) && !basis.HostStatus.Inactive) {
+		j.facts.Answer.Rev, err = basis.ParkedRev, nil
 	}
 	return err
 }

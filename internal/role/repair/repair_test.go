@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -303,6 +304,22 @@ func TestFailingDownloadsGiveWayToTheSignedHead(t *testing.T) {
 	require.False(t, j.givesUpOnExport(downloadError{&outbound.StatusError{Status: 400, Name: "RepoTakendown"}}, longAgo))
 	require.True(t, j.givesUpOnExport(broken, time.Now()))
 	require.True(t, j.givesUpOnExport(errCrowded, time.Now()))
+}
+
+func TestAStaleExportIsGivenUpLikeAFailedOne(t *testing.T) {
+	w := newWorld(t)
+	repo, _ := w.add("cached", 1)
+	stale := repo.Export(0)
+	w.methods["getRepo"] = func(out http.ResponseWriter, _ *http.Request) { _, _ = out.Write(stale) }
+	j := newJob(newHost(w.repairer, w.host), repo.DID)
+	newest := repo.Post().Head
+	j.facts.Answer.Rev, j.facts.Answer.Commit = newest.Rev, newest.Commit
+	file, err := export.Create(t.TempDir())
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = j.complete(t.Context(), file)
+	require.ErrorContains(t, err, "older than the head")
+	require.True(t, j.givesUpOnExport(err, time.Now().Add(-exportPatience)))
 }
 
 func TestADownloadOutlivesItsHostsMove(t *testing.T) {

@@ -160,7 +160,7 @@ func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Fi
 		}
 		head, hasHead := repo.Head()
 		if hasHead && !j.facts.Answer.ReachedBy(head) {
-			return model.Finding{}, errors.New("the host's export is older than the head that it named")
+			return model.Finding{}, downloadError{errors.New("the host's export is older than the head that it named")}
 		}
 		if hasHead && !policy.Advances(&j.facts.Current, head) {
 			return j.imported(head)

@@ -45,7 +45,8 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 
 // sweep marks the accounts whose last events the host's stream has left out.
 func (h *host) sweep(state model.Host) {
-	c := &comparison{host: h, record: state, began: time.Now(), reset: state.Position.Epoch > state.Compared, seed: maphash.MakeSeed(), ours: map[uint64]struct{}{}}
+	c := &comparison{host: h, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
+	c.seed, c.ours = maphash.MakeSeed(), map[uint64]struct{}{}
 	if !c.run() {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,4 +115,37 @@ func TestAccountsBehindManyStrangersInAListAreLearnt(t *testing.T) {
 	w.host.replace("listRepos", answer(http.StatusOK, list+entry(a.DID)+"]}"))
 	w.relay.Do(t, "hosts", "add", w.host.Name)
 	require.Eventually(t, func() bool { return len(w.relay.ListRepos(t)) == 1 }, harness.Patience, time.Second)
+}
+
+func TestAccountsThatAreLearntDuringASweepAreNotChecked(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	other, a := w.known("other"), w.account("silent")
+	a.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	a.Post()
+	var checks atomic.Int32
+	w.host.replace("getRepoStatus", func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("did") == a.DID {
+			checks.Add(1)
+		}
+		w.host.honest(out, r)
+	})
+	entry := func(a account) string {
+		return fmt.Sprintf(`{"did":%q,"head":%q,"rev":%q}`, a.DID, a.Head.Commit, a.Head.Rev)
+	}
+	learnt := make(chan struct{})
+	w.host.replace("listRepos", func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("cursor") == "" {
+			fmt.Fprintf(out, `{"cursor":"next","repos":[%s]}`, entry(a))
+			return
+		}
+		select {
+		case <-learnt:
+		case <-r.Context().Done():
+		}
+		fmt.Fprintf(out, `{"repos":[%s]}`, entry(other))
+	})
+	require.Eventually(t, func() bool { return len(w.relay.ListRepos(t)) == 2 }, harness.Patience, 100*time.Millisecond)
+	close(learnt)
+	time.Sleep(5 * time.Second)
+	require.Zero(t, checks.Load())
 }

@@ -3,7 +3,9 @@
 package repair
 
 import (
+	"net/http"
 	"testing"
+	"time"
 )
 
 func TestConsumersHearOfAHostThatHasGoneBack(t *testing.T) {
@@ -29,4 +31,18 @@ func TestARestoredHostsInactiveAccountIsNeverActive(t *testing.T) {
 	w.relay.Do(t, "hosts", "restore", w.host.Name)
 	kept.require("commit inactive:takendown active")
 	left.require("commit inactive:takendown inactive:deactivated")
+}
+
+func TestRefusedCallsMakeNoAccountActive(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("down")
+	w.keepBusy()
+	for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos"} {
+		w.host.replace(method, answer(http.StatusForbidden, ""))
+	}
+	underWay := a.write()
+	a.sendStatus("takendown")
+	w.host.stream(underWay.Frame)
+	time.Sleep(20 * time.Second) // twice the time for which a status must stand
+	a.require("commit inactive:takendown")
 }

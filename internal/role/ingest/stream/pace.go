@@ -23,8 +23,10 @@ type Pace struct {
 	oldest time.Duration
 }
 
-// Open begins a connection.
-func (p *Pace) Open(now time.Time, echoes bool) { p.Opened, p.Begun, p.Echoes = now, false, echoes }
+// Open begins a connection, whose first events may be a backlog.
+func (p *Pace) Open(now time.Time, echoes bool) {
+	p.Opened, p.Begun, p.Echoes, p.gained = now, false, echoes, time.Time{}
+}
 
 // Event takes an event for which the reader has waited so long on an empty socket. News says that it moved the cursor.
 func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.Time) {
@@ -34,13 +36,15 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	age := now.Sub(made)
 	dated := !made.IsZero() && age+p.Slow >= -verify.MaxRevAhead
 	if dated && (news || p.Advanced.IsZero()) {
-		p.Clock, p.Dated = made, now
+		p.Clock = made
 	}
 	if !news {
 		return
 	}
-	p.Advanced = now
-	newest := dated && made.After(p.newest)
+	if p.Advanced = now; !dated {
+		return
+	}
+	newest := made.After(p.newest)
 	if p.gained.IsZero() || newest && (p.newest.IsZero() || age < p.oldest-model.StreamLag) {
 		p.gained, p.oldest = now, age
 	}

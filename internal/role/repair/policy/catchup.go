@@ -13,8 +13,6 @@ const (
 	patience  = model.StreamPatience
 	// overdue is the patience for an event that the host is known to have.
 	overdue = 2 * patience
-	// firstEvent is the least that a connection gets for its first event, since a new one would begin that wait again.
-	firstEvent = 25 * time.Second
 	// mostLag is the most that a silent stream is believed to run late. Beyond that, its clock is wrong.
 	mostLag = 12 * time.Hour
 	// skewMemory outlasts the usual time between sweeps, which renew it.
@@ -54,8 +52,9 @@ type CatchUp struct {
 	now      time.Time
 	// The host had nothing for us at drained, and trial is a later dial that may show the same.
 	drained, trial time.Time
-	// lasted says that the present connection has been idle for StreamLag, and cutShort that the last ended before that, with no news.
-	lasted, cutShort bool
+	// Only time on an idle socket is silence. This is that of the connections that have ended since the stream advanced, and since the trial.
+	earlier, earlierOnTrial time.Duration
+	idle                    time.Duration // of the present connection
 	// The host's clock was at most slow behind ours at sighted, for it named a rev of that time.
 	slow    time.Duration
 	sighted time.Time
@@ -77,44 +76,49 @@ func (c *CatchUp) Named(rev tid.TID, now time.Time) {
 
 // Observe takes in ingest's progress.
 func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
-	if last := &c.progress; !p.Opened.Equal(last.Opened) {
-		c.cutShort, c.lasted = !c.lasted && last.Opened.After(p.Advanced), false
+	redialled := !p.Opened.Equal(c.progress.Opened)
+	if redialled {
+		c.earlier, c.earlierOnTrial = c.earlier+c.idle, c.earlierOnTrial+c.idle
+	}
+	if !p.Advanced.Equal(c.progress.Advanced) {
+		c.earlier = 0
+	}
+	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
+		c.trial, c.earlierOnTrial = p.Opened, 0
 	}
 	c.progress, c.now = p, now
-	c.lasted = c.lasted || c.idleFor(StreamLag)
-	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
-		c.trial = p.Opened
+	if p.Connected || redialled {
+		c.idle = 0
 	}
-	switch tried := now.Sub(c.trial); {
-	case !c.idle():
-	case p.Begun && p.Opened.After(p.Advanced):
-		c.drained = p.Opened
-	case c.trial.After(p.Advanced) && (tried >= model.ReplayPatience || tried >= patience && !p.Echoes):
+	if c.listening() {
+		c.idle = now.Sub(p.IdleSince)
+	}
+	if c.listening() && c.trial.After(p.Advanced) && c.earlierOnTrial+c.idle >= c.trialTime() {
 		c.drained = c.trial
 	}
 }
 
-// idle asks less of a host that ends its silent connections before they could count.
-func (c *CatchUp) idle() bool {
-	return c.idleFor(StreamLag) || c.cutShort && c.progress.Opened.After(c.progress.Advanced) && c.idleFor(StreamLag/4)
+func (c *CatchUp) listening() bool { return c.progress.Connected && !c.progress.IdleSince.IsZero() }
+
+// trialTime is longer while the host has yet to repeat our last event, which shows that its replay has not begun.
+func (c *CatchUp) trialTime() time.Duration {
+	if c.progress.Echoes && !c.progress.Begun {
+		return model.ReplayPatience
+	}
+	return patience
 }
 
-func (c *CatchUp) idleFor(d time.Duration) bool {
-	p := &c.progress
-	return p.Connected && !p.IdleSince.IsZero() && c.now.Sub(p.IdleSince) >= d
-}
+func (c *CatchUp) silentFor(d time.Duration) bool { return c.listening() && c.earlier+c.idle >= d }
 
 // Since returns the evidence for an answer. It speaks of what has been read, which may have yet to be judged.
 func (c *CatchUp) Since(q Question) Evidence {
 	p, after := &c.progress, q.asked.Add(StreamLag)
 	advancing, turn := !p.Advanced.Before(after), after.Add(c.lateness())
-	silent := c.idle() && c.isDrained(q) && c.now.Sub(p.Advanced) >= patience
+	silent := c.listening() && c.isDrained(q)
 	switch {
 	case advancing && p.Clock.After(q.named.Add(StreamLag)) && (p.Clock.After(after) || p.Steady.After(turn)):
 		return CaughtUp
-	case p.Steady.After(turn) && p.Steady.Sub(c.due(q)) >= overdue && p.Steady.Sub(p.Dated) >= overdue: // it advances, but with no commit that could tell
-		return CaughtUp
-	case silent && c.now.After(turn) && (!p.Clock.Before(q.named) || c.now.Sub(c.due(q)) >= overdue):
+	case silent && c.now.After(turn) && (c.reached(q) || c.silentFor(overdue) && c.now.Sub(c.due(q)) >= overdue):
 		return CaughtUp
 	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Epoch == q.epoch && p.Read-q.read >= farEnough):
 		return MovedOn
@@ -124,11 +128,13 @@ func (c *CatchUp) Since(q Question) Evidence {
 
 // Explains is Since for a sweep, which only has accounts checked. A stream that has nothing more for now is enough for that.
 func (c *CatchUp) Explains(q Question) Evidence {
-	if c.idle() {
+	if c.silentFor(StreamLag) {
 		return CaughtUp
 	}
 	return c.Since(q)
 }
+
+func (c *CatchUp) reached(q Question) bool { return !c.progress.Clock.Before(q.named) }
 
 func (c *CatchUp) isDrained(q Question) bool {
 	return c.drained.After(q.asked) && c.drained.After(c.progress.Advanced)
@@ -157,6 +163,7 @@ func (c *CatchUp) WantsDial(q Question) bool {
 	p := &c.progress
 	onTrial := p.Opened.After(p.Advanced) && p.Opened.After(c.drained)
 	expected := c.now.Sub(c.due(q)) < StreamLag && c.now.Sub(p.Advanced) < patience-StreamLag
-	beginning := !p.Begun && c.now.Sub(p.Opened) < firstEvent
-	return c.idleFor(StreamLag) && !beginning && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
+	// The first connection after a break has a backlog to find, and a new one would begin that search again.
+	beginning := p.Opened.After(p.Advanced) && c.idle < overdue && (!p.Begun || c.earlier == 0 && !c.reached(q))
+	return c.listening() && c.idle >= StreamLag && !beginning && !onTrial && !expected && !c.isDrained(q) && c.now.Sub(q.asked) >= StreamLag
 }

@@ -22,11 +22,14 @@ type scene struct {
 	// backlog is how far behind the reader begins, just before the answer. It reads ten times as fast as the host wrote.
 	backlog time.Duration
 	// The first connection stalls just before the answer. A later one takes slowStart to begin.
-	stalls       bool
-	slowStart    time.Duration
-	lost         bool // the commit is left out, and the stream has nothing after it
-	nodeSlow     time.Duration
-	noEcho       bool
+	stalls    bool
+	slowStart time.Duration
+	lost      bool // the commit is left out, and the stream has nothing after it
+	nodeSlow  time.Duration
+	noEcho    bool
+	// Each connection from the answer on pauses after the event that it repeats. Before that the relay was away.
+	pause, away  time.Duration
+	noticesFor   time.Duration // the host makes no commit for so long before the one that it names
 	zone         time.Duration // of the events' times, against their revs
 	stampsAtSend bool
 	notices      int64         // one event in so many is no commit
@@ -44,12 +47,12 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 		q    Question
 	)
 	now := epoch.Add(-s.late - time.Minute - 2*s.gap)
-	if s.backlog > 0 {
+	if s.backlog > 0 || s.away > 0 {
 		now = epoch.Add(-step)
 	}
-	next := epoch.Add(-(s.late + s.backlog + time.Minute + 2*s.gap).Truncate(s.gap))
+	next := epoch.Add(-(s.late + s.backlog + s.away + time.Minute + 2*s.gap).Truncate(s.gap))
 	read, idleSince, begins := int64(0), now, now
-	pace.Open(now, false)
+	pace.Open(now, s.away > 0)
 	pace.Slow = s.nodeSlow
 	for ; now.Before(epoch.Add(s.late + time.Hour)); now = now.Add(step) {
 		stalled := s.stalls && dials == 0 && now.After(epoch.Add(-time.Second)) || now.Before(begins)
@@ -58,7 +61,7 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 			idleSince = now
 		}
 		reach := now.Add(-max(s.late, s.backlog-9*max(0, now.Sub(epoch))))
-		for ; !stalled && !next.After(reach) && (!s.lost || next.Before(epoch)); next = next.Add(s.gap) {
+		for ; !stalled && now.Sub(pace.Opened) >= s.pause && !next.After(reach) && (!s.lost || next.Before(epoch)); next = next.Add(s.gap) {
 			read++
 			pace.Event(s.event(read, next, now), true, now.Sub(idleSince), now)
 			idleSince = now
@@ -87,7 +90,7 @@ func (s scene) event(seq int64, made, now time.Time) *event.Event {
 	if s.stampsAtSend {
 		ev.Time = now
 	}
-	if s.notices > 0 && seq%s.notices == 0 {
+	if s.notices > 0 && seq%s.notices == 0 || made.Before(epoch) && epoch.Sub(made) < s.noticesFor {
 		ev.Kind, ev.Rev = event.Identity, 0
 	}
 	return ev
@@ -110,32 +113,35 @@ func TestCatchUp(t *testing.T) {
 		scene
 		within time.Duration
 	}{
-		"busy":                              {scene{gap: second}, 4 * second},
-		"late":                              {scene{gap: second, late: 40 * second}, 45 * second},
-		"hours late":                        {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
-		"quiet and hours late":              {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
-		"late, with a fast clock":           {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
-		"late, with a slow clock":           {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
-		"a status on a late stream":         {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
-		"a status, with a slow clock":       {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
-		"a status behind a backlog":         {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
-		"a backlog, with a slow clock":      {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
-		"late, and stamped as sent":         {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
-		"times of another zone":             {scene{gap: second, zone: -5 * hour}, 4 * second},
-		"no commits to go by":               {scene{gap: second, notices: 1}, overdue + 2*second},
-		"lost, on short connections":        {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
-		"busy, with a slow clock":           {scene{gap: second, skew: -24 * hour}, patience + 5*second},
-		"busy, with a clock an hour slow":   {scene{gap: second, skew: -hour}, patience + 5*second},
-		"late, on a node with a slow clock": {scene{gap: second, late: minute, skew: hour, nodeSlow: hour}, minute + 5*second},
-		"quiet and late, with a fast clock": {scene{gap: 2 * minute, late: 50 * second, skew: minute}, 70 * second},
-		"stalled, and very slow to begin":   {scene{gap: second, stalls: true, slowStart: minute}, minute + 6*second},
-		"stalled":                           {scene{gap: second, stalls: true}, 6 * second},
-		"stalled, and slow to begin":        {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
-		"lost":                              {scene{gap: minute, lost: true}, overdue + second},
-		"lost, with a slow clock":           {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
-		"lost on a late stream":             {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
-		"lost, and a dial brings none":      {scene{gap: minute, lost: true, slowStart: 2 * hour}, model.ReplayPatience + 5*second},
-		"lost, with no event to repeat":     {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
+		"busy":                               {scene{gap: second}, 4 * second},
+		"late":                               {scene{gap: second, late: 40 * second}, 45 * second},
+		"hours late":                         {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
+		"quiet and hours late":               {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
+		"late, with a fast clock":            {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
+		"late, with a slow clock":            {scene{gap: second, late: minute, skew: -24 * hour}, minute + 5*second},
+		"a status on a late stream":          {scene{gap: second, late: hour, noRev: true, listed: true}, hour + 5*second},
+		"a status, with a slow clock":        {scene{gap: second, skew: -24 * hour, noRev: true, listed: true}, 20 * second},
+		"a status behind a backlog":          {scene{gap: second, backlog: hour, noRev: true}, 7 * minute},
+		"a backlog, with a slow clock":       {scene{gap: second, backlog: hour, skew: -24 * hour, noRev: true}, 8 * minute},
+		"late, and stamped as sent":          {scene{gap: second, late: minute, stampsAtSend: true, notices: 3}, minute + 5*second},
+		"times of another zone":              {scene{gap: second, zone: -5 * hour}, 4 * second},
+		"behind a run of notices":            {scene{gap: second, late: 2 * minute, noticesFor: hour}, 2*minute + 5*second},
+		"a status behind a run of notices":   {scene{gap: second, late: 2 * minute, noticesFor: hour, noRev: true}, 2*minute + 5*second},
+		"a replay that pauses":               {scene{gap: second, away: 5 * minute, pause: 25 * second}, 30 * second},
+		"a status, and a replay that pauses": {scene{gap: second, away: 5 * minute, pause: 14 * second, noRev: true}, 20 * second},
+		"lost, on short connections":         {scene{gap: minute, lost: true, cutAfter: 1500 * time.Millisecond}, overdue + 3*second},
+		"busy, with a slow clock":            {scene{gap: second, skew: -24 * hour}, patience + 5*second},
+		"busy, with a clock an hour slow":    {scene{gap: second, skew: -hour}, patience + 5*second},
+		"late, on a node with a slow clock":  {scene{gap: second, late: minute, skew: hour, nodeSlow: hour}, minute + 5*second},
+		"quiet and late, with a fast clock":  {scene{gap: 2 * minute, late: 50 * second, skew: minute}, 70 * second},
+		"stalled, and very slow to begin":    {scene{gap: second, stalls: true, slowStart: minute}, minute + 6*second},
+		"stalled":                            {scene{gap: second, stalls: true}, 6 * second},
+		"stalled, and slow to begin":         {scene{gap: second, stalls: true, slowStart: 25 * second}, 30 * second},
+		"lost":                               {scene{gap: minute, lost: true}, overdue + second},
+		"lost, with a slow clock":            {scene{gap: minute, lost: true, skew: -24 * hour}, overdue + second},
+		"lost on a late stream":              {scene{gap: minute, lost: true, late: hour}, hour + overdue + second},
+		"lost, and a dial brings none":       {scene{gap: minute, lost: true, slowStart: 2 * hour}, model.ReplayPatience + 5*second},
+		"lost, with no event to repeat":      {scene{gap: minute, lost: true, noEcho: true}, overdue + second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			after, brought, dials := test.play(t)
@@ -147,6 +153,16 @@ func TestCatchUp(t *testing.T) {
 			require.LessOrEqual(t, dials, 1+int(math.Ceil(test.late.Seconds()/max(test.gap, patience).Seconds())))
 		})
 	}
+}
+
+func TestAnOutageIsNotTheHostsLateness(t *testing.T) {
+	var pace stream.Pace
+	pace.Open(epoch, false)
+	pace.Event(scene{}.event(1, epoch, epoch), true, time.Second, epoch)
+	pace.Open(at(200), true)
+	pace.Event(scene{}.event(1, epoch, at(200)), false, 5*time.Millisecond, at(200))
+	pace.Event(scene{}.event(2, at(1), at(200)), true, 5*time.Millisecond, at(200))
+	require.Zero(t, pace.Lag)
 }
 
 func TestAStallDoesNotShowThatTheStreamHasMovedOn(t *testing.T) {

@@ -109,7 +109,7 @@ func Judge(c *Case) Decision {
 		return c.judgeSameHead()
 	case c.Answer.Rev <= c.Basis.Head.Rev:
 		return c.judgeRewind()
-	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant() || c.movedAsListed():
+	case c.Answer.Rev <= c.Current.Head.Rev || c.hostIsAt(c.Current.Head) || c.dormant() || c.stillAsListed():
 		return conclude(model.InStep)
 	}
 	return c.judgeGap()
@@ -156,10 +156,11 @@ func (c *Case) dormant() bool {
 		c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
 }
 
-// movedAsListed reports an account that consumers have only from our list, and that its new host has just so.
-func (c *Case) movedAsListed() bool {
+// stillAsListed reports an account that consumers have only from our list, and that has not written since it came to its host, or that to us.
+func (c *Case) stillAsListed() bool {
 	a := &c.Current
-	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && !leftListed(a, c.Answer) && a.MovedWithin(settlingIn, c.Now)
+	silent := a.MovedWithin(settlingIn, c.Now) || !a.Refused && c.Answer.Rev.Time().Before(c.HostAdded)
+	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && !leftListed(a, c.Answer) && silent
 }
 
 func (c *Case) judgeStatus() Decision {

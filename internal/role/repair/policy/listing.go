@@ -1,6 +1,10 @@
 package policy
 
-import "driftwood.example/driftwood/internal/cluster/model"
+import (
+	"strings"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
 
 // Suspect reports whether a host's listing of an account calls for a check. An
 // account with no head here matters only if it wrote after the host was added, or has changed since we listed it.
@@ -14,8 +18,8 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 		return true
 	case a.Head.Rev == 0 && a.StatusSeq == 0:
 		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
-	case a.Identity.Host != host.Name:
-		return false
+	case a.Identity.Host != host.Name: // no change feed shows the move of a did:web
+		return strings.HasPrefix(a.DID, "did:web:") && !listed.Status.Inactive && listed.Rev > a.Head.Rev
 	case !SameStatus(a.HostStatus, listed.Status):
 		return true
 	case listed.Status.Inactive:

@@ -145,3 +145,17 @@ func TestAStrayThatWentDownWithAStrangerIsRestoredWithIt(t *testing.T) {
 	r.mend()
 	require.Equal(t, []string{stranger}, r.get(alice).DownWith)
 }
+
+func TestAHostThatIsImportedAgainHasNoStart(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Suspect: &control.Suspicion{Host: hostA, DIDs: []string{alice}}})
+	batch := r.batch()
+	h, _ := r.Host(hostNames[hostA])
+	batch.Progress = []model.HostProgress{{Host: hostA, Assignment: h.Assignment, Position: model.StreamPosition{Cursor: 7, Digest: 1 << 50}}}
+	r.must(Command{Batch: batch})
+	require.EqualValues(t, 7, r.cursor())
+	r.moderate(control.RemoveHost, h.Name, false)
+	r.must(Command{Crawl: &control.Crawl{Names: []string{h.Name}, Cursor: model.Live, ByOperator: true}})
+	h, _ = r.Host(h.Name)
+	require.Equal(t, model.StreamPosition{Cursor: model.Live}, h.Position)
+}

@@ -131,6 +131,9 @@ func (m *Machine) enrol(name string, cursor int64, as admission) *Row {
 	m.byName[name] = h
 	if h.silent() {
 		h.Position.Cursor, m.dirty.progress[h] = cursor, true
+		if m.Reached(model.Version5) {
+			h.Position.Digest = 0 // it belongs to the old cursor
+		}
 	}
 	m.setAdmission(h, as)
 	return h
