@@ -51,13 +51,13 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 		now = epoch.Add(-step)
 	}
 	next := epoch.Add(-(s.late + s.backlog + s.away + time.Minute + 2*s.gap).Truncate(s.gap))
-	read, idleSince, begins := int64(0), now, now
+	read, idleSince, begins := int64(1), now, now
 	pace.Open(now, s.away > 0)
 	pace.Slow = s.nodeSlow
 	for ; now.Before(epoch.Add(s.late + time.Hour)); now = now.Add(step) {
 		stalled := s.stalls && dials == 0 && now.After(epoch.Add(-time.Second)) || now.Before(begins)
 		if !stalled && pace.Echoes && !pace.Begun {
-			pace.Event(&event.Event{Seq: read}, false, now.Sub(idleSince), now)
+			pace.Event(s.event(read, next.Add(-s.gap), now), false, now.Sub(idleSince), now)
 			idleSince = now
 		}
 		reach := now.Add(-max(s.late, s.backlog-9*max(0, now.Sub(epoch))))
@@ -97,7 +97,7 @@ func (s scene) event(seq int64, made, now time.Time) *event.Event {
 }
 
 func (s scene) ask(c *CatchUp) Question {
-	rev := atptest.RevAt(epoch.Add(s.skew))
+	rev := atptest.RevAt(epoch.Add(s.skew - s.away/2))
 	if s.listed {
 		c.Named(rev, epoch)
 	}
