@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestASurveyAfterADroppedBacklog(t *testing.T) {
@@ -49,4 +51,29 @@ func TestASurveyAfterADroppedBacklog(t *testing.T) {
 			require.Equal(t, c.from, tracker.Survey(start).Last.Cursor)
 		})
 	}
+}
+
+// unsurveyed is the action for an event that lies before the first live one, after a dropped backlog and a break.
+func unsurveyed(ev *event.Event) Action {
+	tracker := NewTracker(model.StreamPosition{Epoch: 1, Cursor: model.Live}.DroppedAt(start), start)
+	tracker.Dial()
+	tracker.Frame(fresh(ev.Seq+1), start)
+	tracker.Dial()
+	return tracker.Frame(ev, start)
+}
+
+func TestASlowClockLosesNoCommitFromABreak(t *testing.T) {
+	var lost error
+	if unsurveyed(old(5)) == Skip {
+		lost = errors.New("it is passed over for its date")
+	}
+	testkit.OpenBug(t, "N07", lost)
+}
+
+func TestAFastClockRelaysNoDroppedBacklogAfterABreak(t *testing.T) {
+	var relayed error
+	if unsurveyed(fresh(5)) == Take {
+		relayed = errors.New("it is taken for its date")
+	}
+	testkit.OpenBug(t, "N02", relayed)
 }

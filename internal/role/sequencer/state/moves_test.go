@@ -9,6 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func minute(n int) tid.TID { return atptest.RevAt(start.Add(time.Duration(n) * time.Minute)) }
@@ -80,4 +81,11 @@ func TestAFirstMoveMakesNoCommitWait(t *testing.T) {
 	early := from(hostB, r.commit(alice, minute(0), minute(1)))
 	r.submit(early)
 	require.Contains(t, r.feed(), label(early))
+}
+
+func TestAFastClockHidesNoCommitFromWhileTheAccountWasAway(t *testing.T) {
+	r := awayForAnHour(t)
+	r.submit(r.commit(alice, minute(0), minute(61)))
+	feed := r.feed()
+	testkit.OpenBug(t, "K119", unless(len(feed) == 0, feed))
 }
