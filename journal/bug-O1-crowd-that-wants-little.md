@@ -12,4 +12,4 @@
 
 **Cost.** A flood that only some of a crowd want may go faster than before, so that those few get more. The budget that follows the consumers' delay still binds. Until an edge and the leader are upgraded, consumers count whole.
 
-**Tests.** `TestACrowdThatWantsLittleDoesNotHoldBackAHost` (ingest/flow) and `TestFanOutCountsWhatConsumersTake` (role/edge).
+**Tests.** `TestACrowdThatWantsLittleDoesNotHoldBackAHost` (ingest/flow) and `TestFanOutCountsWhatConsumersTake` (role/edge). The first, copied into the tree of afaf386 without the figure that it lacks, fails there with a p99 of 5.6 s against 250 ms. The second reads that figure, so it does not compile there.

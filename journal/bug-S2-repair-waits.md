@@ -16,6 +16,9 @@
 **A case that does not hold.** `95StandInIsDownAndOneDIDIsUnknown` wants the cursor past the unknown DID's event as soon as the neighbours are repaired. They now are within
 that event's documented 30 s, and its control fails in the same way. `TestOneDirectoryThatFailsDoesNotUndoAnothersAnswer` shows the fix. The other nine hold.
 
+A model-run check by another author confirmed this. With the fix, the case and its control each fail only in that the cursor has not passed 5 s after the repairs. At afaf386 the control held only because its repairs waited out the 30 s as well.
+That check found the replacement less strict: it tests one lookup, and neither a repair nor the cursor. `TestAnUnknownDIDHoldsNoHostWhileAStandInIsDown` (regress/edge) adds both on the program, and at afaf386 its cursor never passes. Of the case's three repairs it has the gap; the other two held in the case itself.
+
 **Cost.** While `--plc-url` fails, its lookups go to `--plc-feed-url`.
 
 **Tests.** That one, `TestAStalledStreamIsDialledAgain`, `TestAHostThatTakesOneSubscriptionIsRepaired`, `TestABarrierWaitsOnlyForItsOwnAccount`,

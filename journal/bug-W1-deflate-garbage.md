@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand` (role/edge/render) fails without the fix, at its first seed. `TestARandomCrowdThatPausesJoinsAndResumesGetsTheLog` (role/edge) compares every inflated message of a seeded crowd with the log; it passes without the fix too.
+**Tests.** `TestDeflatedMessagesInflateRightWhicheverBlocksAreAtHand` (role/edge/render) fails without the fix, at its first seed. `TestARandomCrowdThatPausesJoinsAndResumesGetsTheLog` (role/edge) compares every inflated message of a seeded crowd with the log; it passes without the fix too. `TestACrowdThatPausesInflatesTheLogBesideANewcomer` (regress/edge) stages the crowd on the program, and failed 3 runs of 3 at afaf386. It took three things that a random crowd seldom has together: the frames have left memory while their deflated block is in a page, no collection takes that page during the pause, and the batches are small enough for two blocks to end at different seqs.
