@@ -44,6 +44,8 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "the feed waits for the directory, while history is served: " + beatReply.DirectoryProblem
 	case beatReply.DirectoryProblem != "":
 		warning = "the directory does not answer, so new accounts wait and moves go unseen: " + beatReply.DirectoryProblem
+	case n.whyStuck() != "":
+		warning = "this spare sequencer is stuck, and could take no voter's place, as " + n.whyStuck()
 	case self.Degraded != "":
 		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
 	case time.Since(clock.Now()).Abs() > time.Minute:
@@ -88,6 +90,14 @@ func (n *Node) whyFull() error {
 func (n *Node) sequencerIsShort() bool {
 	service := n.sequencer.Load()
 	return service != nil && service.Short()
+}
+
+// whyStuck leaves out the wait after a restart, which a spare's disk is not to blame for.
+func (n *Node) whyStuck() string {
+	if service := n.sequencer.Load(); service != nil && service.Waiting() == "" {
+		return service.Stuck()
+	}
+	return ""
 }
 
 // whyNoVote keeps a rolling restart from going on while the cluster cannot count on this voter.
