@@ -11,9 +11,15 @@ Making a jump again once its clock had proved slow was tried and taken out: node
 
 A later check (N04) added a stride with clocks that were ten seconds apart, and two jumps in a row. A leader whose clock will pass the seq within two minutes now waits for that, which stops the feed for as long.
 
-**What is left.** A jump by a fast clock, while the directory is away, puts the seq ahead. A restart before the time has caught up then adds a stride that earlier backups lack, so restoring one of those lowers the seq, and consumers get `FutureCursor`. A slow clock that is still above the head can likewise jump below a lost past. afaf386 did the same.
+**The boot race.** A wrong clock and a missing directory have one common cause, a power cut after which the relay starts before the network. So a clock that is over two minutes from the log's last time now waits up to a minute for the directory.
+With `flow`, one that is behind the seq waits as long. It used not to, so a machine with no battery for its clock added a stride at each such boot, and the ninth took the seq past 10^15, which the records feed reads as a time. That now takes nine outages of over a minute, each at a boot.
+
+**Smaller strides were weighed, and left.** A target must rise with the clock, and lie above the head for every clock. It cannot then equal the clock from the head on, so some copy of the state always jumps lower than another.
+With a step of hours in place of years that heals sooner, but the lower jump can land among seqs that were used, with no error. A stride gives `FutureCursor` instead.
+
+**What is left.** A jump by a fast clock, while the directory is away for over a minute, puts the seq ahead. A restart before the time has caught up then adds a stride that earlier backups lack, so restoring one of those lowers the seq, and consumers get `FutureCursor`. A slow clock that is still above the head can likewise jump below a lost past. afaf386 did the same.
 Waiting for the directory at every start would end that, but a lone node could then serve no history during the directory's outage.
 
-**Cost.** A lone node whose clock is behind its seq serves nothing until the directory answers.
+**Cost.** A lone node whose clock is behind its seq serves nothing until the directory answers. One that was down or idle for two minutes, and starts in an outage of the directory, serves nothing for a minute.
 
-**Tests.** `TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride` (role/sequencer), and `TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt` (plan). `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` is expected to fail.
+**Tests.** `TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride` (role/sequencer), `TestAClockInDoubtWaitsForTheDirectoryBeforeAJump` and `TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt` (plan). `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` is expected to fail.

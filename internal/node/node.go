@@ -143,7 +143,7 @@ func (n *Node) openRoles() (err error) {
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier,
-			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, DirectoryDate: n.directory.Date, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{

@@ -33,6 +33,8 @@ type Client struct {
 	removed   bool
 	outlived  bool
 	changed   chan struct{}
+	// outside is the directory's time at toldAt.
+	outside, toldAt time.Time
 }
 
 // leader is one node's term as leader. Calls to it are cancelled when it ends,
@@ -81,9 +83,21 @@ func (c *Client) Latest() time.Time {
 	beatReply, _ := c.LastReply()
 	now, wall := c.Now(), time.Now().Round(0)
 	if wall.After(now) && (!beatReply.TimeProved || !model.ClocksAgree(wall, clock.Now())) {
-		return wall
+		now = wall
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if outside := c.outside.Add(time.Since(c.toldAt)); !c.toldAt.IsZero() && outside.After(now) {
+		return outside
 	}
 	return now
+}
+
+// TellOutsideTime gives the directory's time, which Latest is then never before.
+func (c *Client) TellOutsideTime(t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outside, c.toldAt = t, time.Now()
 }
 
 // Leader is the member that last answered as leader, or 0.

@@ -50,6 +50,8 @@ type Config struct {
 	ExtentAge time.Duration
 	// DialDirectory probes the link to the outside.
 	DialDirectory func(context.Context) error
+	// DirectoryDate, if set, tells that server's time.
+	DirectoryDate func(context.Context) (time.Time, error)
 	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
@@ -73,7 +75,8 @@ type Ingest struct {
 	current atomic.Pointer[pipeline]
 	gauges  gauges
 
-	newcomers newcomers
+	newcomers   newcomers
+	outsideTime outsideTime
 	// These bound the lines that hosts can cause in the log. A host's status always has its latest problem and refusal.
 	problems, refusals *rate.Limiter
 }

@@ -67,11 +67,15 @@ func (o *leadership) datesOfHosts() []time.Time {
 	return slices.DeleteFunc(dates, time.Time.IsZero)
 }
 
-// proveClock comes before a jump. One by a clock that is behind the seq can never be taken back, so that waits for the directory.
+// proveClock comes before a jump. One by a wrong clock can never be taken back, so a clock that is in doubt waits for the directory.
 func (o *leadership) proveClock(jumps bool) {
-	for warned := false; o.checkClock() && jumps && !o.FlowInOutage && !o.clock.Proved(time.Now()) && plan.Behind(o.state.Summary(), o.now()); warned = true {
+	began := time.Now()
+	waits := func() bool {
+		return time.Since(began) < plan.PatienceForTheTime(o.state.Summary(), o.now(), o.FlowInOutage)
+	}
+	for warned := false; o.checkClock() && jumps && !o.clock.Proved(time.Now()) && waits(); warned = true {
 		if !warned {
-			o.Log.Warn("this node's clock is behind the seq, so it waits for the directory to tell the time")
+			o.Log.Warn("this node's clock is behind the seq, or far from the log's last time, so it waits for the directory to tell the time")
 		}
 		if !wait.Sleep(o.ctx, dateInterval/10) {
 			return

@@ -57,6 +57,28 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 	}
 }
 
+// M12. A machine that is paused stops both its clocks, so to the node it is the world that leaps.
+func TestANodeThatWasPausedWithItsClocksLosesNoCommit(t *testing.T) {
+	t.Parallel()
+	var lost atomic.Int64
+	truth := func() time.Time { return time.Now().Add(time.Duration(lost.Load())) }
+	directory, host, alice := harness.NewDirectory(t), harness.NewHost(t), atptest.NewAccount("alice")
+	alice.Now = truth
+	directory.Publish(alice.DID, alice.Document(host.URL))
+	var up atomic.Bool
+	up.Store(true)
+	relay := harness.StartRelay(t, shifted(t, directory.URL, truth, &up), 1)[0]
+	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+	host.Send(t, alice.Post().Frame(1), nil)
+	relay.AwaitCursor(t, host.Name, 1)
+
+	lost.Store(int64(10 * time.Minute))
+	sent := host.Send(t, alice.Post().Frame(2), nil)
+	relay.AwaitCursor(t, host.Name, 2)
+	require.NotContains(t, relay.Output(), "event refused")
+	require.NoError(t, harness.Subscribe(t, relay.URL, 0).AwaitHead(t, alice.DID, sent.Head.CID).Check())
+}
+
 // N93.
 func TestADirectoryWithAWrongClockIsOutvoted(t *testing.T) {
 	t.Parallel()

@@ -18,7 +18,10 @@ type Clock struct {
 	walls         []reading
 	weighed       []reading // the walls at the last Consult since most agreed
 	logged        time.Time
+	consulted     time.Time
 }
+
+const consultEvery = time.Minute
 
 // Face is what a node's clock shows.
 type Face struct {
@@ -35,13 +38,13 @@ func (r reading) agrees(t, now time.Time) bool {
 	return !r.at.IsZero() && model.ClocksAgree(r.on(now), t)
 }
 
-// Observe takes this node's clock, and those of all that are heard. No right one is before the log's last time.
-func (c *Clock) Observe(own Face, heard []Face, logged, now time.Time) {
+// Observe takes this node's clock, and those of all nodes, of which a silent one's is zero. No right one is before the log's last time.
+func (c *Clock) Observe(own Face, all []Face, logged, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.walls, c.logged = []reading{{own.Wall, now}}, logged
 	var believed, steady []time.Time
-	for _, face := range heard {
+	for _, face := range model.Without(all, Face{}) {
 		if c.walls = append(c.walls, reading{face.Wall, now}); !face.Bad {
 			believed = append(believed, face.Believed)
 		}
@@ -52,7 +55,7 @@ func (c *Clock) Observe(own Face, heard []Face, logged, now time.Time) {
 	}
 	slices.SortFunc(believed, time.Time.Compare)
 	slices.SortFunc(steady, time.Time.Compare)
-	c.mostAgree = len(steady) > 1 && agreeing(steady, steady[len(steady)/2]) > len(believed)/2
+	c.mostAgree = len(steady) > 1 && agreeing(steady, steady[len(steady)/2]) > len(all)/2
 	if c.mostAgree {
 		c.proved, c.weighed = reading{steady[len(steady)/2], now}, nil
 	}
@@ -83,11 +86,12 @@ func (c *Clock) Proved(now time.Time) bool {
 	return c.mostAgree || !c.proved.at.IsZero() && !slices.ContainsFunc(c.walls, contests)
 }
 
-// Doubts reports whether the outside's time could settle something.
+// Doubts reports whether the outside's time could settle something. A machine that is paused stops both its clocks, so in time it always could.
 func (c *Clock) Doubts(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.mostAgree && slices.ContainsFunc(c.walls, func(wall reading) bool { return !c.proved.agrees(wall.on(now), now) })
+	differs := func(wall reading) bool { return !c.proved.agrees(wall.on(now), now) }
+	return !c.mostAgree && (now.Sub(c.consulted) >= consultEvery || slices.ContainsFunc(c.walls, differs))
 }
 
 // Shows reports whether some node's wall clock agrees with a time.
@@ -106,7 +110,7 @@ func (c *Clock) shows(t, now time.Time) bool {
 func (c *Clock) Consult(directory time.Time, hosts []time.Time, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.weighed = c.walls
+	c.weighed, c.consulted = c.walls, now
 	outside := append(slices.Clip(hosts), directory)
 	voices := func(t time.Time) int {
 		n := agreeing(outside, t)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -97,4 +98,53 @@ func TestATimeIsNoLongerProvedOnceTheClocksThatBoreItOutHaveLeapt(t *testing.T) 
 	lone.Observe(booted, []Face{booted}, time.Time{}, now)
 	lone.Consult(right, nil, now)
 	require.True(t, lone.Proved(now), "the directory has been weighed against this clock")
+}
+
+func TestHalfOfTheNodesCannotOutvoteTheRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		members int
+		fast    []model.NodeID
+		right   []model.NodeID
+	}{
+		"two of four":                     {4, []model.NodeID{1, 2}, []model.NodeID{3, 4}},
+		"two of five, while one restarts": {5, []model.NodeID{1, 2}, []model.NodeID{3, 4}},
+		"two of five, while two restart":  {5, []model.NodeID{1, 2}, []model.NodeID{3}},
+		"one of three, under a second id": {3, []model.NodeID{1, 4}, []model.NodeID{2, 3}},
+	} {
+		view, now := cluster(c.members, 0), time.Now()
+		right, h := now.Round(0), NewHeartbeats(now)
+		for _, id := range c.fast {
+			if c.members != 4 && int(id) <= c.members {
+				view.Nodes[id-1].BadClock = true
+			}
+			h.Record(&control.Heartbeat{Node: model.Node{ID: id}, Clock: right.Add(time.Hour)}, now)
+		}
+		for _, id := range c.right {
+			h.Record(&control.Heartbeat{Node: model.Node{ID: id}, Clock: right}, now)
+		}
+		contacts, unheard := h.All(now)
+		for _, n := range Nodes(view, contacts, unheard, nil, new(Judge)) {
+			require.False(t, n.BadClock && slices.Contains(c.right, n.ID), name)
+		}
+		var clock Clock
+		clock.Observe(Face{Wall: right, Believed: right}, h.Clocks(view, now), time.Time{}, now)
+		require.Equal(t, right, clock.Now(now), name)
+		require.True(t, clock.Doubts(now), name)
+	}
+}
+
+func TestALoneNodeWhoseClocksHaveStoodStillLearnsTheTime(t *testing.T) {
+	var c Clock
+	began := time.Now()
+	look := func(after, lost time.Duration) time.Duration {
+		now := began.Add(after)
+		own, truth := Face{Wall: now.Round(0), Believed: now.Round(0)}, now.Round(0).Add(lost)
+		if c.Observe(own, []Face{own}, time.Time{}, now); c.Doubts(now) {
+			c.Consult(truth, []time.Time{truth}, now)
+		}
+		return truth.Sub(c.Now(now))
+	}
+	require.Zero(t, look(0, 0))
+	require.False(t, c.Doubts(began.Add(time.Second)))
+	require.Zero(t, look(time.Minute, 10*time.Minute))
 }

@@ -145,15 +145,19 @@ func (h *Heartbeats) VitalsSince(id model.NodeID, since time.Time) (_ control.Vi
 	return control.Vitals{}, false
 }
 
-// Clocks returns the present time of each node that is heard.
+// Clocks returns the present time of each node that is heard, and a zero Face for each other member.
 func (h *Heartbeats) Clocks(view *model.View, now time.Time) (faces []Face) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	unheard := len(view.Nodes)
 	for id, last := range h.last {
-		n, _ := view.Node(id)
+		n, member := view.Node(id)
 		if age := now.Sub(last.received); age < staleAfter {
+			if member {
+				unheard--
+			}
 			faces = append(faces, Face{last.Clock.Round(0).Add(age), cmp.Or(last.Believed, last.Clock).Round(0).Add(age), n.BadClock})
 		}
 	}
-	return faces
+	return append(faces, make([]Face, unheard)...)
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -40,6 +41,22 @@ func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *sta
 // Behind reports whether a jump at a time would need another stride, which earlier copies of the state would lack.
 func Behind(s *state.Summary, now time.Time) bool {
 	return stridesAbove(s.Bounds.Head, now.UnixMicro()) > stridesOf(s, now)
+}
+
+// PatienceForTheTime is how long a leader whose clock nothing has borne out waits for the directory's, before it jumps.
+// A clock that goes on where the log left off is right. After a power cut one often is not, and the network is not far behind.
+func PatienceForTheTime(s *state.Summary, now time.Time, flowsInOutage bool) time.Duration {
+	logged := s.NextMicros
+	for _, j := range s.Bounds.Jumps {
+		logged = max(logged, j.UntilMicros)
+	}
+	switch behind := Behind(s, now); {
+	case behind && !flowsInOutage:
+		return math.MaxInt64
+	case behind, !flowsInOutage && logged != 0 && now.Sub(time.UnixMicro(logged)).Abs() > 2*model.MaxSkew:
+		return time.Minute
+	}
+	return 0
 }
 
 func clockSeq(unixMicros int64) model.Seq { return max(0, unixMicros-seqEpoch) }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -65,6 +66,21 @@ func TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt(t *testing.T) {
 	require.Greater(t, first.Bounds.Head, ahead.Bounds.Head)
 	require.Equal(t, first.Bounds.Head+1e6, resumed(ahead, 0, false, newYear.Add(time.Second)).Bounds.Head)
 	require.Greater(t, resumed(first, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, first.Bounds.Head)
+}
+
+func TestAClockInDoubtWaitsForTheDirectoryBeforeAJump(t *testing.T) {
+	const forEver = time.Duration(math.MaxInt64)
+	s := resumed(stateAt(model.Version5, 7), 0, false, newYear)
+	s.NextMicros = newYear.Add(time.Hour).UnixMicro()
+	for name, c := range map[string]struct{ clock, waits, waitsWithFlow time.Duration }{
+		"a plain restart":            {time.Hour + time.Minute, 0, 0},
+		"fast, or long down":         {2 * time.Hour, time.Minute, 0},
+		"slow, though above the seq": {time.Minute, time.Minute, 0},
+		"behind the seq":             {-time.Hour, forEver, time.Minute},
+	} {
+		require.Equal(t, c.waits, PatienceForTheTime(&s, newYear.Add(c.clock), false), name)
+		require.Equal(t, c.waitsWithFlow, PatienceForTheTime(&s, newYear.Add(c.clock), true), name)
+	}
 }
 
 // N92 is open for a jump that no other clock could check.

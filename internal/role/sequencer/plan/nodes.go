@@ -22,13 +22,13 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	if !slices.ContainsFunc(all, Contact.alive) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	skews := skewsOf(all)
+	skews, jury := skewsOf(all), juryOfClocks(view, all)
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, skews.wrong(c.Skew, old.BadClock)
+			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, skews.wrong(c.Skew, old.BadClock, jury)
 			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0 && view.Reached(model.Version5)
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
@@ -79,12 +79,24 @@ func skewsOf(contacts []Contact) (all skews) {
 	return all
 }
 
-// wrong judges a clock by the median. Fewer than three cannot say whose is wrong, so a verdict then stands until all agree.
-func (s skews) wrong(skew time.Duration, was bool) bool {
-	if len(s) < 3 {
+// juryOfClocks is how many nodes have a say. Those that are heard can give a first verdict, if they are three, but must not overturn one in others' absence.
+func juryOfClocks(view *model.View, contacts []Contact) int {
+	if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.BadClock }) {
+		return max(model.Count(contacts, Contact.alive), 3)
+	}
+	return len(view.Nodes) + model.Count(contacts, func(c Contact) bool {
+		_, member := view.Node(c.Node.ID)
+		return !member && c.alive()
+	})
+}
+
+// wrong judges a clock by the median, if most of a jury have that time. Otherwise a verdict stands until all that are heard agree.
+func (s skews) wrong(skew time.Duration, was bool, jury int) bool {
+	agrees := func(skew time.Duration) bool { return (skew - s[len(s)/2]).Abs() <= model.MaxSkew }
+	if model.Count(s, agrees) <= jury/2 {
 		return was && s[len(s)-1]-s[0] > model.MaxSkew
 	}
-	return (skew - s[len(s)/2]).Abs() > model.MaxSkew
+	return !agrees(skew)
 }
 
 // Superseded reports whether a node is down and another now runs at its address.
