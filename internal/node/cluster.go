@@ -230,7 +230,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	}
 	beat.Vitals.Progress = n.probes.Progress()
 	if n.ingest != nil {
-		beat.Vitals.Throttle = n.ingest.Throttle()
+		beat.Vitals.Throttle, beat.Vitals.IngestCleared = n.ingest.Throttle(), n.ingest.Cleared()
 		n.ingest.Measure(&beat.Vitals.Progress)
 	}
 	if n.edge != nil {

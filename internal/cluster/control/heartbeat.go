@@ -48,7 +48,9 @@ type Vitals struct {
 	Audience
 	// EdgeErased is how many redactions have left nothing on an edge's disk.
 	EdgeErased uint64 `cbor:",omitempty"`
-	Progress   Progress
+	// IngestCleared is how many redactions cover nothing that an ingest node has yet to store.
+	IngestCleared uint64 `cbor:",omitempty"`
+	Progress      Progress
 	// Throttle is set while an ingest node holds hosts back because of load.
 	Throttle model.Throttle `cbor:",omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -39,6 +40,7 @@ type loop struct {
 
 	groups, queries, lookups int // in flight
 	helpers                  sync.WaitGroup
+	cleared                  atomic.Uint64 // the core's, for heartbeats
 }
 
 func newLoop(in *Ingest, moving, buffered int64) *loop {
@@ -80,6 +82,7 @@ func (l *loop) run(ctx context.Context) error {
 			beatReply, _ := l.config.Control.LastReply()
 			l.core.SetFollowed(!beatReply.Unfollowed)
 			l.core.SetRedactions(beatReply.Bounds.Redactions.Made, time.Now())
+			l.cleared.Store(l.core.Cleared())
 			l.core.Tick(time.Now())
 			l.core.SetIngestNodes(l.config.Control.View().Taking(model.Ingest))
 			l.metrics.waiting.Set(float64(l.core.Waiting()))

@@ -56,7 +56,9 @@ func (l *leader) open() {
 	require.NoError(l.world.t, err)
 	l.upkeep = &upkeep.Leader{
 		State: l.Machine, Stores: l.stores, Retention: func() time.Duration { return l.world.retention }, Now: l.now, RewriteAfter: span, Records: records{l.world}, Log: quiet,
-		Vitals: func(model.NodeID) (none control.Vitals) { return none },
+		Vitals: func(model.NodeID) control.Vitals {
+			return control.Vitals{IngestCleared: l.Summary().Bounds.Redactions.Made}
+		},
 		Conclude: func(f *model.Finding) error {
 			l.concluding.Lock()
 			defer l.concluding.Unlock()

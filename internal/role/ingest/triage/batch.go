@@ -48,6 +48,7 @@ type batcher struct {
 	openedAt, closedAt time.Time
 	gap                time.Duration
 	number, confirmed  uint64
+	lastWithItems      uint64 // which may still be open
 }
 
 func (b *batcher) move(s *Source) {
@@ -61,7 +62,7 @@ func (b *batcher) add(it *Item, now time.Time) {
 	if len(b.items) == 0 {
 		b.openedAt = now
 	}
-	b.items = append(b.items, it)
+	b.items, b.lastWithItems = append(b.items, it), b.number+1
 	b.bytes += it.Cost
 	if b.bytes >= batchBytes {
 		b.close(now)

@@ -21,6 +21,7 @@ type Core struct {
 	buffer  buffer
 	claimed claimed
 	batcher batcher
+	gate    gate
 
 	handedOut int // checks and queries that have yet to come back
 }

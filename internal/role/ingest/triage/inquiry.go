@@ -66,6 +66,8 @@ type Query struct {
 	Disputed []string
 	lines    []*line
 	began    time.Time
+	// redactions had been made by then.
+	redactions uint64
 }
 
 func (c *Core) query(l *line) {
@@ -94,7 +96,7 @@ func (c *Core) NextQuery(now time.Time) *Query {
 		return nil
 	}
 	c.handedOut++
-	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now}
+	q := &Query{DIDs: make([]string, n), lines: make([]*line, n), began: now, redactions: c.cache.redactions}
 	for i := range n {
 		q.lines[i] = c.queries.pop()
 		q.DIDs[i] = q.lines[i].did
@@ -109,14 +111,19 @@ func (c *Core) NextQuery(now time.Time) *Query {
 func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) {
 	c.handedOut--
 	for i, l := range q.lines {
-		if l.source.dropped || l.unsure() == 0 {
+		if l.source.dropped || len(l.items) == 0 {
 			l.querying = false
 			continue
 		}
-		c.skipRelayed(l, answer[i].Relayed)
-		if answer[i].Fresh == control.NotStored {
-			l.refuseCommits()
+		takenDown := answer[i].Fresh == control.NotStored
+		if l.unsure() == 0 {
+			l.querying = false
+			c.noteStanding(l, takenDown, q.redactions)
+			c.advance(l, now)
+			continue
 		}
+		c.skipRelayed(l, answer[i].Relayed)
+		c.noteStanding(l, takenDown, q.redactions)
 		switch stored := answer[i]; {
 		case l.unsure() == 0:
 		case stored.Fresh > 0:
@@ -135,23 +142,6 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 			c.pursue(l, now)
 		}
 		c.advance(l, now)
-	}
-}
-
-// refuseCommits keeps an account's content out of the stores.
-func (l *line) refuseCommits() {
-	for _, it := range l.items {
-		if it.stage.needsIdentity() && it.signed() {
-			it.refuse(errTakenDown)
-		}
-	}
-}
-
-// SetRedactions says how many redactions have been made. After a new one, the sequencer is asked about every account again.
-func (c *Core) SetRedactions(made uint64, now time.Time) {
-	if made > c.cache.redactions {
-		c.cache.redactions, c.cache.emptied = made, now
-		c.cache.young, c.cache.old = map[uint64]cached{}, nil
 	}
 }
 

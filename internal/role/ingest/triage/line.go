@@ -21,6 +21,9 @@ type line struct {
 	unchecked, doubted int  // items at those stages
 	querying           bool // its stored identity has been asked for
 
+	// The account was not taken down after so many redactions, and was when the item with this serial had arrived.
+	cleared, barredThrough uint64
+
 	// The last item that verified, and with which key.
 	provenSerial uint64
 	provenKey    sig.Key
@@ -46,7 +49,11 @@ func (c *Core) join(it *Item, now time.Time) {
 	}
 	l.items = append(l.items, it)
 	l.unchecked++
-	switch id, ok := c.cache.get(l.did, now); {
+	id, ok := c.cache.get(l.did, now)
+	if ok { // each redaction empties the cache
+		l.cleared = c.cache.redactions
+	}
+	switch {
 	case !ok || it.reread() || l.querying && l.unchecked > 1: // the answer decides for those ahead of it
 		c.query(l)
 	case id == l.identity:
@@ -166,7 +173,7 @@ func (c *Core) advance(l *line, now time.Time) {
 		if it.disproved() {
 			it.refuse(it.doubt)
 		}
-		if it.stage != ready {
+		if it.stage != ready || !c.passGate(it) {
 			break
 		}
 		l.items[0], l.items = nil, l.items[1:]

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -23,6 +24,7 @@ const searchSegments = 64
 type Erasure struct {
 	target  model.Redactions // zero between passes
 	extents model.ExtentID   // the last that may hold their events as ingest wrote them
+	written bool             // no ingest node has any of those left to store, so that extents is final
 	waiting string
 
 	cleanThrough model.Seq
@@ -117,11 +119,12 @@ func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) 
 		}
 		e.target, e.extents, e.matches = redactions, summary.RedactedExtents, map[model.ExtentID]bool{}
 	}
+	unwritten := e.awaitWriters(s, vitals)
 	if s.Catalog().Unrewritten(e.extents) > 0 { // one that seemed empty has been claimed in
 		e.undeleted = nil
 	}
 	if e.undeleted == nil {
-		e.waiting = e.stillInUse(s, summary)
+		e.waiting = cmp.Or(e.stillInUse(s, summary), unwritten)
 		if e.waiting != "" {
 			return 0
 		}
@@ -132,6 +135,21 @@ func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) 
 		return 0
 	}
 	return e.target.Made
+}
+
+// awaitWriters names an ingest node that may still store an event which it judged before the redactions. One that is down has lost its session.
+func (e *Erasure) awaitWriters(s State, vitals func(model.NodeID) control.Vitals) string {
+	view := s.Summary().View
+	if e.written || !view.Reached(model.Version5) || e.undeleted != nil {
+		return ""
+	}
+	for _, n := range view.Nodes {
+		if n.Roles.Has(model.Ingest) && !n.Down && vitals(n.ID).IngestCleared < e.target.Made {
+			return "waiting for the ingest node " + n.Addr + " to store the events that it has read, which needs the stores and the directory"
+		}
+	}
+	e.written, e.extents = true, s.Summary().LastExtent
+	return ""
 }
 
 func (e *Erasure) stillInUse(s State, summary *state.Summary) string {

@@ -123,6 +123,8 @@ func TestASegmentThatIsGoneIsNotUploadedUntilACopyTurnsUp(t *testing.T) {
 
 func noVitals(model.NodeID) (none control.Vitals) { return none }
 
+func cleared(model.NodeID) control.Vitals { return control.Vitals{IngestCleared: 1} }
+
 func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	w := &window{tb: t, dir: t.TempDir()}
 	w.open()
@@ -137,7 +139,7 @@ func TestAnErasureWaitsForBytesThatWereNeverClaimed(t *testing.T) {
 	step := func(open ...model.ExtentID) uint64 {
 		erasure.Reported(1, 1, nil, open)
 		archiving.Next(w, &control.TaskRequest{Node: 1}, time.Hour, time.Unix(1.8e9, 0))
-		return erasure.Step(w, &archiving, noVitals, 0)
+		return erasure.Step(w, &archiving, cleared, 0)
 	}
 	require.Zero(t, step())
 	require.Zero(t, step(id))
@@ -168,4 +170,23 @@ func TestLaterUploadsThatGetNoAnswerHoldUpNoErasure(t *testing.T) {
 	require.Zero(t, step(70*time.Second), "only a request from before the erasure has had its time")
 	require.Zero(t, step(59*time.Second))
 	require.EqualValues(t, 1, step(11*time.Second))
+}
+
+func TestAnErasureCoversTheExtentsThatIngestBeginsUntilItIsClear(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{Upgrade: model.NewestVersion})
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Ingest}}})
+	session := w.apply(state.Command{BeginSession: new(model.NodeID(1))}).Session
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	var erasure Erasure
+	var archiving Archiving
+	require.Zero(t, erasure.Step(w, &archiving, noVitals, 0))
+	id := w.apply(state.Command{OpenExtent: &state.OpenExtent{Node: 1, Session: session, Stores: storeIDs[:1]}}).Extent.ID
+	w.apply(state.Command{Batch: &model.Batch{Node: 1, Session: session, Number: 1, Location: model.Location{Extent: id, Length: 100}}})
+	require.Zero(t, erasure.Step(w, &archiving, cleared, 0))
+	w.apply(state.Command{BeginSession: new(model.NodeID(1))})
+	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
+	require.EqualValues(t, 1, erasure.Step(w, &archiving, cleared, 0))
 }
