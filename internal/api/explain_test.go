@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api"
@@ -13,10 +14,13 @@ import (
 )
 
 func TestExplainTakesAHandleForItsAccount(t *testing.T) {
-	const did = "did:plc:2a7ygipkrbh544aqhcav53oy"
+	const did, hostsDID = "did:plc:2a7ygipkrbh544aqhcav53oy", "did:web:pds.test"
 	r := newRig(t, func(c *api.Config) {
 		c.LookupTXT = func(_ context.Context, name string) ([]string, error) {
-			return map[string][]string{"_atproto.alice.test.": {"v=other", "did=" + did}, "_atproto.pds.test.": {"did=" + did}}[name], nil
+			return map[string][]string{"_atproto.alice.test.": {"v=other", "did=" + did}, "_atproto.pds.test.": {"did=" + hostsDID}, "_atproto.liar.test.": {"did=" + did}}[name], nil
+		}
+		c.ClaimedHandle = func(_ context.Context, asked syntax.DID) (string, error) {
+			return map[syntax.DID]string{did: "alice.test", hostsDID: "pds.test"}[asked], nil
 		}
 	})
 	lead(r, control.GetPolicy, func(control.None) (control.Policy, error) { return control.Policy{}, nil })
@@ -29,10 +33,11 @@ func TestExplainTakesAHandleForItsAccount(t *testing.T) {
 		return control.HostInfo{}, nil
 	})
 	for given, subject := range map[string]string{
-		"Alice.test": did, "@alice.test": did, "at://alice.test/app.bsky.feed.post/1": did, "@pds.test": did,
-		"pds.test": "pds.test", "bob.test": "bob.test",
+		"Alice.test": did, "@alice.test": did, "at://alice.test/app.bsky.feed.post/1": did, "@pds.test": hostsDID,
+		"pds.test": "pds.test", "bob.test": "bob.test", "liar.test": "liar.test",
 	} {
 		require.Contains(t, r.get("/admin/explain?subject="+given, asAdmin).Body.String(), `"subject":"`+subject+`"`, given)
 	}
 	require.Contains(t, requireError(t, http.StatusBadRequest, "InvalidRequest", r.get("/admin/explain?subject=@bob.test", asAdmin)), "no handle that resolves")
+	require.Contains(t, requireError(t, http.StatusBadRequest, "InvalidRequest", r.get("/admin/explain?subject=@liar.test", asAdmin)), "does not claim that handle")
 }

@@ -148,7 +148,7 @@ func (n *Node) openRoles() (err error) {
 	}
 	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
 		Backend: web.Backend{Control: n.control, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
-		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT,
+		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT, ClaimedHandle: n.directory.Handle,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,
 	}})
 	if !n.Roles.Has(model.Sequencer) {

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/bluesky-social/indigo/atproto/syntax"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -34,6 +35,8 @@ type Operator interface {
 type Config struct {
 	web.Backend
 	LookupTXT func(ctx context.Context, name string) ([]string, error)
+	// ClaimedHandle gives the handle that an account's document claims.
+	ClaimedHandle func(context.Context, syntax.DID) (string, error)
 	// Health gives an error while the node cannot serve, and a warning while it serves with a caveat.
 	Health   func() (warning string, err error)
 	Operator Operator

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -19,18 +21,35 @@ func (a *api) explain(c *web.Call) any {
 	case strings.HasPrefix(strings.ToLower(account), "did:"):
 		return a.explainAccount(c, account)
 	case strings.HasPrefix(subject, "at://"), strings.HasPrefix(subject, "@"):
-		did := a.resolveHandle(c, account)
-		c.Require(did != "", "%.80q is no handle that resolves: give the account's DID", account)
+		did, problem := a.accountOfHandle(c, account)
+		c.Require(problem == nil, "%.80q %v: give the account's DID", account, problem)
 		return a.explainAccount(c, did)
 	}
 	e := evidence(c, c.Hostname(subject))
 	if e.Host != nil {
 		e.Accounts = *web.Ask(c, control.Hosted, control.AccountsOfHost{Host: e.Host.ID, Limit: control.MaxPage})
 		e.Doubts = a.survey.Doubts(c.Context(), control.DoubtQuery{Host: e.Host.ID})
-	} else if did := a.resolveHandle(c, e.HostName); did != "" {
+	} else if did, problem := a.accountOfHandle(c, e.HostName); problem == nil {
 		return a.explainAccount(c, did)
 	}
 	return explain.Host(e)
+}
+
+// accountOfHandle needs the account to claim the handle too. Anyone can point a name at another's DID, and an operator acts on the answer.
+func (a *api) accountOfHandle(c *web.Call, handle string) (string, error) {
+	did, err := syntax.ParseDID(a.resolveHandle(c, handle))
+	if err != nil {
+		return "", errors.New("is no handle that resolves")
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
+	defer cancel()
+	switch claimed, err := a.ClaimedHandle(ctx, did); {
+	case err != nil:
+		return "", fmt.Errorf("names %.100s, whose document could not be fetched to confirm that", did)
+	case !strings.EqualFold(claimed, handle):
+		return "", fmt.Errorf("names %.100s, whose document does not claim that handle", did)
+	}
+	return did.String(), nil
 }
 
 // resolveHandle returns the DID that a handle names in DNS or over HTTPS, or "".

@@ -113,9 +113,8 @@ func namesNobody(err error) bool {
 }
 
 func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity, error) {
-	name := did.Identifier()
-	host, err := hostname.Normalize(strings.NewReplacer("%3A", ":", "%3a", ":").Replace(name), c.allowPrivate)
-	if hasPath := strings.Contains(name, ":"); err != nil || hasPath {
+	host, usable := c.siteOf(did)
+	if !usable {
 		return model.Unusable, nil
 	}
 	return c.site(host).call(ctx, func() (model.Identity, error) {
@@ -123,7 +122,7 @@ func (c *Client) resolveWeb(ctx context.Context, did syntax.DID) (model.Identity
 			return model.Unusable, err
 		}
 		defer c.webSlots.Release(1)
-		body, err := c.web.Get(ctx, c.web.HostURL(host)+"/.well-known/did.json", maxDocument)
+		body, err := c.web.Get(ctx, c.web.HostURL(host)+documentPath, maxDocument)
 		switch {
 		case namesNobody(err), errors.Is(err, outbound.ErrForbiddenAddress):
 			return model.Unusable, nil
