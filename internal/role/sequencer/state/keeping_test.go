@@ -25,6 +25,11 @@ func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
 	require.False(t, unknown(500) || unknown(2005) || r.Summary().MayHaveUnknown())
 }
 
+func TestAnObjectOfALaterHistoryIsOfferedToTheLeader(t *testing.T) {
+	objects := []model.Segment{{ID: 1 << 40, Last: 1 << 40}}
+	require.Equal(t, objects, newRig(t).Garbage(objects))
+}
+
 func TestAnErasureEndsTheKeepingOfUnknownFiles(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{FirstSeq: 1000})

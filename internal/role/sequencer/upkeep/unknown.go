@@ -22,6 +22,10 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		case read:
 		case (file.Problem != "" || file.Damaged) && awaitsOrphans(&summary.Bounds, file.ID):
 			spared = append(spared, file)
+		case offered.Store == 0 && file.ID > summary.LastExtent: // a copy that jumped later has left it
+			if erasing == 0 && !expired(&summary.Bounds, offered.Runs, file.ID) {
+				spared = append(spared, file)
+			}
 		case !summary.IsUnknownAfter(file.ID, erasing):
 		case short > 0 && file.Problem == "":
 			short -= int64(file.Size)
@@ -30,6 +34,17 @@ func spare(summary *state.Summary, offered *control.Orphans, wanted []model.Exte
 		}
 	}
 	return spared
+}
+
+// expired reports that all events of a file are older than the window.
+func expired(bounds *control.Bounds, runs []model.Segment, id model.ExtentID) bool {
+	var newest int64
+	for _, run := range runs {
+		if run.ID == id {
+			newest = max(newest, run.LastMicros)
+		}
+	}
+	return newest != 0 && newest < bounds.TrimmedMicros
 }
 
 // awaitsOrphans reports whether a file is from before a jump, and some events before that are in no segment of this history yet.
@@ -83,5 +98,7 @@ func (o *Orphans) unsettled(summary *state.Summary) bool {
 func (o *Orphans) overdue(summary *state.Summary) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool { return !summary.IsUnknown(file.ID) })
+	return slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
+		return file.ID <= summary.LastExtent && !summary.IsUnknown(file.ID)
+	})
 }

@@ -45,6 +45,22 @@ func TestUnknownFilesGiveWayOldestFirstAndNeverTheWindowsOwn(t *testing.T) {
 	require.Empty(t, orphans.Unread(s.summary.View))
 }
 
+func TestWhatALaterHistoryHasLeftInTheArchiveExpiresAndIsErased(t *testing.T) {
+	s := &restoredState{}
+	s.summary.View, s.summary.LastExtent = &model.View{}, 1000
+	offered := &control.Orphans{
+		Runs:  []model.Segment{{ID: 2001, Contents: model.Contents{LastMicros: 10}}, {ID: 2002, Contents: model.Contents{LastMicros: 20}}},
+		Files: []control.OrphanFile{{ID: 2001}, {ID: 2002}},
+	}
+	var orphans Orphans
+	require.Equal(t, []model.ExtentID{2001, 2002}, orphans.Offer(s, offered, 0))
+	require.EqualValues(t, 2, orphans.Unknown(s.summary.View).Files)
+	require.False(t, orphans.overdue(&s.summary))
+	s.summary.Bounds.TrimmedMicros = 15
+	require.Equal(t, []model.ExtentID{2002}, orphans.Offer(s, offered, 0))
+	require.Empty(t, orphans.Offer(s, offered, 1))
+}
+
 func TestOnlyLaterEventsThatWereUploadedLaterShowARival(t *testing.T) {
 	jump := time.Unix(1.8e9, 0)
 	summary := &state.Summary{Totals: ledger.Totals{LastExtent: 1010, Unknown: []ledger.UnknownIDs{{After: 9, Last: 1000, At: jump, Expired: true}}}}

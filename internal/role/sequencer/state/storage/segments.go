@@ -238,12 +238,12 @@ func (q Queries) SegmentsAbove(after model.Seq) iter.Seq[model.Segment] {
 	}
 }
 
-// Garbage returns those of an archive's objects that no segment uses, or ever will.
+// Garbage returns those of an archive's objects that no segment uses, or ever will. From Version5 on that includes a later history's.
 func (q Queries) Garbage(objects []model.Segment) []model.Segment {
 	q.m.Mu.RLock()
 	defer q.m.Mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(objects), func(object model.Segment) bool {
 		s := q.m.segmentEndingAt(object.Last)
-		return object.ID > q.m.Totals.LastExtent || (s != nil && s.ID == object.ID)
+		return object.ID > q.m.Totals.LastExtent && !q.m.Reached(model.Version5) || (s != nil && s.ID == object.ID)
 	})
 }
