@@ -62,6 +62,26 @@ func TestAnUpgradeBringsTheRetentionFromBeforeIt(t *testing.T) {
 	require.Equal(t, ledger.Retention{Kept: time.Hour, Lower: time.Second}, r.Summary().Retention)
 }
 
+func TestTheLongestRetentionOutlastsItsVotersRow(t *testing.T) {
+	for name, forget := range map[string]Command{"a restore": {Disband: true}, "a new disk": {Tick: &Tick{}}} {
+		r := newRig(t)
+		set := func(id model.NodeID, addr string, retention time.Duration, voter bool) {
+			r.must(Command{SetNodes: []model.Node{{ID: id, Addr: addr, Roles: model.AllRoles, Retention: retention, Voter: voter}}})
+		}
+		set(1, "short", time.Minute, true)
+		set(2, "long", time.Hour, true)
+		r.must(forget)
+		set(1, "short", time.Minute, true)
+		set(3, "long", time.Hour, false)
+		set(4, "spare", 72*time.Hour, false)
+		r.must(Command{RemoveNode: &RemoveNode{ID: 2}})
+		for range 2 {
+			r.must(Command{Tick: &Tick{Elapsed: ledger.RetentionDelay}})
+		}
+		require.Equal(t, ledger.Retention{Kept: time.Hour}, r.Summary().Retention, name)
+	}
+}
+
 func TestTheRetentionFallsOnlyOnceItHasStood(t *testing.T) {
 	for _, version := range []model.ClusterVersion{model.Version4, model.Version5} {
 		r := newRigAt(t, version)

@@ -29,7 +29,7 @@ type Row struct {
 	Session   model.Session // 0 if none is open
 	LastBatch uint64
 	Open      []model.ExtentID
-	Voted     bool `cbor:",omitempty"` // it has lost a vote, since Version5
+	Voted     bool `cbor:",omitempty"` // it has lost a vote, or succeeds a voter, since Version5
 	// Replaced is set when a new node takes its address, which can be before it is known to be down.
 	Replaced bool `cbor:",omitempty"`
 }
@@ -81,7 +81,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 		}
 		n := m.nodes[node.ID]
 		if n == nil {
-			n = new(Row)
+			n = &Row{Voted: m.Reached(model.Version5) && m.succeedsVoter(&node)}
 			m.nodes[node.ID], joined = n, append(joined, node)
 		}
 		if !node.Down && (n.Down || n.Addr != node.Addr) { // it has returned

@@ -15,14 +15,31 @@ func (m *Machine) ReviewRetention(elapsed time.Duration) {
 	}
 }
 
-func (m *Machine) reviewRetention(elapsed time.Duration) {
-	var wanted time.Duration
+func (n *Row) hasSay() bool { return n.Roles.Has(model.Sequencer) && (n.Voter || n.Voted) }
+
+func (m *Machine) wantedRetention() (wanted time.Duration) {
 	for _, n := range m.nodes {
-		if n.Roles.Has(model.Sequencer) && (n.Voter || n.Voted) {
+		if n.hasSay() {
 			wanted = max(wanted, n.Retention)
 		}
 	}
-	switch r := &m.Totals.Retention; {
+	return wanted
+}
+
+// succeedsVoter reports whether a node that joins takes the address of one that has had a vote,
+// or is the only one with the retention that is in force, as after a restore has forgotten who voted.
+func (m *Machine) succeedsVoter(joining *model.Node) bool {
+	for _, n := range m.nodes {
+		if n.hasSay() && n.Addr != "" && n.Addr == joining.Addr {
+			return true
+		}
+	}
+	kept := m.Totals.Retention.Kept
+	return joining.Retention == kept && m.wantedRetention() < kept
+}
+
+func (m *Machine) reviewRetention(elapsed time.Duration) {
+	switch wanted, r := m.wantedRetention(), &m.Totals.Retention; {
 	case wanted == 0: // nobody is left after a restore
 		*r = ledger.Retention{Kept: r.Kept}
 	case wanted >= r.Kept || wanted == r.Lower && r.Stood+elapsed >= ledger.RetentionDelay:
