@@ -13,6 +13,8 @@
 
 The same mistake was also mended in a CAR of tiny blocks, in `X-Forwarded-For`, and in filters, which were charged only once their consumer's loop took them. Floats in records went through a general decoder, and a map with unsorted keys was read again for each level above it; both are now written in one pass.
 
+An export could make each of a node's 64 fetches hold a block of 5 MB, twice over. A block above the largest tree node, 640 KiB, is now hashed as it passes (`TestAVeryLargeBlockIsCheckedWithoutBeingHeld`, atproto/car). That was a lead, and was not shown on the program.
+
 **Places** (`system/places`) are a semaphore whose oldest holder gives way after a grace, which begins again while its bytes keep coming. A plain semaphore was the first idea, and would have traded the memory for a stop: eight hosts that stall could have kept every large answer out.
 
 **What failed on the way.** A ratio of six would have kept every text and every list of flags whole, but then a list of `false` makes the same attack at half the size. Reserving memory for a record only as it arrived needed a limit on the fetches anyway. The first version hurt honest peers: see [N52](bug-N52-records-time-out-in-line.md) and [N56](bug-N56-limits-refuse-honest-peers.md).

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -61,6 +62,24 @@ func TestBlocksOfAnySizeAndCodec(t *testing.T) {
 	require.Equal(t, blob, got)
 	_, ok := archive.Get(new(cid.Sum(blob)))
 	require.False(t, ok, "a consumer would not find it under that name")
+}
+
+func TestAVeryLargeBlockIsCheckedWithoutBeingHeld(t *testing.T) {
+	large := bytes.Repeat([]byte("x"), 4_900_000)
+	data := atptest.CAR(root, large, first)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	blocks, err := stream(iotest.HalfReader(bytes.NewReader(data)))
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20))
+	require.Equal(t, []car.Block{{Link: cid.Sum(large).Link()}, {Link: root.Link(), Data: first}}, blocks)
+
+	_, err = stream(bytes.NewReader(data[:len(data)/2]))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	data[len(data)/2]++
+	_, err = stream(bytes.NewReader(data))
+	require.ErrorIs(t, err, car.ErrHash)
 }
 
 func TestHeaderInAnyOrder(t *testing.T) {

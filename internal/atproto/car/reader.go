@@ -2,6 +2,7 @@ package car
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ const MaxSectionSize = 5_000_000
 
 const readBufferSize = 128 << 10
 
+// MaxHeldSize is above the largest tree node. A larger section can only be a record, and is hashed as it passes.
+const MaxHeldSize = 640 << 10
+
 // Reader streams the blocks of a CAR.
 type Reader struct {
 	Root cid.CID
@@ -28,7 +32,14 @@ type Reader struct {
 // NewReader reads the header.
 func NewReader(in io.Reader) (*Reader, error) {
 	r := &Reader{in: bufio.NewReaderSize(in, readBufferSize)}
-	section, err := r.section()
+	size, err := r.nextSize()
+	if size > MaxHeldSize {
+		return nil, fmt.Errorf("%w: the header is over %d bytes", ErrMalformed, MaxHeldSize)
+	}
+	var section []byte
+	if err == nil {
+		section, err = r.take(size)
+	}
 	if err != nil {
 		return nil, unexpected(err)
 	}
@@ -38,11 +49,18 @@ func NewReader(in io.Reader) (*Reader, error) {
 	return r, nil
 }
 
-// Next returns a block, which is valid until the next call. It returns io.EOF
-// at an end between blocks, and io.ErrUnexpectedEOF at one inside a block.
+// Next returns a block, which is valid until the next call, and has no Data if it is over MaxHeldSize.
+// It returns io.EOF at an end between blocks, and io.ErrUnexpectedEOF at one inside a block.
 func (r *Reader) Next() (Block, error) {
+	size, err := r.nextSize()
+	if err != nil {
+		return Block{}, err
+	}
+	if size > MaxHeldSize {
+		return r.pass(size)
+	}
 	var block Section
-	whole, err := r.section()
+	whole, err := r.take(size)
 	if err == nil {
 		_, err = block.cut(whole)
 	}
@@ -50,26 +68,44 @@ func (r *Reader) Next() (Block, error) {
 		err = block.check(cid.Sum(block.Data))
 	}
 	if err != nil {
-		return Block{}, err
+		return Block{}, unexpected(err)
 	}
 	return Block{block.Link, block.Data}, nil
 }
 
-// section includes its length.
-func (r *Reader) section() ([]byte, error) {
+// pass checks a section without holding it.
+func (r *Reader) pass(size int) (Block, error) {
+	start, err := r.in.Peek(readBufferSize)
+	if err != nil {
+		return Block{}, unexpected(err)
+	}
+	_, width := sectionSize(start)
+	link, _, ok := cid.Cut(start[width:])
+	if !ok {
+		return Block{}, errNoCID
+	}
+	block, hash := Section{Link: slices.Clone(link)}, sha256.New()
+	skipped, _ := r.in.Discard(width + len(link)) // they are in the buffer
+	if _, err := io.CopyN(hash, r.in, int64(size-skipped)); err != nil {
+		return Block{}, unexpected(err)
+	}
+	return Block{Link: block.Link}, block.check(cid.CID(hash.Sum(nil)))
+}
+
+// nextSize is that of the next section, with its length.
+func (r *Reader) nextSize() (int, error) {
 	// Every section is longer than this, so the peek cannot wait for a later one.
 	start, err := r.in.Peek(binary.MaxVarintLen32)
 	if len(start) == 0 {
-		return nil, err
+		return 0, err
 	} else if err != nil {
-		return nil, unexpected(err)
+		return 0, unexpected(err)
 	}
 	size, width := sectionSize(start)
 	if width == 0 || size > MaxSectionSize {
-		return nil, fmt.Errorf("%w: a section has a bad length, or one over %d bytes", ErrMalformed, MaxSectionSize)
+		return 0, fmt.Errorf("%w: a section has a bad length, or one over %d bytes", ErrMalformed, MaxSectionSize)
 	}
-	whole, err := r.take(width + int(size))
-	return whole, unexpected(err)
+	return width + int(size), nil
 }
 
 func (r *Reader) take(size int) ([]byte, error) {

@@ -33,6 +33,8 @@ func Sections(dst []Section, data []byte) (header []byte, blocks []Section, err 
 	return header, dst, err
 }
 
+var errNoCID = fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
+
 // cut reads the block that data starts with.
 func (s *Section) cut(data []byte) (rest []byte, err error) {
 	section, rest, err := cutSection(data)
@@ -41,7 +43,7 @@ func (s *Section) cut(data []byte) (rest []byte, err error) {
 	}
 	link, block, ok := cid.Cut(section)
 	if !ok {
-		return nil, fmt.Errorf("%w: a block has no valid CID", ErrMalformed)
+		return nil, errNoCID
 	}
 	s.Link, s.Data, s.Whole = link, block, data[:len(data)-len(rest)]
 	return rest, nil
