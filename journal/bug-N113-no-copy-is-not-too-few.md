@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAfterARestoreCopiesAreShortUntilTheyAreMade` (test/regress/stores).
+
+The first fix took an empty cluster for one whose stores had all told, so the count was still 0 until a store joined. The stores that a restore awaits now count too (`TestAfterARestoreCopiesAreShortBeforeAnyStoreHasJoined`).

@@ -244,3 +244,17 @@ func TestANewLeaderWaitsForAFormerStoreThatIsDown(t *testing.T) {
 	w.await(func(c wire.Cluster) bool { return c.Window.Rewritten >= saved.Last().Seq && c.Unavailable == 0 })
 	harness.RequireReplay(t, saved, head)
 }
+
+func TestAfterARestoreCopiesAreShortBeforeAnyStoreHasJoined(t *testing.T) {
+	w := newWorld(t)
+	head, store := w.add(noStore), w.add(storeOnly)
+	w.save(3, 500)
+	store.Stop(t)
+	head.Stop(t)
+	_, err := harness.Run(t, nil, "restore", "--data", head.Data)
+	require.NoError(t, err)
+	head.Start(t)
+	status := w.status()
+	require.Positive(t, status.Unavailable)
+	require.Positive(t, status.UnderReplicated)
+}

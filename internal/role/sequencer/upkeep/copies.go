@@ -187,8 +187,11 @@ func (l *Leader) SpareOn(n model.Node) (spare int) {
 	return spare
 }
 
-// StoresHaveTold reports whether the catalog shows every file that the stores which are up can give.
-func (l *Leader) StoresHaveTold() bool { return l.plans.settled(l.State.Summary().View, l.awaited) }
+// StoresHaveTold reports whether the catalog shows every file that the stores which are up, or awaited after a restore, can give.
+func (l *Leader) StoresHaveTold() bool {
+	summary := l.State.Summary()
+	return absentStore(summary) == "" && l.plans.settled(summary.View, l.awaited)
+}
 
 // awaited reports whether a node must say what it holds before events are called lost. A failing disk may still have orphans.
 func (l *Leader) awaited(n model.Node) bool {
