@@ -6,6 +6,7 @@
 
 **Fix.** Entries that replace others lower that index for every earlier file, also when the log is loaded.
 
-**Not fixed.** The third seed ended with an extent that had three whole copies, and still listed a fourth on a lost node. Nothing is read from such a copy.
+**The third seed** ended with an extent that had three whole copies, and still listed a fourth on a lost node. A lost store stays listed until two others are whole, since it may have a synced copy, and the leader's next pass drops it (`TestRereplicate`).
+The simulation began its audit as soon as three were whole, so it could come between the two. It now waits until every listed store has its copy, within the same time.
 
 **Test.** `TestSegmentsOfReplacedEntriesAreFreed` (wal).

@@ -27,7 +27,7 @@ func TestAnOlderStateKeepsTheEventsThatWereRewrittenSince(t *testing.T) {
 			w := newWorld(t)
 			nodes := w.startRelayWith(1, env...)
 			n, culprit := nodes[0], w.authors[0]
-			held := func(hash []byte) bool { return storesHold(t, nodes, hash) || bucketHolds(t, server, hash) }
+			held := func(hash []byte) bool { return storesHold(t, nodes, hash) || server.Holds(t, hash) }
 			secret, innocent := culprit.link(t), w.authors[1].link(t)
 			w.flow(n)
 			awaitWindow(t, n, settled)

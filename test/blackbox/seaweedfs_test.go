@@ -56,7 +56,7 @@ func awaitSegments(t *testing.T, met func(count int) bool) {
 			if err != nil {
 				return err
 			}
-			if strings.HasSuffix(object.Name, ".segment") {
+			if strings.HasSuffix(object.Name, ".segment") && object.Size > 0 { // an empty one only stops a late upload
 				segments = append(segments, object.Name)
 			}
 		}

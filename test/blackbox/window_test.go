@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/johannesboyne/gofakes3"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -93,18 +91,6 @@ func storesHold(t *testing.T, nodes []*harness.Node, wanted []byte) bool {
 		}
 	}
 	return false
-}
-
-func bucketHolds(t *testing.T, server *fakebucket.Server, wanted []byte) bool {
-	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
-	require.NoError(t, err)
-	return slices.ContainsFunc(list.Contents, func(entry *gofakes3.Content) bool {
-		object, err := server.Backend.GetObject(fakebucket.Name, entry.Key, nil)
-		require.NoError(t, err)
-		data, err := io.ReadAll(object.Contents)
-		require.NoError(t, err)
-		return bytes.Contains(data, wanted)
-	})
 }
 
 func awaitNotHeld(t *testing.T, nodes []*harness.Node, wanted []byte) {
@@ -192,15 +178,15 @@ func TestArchiveThroughAnOutageAndARedaction(t *testing.T) {
 	awaitWindow(t, nodes[0], allArchived)
 	awaitNotHeld(t, nodes, secret)
 	harness.RequireReplay(t, history, nodes...)
-	require.True(t, bucketHolds(t, server, secret))
+	require.True(t, server.Holds(t, secret))
 
 	other := newWorld(t).startRelayWith(1, archiveEnv(server.URL)...)
 	awaitWindow(t, other[0], hasProblem("belongs to cluster"))
 
 	require.Contains(t, nodes[0].Do(t, "hosts", "redact", culprit.host.Name, "--yes"), "erased")
-	require.False(t, bucketHolds(t, server, secret) || storesHold(t, nodes, secret))
+	require.False(t, server.Holds(t, secret) || storesHold(t, nodes, secret))
 	awaitWindow(t, nodes[0], allArchived)
-	require.True(t, bucketHolds(t, server, innocent))
+	require.True(t, server.Holds(t, innocent))
 	requireRedacted(t, nodes[0], history, culprit.DID, 1)
 }
 

@@ -216,7 +216,7 @@ func (w *world) unfinished() string {
 	}
 	extents := leader.sequencer.machine.Extents(func(e *model.Extent) bool { return e.Length > 0 })
 	for _, e := range extents {
-		if len(e.Whole) < model.Copies || slices.ContainsFunc(e.Whole, func(id model.NodeID) bool {
+		if len(e.Whole) < model.Copies || slices.ContainsFunc(e.Holders(), func(id model.NodeID) bool {
 			s := w.serverOf(id)
 			return s == nil || !s.up() || s.store.disk.Copies()[e.ID].Size < e.Length
 		}) {

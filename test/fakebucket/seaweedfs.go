@@ -3,7 +3,7 @@
 package fakebucket
 
 import (
-	"context"
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,8 +46,10 @@ func StartSeaweedFS(t *testing.T) string {
 	endpoint := "http://127.0.0.1:" + ports["s3"]
 	client := Client(endpoint)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		_, err := client.CreateBucket(context.Background(), &s3.CreateBucketInput{Bucket: aws.String(Name)})
-		assert.NoError(c, err)
+		// A try that failed may have made the bucket, and the server makes one before it has a volume for objects.
+		_, made := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: aws.String(Name)})
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(Name), Key: aws.String("ready"), Body: bytes.NewReader(make([]byte, 1<<16))})
+		assert.NoError(c, err, "after making the bucket gave %v", made)
 	}, time.Minute, 200*time.Millisecond)
 	return endpoint
 }

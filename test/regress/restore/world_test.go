@@ -233,7 +233,7 @@ func (w *world) objects(server *fakebucket.Server) (keys []string) {
 	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
 	require.NoError(w.t, err)
 	for _, object := range list.Contents {
-		if strings.HasSuffix(object.Key, ".segment") {
+		if strings.HasSuffix(object.Key, ".segment") && object.Size > 0 { // an empty one only stops a late upload
 			keys = append(keys, object.Key)
 		}
 	}

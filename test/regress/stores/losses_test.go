@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -24,24 +25,33 @@ import (
 // requireNotCalledLost replays until the relay gives up, which it must do without a cursor to go on from.
 func (w *world) requireNotCalledLost(after int64) {
 	w.Helper()
-	w.status()
+	harness.Await(w.T, func() error { // health may fail for the events' sake, so it does not show when the edge is ready
+		conn, _, _, err := ws.Dial(w.Context(), "ws://"+w.first.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
 	harness.Subscribe(w.T, w.first.URL, after).AwaitRefusal(w.T, "1011")
 }
 
 func TestAStoreThatDiesInItsDrainIsWaitedForUntilItIsDrainedAgain(t *testing.T) {
 	w := newWorld(t)
 	head, old := w.add(noStore), w.add(storeOnly)
-	saved := w.save(100, 60_000)
-	for range 2 { // they take the role, and are too small for the copies
+	for range 3 {
+		w.sendMegabyte()
+	}
+	saved := w.save(0, 0)
+	for range 2 { // they take the role, and are too small for any segment
 		w.add(storeOnly, "DRIFTWOOD_MAX_DISK=1MiB")
 	}
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
 	old.Kill()
 	w.restart(head)
-	w.requireNotCalledLost(saved[50].Seq)
+	w.requireNotCalledLost(saved[0].Seq)
 
 	head.Do(t, "cluster", "drain", old.ClusterAddr, "--no-wait")
-	harness.Subscribe(t, head.URL, saved[50].Seq).AwaitRefusal(t, "go on from cursor")
+	harness.Subscribe(t, head.URL, saved[0].Seq).AwaitRefusal(t, "go on from cursor")
 	old.Start(t)
 	w.await(func(c wire.Cluster) bool { return c.Unavailable == 0 })
 	w.restart(head)
@@ -133,15 +143,18 @@ func TestWhatWasGivenUpOnceDoesNotCoverTheNextLoss(t *testing.T) {
 
 func TestAFileThatReturnsAsItIsGivenUpIsNotGivenUpLater(t *testing.T) {
 	w := newWorld(t)
-	n := w.add()
+	head, n := w.add(noStore), w.add(storeOnly)
 	saved := w.save(3, 500)
 	name, aside := files(n)[0], filepath.Join(t.TempDir(), "aside")
 	require.NoError(t, os.Rename(name, aside))
 	w.await(hasLost)
+	resume := n.Pause() // or it may write the segment again first
 	require.NoError(t, os.Rename(aside, name))
-	n.Do(t, "cluster", "skip-lost", "--yes") // the row outlasts the loss for a while
+	head.Do(t, "cluster", "skip-lost", "--yes") // the row outlasts the loss for a while
+	resume()
 	w.eventually("the file to be written again", func() bool { return size(name) < 0 })
-	harness.RequireReplay(t, saved, n)
+	harness.AwaitHealth(t, head)
+	harness.RequireReplay(t, saved, head)
 
 	require.NoError(t, os.Rename(files(n)[0], aside))
 	require.EqualValues(t, 3, w.await(func(c wire.Cluster) bool { return hasLost(c) || c.Window.Events < 3 }).Window.Events)

@@ -91,6 +91,7 @@ func TestRereplicate(t *testing.T) {
 	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
 	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{1})[0].Stores, "no store is dropped before a live one is whole")
 	require.ElementsMatch(t, ids{1, 2, 3, 4}, repair(ids{1, 2, 3}, ids{2})[0].Stores, "nor while it may have the second synced copy")
+	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3, 4}, ids{2, 3, 4})[0].Stores, "but once the others are whole")
 
 	s.View.Nodes[0].Down, s.Lost = false, nil
 	require.ElementsMatch(t, ids{1, 2, 3}, repair(ids{2, 3, 4}, ids{1, 2, 3})[0].Stores, "a store that returns saves the copying")
