@@ -40,7 +40,7 @@ func (a *Archive) Upload(ctx context.Context, s *model.Segment, file []byte) (do
 	if err == nil {
 		err = a.compare(ctx, s, file, from)
 	} else if errors.Is(err, bucket.ErrExists) {
-		if err = a.compare(ctx, s, file, 0); errors.Is(err, errOtherBytes) || errors.Is(err, bucket.ErrShort) {
+		if err = a.compare(ctx, s, file, 0); errors.Is(err, errOtherBytes) || errors.Is(err, bucket.ErrShort) || errors.Is(err, bucket.ErrNotFound) {
 			err = a.overwrite(ctx, s, file, from)
 		}
 	}
