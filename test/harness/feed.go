@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 )
@@ -26,18 +24,11 @@ type Feed struct {
 // Subscribe reads the stream of a relay or a host, after a cursor, until the test ends.
 func Subscribe(t *testing.T, url string, cursor int64) *Feed {
 	t.Helper()
-	conn, early, _, err := ws.Dial(t.Context(), fmt.Sprintf("ws%s/xrpc/com.atproto.sync.subscribeRepos?cursor=%d", strings.TrimPrefix(url, "http"), cursor))
+	conn, err := dialFeed(t.Context(), url, cursor)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	var stream io.Reader = conn
-	if early != nil {
-		stream = early
-	}
 	f := &Feed{changed: make(chan struct{})}
-	go f.read(struct {
-		io.Reader
-		io.Writer
-	}{stream, conn})
+	go f.read(conn)
 	return f
 }
 
@@ -48,18 +39,22 @@ func (f *Feed) read(conn io.ReadWriter) {
 		if err == nil {
 			e, err = Decode(frame)
 		}
-		f.mu.Lock()
-		f.ended = err
-		if err == nil {
-			f.history = append(f.history, e)
-		}
-		close(f.changed)
-		f.changed = make(chan struct{})
-		f.mu.Unlock()
-		if err != nil {
+		if !f.add(e, err) {
 			return
 		}
 	}
+}
+
+// add takes an event, or the error that ends the feed.
+func (f *Feed) add(e Event, err error) (goesOn bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ended = err; err == nil {
+		f.history = append(f.history, e)
+	}
+	close(f.changed)
+	f.changed = make(chan struct{})
+	return err == nil
 }
 
 func (f *Feed) state() (History, <-chan struct{}, error) {

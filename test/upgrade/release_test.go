@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,24 +20,23 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
 
-const (
-	// The first release seals order records once it has 32 for each second of retention.
-	oldRetention = "--retention=2m"
-	sealingAfter = 32 * 120
-)
+const sealingAfter = 32 * 120
 
 // release is an earlier program.
 type release struct {
 	commit, program string
 	version         int
+	flags           []string
 }
 
 var (
-	first  = &release{commit: "33520e3", version: 1}
+	// The first release seals order records once it has 32 for each second of retention.
+	first  = &release{commit: "33520e3", version: 1, flags: []string{"--retention=2m"}}
 	second = &release{commit: "a2066bc", version: 2}
 	third  = &release{commit: "fc6871e", version: 3}
 	fourth = &release{commit: "afaf386", version: 4}
@@ -64,13 +65,16 @@ func (w *world) startOld(r *release, count int) (nodes []*harness.Node) {
 	for range count {
 		n := harness.NewNode(w.t, w.directory.URL)
 		n.Env = append(n.Env, "DRIFTWOOD_REWRITE_AFTER=1s") // the first release ignores it
+		if w.bucket != nil {
+			n.Env = append(slices.Concat(n.Env, fakebucket.Env(w.bucket.URL)), "DRIFTWOOD_ARCHIVE=s3://"+fakebucket.Name+"/relay")
+		}
 		n.Program, nodes = r.program, append(nodes, n)
 	}
 	if count > 1 {
 		harness.Link(nodes...)
 	}
 	for _, n := range nodes {
-		n.Start(w.t, oldRetention)
+		n.Start(w.t, r.flags...)
 	}
 	if count > 1 {
 		nodes[0].Do(w.t, "cluster", "init")
@@ -80,12 +84,12 @@ func (w *world) startOld(r *release, count int) (nodes []*harness.Node) {
 }
 
 // stopFilled stops a voter of an earlier release, once its folder holds all that fill is to leave.
-func (w *world) stopFilled(n *harness.Node) {
+func (w *world) stopFilled(n *harness.Node, r *release) {
 	harness.Await(w.t, func() error {
 		n.Stop(w.t)
 		err := w.checkFilled(n)
 		if err != nil {
-			n.Start(w.t, oldRetention)
+			n.Start(w.t, r.flags...)
 			harness.AwaitHealth(w.t, n)
 		}
 		return err
@@ -139,11 +143,16 @@ func requireUpgraded(t *testing.T, n *harness.Node) {
 	harness.AwaitHealth(t, n)
 }
 
-// awaitRewrite waits until all that the feed has held so far is in segments.
+// awaitRewrite waits until all that the feed has held so far is in segments, and those in the bucket if there is one.
 func (w *world) awaitRewrite(n *harness.Node) {
+	needed := 0
 	harness.Await(w.t, func() error {
-		if window := status(w.t, n).Window; window.Rewritten < w.seen.Last().Seq {
+		window := status(w.t, n).Window
+		if window.Rewritten < w.seen.Last().Seq {
 			return fmt.Errorf("seq %d is not rewritten: %+v", w.seen.Last().Seq, window)
+		}
+		if needed = cmp.Or(needed, window.Segments); w.bucket != nil && window.Archived < needed {
+			return fmt.Errorf("%d segments are not archived: %+v", needed, window)
 		}
 		return nil
 	})

@@ -4,27 +4,39 @@ package upgrade
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
-	for name, past := range map[string][]*release{"format 1": {first}, "format 2": {second}, "format 2 that was 1": {first, second}, "format 3": {third}, "format 4": {fourth}, "format 4 that was 1": {first, fourth}} {
+	for name, past := range map[string][]*release{
+		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth},
+		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth},
+		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)
+			if strings.HasSuffix(name, "bucket") {
+				w.withBucket()
+			}
 			n := w.startOld(past[0], 1)[0]
-			w.fill(n, sealingAfter)
-			w.stopFilled(n)
+			w.fill(past[0], n)
+			w.stopFilled(n, past[0])
 			// A crash leaves entries in the log that the state lacks, and events that are in no segment.
 			n.Program = past[len(past)-1].program
-			n.Start(t, oldRetention)
+			n.Start(t, past[len(past)-1].flags...)
 			harness.AwaitHealth(t, n)
 			w.moderate(n, "old")
 			w.flow(n)
@@ -60,18 +72,18 @@ func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	all := w.startOld(first, 4)
-	w.fill(all[0], sealingAfter)
+	w.fill(first, all...)
 	voters, spare := bySeat(t, all)
 	stopLoad := w.load()
 
 	// Beside the first release this program stops, and leaves the folder fit for either.
-	w.stopFilled(voters[0])
+	w.stopFilled(voters[0], first)
 	voters[0].Program = ""
 	voters[0].Start(t)
 	voters[0].AwaitEnd(t)
 	require.Contains(t, voters[0].Output(), "stop every node")
 	voters[0].Program = first.program
-	voters[0].Start(t, oldRetention)
+	voters[0].Start(t, first.flags...)
 	w.moderate(voters[1], "old")
 	w.flow(all...)
 
@@ -92,31 +104,45 @@ func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 	w.requireLivesOn(append(voters, spare)...)
 }
 
-func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, second) }
+func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, second, false) }
 
-func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, third) }
+func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, third, false) }
 
-func TestAClusterOfTheFourthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fourth) }
+func TestAClusterOfTheFourthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fourth, false) }
 
-func rollUnderLoad(t *testing.T, old *release) {
+func TestAClusterOfTheFourthReleaseRollsUnderLoadWithABucket(t *testing.T) {
+	rollUnderLoad(t, fourth, true)
+}
+
+func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 	t.Parallel()
 	w := newWorld(t)
+	if bucket {
+		w.withBucket()
+	}
 	all := w.startOld(old, 4)
-	w.fill(all[0], sealingAfter)
+	w.fill(old, all...)
 	voters, spare := bySeat(t, all)
 	stopLoad := w.load()
 
 	// Each program leads while the other follows, and then takes over what the other has written.
-	w.stopFilled(voters[0])
+	w.stopFilled(voters[0], old)
 	voters[0].Program = ""
 	voters[0].Start(t)
 	w.flow(all...)
+	release := w.park(voters[0], "parkedbyold")
 	makeLeader(t, voters, "")
+	release(voters[1])
 	w.moderate(voters[1], "newleader")
 	w.flow(all...)
+	w.awaitRewrite(voters[0])
+	release = w.park(voters[1], "parkedbynew")
 	makeLeader(t, voters, old.program)
+	release(voters[0])
 	w.moderate(voters[0], "oldleader")
 	w.flow(all...)
+	w.awaitRewrite(voters[0])
+	release = w.park(voters[0], "parkedacross")
 
 	// Until the version rises, a node can go back.
 	restartAs(t, voters[0], old.program)
@@ -139,6 +165,7 @@ func rollUnderLoad(t *testing.T, old *release) {
 
 	restartAs(t, spare, "")
 	requireUpgraded(t, spare)
+	release(spare)
 	w.moderate(spare, "upgraded")
 	stopLoad()
 	w.awaitRewrite(spare)
@@ -161,6 +188,49 @@ func rollUnderLoad(t *testing.T, old *release) {
 		n.Start(t)
 	}
 	w.flow(all...)
+	spare.Do(t, "accounts", "redact", w.steady[0].DID, "--yes") // which writes every release's segments again
+}
+
+func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
+	t.Parallel()
+	for _, old := range []*release{third, fourth} {
+		t.Run(old.commit, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t).withBucket()
+			n, backup := w.startOld(old, 1)[0], filepath.Join(t.TempDir(), "relay.backup")
+			w.fill(old, n)
+			n.Do(t, "backup", backup)
+			n.Stop(t)
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "sequencer")))
+			_, err := harness.Run(t, nil, "restore", "--data", n.Data, backup)
+			require.NoError(t, err)
+			n.Program = ""
+			n.Start(t)
+			w.flow(n)
+			w.requireLivesOn(n)
+		})
+	}
+}
+
+// This program writes nothing that the first release could read, so it moves the cluster on before it serves.
+func TestTheFirstReleaseCanBePutBackWhileAMemberHasNotBeenUpgraded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	all := w.startOld(first, 4)
+	voters, _ := bySeat(t, all)
+	for _, n := range all {
+		n.Stop(t)
+	}
+	for _, n := range voters {
+		n.Program = ""
+		n.Start(t)
+	}
+	harness.AwaitHealth(t, voters...)
+	var broken error
+	if version := status(t, voters[0]).Version; version != first.version {
+		broken = fmt.Errorf("the cluster is at version %d, which the first release refuses", version)
+	}
+	testkit.OpenBug(t, "O5", broken)
 }
 
 func bySeat(t *testing.T, all []*harness.Node) (voters []*harness.Node, spare *harness.Node) {

@@ -19,16 +19,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
 )
 
-const loadInterval = 10 * time.Millisecond
+const (
+	loadInterval           = 10 * time.Millisecond
+	bannedDomain, hostRate = "spam.example.com", "987"
+)
 
 // world is a directory and hosts, with an account in each state that the relay stores.
 type world struct {
 	t         *testing.T
 	directory *harness.Directory
 	hosts     []string
+	bucket    *fakebucket.Server // nil if segments stay on the stores
+	erased    *author            // redacted, if the first release that ran could do that
 
 	mu      sync.Mutex // for all that the accounts send
 	steady  []*author  // each of their events must be relayed once
@@ -36,6 +42,7 @@ type world struct {
 	stuck   *author    // marked, with parked commits, on a host that answers no question
 	missing *atptest.Commit
 	mute    atomic.Bool
+	muteURL string
 	seen    harness.History // the longest feed so far
 }
 
@@ -52,7 +59,14 @@ func newWorld(t *testing.T) *world {
 	}
 	w.banned = w.newAuthor("banned", w.steady[0].host, w.steady[0].host.URL)
 	host := harness.NewHost(t)
-	w.stuck = w.newAuthor("stuck", host, w.mutable(host))
+	w.muteURL = w.mutable(host)
+	w.stuck = w.newAuthor("stuck", host, w.muteURL)
+	return w
+}
+
+func (w *world) withBucket() *world {
+	w.bucket = fakebucket.Start(w.t)
+	w.bucket.KeepVersions(w.t)
 	return w
 }
 
@@ -89,23 +103,38 @@ func (w *world) post(authors ...*author) {
 	}
 }
 
-// fill leaves takedowns, marks, parked commits and at least so many order records.
-func (w *world) fill(n *harness.Node, records int) {
+// fill leaves takedowns, marks, parked commits, many order records and, from the second release on, settings, a redaction and segments.
+func (w *world) fill(r *release, all ...*harness.Node) {
+	n := all[0]
 	w.post(w.steady...)
 	w.post(w.banned, w.stuck)
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(w.hosts))) {
 		require.NoError(w.t, n.RequestCrawl(w.t.Context(), host))
 	}
+	if r != first {
+		w.erased = w.newAuthor("erased", w.banned.host, w.banned.host.URL)
+		w.post(w.erased)
+		harness.Follow(w.t, n.URL, 0).AwaitHead(w.t, w.erased.DID, w.erased.Head.Commit.String())
+		n.Do(w.t, "accounts", "redact", w.erased.DID, "--yes")
+		n.Do(w.t, "domains", "ban", bannedDomain)
+		n.Do(w.t, "hosts", "limit", w.steady[2].host.Name, "--rate", hostRate)
+		for _, n := range all { // those releases drop the parked commits in any extent that was open at a redaction
+			restartAs(w.t, n, r.program)
+		}
+	}
 	w.flow(n)
-	harness.Subscribe(w.t, n.URL, 0).AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
-	harness.Subscribe(w.t, n.URL, 0).AwaitHead(w.t, w.banned.DID, w.banned.Head.Commit.String())
+	harness.Follow(w.t, n.URL, 0).AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
+	harness.Follow(w.t, n.URL, 0).AwaitHead(w.t, w.banned.DID, w.banned.Head.Commit.String())
 	n.Do(w.t, "accounts", "takedown", w.banned.DID)
 
 	w.mute.Store(true)
 	w.missing = w.stuck.Post()
 	w.post(w.stuck, w.stuck)
-	w.addRecords(n, records)
+	w.addRecords(n, sealingAfter)
 	w.flow(n)
+	if r != first {
+		w.awaitRewrite(n)
+	}
 }
 
 // addRecords takes accounts down and restores them, since each announcement has an order record to itself.
@@ -163,7 +192,7 @@ func (w *world) flow(nodes ...*harness.Node) {
 	w.mu.Unlock()
 
 	harness.AwaitHealth(w.t, nodes...)
-	feed := harness.Subscribe(w.t, nodes[0].URL, 0)
+	feed := harness.Follow(w.t, nodes[0].URL, 0)
 	for did, events := range sent {
 		history := feed.Await(w.t, "the events of "+did, func(h harness.History) bool {
 			return len(h) >= len(w.seen) && len(h.Of(did)) >= len(events)
@@ -178,7 +207,12 @@ func (w *world) flow(nodes ...*harness.Node) {
 		require.Equal(w.t, e.Frame, history[i].Frame, "%v is now %v", e, history[i])
 	}
 	w.seen = history
-	harness.RequireReplay(w.t, history, nodes[1:]...)
+	for _, n := range nodes[1:] {
+		replay := harness.Follow(w.t, n.URL, 0).Await(w.t, "the replay", func(h harness.History) bool { return len(h) >= len(history) })
+		for i, e := range history {
+			require.Equal(w.t, e.Frame, replay[i].Frame, "%s replays %v as %v", n.URL, e, replay[i])
+		}
+	}
 }
 
 // moderate takes a new account down and restores it. It misses a commit meanwhile, and so is resynced.
@@ -191,7 +225,7 @@ func (w *world) moderate(n *harness.Node, name string) {
 		defer w.mu.Unlock()
 		host.Send(w.t, a.Post().Frame(a.nextSeq()), a.Export(0))
 	}
-	feed := harness.Subscribe(w.t, n.URL, w.seen.Last().Seq)
+	feed := harness.Follow(w.t, n.URL, w.seen.Last().Seq)
 	post()
 	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
 	n.Do(w.t, "accounts", "takedown", a.DID)
@@ -202,16 +236,42 @@ func (w *world) moderate(n *harness.Node, name string) {
 	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
 }
 
+// park has a new account of the mute host skip a commit. The function that it returns sends that one, and checks the chain.
+func (w *world) park(n *harness.Node, name string) (release func(*harness.Node)) {
+	a := &author{atptest.NewAccount(name), w.stuck.host}
+	w.directory.Publish(a.DID, a.Document(w.muteURL))
+	feed := harness.Follow(w.t, n.URL, w.seen.Last().Seq)
+	w.post(a)
+	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
+	missing := a.Post()
+	w.post(a, a)
+	n.AwaitCursor(w.t, w.muteURL, a.host.Sent().Last().Seq)
+	return func(n *harness.Node) {
+		a.host.Send(w.t, missing.Frame(a.nextSeq()), nil)
+		history := harness.Follow(w.t, n.URL, 0).AwaitHead(w.t, a.DID, a.Head.Commit.String())
+		require.Len(w.t, history.Of(a.DID, harness.Commit), 4, "the parked commits follow the missing one")
+	}
+}
+
 // requireStateLives checks that what fill left still has its effect.
 func (w *world) requireStateLives(nodes ...*harness.Node) {
 	n := nodes[0]
 	require.Contains(w.t, n.Do(w.t, "accounts", "takedowns"), w.banned.DID)
 	require.Positive(w.t, status(w.t, n).Marked)
 	w.post(w.banned)
-	feed := harness.Subscribe(w.t, n.URL, w.seen.Last().Seq)
+	if w.erased != nil {
+		w.post(w.erased)
+		require.Contains(w.t, n.Do(w.t, "accounts", "redactions"), w.erased.DID)
+		require.Contains(w.t, n.Do(w.t, "domains", "list"), bannedDomain)
+		require.Contains(w.t, n.Do(w.t, "hosts", "limits"), hostRate)
+	}
+	feed := harness.Follow(w.t, n.URL, w.seen.Last().Seq)
 	w.stuck.host.Send(w.t, w.missing.Frame(w.stuck.nextSeq()), nil)
 	feed.AwaitHead(w.t, w.stuck.DID, w.stuck.Head.Commit.String())
 	w.flow(nodes...)
 	require.Len(w.t, w.seen.Of(w.stuck.DID, harness.Commit), 4, "the parked commits follow the missing one")
 	require.Len(w.t, w.seen.Of(w.banned.DID, harness.Commit), 1, "no commit follows the takedown")
+	if w.erased != nil {
+		require.Empty(w.t, w.seen.Of(w.erased.DID, harness.Commit))
+	}
 }
