@@ -15,6 +15,8 @@
 
 The first fix took that cursor on the second version, always. A model-run review saw that this skips an op in silence for a consumer that adds one, and the test above shows it. Now the leader decides, for both versions: when the last op that expires has none a microsecond before it, the lowest valid cursor is that op's own time. A segment notes this when it is cut (`EndsAlone`, from format 5), since expiry reads no store.
 
+`test/dst/window` demanded that this very cursor is always refused, which the case forbids. It now demands that unless the op is alone, and also that the microsecond before is always refused.
+
 **What stays open.** After a commit of several ops, or a batch, the two consumers send the same request, and one must be refused or the other skipped. The relay refuses, as afaf386 did. Only other times for ops could end that, and those of stored events must not change. `TestAConsumerResumesAtTheLastOfSeveralOpsThatHaveExpired` (regress/edge) is expected to fail.
 
 **K75** has no fix: an error cannot be put into a connection that takes no bytes, or into the middle of a frame. Such a consumer finds its connection cut, and its next one gets every event after its cursor, or `OutdatedCursor`. Jetstream's Go client ignores `Progress`, which the relay cannot change.

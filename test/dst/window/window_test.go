@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
@@ -211,10 +212,29 @@ func (w *world) check() {
 		require.Equal(w.t, [2]any{sought.Seq - 1, false}, [2]any{after, expired})
 	}
 	if bounds.Trimmed > 0 {
-		_, expired, err := w.reader.Seek(w.t.Context(), bounds, w.events[bounds.Trimmed-1].Wall)
-		require.NoError(w.t, err)
-		require.True(w.t, expired)
+		w.checkExpiredCursors(bounds)
 	}
+}
+
+// checkExpiredCursors tries the times around the last expired event. A consumer that has had an op resumes at its time, or at
+// that plus one. So the event's time is refused unless it has one op, and none came a microsecond before.
+func (w *world) checkExpiredCursors(bounds control.Bounds) {
+	expired := func(micros int64) bool {
+		after, expired, err := w.reader.Seek(w.t.Context(), bounds, micros)
+		require.NoError(w.t, err)
+		require.Equal(w.t, bounds.Trimmed, after)
+		return expired
+	}
+	endOf := func(seq model.Seq) int64 {
+		if w.secrets[seq] == nil { // the relay's own
+			return w.events[seq-1].Wall + 1
+		}
+		return w.events[seq-1].Wall + event.MaxOps
+	}
+	last := w.events[bounds.Trimmed-1].Wall
+	alone := endOf(bounds.Trimmed) == last+1 && (bounds.Trimmed == 1 || endOf(bounds.Trimmed-1) < last)
+	require.True(w.t, expired(last-1))
+	require.True(w.t, expired(last) || alone)
 }
 
 // checkErased is called at the moment at which the operator is told.
