@@ -18,7 +18,17 @@
 
 The slow list and the restart could be mended. A new key or a move cannot wait, and may not be overtaken by commits under the old one either, so any pause between a commit's chaining and its seq can cost it. To release everything before such events gives the stranger his lump back for one `#identity`. The old bug only delays, so it is the lesser.
 
-**What may work.** Pace before the chain closes, where a wait already costs nothing that it does not cost today: let the gap's last commit wait in ingest, and charge its host for the bytes behind it. That limits how often a lump comes, and not its size.
+**Other designs,** weighed by argument and not built:
+
+| Design | Why not |
+|---|---|
+| Pace at the edge | The feed has one order. Once the lump has its seqs, every later event waits behind all of its bytes |
+| Let the event that closes the chain wait, and charge its host for what is behind it | That spreads out many accounts' lumps, and leaves each whole. The case has one account |
+| Stop reading a host that has parked much | The commit that fills the gap lies behind the stop, and a resync waits for the host's stream to be read |
+| A limit on parked bytes, beyond which the oldest goes out as a `#sync` | It trades the delay for the late commit, which is then lost |
+| Leave a large release to the resync's steps | The case would hold, but one `#account` brings the lump back ([N75](bug-N75-resyncs-release-overtaken.md)) |
+
+**What may work** takes three parts together. A release of over some megabytes goes in steps. The account's `#sync` and `#account` wait in ingest until it is done, as events wait for the directory, with the host's cursor held back. The closing event is charged as above, for the smaller lumps. A move or a new key during such a release would still cost the rest, as it costs any commit in flight.
 
 **Test.** `TestOthersGoOnWhileParkedCommitsAreReleased` (regress/edge) is expected to fail.
 
