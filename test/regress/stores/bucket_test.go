@@ -350,3 +350,18 @@ func TestAnEdgeThatCannotReachTheBucketStopsNoUpload(t *testing.T) {
 	w.await(archived)
 	w.eventually("the edge to be unhealthy", func() bool { return edge.Health(t.Context()) != nil })
 }
+
+func TestABucketThatTakesNoPlugUntilItHasRoomIsPurgedFirst(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	server.KeepVersions(t)
+	n := w.add()
+	secret, apply := w.lateUpload(server, fakebucket.Refuse(http.StatusInternalServerError, "InternalError"))
+	w.await(archived)
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "QuotaExceeded", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && r.ContentLength == 0 && server.Holds(t, secret)
+	}))
+	n.Do(t, "accounts", "redact", w.author.DID, "--yes")
+	apply()
+	require.False(t, server.Holds(t, secret))
+}

@@ -59,10 +59,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 			deletes.Go(func() error { return r.Archive.Delete(deleting, &object) })
 		}
 	}
-	if err = deletes.Wait(); err == nil {
-		err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep))
-	}
-	if errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
+	if err := deletes.Wait(); errors.Is(err, archive.ErrNotAlone) {
 		sweep.Unfinished = true
 	} else if err != nil {
 		return err
@@ -75,7 +72,14 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	if err != nil && unasked == nil {
 		sweep.Kept = "the bucket may keep old versions of deleted segments, which the relay cannot remove: " + err.Error()
 	}
-	return unasked
+	if unasked != nil {
+		return unasked
+	}
+	// This comes last, since a bucket that is over its quota takes a plug only once the rest has made room.
+	if err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep)); errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
+		sweep.Unfinished, err = true, nil
+	}
+	return err
 }
 
 // list counts a plug among the objects only for a sweep of what has expired.
