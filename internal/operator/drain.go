@@ -65,6 +65,9 @@ func stillToMove(n wire.Node, cluster wire.Cluster) string {
 	if n.Extents > 0 && len(down) > 0 {
 		text += "; it may wait for " + strings.Join(down, " and ") + " to return, or to be removed"
 	}
+	if n.Extents > 0 && !n.Up {
+		text += "; if it has died since the drain began, and is lost for good, run the command again"
+	}
 	if cluster.Window.Lost.Last > 0 {
 		text += fmt.Sprintf("; events among %s are lost, and wait for `driftwood cluster skip-lost --yes`", cluster.Window.Lost)
 	}

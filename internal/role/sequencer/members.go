@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // statusReuse is how many times as long as it took to make that a status is
@@ -68,7 +69,21 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	return status
 }
 
+// awaitVerdict returns once the view is right about whether a node is up. It lags by seconds if the node has just died as leader.
+func (o *leadership) awaitVerdict(ctx context.Context, id model.NodeID) error {
+	for asked := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, watchInterval) {
+		n, member := o.state.Summary().View.Node(id)
+		if _, heard := o.contacts.VitalsSince(id, asked); heard || n.Down || !member {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
 func (o *leadership) drain(ctx context.Context, change *control.NodeChange) (*control.None, error) {
+	if err := o.awaitVerdict(ctx, change.Node); err != nil {
+		return nil, err
+	}
 	o.membership.Lock()
 	defer o.membership.Unlock()
 	view := o.state.Summary().View
