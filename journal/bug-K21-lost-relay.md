@@ -18,4 +18,6 @@
 
 **Cost.** Two GETs at each start, for at most 2 s. A start on a snapshot from before the last jump waits 16 s. If a copy is started while its original is stopped, the original then waits for `cluster skip-recovery`, or for a restart once the copy has been stopped.
 
+**What failed.** At first a node noted its own jump only after it had written the lease. One that was killed in between took its own claim for a later history, and waited 16 s.
+
 **Tests.** `TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed` fails without the fix. `TestASnapshotOfAWholeFolderGoesOnWhenTheLaterHistoryIsOver`. `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail.

@@ -12,5 +12,9 @@
 
 **Tests.** `TestARestoreByRootOntoADiskOfItsOwnLeavesTheFoldersOwner` and `TestChangesAreLoggedAndANodeWithNoViewDeniesNoMember` in `test/regress/restore` fail at afaf386.
 
-**Cases.** All hold but `upgrade-half-back`, for which no safe fix is possible. It wants the new program to serve, and the first release to open the folders afterwards. That release records no jump and never runs beside a later one, and the first start has to jump.
-The way back from it is the copy of the folders that the changelog asks for.
+**Cases.** All hold but `upgrade-half-back`. It wants the new program to serve while one member has not been upgraded, and the first release to open the folders afterwards.
+
+- An attempt let the cluster stay at version 1 until every member was up. The new program served, and the first release opened the folders again. But it then gave no event in 90 s to a replay from the oldest. The cause was not traced; the new program has no mode in which it writes only what that release reads. A refusal is better than that.
+- To lead only once every member is back would keep the way open, but `cluster remove` needs a leader, so one lost member would stop the upgrade for good. The case would not hold either.
+
+The way back is the copy of the folders that the changelog asks for. `TestTheFirstReleaseCanBePutBackWhileAMemberHasNotBeenUpgraded` (test/upgrade) is expected to fail.

@@ -27,7 +27,7 @@ type serveCommand struct {
 	TLSKey            string   `group:"Public port" name:"tls-key" type:"existingfile" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
 	TrustedProxies    []prefix `group:"Public port" placeholder:"CIDR" help:"Proxies whose X-Forwarded-For is believed."`
 	EdgeCache         byteSize `group:"Public port" placeholder:"SIZE" help:"Memory for events that consumers are reading. Default: an eighth of --memory, up to 384MiB."`
-	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, the admin API is off."`
+	AdminPasswordFile string   `group:"Public port" type:"existingfile" placeholder:"FILE" help:"Read the admin password here, not from DRIFTWOOD_ADMIN_PASSWORD. With neither, only the cluster commands work, with the cluster secret."`
 
 	Roles                     string `group:"Cluster" default:"ingest,store,sequencer,edge" help:"What this node does."`
 	ClusterSecretFile         string `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Read the cluster secret here, not from DRIFTWOOD_CLUSTER_SECRET."`
