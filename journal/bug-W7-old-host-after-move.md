@@ -31,7 +31,19 @@ A model-run check of the fix found four faults in it.
 ## A stream that stalls (K17): open
 
 A pong says nothing of operations, so only a poll is exact. With `--plc-unlimited` every event now waits for one, at most 20 ms apart, and no stream is used.
-The public directory allows 500 requests in five minutes. The same rule would make events wait up to 700 ms there, leave no requests for the import, and let one 429 stop the feed. That has not been built into the default or measured yet.
+The public directory allows 500 requests in five minutes, so there the same rule is a poll every 700 ms. That was tried as the default, on four cores shared with the simulator, on a loaded machine:
+
+| | Pongs | Polls alone |
+|---|---|---|
+| `faults/failover`, 500 commits/s: p50 | 23, 21 ms | 413, 419 ms |
+| Its worst p99 of 10 s | 1.43, 1.34 s | 1.36, 1.37 s |
+| `large-host`, 6,000 commits/s and no fault: p50 | 26, 17 ms | 621, 570, 659 ms |
+| Its worst p99 of 10 s | 218, 170 ms | 2.56, 1.95, 2.82 s |
+
+It was not kept. With no fault at all it broke P4 in two runs of three, for the first 10 to 15 s of the load, and settled at a p99 of 0.8 s. The likely cause is ingest's window, which can only double once in each trip through the fence.
+It also leaves no request for the import, and one 429 would stop the feed.
+
+Left to try: size that window for the fence from the start, and let a streamed operation vouch for the events that arrived before its `createdAt`. That is exact if the directory's clock is known, and would spare a busy directory most polls.
 
 **Tests.** `directory/source_test.go`; each fails without its fix. `TestStalledStreamHidesNothing` has the open half as an expected failure.
 

@@ -165,7 +165,7 @@ func (s *status) probe(now time.Time) *outbound.Stream {
 	if s.since.After(heard) {
 		heard = s.since
 	}
-	ping, dead := s.liveness.Check(stream.Signs{Heard: heard, LastEvent: s.report.LastEvent, Ponged: s.conn.Ponged(), Resumable: s.read.Cursor > 0}, now)
+	ping, dead := s.liveness.Check(stream.Signs{Heard: heard, LastEvent: s.report.LastEvent, Ponged: s.conn.Ponged(), Begun: s.pace.Begun, Resumable: s.read.Cursor > 0}, now)
 	switch {
 	case s.activity == receiving && now.Sub(s.since) > frameTimeout:
 		s.cut = errTrickled

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -37,6 +38,11 @@ func (c *comparison) run() bool {
 		return false
 	}
 	whole, failure := c.eachPage("", c.comparePage)
+	if errors.Is(failure, errUnlisted) {
+		if failure = nil; c.reset || c.record.Swept { // a first sweep is for the accounts that we do not know
+			failure = c.askEach()
+		}
+	}
 	if c.gaveUp = failure != nil; c.gaveUp {
 		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
 	}

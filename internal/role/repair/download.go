@@ -31,7 +31,10 @@ const (
 	leastLargeRate = 128 << 10
 )
 
-var errTrickle = errors.New("the export arrives too slowly")
+var (
+	errTrickle    = errors.New("the export arrives too slowly")
+	errLargeWaits = errors.New("the export is large, and waits its turn behind other large ones")
+)
 
 func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -94,8 +97,8 @@ func (m *meter) admit(n int) error {
 	case j.lane == j.largeSlots && !j.largeBytes.AllowN(time.Now(), n):
 		return fmt.Errorf("%w: the host's large exports have had their share of the link", export.ErrTooLarge)
 	case total > smallExport && j.lane != j.largeSlots:
-		if !j.largeSlots.TryAcquire(1) {
-			return errors.New("the export is large, and waits its turn behind other large ones")
+		if j.hasTurn = j.largeTurns.TryAcquire(1); !j.hasTurn || !j.largeSlots.TryAcquire(1) {
+			return errLargeWaits
 		}
 		j.lane.Release(1)
 		j.lane = j.largeSlots

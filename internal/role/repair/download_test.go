@@ -29,3 +29,19 @@ func TestAHostsLargeExportsHaveATotal(t *testing.T) {
 	_, err = fetch(newHost(r, model.Host{}), maxExport*3/4)
 	require.NoError(t, err)
 }
+
+func TestADownloadThatGrowsLargeTakesATurn(t *testing.T) {
+	h := newHost(New(Config{}), model.Host{})
+	require.True(t, h.largeTurns.TryAcquire(hostLargeFetches-1))
+	for _, want := range []error{nil, errLargeWaits} {
+		m := meter{job: newJob(h, ""), credit: time.Second}
+		require.True(t, m.job.lane.TryAcquire(1))
+		require.Equal(t, want, m.admit(smallExport+1))
+	}
+}
+
+func TestALongLineOfLargeExportsHoldsNoMoreJobs(t *testing.T) {
+	h := newHost(New(Config{}), model.Host{})
+	require.True(t, h.largeLine.TryAcquire(hostLargeLine))
+	require.Equal(t, errLargeWaits, newJob(h, "").awaitLargeTurn(t.Context()))
+}

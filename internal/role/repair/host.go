@@ -21,8 +21,9 @@ const (
 	hostJobs    = 256
 	hostCalls   = 8
 	hostFetches = 4
-	// hostLargeFetches of those may wait for a large slot, which can take hours.
+	// hostLargeFetches of those may have a large slot or wait for one, which can take hours. hostLargeLine more wait to be one of them.
 	hostLargeFetches = 2
+	hostLargeLine    = 32
 	markedPage       = 256
 	// mostRest is the longest pause between two looks at a host's marks.
 	mostRest = 3 * time.Second
@@ -39,6 +40,7 @@ type host struct {
 	end            context.CancelFunc
 	calls, fetches *gate
 	largeTurns     *semaphore.Weighted
+	largeLine      *semaphore.Weighted
 	largeBytes     *rate.Limiter
 	room           *semaphore.Weighted // for jobs
 
@@ -56,8 +58,8 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
-		largeBytes: rate.NewLimiter(hostLargeRate, maxExport),
-		room:       semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
+		largeBytes: rate.NewLimiter(hostLargeRate, maxExport), largeLine: semaphore.NewWeighted(hostLargeLine),
+		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)

@@ -99,15 +99,29 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 		})
 	}
 	if j.past.Large {
-		j.lane = j.largeSlots
-		err = holding(ctx, j.largeTurns, fetch)
-	} else {
+		err = j.awaitLargeTurn(ctx)
+	}
+	if err == nil {
 		err = fetch()
+	}
+	if j.hasTurn {
+		j.largeTurns.Release(1)
 	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return finding, err
+}
+
+// awaitLargeTurn ends the job if the line is long, since a job that waits keeps the host's other accounts from being checked.
+func (j *job) awaitLargeTurn(ctx context.Context) error {
+	if !j.largeLine.TryAcquire(1) {
+		return errLargeWaits
+	}
+	defer j.largeLine.Release(1)
+	err := j.largeTurns.Acquire(ctx, 1)
+	j.lane, j.hasTurn = j.largeSlots, err == nil
+	return err
 }
 
 // watchFetch ends a fetch for which too many commits wait, or that is no longer wanted.

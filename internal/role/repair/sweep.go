@@ -112,12 +112,11 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 	for range maxListPages {
 		var repos []outbound.Repo
 		var next string
-		var refused bool
 		began := time.Now()
 		read := func() (err error) {
 			repos, next, err = h.readPage(cursor)
-			if refused = isRefused(err); refused {
-				h.log.Debug("a host does not list its accounts, so a lost commit shows only at the account's next one", "host", h.name, "error", err)
+			if isRefused(err) {
+				failure = errUnlisted
 			} else if waitsForPage(err, time.Since(began)) {
 				return err
 			} else {
@@ -125,7 +124,7 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 			}
 			return nil
 		}
-		if !h.persist(read) || refused || failure != nil || !h.visitInParts(cursor, repos, visit) {
+		if !h.persist(read) || failure != nil || !h.visitInParts(cursor, repos, visit) {
 			return false, failure
 		}
 		if empty++; len(repos) > 0 {

@@ -149,3 +149,12 @@ func TestAccountsThatAreLearntDuringASweepAreNotChecked(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	require.Zero(t, checks.Load())
 }
+
+func TestAHostThatCannotListIsAskedAboutEachAccount(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "2s")
+	w.host.replace("listRepos", answer(http.StatusNotImplemented, ""))
+	a := w.known("lost")
+	w.keepBusy()
+	a.write()
+	a.require("commit sync")
+}

@@ -11,7 +11,8 @@ const (
 	quietSilence  = 15 * time.Second
 	pongTimeout   = 8 * time.Second
 	// deafSilence ends a connection to a host that answers no pings, since a proxy may keep a dead one open.
-	deafSilence = 10 * time.Minute
+	// One that has brought no event gets unbegunSilence, since a new one would begin the host's search again.
+	deafSilence, unbegunSilence = 90 * time.Second, 10 * time.Minute
 	// An event is backlog after lateAfter, unless the socket was empty for caughtUpAfter: then the host's clock is slow.
 	lateAfter, caughtUpAfter = 5 * time.Second, 50 * time.Millisecond
 )
@@ -19,7 +20,7 @@ const (
 // Why a connection is taken for dead.
 var (
 	ErrNoPong = errors.New("the host did not answer a ping")
-	ErrSilent = errors.New("the host answers no pings, and has sent nothing for ten minutes")
+	ErrSilent = errors.New("the host answers no pings, and has long been silent")
 )
 
 // Signs are what a connection shows while its reader is on the socket.
@@ -27,6 +28,7 @@ type Signs struct {
 	Heard     time.Time // the last byte, or when the reader came back to the socket
 	LastEvent time.Time
 	Ponged    bool
+	Begun     bool // the connection has brought an event
 	Resumable bool // a new connection would miss nothing
 }
 
@@ -54,7 +56,7 @@ func (l *Liveness) Check(signs Signs, now time.Time) (ping bool, dead error) {
 	case unanswered && (l.answers || signs.Resumable && !l.deaf) && now.Sub(l.pinged) > pongTimeout:
 		l.answers, l.deaf = false, true // its software may have changed
 		return false, ErrNoPong
-	case unanswered && silence > deafSilence:
+	case unanswered && (silence > unbegunSilence || signs.Begun && silence > deafSilence):
 		return false, ErrSilent
 	case !unanswered && silence > allowed, l.pinged.IsZero() && !l.answers:
 		l.pinged = now

@@ -1,13 +1,10 @@
 package stream
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // keepAlive checks a connection each second, and returns how long it lasted and why it was closed.
@@ -36,7 +33,7 @@ func TestAHostThatAnswersNoPingsIsKept(t *testing.T) {
 	require.NoError(t, dead)
 	lasted, dead := keepAlive(new(Liveness), 0, time.Hour)
 	require.Equal(t, ErrSilent, dead)
-	require.Equal(t, deafSilence+time.Second, lasted)
+	require.Equal(t, unbegunSilence+time.Second, lasted)
 }
 
 func TestAHostThatStopsAnsweringIsCutOnce(t *testing.T) {
@@ -59,11 +56,12 @@ func TestEvictionsInARowCostMore(t *testing.T) {
 }
 
 func TestADeadConnectionToAHostThatAnswersNoPingsIsSoonFound(t *testing.T) {
-	var late error
-	if lasted, _ := keepAlive(new(Liveness), 0, time.Hour); lasted > 2*time.Minute {
-		late = fmt.Errorf("it is kept for %v", lasted)
+	l, began := Liveness{deaf: true}, time.Unix(1000, 0)
+	signs := Signs{Heard: began, LastEvent: began, Begun: true, Resumable: true}
+	for silence, want := range []error{nil, nil, ErrSilent} {
+		_, dead := l.Check(signs, began.Add(time.Second+time.Duration(silence)*time.Minute))
+		require.Equal(t, want, dead)
 	}
-	testkit.OpenBug(t, "K121", late)
 }
 
 func TestAConnectionThatDiesBeforeItsFirstPongIsCutOnce(t *testing.T) {
