@@ -23,9 +23,9 @@ type outsideTime struct {
 
 // checkTimeFor asks the directory for the time, before an event can be refused as from the future.
 // That would lose it, and the clocks of machines that were paused are all wrong with no sign.
-func (in *Ingest) checkTimeFor(ctx context.Context, ev *event.Event, read time.Time) {
+func (in *Ingest) checkTimeFor(ctx context.Context, ev *event.Event) {
 	const near = verify.MaxRevAhead - model.MaxSkew
-	if rev := ev.Rev.Time(); in.config.DirectoryDate == nil || rev.Sub(read) < near || rev.Sub(in.config.Control.Now()) < near {
+	if in.config.DirectoryDate == nil || ev.Rev.Time().Sub(in.config.Control.Now()) < near {
 		return
 	}
 	in.outsideTime.Lock()

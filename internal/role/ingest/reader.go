@@ -326,7 +326,7 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	case ev.DID == "":
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:
-		r.pipeline.checkTimeFor(r.reading, ev, it.Read)
+		r.pipeline.checkTimeFor(r.reading, ev)
 		it.Event, it.Frame, it.Err = ev, r.frame, invalid
 		it.Cost += len(*r.frame) + it.Event.HiddenBytes()
 	}

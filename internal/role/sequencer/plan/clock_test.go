@@ -148,3 +148,34 @@ func TestALoneNodeWhoseClocksHaveStoodStillLearnsTheTime(t *testing.T) {
 	require.False(t, c.Doubts(began.Add(time.Second)))
 	require.Zero(t, look(time.Minute, 10*time.Minute))
 }
+
+func TestHeartbeatsThatWaitedThroughAPauseDoNotSetTheTime(t *testing.T) {
+	view, began := cluster(3, 0), time.Now()
+	h := NewHeartbeats(began)
+	var c Clock
+	// hear returns how slow the cluster's time is, after heartbeats whose clocks are behind.
+	hear := func(at, behind time.Duration) time.Duration {
+		now := began.Add(at)
+		right := now.Round(0)
+		h.Record(&control.Heartbeat{Node: view.Nodes[0], Clock: right}, now)
+		for _, n := range view.Nodes[1:] {
+			h.Record(&control.Heartbeat{Node: n, Clock: right.Add(-behind)}, now)
+		}
+		c.Observe(Face{Wall: right, Believed: right}, h.Clocks(view, now), time.Time{}, now)
+		return right.Sub(c.Now(now))
+	}
+	const pause = 6 * time.Minute
+	require.Zero(t, hear(0, 0))
+	for at := pause; at < pause+10*time.Second; at += 100 * ms {
+		require.Zero(t, hear(at, at-(at-pause)/10), "those of the pause's first second trickle in")
+		contacts, unheard := h.All(began.Add(at))
+		require.Empty(t, Nodes(view, contacts, unheard, nil, new(Judge)))
+	}
+	require.Zero(t, hear(pause+time.Minute, 0))
+
+	var slow time.Duration
+	for at := time.Hour; at < time.Hour+5*time.Second; at += 100 * ms {
+		slow = hear(at, pause)
+	}
+	require.Equal(t, pause, slow, "clocks that stay behind are behind")
+}

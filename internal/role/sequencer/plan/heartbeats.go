@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -37,6 +36,7 @@ type Heartbeats struct {
 	ran    time.Duration
 	since  time.Duration // from when a node with no heartbeat has had reason to call
 	last   map[model.NodeID]heartbeat
+	dials  map[model.NodeID]dial // which outlast a node's silence
 	// By address, when the last message of any kind came, and when a connection was last refused.
 	heard, refused map[string]time.Duration
 }
@@ -50,7 +50,7 @@ type heartbeat struct {
 
 // NewHeartbeats begins to listen.
 func NewHeartbeats(now time.Time) *Heartbeats {
-	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
+	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, dials: map[model.NodeID]dial{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
 }
 
 func (h *Heartbeats) advance(now time.Time) time.Duration {
@@ -69,8 +69,9 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 		if !known || beat.Vitals.Stuck == "" && !beat.Vitals.Short {
 			last.well = at
 		}
-		// Round drops the monotonic reading, which a heartbeat from this process still has.
-		h.last[beat.Node.ID] = heartbeat{beat, at, beat.Clock.Sub(now.Round(0)), last.well, now}
+		d := h.dials[beat.Node.ID]
+		d.read(beat, now, at)
+		h.dials[beat.Node.ID], h.last[beat.Node.ID] = d, heartbeat{beat, at, d.wall.on(now).Sub(now.Round(0)), last.well, now}
 	}
 }
 
@@ -93,6 +94,7 @@ func (h *Heartbeats) Forget(id model.NodeID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.last, id)
+	delete(h.dials, id)
 }
 
 // Reset is for as long as this node is no voter. Nobody then calls it, so no silence means anything.
@@ -152,11 +154,11 @@ func (h *Heartbeats) Clocks(view *model.View, now time.Time) (faces []Face) {
 	unheard := len(view.Nodes)
 	for id, last := range h.last {
 		n, member := view.Node(id)
-		if age := now.Sub(last.received); age < staleAfter {
+		if now.Sub(last.received) < staleAfter {
 			if member {
 				unheard--
 			}
-			faces = append(faces, Face{last.Clock.Round(0).Add(age), cmp.Or(last.Believed, last.Clock).Round(0).Add(age), n.BadClock})
+			faces = append(faces, Face{h.dials[id].wall.on(now), h.dials[id].believed.on(now), n.BadClock})
 		}
 	}
 	return append(faces, make([]Face, unheard)...)
