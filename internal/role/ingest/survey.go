@@ -19,7 +19,7 @@ const (
 	surveyedPerSecond = 16 << 20
 	mostSurveyed      = 1 << 30
 	// surveyPrecedence is how long a survey keeps its connection from being replaced.
-	surveyPrecedence = 90 * time.Second
+	surveyPrecedence = 2 * time.Minute
 	// nextPatience is how long a host has to say what follows a survey's last event.
 	nextPatience = 2 * model.StreamLag
 )
@@ -91,8 +91,8 @@ func (h *host) survey(ctx context.Context, s *surveyStatus, tell func()) error {
 		case <-works:
 			s.Worked = true
 		case <-time.After(time.Until(quiet.Add(model.StreamPatience))):
-			s.Silence(func(cursor int64) stream.Next { return h.askNext(ctx, cursor) })
-			s.busy, quiet, silence = false, time.Now(), silence+model.StreamPatience
+			s.busy = s.Silence(func(cursor int64) stream.Next { return h.askNext(ctx, cursor) })
+			quiet, silence = time.Now(), silence+model.StreamPatience
 		case f := <-frames:
 			if f.err != nil || f.ev != nil && f.ev.Kind == event.Error {
 				s.Worked = false

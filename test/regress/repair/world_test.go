@@ -39,6 +39,7 @@ type host struct {
 	cut     int // so many of the first connections are ended
 	// Nothing from this seq on is replayed, but for what is logged while a connection is open.
 	pausesAt int
+	expired  int // so many of the first events are not replayed
 	replaced map[string]http.HandlerFunc
 	wakers   socket.Wakers
 }
@@ -95,7 +96,7 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 	defer h.change(func() { h.open-- })
 	opened = next
 	if cursor, err := strconv.Atoi(r.FormValue("cursor")); err == nil {
-		next = cursor
+		h.change(func() { next = max(cursor, h.expired) })
 	}
 	stream.Fill = func(batch *socket.Batch) socket.Step {
 		h.mu.Lock()

@@ -16,6 +16,7 @@ type Pace struct {
 	model.StreamPace
 	// Slow is how far this node's clock is behind the cluster's, which says what lies in the future.
 	Slow   time.Duration
+	last   model.StreamPosition
 	newest time.Time // of the clocks so far; a replayed event says nothing of the lag
 
 	// A backlog gets younger as it is read. Since gained, no event has been much younger than oldest.
@@ -32,6 +33,10 @@ func (p *Pace) Open(now time.Time, echoes bool) {
 func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.Time) {
 	afterLull := p.Begun && waited >= model.StreamLag || waited >= model.StreamPatience && !p.Echoes
 	p.Begun = p.Begun || ev.Seq > 0
+	// A host that calls every cursor outdated has its last event taken again on each connection.
+	if at := (model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}); news {
+		news, p.last = at != p.last, at
+	}
 	made := madeAt(ev)
 	age := now.Sub(made)
 	dated := !made.IsZero() && age+p.Slow >= -verify.MaxRevAhead

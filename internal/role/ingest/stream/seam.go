@@ -111,11 +111,14 @@ type Survey struct {
 	until      time.Time
 	passedOver int64
 	dropped    bool
+	begun      bool
+	silence    time.Duration
 	misdated   bool // an old event is not dated before until
 }
 
 // Event takes the next event.
 func (s *Survey) Event(ev *event.Event) {
+	s.begun = true
 	switch old := madeBefore(ev, s.until); {
 	case ev.Seq <= s.Last.Cursor:
 		return
@@ -143,11 +146,14 @@ const (
 )
 
 // Silence takes a pause of model.StreamPatience. That is taken for the end of a dropped backlog only if the clock is of no use.
-func (s *Survey) Silence(ask func(cursor int64) Next) {
-	if !s.dropped {
+// It reports whether an imported host's replay may have yet to begin.
+func (s *Survey) Silence(ask func(cursor int64) Next) (awaited bool) {
+	s.silence += model.StreamPatience
+	if !s.dropped && (s.begun || s.silence >= model.ReplayPatience) {
 		s.Found = true
-		return
+		return false
 	}
 	next := ask(s.Last.Cursor + 1)
 	s.Found = next == End || next == Nothing && s.misdated
+	return !s.dropped && !s.Found
 }

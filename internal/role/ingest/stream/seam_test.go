@@ -77,3 +77,22 @@ func TestAFastClockRelaysNoDroppedBacklogAfterABreak(t *testing.T) {
 	}
 	testkit.OpenBug(t, "N02", relayed)
 }
+
+func TestAnImportedHostMayBeSlowToBeginItsReplay(t *testing.T) {
+	tracker := NewTracker(model.StreamPosition{Cursor: model.Live}, start)
+	tracker.Dial()
+	tracker.Opened(0, start)
+	slow, empty, nothing := tracker.Survey(start), tracker.Survey(start), func(int64) Next { return Nothing }
+	slow.Silence(nothing)
+	require.False(t, slow.Found)
+	slow.Event(old(50))
+	slow.Silence(nothing)
+	require.True(t, slow.Found)
+	require.EqualValues(t, 50, slow.Last.Cursor)
+
+	for range model.ReplayPatience / model.StreamPatience {
+		require.False(t, empty.Found)
+		empty.Silence(nothing)
+	}
+	require.True(t, empty.Found)
+}

@@ -55,6 +55,8 @@ type CatchUp struct {
 	// Only time on an idle socket is silence. This is that of the connections that have ended since the stream advanced, and since the trial.
 	earlier, earlierOnTrial time.Duration
 	idle                    time.Duration // of the present connection
+	// echoless says that a whole trial has brought no event, so the host no longer has our last.
+	echoless bool
 	// The host's clock was at most slow behind ours at sighted, for it named a rev of that time.
 	slow    time.Duration
 	sighted time.Time
@@ -81,7 +83,7 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 		c.earlier, c.earlierOnTrial = c.earlier+c.idle, c.earlierOnTrial+c.idle
 	}
 	if !p.Advanced.Equal(c.progress.Advanced) {
-		c.earlier = 0
+		c.earlier, c.echoless = 0, false
 	}
 	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
 		c.trial, c.earlierOnTrial = p.Opened, 0
@@ -94,7 +96,7 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 		c.idle = now.Sub(p.IdleSince)
 	}
 	if c.listening() && c.trial.After(p.Advanced) && c.earlierOnTrial+c.idle >= c.trialTime() {
-		c.drained = c.trial
+		c.drained, c.echoless = c.trial, !p.Begun
 	}
 }
 
@@ -102,7 +104,7 @@ func (c *CatchUp) listening() bool { return c.progress.Connected && !c.progress.
 
 // trialTime is longer while the host has yet to repeat our last event, which shows that its replay has not begun.
 func (c *CatchUp) trialTime() time.Duration {
-	if c.progress.Echoes && !c.progress.Begun {
+	if c.progress.Echoes && !c.progress.Begun && !c.echoless {
 		return model.ReplayPatience
 	}
 	return patience

@@ -165,6 +165,29 @@ func TestAnOutageIsNotTheHostsLateness(t *testing.T) {
 	require.Zero(t, pace.Lag)
 }
 
+func TestTheLastEventIsNoNewsUnderANewEpoch(t *testing.T) {
+	var pace stream.Pace
+	for second := range 2 {
+		pace.Open(at(float64(second)), false)
+		pace.Event(scene{}.event(1, epoch, epoch), true, 0, at(float64(second)))
+	}
+	require.Equal(t, epoch, pace.Advanced)
+}
+
+func TestAHostWithoutOurLastEventIsWaitedForOnce(t *testing.T) {
+	var c CatchUp
+	p := model.StreamProgress{Connected: true, IdleSince: epoch, StreamPace: model.StreamPace{Opened: epoch, Echoes: true}}
+	c.Observe(p, at(1))
+	q := c.Ask(head(0).Rev)
+	c.Observe(p, at(90))
+	require.True(t, c.WantsDial(q))
+	p.Opened, p.IdleSince = at(91), at(91)
+	c.Observe(p, at(91))
+	require.Equal(t, Behind, c.Since(q))
+	c.Observe(p, at(106))
+	require.Equal(t, CaughtUp, c.Since(q))
+}
+
 func TestAStallDoesNotShowThatTheStreamHasMovedOn(t *testing.T) {
 	var c CatchUp
 	p := model.StreamProgress{Read: 10, Connected: true, IdleSince: epoch, StreamPace: model.StreamPace{Advanced: epoch, Clock: epoch}}

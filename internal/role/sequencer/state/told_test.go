@@ -115,3 +115,16 @@ func TestAHeadThatIsSignedAgainGoesOut(t *testing.T) {
 	r.submit(again, again)
 	r.expect("alice 0>1", "alice sync 1")
 }
+
+func TestAHeldAccountGetsNoIdentity(t *testing.T) {
+	r := newRig(t)
+	r.limit(control.LimitHost, hostNames[hostA], 1)
+	r.submit(r.commit(bob, 0, 1))
+	r.feed()
+	listed := model.Listed{Rev: 5, Commit: head(5).Commit}
+	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: listed}}}})
+	require.True(t, r.get(alice).Held)
+	r.resolve(alice, hostA, key2)
+	r.tickFor(time.Minute)
+	r.expect()
+}

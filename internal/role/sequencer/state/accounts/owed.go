@@ -53,7 +53,7 @@ func (m *Machine) owedKey(a open, grace time.Duration) []byte {
 }
 
 // PayOwed sends the identities that no host has sent in time, and the statuses for which no host has answered.
-// An account that is taken down pays once it is restored.
+// An account that is taken down or held pays once it is let through.
 func (m *Machine) PayOwed() {
 	if !m.Reached(model.Version5) {
 		return
@@ -72,7 +72,7 @@ func (m *Machine) PayOwed() {
 		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
 		if a := m.account(string(key[len(now):])); isStatus[i] {
 			m.hearHost(a)
-		} else if !a.TakenDown {
+		} else if !a.TakenDown && !a.Held {
 			m.payIdentity(a)
 		}
 	}

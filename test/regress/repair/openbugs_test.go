@@ -1,0 +1,45 @@
+//go:build regress
+
+package repair
+
+import (
+	"fmt"
+	"testing"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// lacks waits for the account's head, and returns an error unless so many commits have come.
+func (a account) lacks(commits int) error {
+	history := a.feed.Await(a.t, "the head", func(h harness.History) bool {
+		return h.Of(a.DID, harness.Commit, harness.Sync).Last().Rev == a.Head.Rev.String()
+	})
+	if got := len(history.Of(a.DID, harness.Commit)); got < commits {
+		return fmt.Errorf("%d of %d commits came", got, commits)
+	}
+	return nil
+}
+
+func TestAThrottledHostDoesNotOverrunItsWindow(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("throttled")
+	w.relay.Do(t, "hosts", "limit", w.host.Name, "--rate", "1")
+	w.restart(func() {}) // so that its reader is sure to have the limit
+	const count = 300
+	a.post(count)
+	a.feed.Await(t, "a throttled commit", func(h harness.History) bool { return len(h.Of(a.DID)) > 1 })
+	w.restart(func() { w.host.change(func() { w.host.expired = count }) })
+	testkit.OpenBug(t, "K12", a.lacks(1+count))
+}
+
+func TestACommitThatWritesARecordTwiceStaysACommit(t *testing.T) {
+	w := newWorld(t)
+	a := w.known("twice")
+	const path = "a.b.c/twice"
+	commit := a.Commit(atptest.Write{Path: path, Record: atptest.Record("first")}, atptest.Write{Path: path, Record: atptest.Record("second")})
+	w.host.calls.Omit(t, commit.Frame(1), a.Export(0))
+	w.host.stream(commit.Frame)
+	testkit.OpenBug(t, "K25", a.lacks(2))
+}
