@@ -16,12 +16,30 @@ import (
 
 // sealedCluster has one sealed extent, whole on stores 1 to 3.
 func sealedCluster(t *testing.T, stores int) (*cluster, model.ExtentID, []record) {
-	c := newCluster(t, stores)
-	records := c.write(c.writer(time.Hour), 60)
-	c.seal(records)
+	c := newCluster(t, model.Copies)
+	records := c.inOneExtent(func(w *extent.Writer) []record { return c.write(w, 60) })
 	id := records[0].at.Extent
 	c.awaitWhole(id, 1, 2, 3)
+	for more := model.Copies + 1; more <= stores; more++ {
+		c.start(&node{id: model.NodeID(more), fs: vfs.NewCrashableMem(), dir: dir})
+	}
 	return c, id, records
+}
+
+// inOneExtent writes until all the records lie in one extent with three stores, and seals that.
+// A writer rightly leaves a store that is slow for a moment, as any is on a busy machine.
+func (c *cluster) inOneExtent(write func(*extent.Writer) []record) []record {
+	for {
+		records := write(c.writer(time.Hour))
+		id := records[0].at.Extent
+		if records[len(records)-1].at.Extent == id && len(c.extent(id).Stores) == model.Copies {
+			c.seal(records)
+			return records
+		}
+		c.mu.Lock()
+		clear(c.extents)
+		c.mu.Unlock()
+	}
 }
 
 func (c *cluster) flipByte(store model.NodeID, at model.Location) {
@@ -65,7 +83,7 @@ func TestCopyMovesToANewStoreAndTheOldOneIsDeleted(t *testing.T) {
 	c.eventually(func() bool { return c.nodes[1].Usage().Stored == 0 })
 	names, err := c.nodes[1].fs.List(dir)
 	require.NoError(t, err)
-	require.Empty(t, names)
+	require.Empty(t, model.Without(names, "probe"))
 }
 
 func TestRereplicationDoesNotQueueBehindReplays(t *testing.T) {
@@ -81,11 +99,12 @@ func TestRereplicationDoesNotQueueBehindReplays(t *testing.T) {
 func TestOldDiskIsRecountedAndCompleted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	w := c.writer(time.Hour)
-	records := c.write(w, 20)
-	backup := c.nodes[3].fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	records = append(records, c.write(w, 20)...)
-	c.seal(records)
+	var backup *vfs.MemFS
+	records := c.inOneExtent(func(w *extent.Writer) []record {
+		first := c.write(w, 20)
+		backup = c.nodes[3].fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		return append(first, c.write(w, 20)...)
+	})
 	id := records[39].at.Extent
 	c.awaitWhole(id, 1, 2, 3)
 

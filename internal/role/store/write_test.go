@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -110,7 +111,11 @@ func TestNewNodeAtAnOldAddressRefusesItsCalls(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	addr := c.nodes[1].net.Addr()
-	_, err := extent.LiveRead.Call(t.Context(), c.net, addr, &extent.ReadRequest{Store: 2, Extent: 1})
+	var err error
+	c.eventually(func() bool { // a handshake can time out on a busy machine
+		_, err = extent.LiveRead.Call(t.Context(), c.net, addr, &extent.ReadRequest{Store: 2, Extent: 1})
+		return !errors.Is(err, rpc.ErrUnreachable)
+	})
 	require.ErrorIs(t, err, extent.ErrWrongStore)
 
 	c.announce(model.Node{ID: 2, Addr: addr, Roles: model.Store})
@@ -158,6 +163,7 @@ func TestFullStorePushesBackAndRecoversAfterTrimming(t *testing.T) {
 	first := c.wait([]record{{pending: w.Append(randomPayload(80_000))}})
 	second := record{payload: randomPayload(50_000)}
 	second.pending = w.Append(second.payload)
+	c.eventually(func() bool { return n.Usage().Full })
 	requireWaiting(t, second.pending)
 	require.True(t, n.Usage().Full)
 
