@@ -78,8 +78,6 @@ type TaskRequest struct {
 	// Problem is why the store's last try failed, and Lost is set if that was because no store has those events.
 	Problem string
 	Lost    model.SeqRange `cbor:",omitzero"`
-	// Damaged is set if each of those fails its checksum on some store, so that no file is merely misplaced.
-	Damaged bool `cbor:",omitempty"`
 	// Unanswered is set while an upload that the store gave up on may still reach the bucket.
 	Unanswered bool `cbor:",omitempty"`
 	// Doubted are the segments, by ID and Last, of which a conditional upload of this store may arrive at any time.
@@ -97,6 +95,8 @@ type Task struct {
 	Stores map[model.ExtentID][]model.NodeID
 	// Skip is the seqs that a written segment may lack, if no store has them.
 	Skip model.SeqRange `cbor:",omitzero"`
+	// SkipDamage lets it also lack events that the store has long found damaged in every copy.
+	SkipDamage bool `cbor:",omitempty"`
 	// Redactions are what a search looks for.
 	Redactions model.Redactions
 }

@@ -21,6 +21,8 @@ var (
 	ErrDamaged = rpc.NewError("the store's copy of the record is damaged")
 	// ErrGone means that every store that should have a record has answered ErrNoRecord, or has been written off.
 	ErrGone = errors.New("it is gone")
+	// ErrRotten comes with ErrGone if each of them has itself answered ErrDamaged, so that no copy is merely misplaced or away.
+	ErrRotten = errors.New("every copy is damaged")
 )
 
 // Cluster tells who the stores are. A *control.Client is one.

@@ -138,6 +138,7 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 	defer cancel()
 	untried, mayHave, direct := r.ranking.order(r.cluster.View(), stores, time.Now()), slices.Clone(stores), stores
 	answers := make(chan answer, len(stores)*(1+goBetweens))
+	mayBeSound := slices.Clone(stores)
 	var failures []error
 	fail := func(last error) error {
 		summary := fmt.Errorf("none of the stores %v gave extent %d at offset %d", stores, request.Extent, request.Offset)
@@ -165,7 +166,10 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 			if a.via == "" { // the store's own answer is the one to report
 				failures = append(failures, fmt.Errorf("store %s: %w", a.store.ID, a.err))
 				if errors.Is(a.err, ErrNoRecord) || a.store.Down && a.store.WrittenOff {
-					mayHave = slices.DeleteFunc(mayHave, func(id model.NodeID) bool { return id == a.store.ID })
+					mayHave = model.Without(mayHave, a.store.ID)
+				}
+				if errors.Is(a.err, ErrDamaged) {
+					mayBeSound = model.Without(mayBeSound, a.store.ID)
 				}
 			}
 		case <-time.After(r.ranking.patience(lane, request.Limit)):
@@ -178,6 +182,9 @@ func (r *Reader) fetch(ctx context.Context, stores []model.NodeID, request ReadR
 		if len(untried) == 0 {
 			untried, direct = r.detours(direct)
 		}
+	}
+	if len(stores) > 0 && len(mayBeSound) == 0 {
+		return fail(errors.Join(ErrGone, ErrRotten))
 	}
 	if len(mayHave) == 0 {
 		return fail(ErrGone)

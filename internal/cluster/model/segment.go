@@ -32,7 +32,7 @@ type Contents struct {
 	Size, IndexSize         uint32
 	Events                  uint32
 	FirstMicros, LastMicros int64
-	// Lost lists the events that no store had, and that an operator gave up. A reader that reaches them fails.
+	// Lost lists the events that no store had, and that were given up. A reader that reaches them fails.
 	Lost []SeqRange `cbor:",omitempty"`
 }
 
@@ -48,7 +48,7 @@ func (r SeqRange) Includes(other SeqRange) bool {
 type LostError struct {
 	SeqRange
 	GivenUp bool // by an operator, so that a segment lists them as lost
-	Damaged bool // each fails its checksum on some store
+	Damaged bool // each is in an extent, and fails its checksum in every copy
 }
 
 func (e LostError) Error() string {

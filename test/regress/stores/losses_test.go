@@ -97,6 +97,49 @@ func TestOneDamagedEventDoesNotStopTheFeed(t *testing.T) {
 	harness.Subscribe(t, n.URL, 1).Await(t, "the sound events", func(h harness.History) bool { return len(h) == 300 })
 }
 
+func TestDamageIsNotGivenUpWhileAnotherCopyMayBeSound(t *testing.T) {
+	t.Parallel()
+	// Each takes a store's sound copy away, and returns what brings it back.
+	for name, hide := range map[string]func(w *world, n *harness.Node, path string) func(){
+		"moved aside": func(w *world, n *harness.Node, path string) func() {
+			aside := filepath.Join(w.TempDir(), "aside")
+			require.NoError(w, os.Rename(path, aside))
+			n.Start(w.T)
+			return func() { require.NoError(w, os.Rename(aside, path)) }
+		},
+		"written off": func(w *world, n *harness.Node, _ string) func() {
+			w.add(storeOnly)
+			w.first.Do(w.T, "cluster", "drain", n.ClusterAddr, "--no-wait")
+			return func() { n.Start(w.T) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=6s", "DRIFTWOOD_MAX_DISK=16MiB")
+			w.withBucket()
+			head, other := w.add(), w.add(storeOnly)
+			w.await(func(c wire.Cluster) bool { return c.SyncCopies == 2 })
+			for range 2 { // in records of their own
+				w.send(1, 500)
+				w.relayed()
+			}
+			saved := w.relayed()
+			other.Kill()
+			path := files(other)[0]
+			w.flip(head, path, 100)
+			bringBack := hide(w, other, path)
+			w.await(hasLost)
+			w.send(220, 60_000)
+			w.await(func(c wire.Cluster) bool { return c.Window.Rewritten > 0 || c.Head > 215 }) // under a tenth of the room is left
+			cramped := time.Now()
+			w.await(func(c wire.Cluster) bool { return c.Window.Rewritten > 0 || time.Since(cramped) > 20*time.Second })
+			bringBack()
+			w.await(func(c wire.Cluster) bool { return c.Head == 222 && archived(c) })
+			require.EqualValues(t, 222, w.status().Window.Events)
+			harness.RequireReplay(t, saved, head)
+		})
+	}
+}
+
 func TestWhatIsGivenUpStaysSoThroughARestart(t *testing.T) {
 	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=3s")
 	n := w.add()

@@ -59,7 +59,8 @@ func (a *Assembler) look(ctx context.Context, after, through model.Seq) (_ Plan,
 		case listed:
 			lost.Last = givenUp.Last
 		case errors.Is(err, extent.ErrGone):
-			lost.Last, lost.GivenUp, lost.Damaged = plan.Last, false, lost.Damaged && errors.Is(err, extent.ErrDamaged)
+			// A damaged orphan says nothing of the extents that it is read in place of.
+			lost.Last, lost.GivenUp, lost.Damaged = plan.Last, false, lost.Damaged && plan.Segment == nil && errors.Is(err, extent.ErrRotten)
 			if due := a.noteAbsence(plan).Add(secondLook); due.After(began) && due.After(sureAt) {
 				sureAt = due
 			}

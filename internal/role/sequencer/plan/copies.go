@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -89,6 +90,26 @@ func (s Stores) Excess(extents []*model.Extent) (excess []model.ExtentID) {
 		}
 	}
 	return excess
+}
+
+// lastRoom is how long the room that is left may last, for it to be running out.
+const lastRoom = 10 * time.Minute
+
+// RunOut reports whether extents that have piled up for some time leave too few stores with room. Hosts are
+// slowed long before a store is full, so its last fifth does not count, as far as that would soon be taken too.
+func (s Stores) RunOut(extents []*model.Extent, piling time.Duration) bool {
+	taken := map[model.NodeID]int64{}
+	for _, e := range extents {
+		for _, id := range e.Holders() {
+			taken[id] += int64(e.Length)
+		}
+	}
+	part := min(1.0/(shortRoom-1), lastRoom.Seconds()/piling.Seconds())
+	cramped := model.Count(s.View.Nodes, func(n model.Node) bool {
+		room, known := s.Room[n.ID]
+		return n.Takes(model.Store) && (n.Full || known && float64(room) < part*float64(taken[n.ID]))
+	})
+	return cramped > 0 && s.View.Taking(model.Store)-cramped < s.View.SyncCopies
 }
 
 // NewSegment chooses by room alone, since a segment stays for days. An urgent one

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,4 +22,21 @@ func TestTheWarningComesBeforeAnyDelay(t *testing.T) {
 	require.True(t, ample.Worrying(model.DiskShare{Free: ample.Free}, 101), "the limit is 200")
 	require.True(t, short.Worrying(model.DiskShare{Free: short.Free}, 1))
 	require.False(t, Room{}.Worrying(model.DiskShare{}, 1e12), "the room is not known yet")
+}
+
+func TestRoomRunsOutOnlyWhenLittleIsLeftOnTooManyStores(t *testing.T) {
+	piled := []*model.Extent{{Length: 1000, Stores: []model.NodeID{1, 2, 3}}}
+	runOut := func(piling time.Duration, rooms ...int64) bool {
+		s := Stores{View: &model.View{SyncCopies: 2}, Room: map[model.NodeID]int64{}}
+		for i, room := range rooms {
+			id := model.NodeID(i + 1)
+			s.View.Nodes, s.Room[id] = append(s.View.Nodes, model.Node{ID: id, Roles: model.Store}), room
+		}
+		return s.RunOut(piled, piling)
+	}
+	require.False(t, runOut(time.Minute, 300, 300, 0))
+	require.True(t, runOut(time.Minute, 300, 200, 200))
+	require.False(t, runOut(time.Hour, 300, 200, 200), "the rest lasts twelve minutes")
+	require.True(t, runOut(time.Hour, 300, 100, 100))
+	require.False(t, runOut(time.Minute, 300), "it is a store that is lacking")
 }

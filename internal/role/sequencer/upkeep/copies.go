@@ -210,6 +210,12 @@ func (s *StorePlans) hasTold(store model.NodeID) bool {
 	return ok && last.(sentPlan).rounds >= rounds
 }
 
+// hasUnplaced reports whether a store last had a copy of one of the extents that was not placed on it.
+func (s *StorePlans) hasUnplaced(store model.NodeID, extents []*model.Extent) bool {
+	last, ok := s.last.Load(store)
+	return ok && slices.ContainsFunc(extents, func(e *model.Extent) bool { return last.(sentPlan).offered[e.ID] != 0 })
+}
+
 // had is the plan with which a report was made. It is zero if that was not this leader's.
 func (s *StorePlans) had(r *control.StoreReport) sentPlan {
 	if last, ok := s.last.Load(r.Node); ok && last.(sentPlan).tag == r.Has {

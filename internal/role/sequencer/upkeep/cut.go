@@ -130,11 +130,7 @@ func (l *Leader) NextRewrite(ctx context.Context, r *control.TaskRequest) (*cont
 		return &control.Task{}, err
 	}
 	cut := NewCut(l.State.Summary(), l.Span(), l.Stores().SegmentBytes(r.FrameBytes))
-	if cut.Hurry = l.hurry.Load(); cut.Hurry {
-		if err := l.giveUpDamage(); err != nil {
-			return nil, err
-		}
-	}
+	cut.Hurry = l.hurry.Load()
 	for limit, more := 1, true; more; limit = maxOrderPage { // mostly the first record is not due
 		_, records, err := l.order(ctx, cut.Segment.Last, limit)
 		if err != nil {
@@ -172,7 +168,9 @@ func (l *Leader) begin(d state.Draft) (*control.Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	task := &control.Task{Write: &result.Segment, SkipDamage: l.maySkipDamage(&d, stores), Urgent: urgent}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &control.Task{Write: &result.Segment, Skip: l.losses.skip(l.State, d.After), Urgent: urgent}, nil
+	task.Skip = l.losses.skip(l.State, d.After)
+	return task, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -38,23 +39,18 @@ func (l *losses) skip(s State, after model.Seq) model.SeqRange {
 // loss is as a store last found it.
 type loss struct {
 	model.SeqRange
-	segment     model.ExtentID // 0 for events in extents
-	damaged     bool
-	first, last time.Time // when it was reported
+	segment model.ExtentID // 0 for events in extents
+	last    time.Time      // when it was reported
 }
 
 func (l *losses) note(s State, r *control.TaskRequest, work string, now time.Time) {
-	known, found := &l.inExtents, loss{SeqRange: r.Lost, damaged: r.Damaged, first: now, last: now}
+	known, found := &l.inExtents, loss{SeqRange: r.Lost, last: now}
 	if work != rewriting {
 		known, found.segment = &l.inSegment, segmentAfter(s, r.Lost.After).ID
 	}
-	switch stands := l.stands(s, known, now); {
-	case !l.stands(s, &found, now), stands && found.After > known.After:
-		return
-	case stands && found.After == known.After:
-		found.first = known.first
+	if l.stands(s, &found, now) && (found.After <= known.After || !l.stands(s, known, now)) {
+		*known = found
 	}
-	*known = found
 }
 
 // stands is false once the events have been given up, written or trimmed.
@@ -89,33 +85,26 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	if lost.Last == 0 {
 		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
 	}
-	return &lost, l.giveUp(lost)
-}
-
-func (l *Leader) giveUp(lost model.SeqRange) error {
 	if l.State.Summary().View.Reached(model.Version5) {
 		_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{GiveUp: &lost}})
-		return err
+		return &lost, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.losses.beforeVersion5, l.losses.issued = lost, l.State.Summary().LastExtent
-	return nil
+	return &lost, nil
 }
 
-// giveUpDamage is for when room runs short behind events that fail their checksums, so that they do not stop
-// the feed. It leaves to the operator a file that is only missing, and waits for any store that may have a copy.
-func (l *Leader) giveUpDamage() error {
-	away := slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return l.hasFiles(n) && n.Down && !n.WrittenOff })
-	l.mu.Lock()
-	lost := l.losses.inExtents
-	stands := l.losses.stands(l.State, &lost, l.Now())
-	l.mu.Unlock()
-	if !stands || !lost.damaged || away || lost.last.Sub(lost.first) < l.Span() {
-		return nil
+// maySkipDamage reports whether room runs out behind a draft of new events, and a read reaches every copy of them.
+// That cannot be known while any store is away, even one that is written off, or has a copy that is not placed on it.
+func (l *Leader) maySkipDamage(d *state.Draft, stores plan.Stores) bool {
+	if d.Replaces != 0 || !l.hurry.Load() || !l.plans.settled(stores.View, l.hasFiles) {
+		return false
 	}
-	l.Log.Error("room runs short, so events that are damaged on every store are given up", "seqs", lost.SeqRange)
-	return l.giveUp(lost.SeqRange)
+	waiting, _ := l.State.Unsettled()
+	return stores.RunOut(waiting, l.State.Summary().Now-d.FirstTime) && !slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool {
+		return l.hasFiles(n) && (n.Down || l.plans.hasUnplaced(n.ID, waiting))
+	})
 }
 
 // unwhole returns the first segment that is among the damaged ids, or whole only on stores that are written off, and is not being written

@@ -397,3 +397,16 @@ func TestAFullStoreKnowsWhetherExpiryWouldHelp(t *testing.T) {
 	require.ErrorIs(t, s.append(create(t, d), 0), extent.ErrFull)
 	require.True(t, d.Usage().Lacks > 0 && d.Usage().Limited, "one record is above the limit")
 }
+
+func TestARecordThatACopyNeverHadIsMissingAndNotDamaged(t *testing.T) {
+	s, d := newSample(3, 40, 9), open(t, vfs.NewMem(), 0)
+	_, err := d.MendAt(model.Extent{ID: id, Length: s.length()}, s.locs[2].Offset, false, s.fetch)
+	require.NoError(t, err)
+	for _, at := range s.locs[:2] {
+		_, err = d.Read(id, at.Offset, at.Length, disk.Once)
+		require.ErrorIs(t, err, extent.ErrNoRecord)
+		require.NotErrorIs(t, err, extent.ErrCorrupt)
+	}
+	require.NoError(t, mend(d, s.length(), s.fetch))
+	require.Equal(t, s.file, served(d))
+}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -56,6 +57,9 @@ func (d *Disk) MendAt(wanted model.Extent, offset uint32, urgent bool, fetch Fet
 		return 0, err
 	}
 	defer out.close()
+	if err := out.leaveHole(offset); err != nil {
+		return 0, err
+	}
 	if fetched || before.poisoned {
 		if err := out.write(offset, records); err != nil {
 			return 0, err
@@ -64,6 +68,29 @@ func (d *Disk) MendAt(wanted model.Extent, offset uint32, urgent bool, fetch Fet
 	}
 	end = offset + uint32(len(records))
 	return end, out.sync(offset, end)
+}
+
+// holeByte fills the place of records that a copy never had, so that they count as missing and not as damaged.
+const holeByte = '-'
+
+var errHole = errors.New("no store had the record when this copy was made")
+
+func isHole(data []byte) bool {
+	return bytes.HasPrefix(data, bytes.Repeat([]byte{holeByte}, extent.HeaderSize))
+}
+
+// leaveHole makes the file reach an offset. It goes by the file itself, which may just have been put back.
+func (o *output) leaveHole(until uint32) error {
+	info, err := o.file.Stat()
+	if err != nil {
+		return err
+	}
+	for size := uint32(info.Size()); size < until; size += checkStep {
+		if err := o.write(size, bytes.Repeat([]byte{holeByte}, int(min(until-size, checkStep)))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func fetchSound(id model.ExtentID, offset, limit uint32, fetch Fetch) ([]byte, error) {

@@ -26,7 +26,7 @@ const (
 )
 
 // Read returns whole, sound records from the one at offset on: at least one, and otherwise at most limit bytes.
-// It returns extent.ErrNoRecord only if the file is missing, ends before the record, or fails a checksum there,
+// It returns extent.ErrNoRecord only if the file is missing, lacks the record, or fails a checksum there,
 // and then extent.ErrCorrupt too. Any other error says nothing of what the file holds. Each fault shows in Copies.
 func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([]byte, error) {
 	e, known := d.find(id)
@@ -44,7 +44,7 @@ func (d *Disk) Read(id model.ExtentID, offset, limit uint32, caching Caching) ([
 		return records, nil
 	}
 	err = fmt.Errorf("%s at offset %d: %w", d.path(id), offset, err)
-	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, errHole) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, d.lack(known, err)
 	}
 	return nil, err
@@ -90,6 +90,9 @@ func (d *Disk) readFile(id model.ExtentID, offset, limit, available uint32, cach
 		readOnce(file)
 	}
 	data, readErr := readAt(file, offset, min(max(limit, extent.HeaderSize), available), caching)
+	if isHole(data) {
+		return nil, errHole
+	}
 	records, err := extent.SoundPrefix(id, offset, data)
 	if err != nil || readErr != nil || len(records) > 0 {
 		return records, cmp.Or(err, readErr)

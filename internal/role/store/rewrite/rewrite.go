@@ -54,6 +54,7 @@ type Rewriter struct {
 	// TraceFile is made while an upload is under way, and DoubtsDir names those that may still arrive.
 	TraceFile, DoubtsDir string
 
+	damage damage
 	trace  trace
 	doubts doubts
 }
@@ -84,7 +85,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
-		request.Problem, request.Lost, request.Damaged = "", lost.SeqRange, lost.Damaged
+		request.Problem, request.Lost = "", lost.SeqRange
 		switch {
 		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
 			request.Problem, pause = err.Error(), failurePauses.Next(pause)

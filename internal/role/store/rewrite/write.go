@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +47,9 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task) (*model.Segmen
 		read.add(ev)
 		return nil
 	})
-	if err != nil {
+	if r.damage.lasts(&draft, err, time.Now()) && task.SkipDamage {
+		r.Log.Error("room runs out, so events that are damaged in every copy are given up", "seqs", draft.Lost)
+	} else if err != nil {
 		return nil, fmt.Errorf("reading seqs %d to %d: %w", draft.After+1, draft.Last, err)
 	}
 	switch {
