@@ -15,12 +15,16 @@ type Change struct {
 	Identity model.Identity
 	// MayRepeat is set if it was read again in search of late operations, so that it is news only if it differs from what is stored.
 	MayRepeat bool
+	// Several is set if it stands for more than one operation.
+	Several bool
 }
 
 // Update is a run of changes, oldest first. It may be empty.
 type Update struct {
 	Changes []Change
 	Cursor  string // if set, it resumes after these changes
+	// WentBack says that the directory may have lost changes that came before these.
+	WentBack bool
 }
 
 // Status is how far the change feed has been followed.

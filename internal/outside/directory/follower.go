@@ -32,6 +32,7 @@ type follower struct {
 	newest           int64
 	backlog          map[string]entry // by DID
 	taken            int
+	wentBack         bool // and no update has said so
 	status, reported Status
 
 	poll    poll
@@ -123,6 +124,7 @@ func (f *follower) take(e entry) {
 	if !e.nullified {
 		f.taken++
 		e.order = f.taken
+		_, e.Several = f.backlog[e.DID]
 		f.backlog[e.DID] = e
 	}
 	if len(f.backlog) >= maxBacklog && !f.trailing() {
@@ -143,6 +145,10 @@ func (f *follower) flush() {
 	f.report(f.reported)
 	began := time.Now()
 
+	if f.wentBack {
+		f.wentBack = false
+		f.emit(Update{WentBack: true})
+	}
 	entries := slices.SortedFunc(maps.Values(f.backlog), func(a, b entry) int { return a.order - b.order })
 	for ; len(entries) > pageSize; entries = entries[pageSize:] {
 		f.emit(Update{Changes: changesOf(entries[:pageSize])})

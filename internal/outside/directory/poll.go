@@ -60,9 +60,14 @@ func (f *follower) tendPolls(ctx context.Context, now time.Time) time.Duration {
 	ctx, f.poll.stop = context.WithCancel(ctx)
 	s := f.source
 	if millis := s.seekTo; millis != 0 {
-		read := f.reader(ctx, 0)
+		read, byOurClock := f.reader(ctx, 0), f.newest == 0
 		go func() {
 			at, err := seek(millis, read)
+			if err == nil && byOurClock {
+				if earlier, ahead := s.earlierStart(ctx, millis, at); ahead {
+					at, err = seek(earlier, read)
+				}
+			}
 			f.send(ctx, func(now time.Time) { f.sought(at, err, now) })
 		}()
 		return heartbeat
@@ -225,7 +230,7 @@ func (f *follower) seekAgain() {
 	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.anchor().Seq)
 	f.closeLink()
 	f.poll.cancel()
-	s.wentBackAt = s.anchor().Millis
+	s.wentBackAt, f.wentBack = s.anchor().Millis, true
 	s.seekTo = s.wentBackAt - rewind.Milliseconds()
 }
 

@@ -246,3 +246,12 @@ func TestANewOperationOnAReusedSeqIsNews(t *testing.T) {
 		})
 	}
 }
+
+func TestAClockThatIsAheadSkipsNothingAtTheFirstStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ops = 5000
+		time.Sleep(time.Until(genesis.Add(ops * time.Minute)))
+		r := follow(t, start(t, &fakeFeed{ops: ops}), Before(time.Now().AddDate(0, 0, 1)))
+		r.requireOps(t, ops-60, ops)
+	})
+}

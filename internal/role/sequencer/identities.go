@@ -2,7 +2,9 @@ package sequencer
 
 import (
 	"sync"
+	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -17,6 +19,9 @@ const (
 	// Entries weigh little, since the fence waits whenever the feed does.
 	changesInFlight = 8192
 	entryWeight     = 8
+	// A change that a lookup has found is expected from the feed, which may trail, for feedTrails.
+	feedTrails   = time.Minute
+	mostForeseen = 1 << 16
 )
 
 // identities puts what the directory says into the log, in an order that never
@@ -29,10 +34,21 @@ type identities struct {
 	mu        sync.Mutex
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup         // those that are running
+	foreseen  *simplelru.LRU[string, foreseen]
+
+	covered time.Time // owned by the feed's goroutine
+}
+
+// foreseen is a change that a lookup has shown before the feed. Consumers hear of it once.
+type foreseen struct {
+	identity model.Identity
+	at       time.Time
 }
 
 func newIdentities(o *leadership) *identities {
-	return &identities{o: o, awaited: awaited.New(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
+	ids := &identities{o: o, awaited: awaited.New(), unapplied: map[string]*model.Identity{}, lookups: map[string]*lookup{}}
+	ids.foreseen, _ = simplelru.NewLRU[string, foreseen](mostForeseen, nil) // fails only for a size below 1
+	return ids
 }
 
 func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
@@ -54,7 +70,10 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
 			ids.applied(update)
 		}()
-	}, report)
+	}, func(status directory.Status) {
+		ids.covered = status.Covered
+		report(status)
+	})
 }
 
 func (ids *identities) absorb(update directory.Update) proposal {
@@ -62,7 +81,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	defer ids.mu.Unlock()
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats []int
-	marksRepeats := ids.o.state.Summary().View.Reached(model.Version5)
+	upgraded := ids.o.state.Summary().View.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
 		ids.unapplied[c.DID] = &c.Identity
@@ -70,11 +89,16 @@ func (ids *identities) absorb(update directory.Update) proposal {
 			l.changed = &c.Identity
 		}
 		changes[i] = state.IdentityChange{DID: c.DID, Identity: c.Identity, Create: ids.o.MirrorDirectory, FromFeed: true}
-		if c.MayRepeat && marksRepeats {
+		if foreseen := ids.wasForeseen(c); (foreseen || c.MayRepeat) && upgraded {
 			repeats = append(repeats, i)
 		}
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, WentBack: update.WentBack && upgraded, Cursor: update.Cursor}})
+}
+
+func (ids *identities) wasForeseen(c *directory.Change) bool {
+	seen, _ := ids.foreseen.Peek(c.DID)
+	return ids.foreseen.Remove(c.DID) && seen.identity == c.Identity && !c.Several && ids.covered.Sub(seen.at) < feedTrails
 }
 
 func (ids *identities) applied(update directory.Update) {

@@ -44,6 +44,7 @@ func TestCachedLookupDoesNotHideAnUnknownAccountsMove(t *testing.T) {
 			r.restart()
 		},
 		"a minute": func(r *rig) { r.age(59 * time.Second) },
+		"an hour":  func(r *rig) { r.age(59 * time.Minute) },
 		"a flood of changes": func(r *rig) {
 			r.directory.do(func() {
 				for n := range 70_000 {
@@ -109,7 +110,7 @@ func TestLookupsCountAgainOnceCachesHaveExpired(t *testing.T) {
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
-	r.age(2 * time.Minute)
+	r.age(2 * time.Hour)
 	r.eventually(func() bool { return call(r, control.Lookup, bob.DID).Host == oldHost })
 }
 
@@ -228,4 +229,44 @@ func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 	require.Zero(t, r.stored(carol).Identity)
 	require.Zero(t, r.account(alice).StatusSeq)
 	require.Zero(t, r.account(alice).Mark)
+}
+
+func TestLookupsCorrectAChangeThatTheDirectoryHasLost(t *testing.T) {
+	r := newRig(t, Config{})
+	r.readFeed()
+	r.directory.moveBehindACache()
+	r.readFeed()
+	r.requireBobAt(newHost)
+	r.directory.do(func() {
+		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
+	})
+	r.directory.publish(alice, oldHost)
+	r.eventually(func() bool {
+		identity, err := try(r, control.Lookup, bob.DID)
+		return err == nil && identity.Host == oldHost
+	})
+}
+
+func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
+	for name, laterOps := range map[string]int{"alone": 0, "with a new handle behind it": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			require.Equal(t, model.Sequenced, <-r.send())
+			r.age(2 * time.Hour)
+			r.directory.do(func() { r.directory.feedDown = true })
+			r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+			r.directory.publish(alice, newHost)
+			require.Equal(t, newHost, call(r, control.Lookup, alice.DID).Host)
+			require.True(t, r.account(alice).OwesIdentity)
+			r.age(time.Minute)
+			told := r.state.Summary().Bounds.Head
+			for range laterOps {
+				r.directory.publish(alice, newHost)
+			}
+			r.directory.do(func() { r.directory.feedDown = false })
+			r.readFeed()
+			r.age(time.Minute)
+			require.EqualValues(t, laterOps, r.state.Summary().Bounds.Head-told)
+		})
+	}
 }

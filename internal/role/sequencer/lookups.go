@@ -48,17 +48,20 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.mu.Lock()
 	ids.lookups[did] = l
 	ids.mu.Unlock()
-	identity, err := ids.ask(did)
+	identity, fromFeed, err := ids.ask(did)
 	stored, readErr := ids.o.state.Accounts([]string{did})
 	refused := ids.refusedAt(did, identity.Host)
 
 	ids.mu.Lock()
 	delete(ids.lookups, did)
 	if l.changed != nil {
-		identity, err = *l.changed, nil
+		identity, fromFeed, err = *l.changed, true, nil
 	}
 	var proposed *proposal
 	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
+		if was := stored[0].Identity; !fromFeed && was.Exists() && was != identity {
+			ids.foreseen.Add(did, foreseen{identity, time.Now()})
+		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
 		proposed = new(ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Refused: refused}}))
 	}
@@ -76,20 +79,20 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 }
 
 // ask lets the change feed's recent word outrank a lookup, which a cache may answer.
-func (ids *identities) ask(did string) (model.Identity, error) {
+func (ids *identities) ask(did string) (_ model.Identity, fromFeed bool, _ error) {
 	changed, err := ids.recentChange(did)
 	if err != nil {
-		return model.Identity{}, err
+		return model.Identity{}, false, err
 	}
 	if changed != nil && ids.o.fence.current() {
-		return *changed, ids.o.fence.pass(ids.o.ctx, time.Now()) // which brings any newer change
+		return *changed, true, ids.o.fence.pass(ids.o.ctx, time.Now()) // which brings any newer change
 	}
 	ids.o.metrics.lookups.Inc()
 	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
 	if err == nil && changed != nil && identity != *changed {
 		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
 	}
-	return identity, err
+	return identity, changed != nil, err
 }
 
 // worthStoring counts a confirmation too, if commits may be parked for want of one.

@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func TestFeedsWordOnAnyDIDIsKeptForAMinuteOrTwo(t *testing.T) {
+func TestFeedsWordOnAnyDIDIsKeptForAnHourOrTwo(t *testing.T) {
 	r := newRig(t)
 	feed := func(identity model.Identity) {
 		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, FromFeed: true}}}})

@@ -2,10 +2,8 @@ package accounts
 
 import (
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
-	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
@@ -19,7 +17,9 @@ type Identities struct {
 	Changes []IdentityChange
 	// Repeats has the indexes, in rising order, of changes from the feed that may have been applied before. It needs Version5.
 	Repeats []int `cbor:",omitempty"`
-	Cursor  string
+	// WentBack says that the directory may have lost earlier changes. It needs Version5.
+	WentBack bool `cbor:",omitempty"`
+	Cursor   string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
 	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account. It needs Version5.
@@ -39,6 +39,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 	resolved := m.At.Unix()
 	if ids.Cursor != "" {
 		m.Totals.DirectoryCursor = ids.Cursor
+	}
+	if ids.WentBack {
+		m.forgetChanges()
 	}
 	if ids.Import != nil {
 		resolved = imported
@@ -97,46 +100,4 @@ func date(a *model.Account, i ledger.Import) {
 	if i.Done == 0 {
 		a.Identity = model.Identity{}
 	}
-}
-
-// What the change feed says of any DID, known or not, is kept for the period of log
-// time in which it came and for the next. That outlasts a cache in front of the
-// directory. No rule reads these rows, so a replica that lacks some does not diverge.
-const changePeriod = time.Minute
-
-func periodOf(now time.Duration) uint64 { return uint64(now / changePeriod) }
-
-func changeKey(period uint64, did string) []byte {
-	return append(ledger.Changes.ByNumber(period), did...)
-}
-
-func (m *Machine) noteChange(change *IdentityChange) {
-	key, row := changeKey(periodOf(m.Totals.Now), change.DID), codec.Marshal(&change.Identity)
-	m.Write.Blind.Set(key, row)
-	m.unflushed.Lock()
-	defer m.unflushed.Unlock()
-	m.unflushed.changes[string(key)] = row
-}
-
-func (m *Machine) ExpireChanges(before time.Duration) {
-	if period := periodOf(m.Totals.Now); period > periodOf(before) {
-		m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(period-1))
-	}
-}
-
-// RecentChange returns the change feed's last word on a DID, or nil if it has had none for a minute or two.
-func (q Queries) RecentChange(did string) (identity *model.Identity, err error) {
-	period := periodOf(q.m.published().Now)
-	for age := uint64(0); age <= min(1, period) && identity == nil && err == nil; age++ {
-		key := changeKey(period-age, did)
-		q.m.unflushed.RLock()
-		row := q.m.unflushed.changes[string(key)]
-		q.m.unflushed.RUnlock()
-		if row != nil {
-			err = codec.Unmarshal(row, &identity)
-		} else {
-			err = q.m.DB.Get(key, ledger.Into(&identity))
-		}
-	}
-	return identity, err
 }

@@ -1,0 +1,20 @@
+# K18: a stale cache, or a clock that was ahead, let an old host be relayed
+
+**Found by** a model-run reading of the manual's caveats.
+
+**How it showed.** A cache before the directory answered with the old host over a minute after a move. The answer was stored, and that host relayed. With a clock over an hour ahead, a new relay read none of the feed's past, so nothing contradicted such an answer.
+
+**Cause.** The feed's word outranked lookups for one or two minutes only. The feed's start went by our clock, if the directory could not be asked for the time just then.
+
+**Fix.** The word is kept for one or two hours of log time (`accounts/changes.go`), which matches the hour that a new relay reads. It is forgotten when the feed is seen to go back, so that lookups can correct what the directory has lost.
+Once the start has been found, it is held against the directory's `Date`, and found again if our clock was ahead.
+
+**Failed.** Believing any `Date` sent the search to the feed's start when that header was wrong. It now counts only if the feed has nothing later.
+
+**Rejected.** A day: a new relay would first have to read a day of the feed, at 1.45 requests a second.
+
+**Cost.** Format 5. A row for each change of the last two hours. An operation that a feed without seqs has lost or never shown is corrected after up to two hours, not two minutes, if the account had another in that time.
+
+**What remains.** P3 asks for a cache under an hour stale. Beyond any such limit, nothing tells a stale answer from an operation that the feed has missed.
+
+**Tests.** `TestCachedLookupDoesNotHideAnUnknownAccountsMove`, `TestAClockThatIsAheadSkipsNothingAtTheFirstStart`, `TestLookupsCorrectAChangeThatTheDirectoryHasLost`.
