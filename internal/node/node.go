@@ -167,7 +167,7 @@ func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
-		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate,
+		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate, DateOfHost: n.directory.DateAt,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {

@@ -56,7 +56,7 @@ func (s *Service) handleCalls() {
 }
 
 func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
-	if err := o.awaitClock(ctx); err != nil {
+	if err := o.awaitClockForHosts(ctx); err != nil {
 		return nil, err
 	}
 	// Until the first voters are seated, a seq would rest on one disk.

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,11 +10,12 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
 func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.date = func() time.Time { return time.Time{} } })
 	// A node that is known to have a bad clock is given no host, but keeps one that nobody else can take.
 	r.eventually(func() bool { return call(r, control.GetHost, oldHost).Node != 0 })
 	truth := func() time.Time { return time.Now().AddDate(-1, 0, 0) }
@@ -37,4 +40,52 @@ func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
 	head := call(r, control.ConfirmBounds, control.None{}).Head
 	require.Greater(t, head, ahead.FirstSeq-1)
 	require.Less(t, head, ahead.FirstSeq+time.Hour.Microseconds())
+}
+
+func TestALeaderWhoseClockIsFastGoesByItsPeersAndTheDirectory(t *testing.T) {
+	r := newRig(t, Config{})
+	truth := func() time.Time { return time.Now().Add(-time.Hour) }
+	r.directory.do(func() { r.directory.date = truth })
+	r.eventually(func() bool {
+		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
+		return model.ClocksAgree(truth(), r.beatReply().Time)
+	})
+	r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) > 59*time.Minute })
+}
+
+func TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage(t *testing.T) {
+	for name, shift := range map[string]time.Duration{"slow": 10 * time.Minute, "fast": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			truth := func() time.Time { return time.Now().Add(shift) }
+			var hostsAnswer atomic.Bool
+			config := Config{FlowInOutage: true, DateOfHost: func(context.Context, string) (time.Time, error) {
+				if !hostsAnswer.Load() {
+					return time.Time{}, outbound.ErrNoDate
+				}
+				return truth(), nil
+			}}
+			r := newRigWith(t, config, func(d *fakeDirectory) { d.date = truth })
+			r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) != 0 })
+			r.directory.do(func() { r.directory.cut = true })
+			r.restart()
+			head := call(r, control.ConfirmBounds, control.None{}).Head // so history is served
+			require.True(t, r.beatReply().Halted)
+
+			takenDown := make(chan error)
+			go func() {
+				_, err := try(r, control.Moderate, control.Moderation{Action: control.TakeDownAccount, Subject: "did:web:bob.example.com"})
+				takenDown <- err
+			}()
+			select {
+			case <-takenDown:
+				t.Fatal("a command that can make an event was dated")
+			case <-time.After(2 * dateRetry):
+			}
+			hostsAnswer.Store(true)
+			require.NoError(t, <-takenDown)
+			require.Equal(t, model.Sequenced, <-r.send())
+			records := call(r, control.ReadOrder, control.OrderRequest{After: head}).Records
+			require.WithinDuration(t, truth(), time.UnixMicro(records[0].Micros), time.Minute)
+		})
+	}
 }

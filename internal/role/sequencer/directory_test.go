@@ -22,10 +22,12 @@ type fakeDirectory struct {
 	feed      []string
 	documents map[string][]byte
 	down      bool
+	cut       bool // it ends each connection
 	feedDown  bool
 	noFeed    bool
 	age       time.Duration // of the operations that are published
 	pageLimit int
+	date      func() time.Time // if set, that of its answers
 	// A whole page after holdAfter waits until held is closed.
 	holdAfter string
 	held      chan struct{}
@@ -70,6 +72,15 @@ func (d *fakeDirectory) tombstone(a *atptest.Account) {
 func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	status, body, wait := http.StatusOK, []byte(nil), func() {}
 	d.do(func() {
+		if d.cut {
+			panic(http.ErrAbortHandler)
+		}
+		if d.date != nil {
+			w.Header()["Date"] = nil
+			if date := d.date(); !date.IsZero() {
+				w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
+			}
+		}
 		switch document := d.documents[r.URL.Path[1:]]; {
 		case d.down, d.feedDown && r.URL.Path == "/export":
 			status = http.StatusServiceUnavailable

@@ -30,7 +30,9 @@ type gate struct {
 }
 
 func newGate(o *leadership) *gate {
-	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage}
+	last, _ := o.Control.LastReply()
+	keptUp := !last.Halted && (!last.Unfollowed || last.DirectoryProblem != "")
+	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage, TakesOver: keptUp && model.ClocksAgree(last.Time, o.now())}
 	g := &gate{o: o, fence: fence.New(policy), changed: make(chan struct{})}
 	g.feed = o.identities.follow(func(status directory.Status) {
 		g.update(func() { g.fence.Observe(status, time.Now()) })

@@ -18,6 +18,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
+	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/test/atptest"
 )
@@ -60,6 +61,9 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 	r.config.Dir, r.config.Log, r.config.RepairAfter = "sequencer", quiet, time.Hour
 	if r.config.DescribeHost == nil {
 		r.config.DescribeHost = func(context.Context, string) error { return nil }
+	}
+	if r.config.DateOfHost == nil {
+		r.config.DateOfHost = func(context.Context, string) (time.Time, error) { return time.Time{}, outbound.ErrNoDate }
 	}
 	r.config.Founders = []model.Node{r.config.Self}
 	r.config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -61,7 +61,7 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
 		weight := int64(min(entryWeight+len(update.Changes), changesInFlight))
-		if room.Acquire(ids.o.ctx, weight) != nil {
+		if len(update.Changes) > 0 && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
 			return // the term is over, and the next leader starts from the stored cursor
 		}
 		proposed := ids.absorb(update)

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/role/sequencer/traffic"
 	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
@@ -25,6 +26,7 @@ type leadership struct {
 	identities *identities
 	fence      *gate
 	upkeep     *upkeep.Leader
+	clock      timekeeping
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex
@@ -47,7 +49,10 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	defer end()
 	defer context.AfterFunc(term.Context(), end)()
 	o := &leadership{Service: s, ctx: ctx, term: term, fetches: newFetches(), reports: hostReports{sent: traffic.ByHost{}, refusedAt: map[model.HostID]map[string]time.Time{}}}
-	if o.prepare() != nil {
+	var tasks sync.WaitGroup
+	if o.prepare(&tasks) != nil {
+		end()
+		tasks.Wait()
 		return
 	}
 	o.identities = newIdentities(o)
@@ -64,7 +69,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	s.Log.Info("leading", "term", term.Number())
 	s.leadership.Store(o)
 
-	var tasks sync.WaitGroup
 	tasks.Go(o.fence.run)
 	for _, d := range []struct {
 		interval time.Duration
@@ -77,7 +81,6 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.compareHearing()},
 		{lookupCheckInterval, o.compareLookups},
 		{voterInterval, o.upgrade},
-		{dateInterval, o.watchClock},
 		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{admitInterval, o.mendHomes()},
@@ -107,9 +110,14 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 }
 
 // prepare records what must precede the first batch.
-func (o *leadership) prepare() error {
+func (o *leadership) prepare(tasks *sync.WaitGroup) error {
 	current := o.rollCall()
-	o.proveClock(!current)
+	o.keepClock(tasks, current)
+	if plan.Resume(o.state.Summary(), o.FirstSeq, current, o.now()) != nil {
+		if err := o.proveClock(); err != nil {
+			return err
+		}
+	}
 	if err := o.upgrade(); err != nil {
 		return err
 	}
@@ -154,6 +162,16 @@ func (p proposal) wait(ctx context.Context) (*state.Result, error) {
 }
 
 func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
+	var err error
+	switch {
+	case c.Conclude != nil, c.Identities != nil:
+		err = o.awaitClock(ctx)
+	case c.MayAnnounce():
+		err = o.awaitCredit(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if c.RemoveNode != nil {
 		defer o.contacts.Forget(c.RemoveNode.ID)
 	}

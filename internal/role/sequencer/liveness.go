@@ -27,7 +27,6 @@ func (s *Service) judgeNodes(ctx context.Context) error {
 		}
 		contacts, _ := s.contacts.All(time.Now())
 		s.judge.Observe(time.Now(), view, contacts)
-		s.compareClocks()
 		s.hears.Store(int64(plan.CountAlive(contacts)))
 	}
 	return nil

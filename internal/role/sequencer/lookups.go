@@ -49,6 +49,9 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 	ids.lookups[did] = l
 	ids.mu.Unlock()
 	identity, fromFeed, err := ids.ask(did)
+	if err == nil {
+		err = ids.o.awaitClock(ids.o.ctx)
+	}
 	stored, readErr := ids.o.state.Accounts([]string{did})
 	refused := ids.refusedAt(did, identity.Host)
 

@@ -30,7 +30,7 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	return nil
 }
 
-// rollCall waits to hear the clocks of most members, and reports whether most voters vouch for this leader's log.
+// rollCall reports whether most voters vouch for this leader's log. If not, it waits to hear the clocks of most members, for the jump.
 func (o *leadership) rollCall() (vouched bool) {
 	began := time.Now()
 	o.contacts.BeginTerm(o.state.Summary().View, began)
@@ -46,7 +46,7 @@ func (o *leadership) rollCall() (vouched bool) {
 			o.takeWord(roll, began)
 		}
 		contacts, _ := o.contacts.All(time.Now())
-		if roll.Decided() && plan.CountAlive(contacts) > members/2 || !wait.Sleep(ctx, rollCallPoll) {
+		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || !wait.Sleep(ctx, rollCallPoll) {
 			return roll.Vouched()
 		}
 	}

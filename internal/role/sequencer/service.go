@@ -61,6 +61,8 @@ type Config struct {
 	// DescribeHost checks that a host which an account has moved to answers as one. AllowPrivate lifts the limit on how many are added.
 	DescribeHost func(ctx context.Context, host string) error
 	AllowPrivate bool
+	// DateOfHost asks a host for the time.
+	DateOfHost func(ctx context.Context, host string) (time.Time, error)
 	// RepairAfter is how long a node may be down before its copies and its vote go to others.
 	RepairAfter time.Duration
 	// RewriteAfter is how old events are when they are rewritten into segments; 0 means the default.
@@ -77,7 +79,6 @@ type Service struct {
 	raft             *consensus.Node
 	contacts         *plan.Heartbeats
 	judge            plan.Judge
-	clock            plan.Clock
 	metrics          *metrics
 	short            atomic.Bool
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
@@ -171,8 +172,8 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
 		o.pressure.tell(&beatReply)
 		beatReply.Formed = summary.Formed
-		beatReply.TimeProved = s.clock.Proved(time.Now()) // first, so that no earlier time passes for proved
-		beatReply.Time = s.now()
+		beatReply.TimeProved = o.clock.Proved(time.Now()) // first, so that no earlier time passes for proved
+		beatReply.Time = o.now()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses = *o.witnesses.Load()

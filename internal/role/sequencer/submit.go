@@ -84,6 +84,9 @@ func (o *leadership) admit(ctx context.Context, next *arrival) error {
 	if err := o.fence.pass(ctx, next.at); err != nil {
 		return err
 	}
+	if err := o.awaitClock(ctx); err != nil {
+		return err
+	}
 	now := time.Now()
 	next.fenced = now.Sub(next.received)
 	o.metrics.fenceWait.Observe(next.fenced.Seconds())

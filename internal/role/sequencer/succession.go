@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -85,6 +86,9 @@ func (o *leadership) directoryProblem() (problem string, halted bool) {
 	problem, halted = o.fence.problem()
 	if lookups := o.lookupProblem.Load(); problem == "" && lookups != nil && o.Directory.LookupsFail() {
 		problem = *lookups
+	}
+	if o.clockHolds() {
+		return cmp.Or(problem, "it has not told the time") + ", and the nodes' clocks are known to be wrong", true
 	}
 	return problem, halted
 }

@@ -70,7 +70,9 @@ func (o *leadership) keepTime() func() error {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
 		// A record made during a longer gap would look older than it is.
-		_, err := o.commit(o.ctx, &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.retention()}})
+		tick := &state.Command{Tick: &state.Tick{Elapsed: min(elapsed, upkeep.MaxTick), Retention: o.retention()}, Clocks: o.clockRecord()}
+		tick.Undated = !o.mayDate() && o.state.Summary().View.Reached(model.Version5)
+		_, err := o.commit(o.ctx, tick)
 		return err
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,7 +45,7 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 
 			history := harness.Subscribe(t, relay.URL, 0).AwaitHead(t, honest.DID, sent.Head.CID)
 			require.Empty(t, history.Of(early.DID))
-			require.WithinDuration(t, truth(), firstDate(t, relay), 2*time.Minute)
+			require.WithinDuration(t, truth(), dateOf(t, relay, sent.Rev), 2*time.Minute)
 			harness.Await(t, func() error {
 				var health struct{ Warning, Message string }
 				err := harness.Call(t, relay.URL, "", "_health", nil, &health)
@@ -53,6 +54,51 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 				}
 				return err
 			})
+		})
+	}
+}
+
+// D1.
+func TestAWrongClockThatAllNodesShareDatesNothing(t *testing.T) {
+	for name, shift := range map[string]time.Duration{"slow": 10 * time.Minute, "fast": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			truth := func() time.Time { return time.Now().Add(shift) }
+			directory, host, alice := harness.NewDirectory(t), harness.NewHost(t), atptest.NewAccount("alice")
+			var directoryUp, hostUp atomic.Bool
+			directoryUp.Store(true)
+			hostUp.Store(true)
+			alice.Now = truth
+			hostURL := strings.Replace(shifted(t, host.URL, truth, &hostUp), "127.0.0.1", "localhost", 1)
+			directory.Publish(alice.DID, alice.Document(hostURL))
+			const flow = "--directory-outage=flow"
+			nodes := harness.StartRelay(t, shifted(t, directory.URL, truth, &directoryUp), 3, flow)
+			require.NoError(t, nodes[0].RequestCrawl(t.Context(), strings.TrimPrefix(hostURL, "http://")))
+			var seq int64
+			requireRightDate := func(n *harness.Node, when string) {
+				seq++
+				before, sent := truth(), host.Send(t, alice.Post().Frame(seq), nil)
+				date := dateOf(t, n, sent.Rev)
+				require.WithinRange(t, date, before.Add(-2*time.Second), truth().Add(2*time.Second), when)
+			}
+			requireRightDate(nodes[0], "at first")
+
+			cluster, err := nodes[0].Cluster(t.Context())
+			require.NoError(t, err)
+			leader := slices.IndexFunc(nodes, func(n *harness.Node) bool { return n.ClusterAddr == cluster.Leader })
+			directoryUp.Store(false)
+			nodes[leader].Kill()
+			requireRightDate(nodes[(leader+1)%3], "after a failover in an outage")
+
+			nodes[leader].Start(t, flow)
+			harness.AwaitHealth(t, nodes...)
+			for _, n := range nodes {
+				n.Kill()
+			}
+			for _, n := range nodes {
+				n.Start(t, flow)
+			}
+			requireRightDate(nodes[0], "after a restart in it")
 		})
 	}
 }
@@ -118,20 +164,26 @@ func shifted(t *testing.T, server string, now func() time.Time, up *atomic.Bool)
 	return front.URL
 }
 
-func firstDate(t *testing.T, relay *harness.Node) time.Time {
-	stream, hangUp, err := dial(t, relay, "/subscribe?cursor=0", harness.Patience)
-	require.NoError(t, err)
-	defer hangUp()
-	for {
-		message, err := wsutil.ReadServerText(stream)
-		require.NoError(t, err)
-		var event struct {
-			DID    string
-			Micros int64 `json:"time_us"`
-		}
-		require.NoError(t, json.Unmarshal(message, &event))
-		if event.DID != "" {
-			return time.UnixMicro(event.Micros)
-		}
+// dateOf waits for the commit with a rev. A node may close its consumers during a fault, so each try has a connection of its own.
+func dateOf(t *testing.T, relay *harness.Node, rev string) time.Time {
+	var event struct {
+		Commit struct{ Rev string }
+		Micros int64 `json:"time_us"`
 	}
+	harness.Await(t, func() error {
+		stream, hangUp, err := dial(t, relay, "/subscribe?cursor=0", 5*time.Second)
+		if err != nil {
+			return err
+		}
+		defer hangUp()
+		for event.Commit.Rev != rev {
+			message, err := wsutil.ReadServerText(stream)
+			if err != nil {
+				return err
+			}
+			require.NoError(t, json.Unmarshal(message, &event))
+		}
+		return nil
+	})
+	return time.UnixMicro(event.Micros)
 }

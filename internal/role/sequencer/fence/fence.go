@@ -30,12 +30,14 @@ const (
 	disputeMemory = 10 * time.Second
 )
 
-// Policy is the operator's choice.
+// Policy is the operator's choice, and how the term began.
 type Policy struct {
 	// Lag is how long before an event a round trip may have begun.
 	Lag time.Duration
 	// Flow admits known accounts during an outage.
 	Flow bool
+	// TakesOver is set if the last leader had no backlog just now, so that the first page is no longer than any other.
+	TakesOver bool
 }
 
 // Fence is the state of one leader's term.
@@ -61,7 +63,7 @@ func New(policy Policy) *Fence { return &Fence{policy: policy, disputes: map[str
 func (f *Fence) Observe(feed directory.Status, now time.Time) {
 	prompt := feed.Covered.After(f.feed.Covered) && now.Sub(feed.Covered) < OutageAfter
 	// A restarted relay learns of every move before it relays. One that has flowed through an outage is not stopped by its end.
-	starting := feed.Covered.IsZero() && feed.CatchingUp && feed.Problem == ""
+	starting := feed.Covered.IsZero() && !f.policy.TakesOver && feed.CatchingUp && feed.Problem == ""
 	f.feed, f.outage = feed, f.outage && !prompt && !starting
 }
 
@@ -72,7 +74,7 @@ func (f *Fence) Tick(now time.Time) {
 	}
 	f.ticked = now
 	limit := OutageAfter
-	if f.feed.Problem == "" && (f.feed.Covered.IsZero() || f.feed.CatchingUp) {
+	if f.feed.Problem == "" && (f.feed.Covered.IsZero() && !f.policy.TakesOver || f.feed.CatchingUp) {
 		limit = backlogPatience
 	}
 	f.outage = f.outage || f.silence(now) >= limit
@@ -113,6 +115,8 @@ func (f *Fence) Problem() (problem string, halted bool) {
 		return cmp.Or(f.feed.Problem, "the directory answers too slowly"), !f.Flowing()
 	case f.feed.CatchingUp:
 		return "a backlog of the directory's changes is being read", true
+	case f.silence(f.ticked) >= OutageAfter:
+		return "the directory has yet to give its first answer", true
 	}
 	return "", false
 }

@@ -123,3 +123,14 @@ func TestWithNoFeedEveryEventWaitsForALookup(t *testing.T) {
 		require.Equal(t, LookUp, r.Trust("did:web:alice.example"))
 	}
 }
+
+func TestALeaderThatTakesOverWaitsNoLongerForAHangingDirectory(t *testing.T) {
+	for _, takesOver := range []bool{true, false} {
+		r := newRig(Policy{Flow: true, TakesOver: takesOver})
+		r.Observe(directory.Status{Unanswered: r.now}, r.now)
+		r.pass(OutageAfter)
+		problem, halted := r.Problem()
+		require.NotEmpty(t, problem)
+		require.Equal(t, []bool{takesOver, !takesOver}, []bool{r.Admits(r.now), halted})
+	}
+}

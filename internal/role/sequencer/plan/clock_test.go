@@ -11,14 +11,27 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
+// observe shows a clock the faces of nodes 1, 2 and so on. The first is its own.
+func observe(c *Clock, log model.ClockRecord, now time.Time, all ...Face) {
+	for i := range all {
+		if all[i] != (Face{}) {
+			all[i].Node = model.NodeID(i + 1)
+		}
+	}
+	c.Observe(all[0], all, log, now)
+}
+
+func steady(t time.Time) Face { return Face{Wall: t, Believed: t} }
+
 func TestWhichClockCounts(t *testing.T) {
 	now := time.Now()
 	right := now.Round(0)
 	slow, fast, longAgo := right.Add(-10*time.Minute), right.Add(time.Hour), right.Add(-24*time.Hour)
-	steady := func(t time.Time) Face { return Face{Wall: t, Believed: t} }
-	logged := longAgo
+	logged, unset := longAgo, time.Unix(100, 0)
 	show := func(own Face, peers ...Face) func(*Clock) {
-		return func(c *Clock) { c.Observe(own, append(peers, own), logged, now) }
+		return func(c *Clock) {
+			observe(c, model.ClockRecord{Micros: logged.UnixMicro()}, now, append([]Face{own}, peers...)...)
+		}
 	}
 	hear := func(own time.Time, peers ...time.Time) func(*Clock) {
 		var faces []Face
@@ -55,7 +68,14 @@ func TestWhichClockCounts(t *testing.T) {
 		"also if the leader's has not":                     {hear(slow, slow, slow), show(steady(slow), putRight, putRight), consult(right), show(steady(slow), putRight, putRight)},
 		"with nothing to go by, the earlier":               {hear(fast, right)},
 		"but none that is before the last event":           {justLogged, hear(slow, right)},
-		"or known to be bad":                               {show(steady(right), Face{slow, slow, true})},
+		"or known to be bad":                               {show(steady(right), Face{Wall: slow, Believed: slow, Bad: true})},
+		"the directory's, over nodes that are all fast":    {hear(fast, fast, fast), consult(right), hear(fast, fast, fast)},
+		"the directory's and a host's, if all are slow":    {hear(slow, slow, slow), consult(right, right), hear(slow, slow, slow)},
+		"the directory's, if all are unset":                {func(*Clock) { logged = time.Time{} }, hear(unset, unset), consult(right), hear(unset, unset)},
+		"the proved one, over most that come later":        {hear(fast), consult(right), hear(fast, fast, fast)},
+		"most and a host's, over a slow directory's":       {hear(right, right), consult(slow), consult(slow, right), hear(right, right)},
+		"the one that hosts bear out in an outage":         {hear(slow, right), consult(time.Time{}, right, time.Time{}), hear(slow, right)},
+		"and never one that only hosts have":               {hear(right), consult(time.Time{}, fast, fast, fast), hear(right)},
 	} {
 		logged = longAgo
 		var c Clock
@@ -86,16 +106,18 @@ func TestATimeIsNoLongerProvedOnceTheClocksThatBoreItOutHaveLeapt(t *testing.T) 
 	right, slow := now.Round(0), now.Round(0).Add(-time.Hour)
 	booted, putRight, late := Face{Wall: slow, Believed: slow}, Face{Wall: right, Believed: slow}, Face{Wall: right, Believed: right}
 	var c Clock
-	c.Observe(booted, []Face{booted, booted}, time.Time{}, now)
+	observe(&c, model.ClockRecord{}, now, booted, booted)
+	require.False(t, c.Proved(now), "nodes alone prove nothing")
+	c.Consult(slow, nil, now)
 	require.True(t, c.Proved(now))
-	c.Observe(putRight, []Face{putRight, putRight, late}, time.Time{}, now)
+	observe(&c, model.ClockRecord{}, now, putRight, putRight, late)
 	require.False(t, c.Proved(now))
 	c.Consult(right, nil, now)
 	require.Equal(t, right, c.Now(now))
 	require.True(t, c.Proved(now))
 
 	var lone Clock
-	lone.Observe(booted, []Face{booted}, time.Time{}, now)
+	observe(&lone, model.ClockRecord{}, now, booted)
 	lone.Consult(right, nil, now)
 	require.True(t, lone.Proved(now), "the directory has been weighed against this clock")
 }
@@ -127,7 +149,8 @@ func TestHalfOfTheNodesCannotOutvoteTheRest(t *testing.T) {
 			require.False(t, n.BadClock && slices.Contains(c.right, n.ID), name)
 		}
 		var clock Clock
-		clock.Observe(Face{Wall: right, Believed: right}, h.Clocks(view, now), time.Time{}, now)
+		clock.Observe(Face{Node: c.right[0], Wall: right, Believed: right}, h.Clocks(view, now), model.ClockRecord{}, now)
+		require.False(t, clock.MostAgree(), name)
 		require.Equal(t, right, clock.Now(now), name)
 		require.True(t, clock.Doubts(now), name)
 	}
@@ -139,7 +162,7 @@ func TestALoneNodeWhoseClocksHaveStoodStillLearnsTheTime(t *testing.T) {
 	look := func(after, lost time.Duration) time.Duration {
 		now := began.Add(after)
 		own, truth := Face{Wall: now.Round(0), Believed: now.Round(0)}, now.Round(0).Add(lost)
-		if c.Observe(own, []Face{own}, time.Time{}, now); c.Doubts(now) {
+		if observe(&c, model.ClockRecord{}, now, own); c.Doubts(now) {
 			c.Consult(truth, []time.Time{truth}, now)
 		}
 		return truth.Sub(c.Now(now))
@@ -161,7 +184,7 @@ func TestHeartbeatsThatWaitedThroughAPauseDoNotSetTheTime(t *testing.T) {
 		for _, n := range view.Nodes[1:] {
 			h.Record(&control.Heartbeat{Node: n, Clock: right.Add(-behind)}, now)
 		}
-		c.Observe(Face{Wall: right, Believed: right}, h.Clocks(view, now), time.Time{}, now)
+		c.Observe(Face{Node: view.Nodes[0].ID, Wall: right, Believed: right}, h.Clocks(view, now), model.ClockRecord{}, now)
 		return right.Sub(c.Now(now))
 	}
 	const pause = 6 * time.Minute
@@ -178,4 +201,69 @@ func TestHeartbeatsThatWaitedThroughAPauseDoNotSetTheTime(t *testing.T) {
 		slow = hear(at, pause)
 	}
 	require.Equal(t, pause, slow, "clocks that stay behind are behind")
+}
+
+func TestAClockThatWasOverruledDatesNothingInALaterTerm(t *testing.T) {
+	now, view := time.Now(), cluster(3, 0)
+	right := now.Round(0)
+	for _, by := range []time.Duration{time.Hour, -10 * time.Minute} {
+		wrong := steady(right.Add(by))
+		var first Clock
+		observe(&first, model.ClockRecord{}, now, wrong, wrong, wrong)
+		require.Nil(t, first.Record(view, now))
+		first.Consult(right, []time.Time{right}, now)
+		observe(&first, *first.Record(view, now), now, wrong, wrong, Face{})
+		log := *first.Record(view, now)
+		require.Len(t, log.Wrong, 3, "one that has fallen silent stays in it")
+
+		// next begins a term some time later.
+		next := func(later time.Duration, vouched bool, faces ...Face) (*Clock, time.Time) {
+			c, now := new(Clock), now.Add(later)
+			for i, face := range faces {
+				if face != (Face{}) {
+					faces[i] = steady(face.Wall.Add(later))
+				}
+			}
+			if observe(c, log, now, faces...); vouched {
+				c.Inherit(now)
+			}
+			return c, now
+		}
+		c, then := next(time.Second, true, wrong, wrong, Face{})
+		require.True(t, c.Proved(then), "a failover needs no directory")
+		require.Equal(t, then.Round(0), c.Now(then))
+
+		for _, later := range []time.Duration{time.Second, 10 * time.Minute, 48 * time.Hour} {
+			for name, face := range map[string]Face{"still wrong": wrong, "put right": steady(right)} {
+				c, then = next(later, false, face, face, face, face)
+				require.True(t, c.Discredited(), "%s, with a newcomer that is alike", name)
+				c.Consult(time.Time{}, []time.Time{then.Round(0)}, then)
+				require.True(t, c.Proved(then), name)
+				require.Equal(t, then.Round(0), c.Now(then), name)
+			}
+		}
+		c, _ = next(10*time.Minute, true, wrong, wrong, wrong)
+		require.True(t, c.Discredited(), "it only seems to go on where the log left off")
+
+		log.Wrong = log.Wrong[:1]
+		c, then = next(time.Hour, false, wrong, steady(right), Face{})
+		require.False(t, c.Discredited())
+		require.Equal(t, then.Round(0), c.Now(then))
+	}
+}
+
+func TestWhatDiscreditsAClock(t *testing.T) {
+	now := time.Now()
+	right, log := now.Round(0), model.ClockRecord{Micros: now.UnixMicro()}
+	var slow, fast Clock
+	observe(&slow, log, now, steady(right.Add(-time.Hour)), steady(right.Add(-time.Hour)))
+	require.True(t, slow.Discredited(), "the log")
+
+	observe(&fast, log, now, steady(right.Add(time.Hour)))
+	fast.Consult(time.Time{}, []time.Time{right, {}}, now)
+	require.False(t, fast.Discredited(), "one host")
+	fast.Consult(time.Time{}, []time.Time{right, right, right.Add(time.Hour)}, now)
+	require.True(t, fast.Discredited(), "most hosts")
+	fast.Consult(right, nil, now)
+	require.False(t, fast.Discredited())
 }

@@ -68,6 +68,8 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 	if last, known := h.last[beat.Node.ID]; !known || !beat.Clock.Before(last.Clock) || at-last.at > control.HeartbeatInterval {
 		if !known || beat.Vitals.Stuck == "" && !beat.Vitals.Short {
 			last.well = at
+		} else if away := at - last.at; away > staleAfter {
+			last.well += away // it has not been seen to ail meanwhile
 		}
 		d := h.dials[beat.Node.ID]
 		d.read(beat, now, at)
@@ -158,7 +160,7 @@ func (h *Heartbeats) Clocks(view *model.View, now time.Time) (faces []Face) {
 			if member {
 				unheard--
 			}
-			faces = append(faces, Face{h.dials[id].wall.on(now), h.dials[id].believed.on(now), n.BadClock})
+			faces = append(faces, Face{id, h.dials[id].wall.on(now), h.dials[id].believed.on(now), n.BadClock})
 		}
 	}
 	return append(faces, make([]Face, unheard)...)

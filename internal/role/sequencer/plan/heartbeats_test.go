@@ -100,3 +100,24 @@ func TestASpareTakesTheSeatOfAVoterThatIsStuck(t *testing.T) {
 	stuck[4] = control.Vitals{Short: true}
 	require.ElementsMatch(t, ids{1, 2, 3}, seatedAfter(time.Minute, stuck), "the spare is no better")
 }
+
+func TestAVotersAbsenceIsNoAilment(t *testing.T) {
+	view, now := cluster(1, 1), time.Unix(1e6, 0)
+	h := NewHeartbeats(now)
+	ailingAfter := func(d time.Duration, beat *control.Heartbeat) ids {
+		for end := now.Add(d); now.Before(end); now = now.Add(100 * ms) {
+			if h.All(now); beat != nil {
+				beat.Node, beat.Clock = view.Nodes[0], now
+				h.Record(beat, now)
+			}
+		}
+		contacts, _ := h.All(now)
+		return Ailing(contacts, 30*time.Second)
+	}
+	stuck := &control.Heartbeat{Vitals: control.Vitals{Stuck: "it is recovering"}}
+	ailingAfter(time.Second, new(control.Heartbeat))
+	ailingAfter(time.Minute, nil)
+	require.Empty(t, ailingAfter(20*time.Second, stuck))
+	ailingAfter(time.Minute, nil)
+	require.Equal(t, ids{1}, ailingAfter(20*time.Second, stuck), "a restart does not hide one")
+}

@@ -43,20 +43,24 @@ func Behind(s *state.Summary, now time.Time) bool {
 	return stridesAbove(s.Bounds.Head, now.UnixMicro()) > stridesOf(s, now)
 }
 
-// PatienceForTheTime is how long a leader whose clock nothing has borne out waits for the directory's, before it jumps.
-// A clock that goes on where the log left off is right. After a power cut one often is not, and the network is not far behind.
-func PatienceForTheTime(s *state.Summary, now time.Time, flowsInOutage bool) time.Duration {
-	logged := s.NextMicros
+// PatienceForTheTime is how long a leader whose time is not proved waits for the outside, before it jumps. A clock that goes on
+// where the log left off is right. After a power cut one often is not, and the network is not far behind. A hurried leader does not wait on that account.
+func PatienceForTheTime(s *state.Summary, now time.Time, discredited, hurried bool) time.Duration {
+	logged := max(s.NextMicros, s.Clocks.Micros)
 	for _, j := range s.Bounds.Jumps {
 		logged = max(logged, j.UntilMicros)
 	}
-	switch behind := Behind(s, now); {
-	case behind && !flowsInOutage:
+	switch far := !near(now, logged); {
+	case Behind(s, now), far && discredited:
 		return math.MaxInt64
-	case behind, !flowsInOutage && logged != 0 && now.Sub(time.UnixMicro(logged)).Abs() > 2*model.MaxSkew:
+	case far && logged != 0 && !hurried:
 		return time.Minute
 	}
 	return 0
+}
+
+func near(t time.Time, unixMicros int64) bool {
+	return t.Sub(time.UnixMicro(unixMicros)).Abs() <= 2*model.MaxSkew
 }
 
 func clockSeq(unixMicros int64) model.Seq { return max(0, unixMicros-seqEpoch) }

@@ -76,11 +76,14 @@ func TestAClockInDoubtWaitsForTheDirectoryBeforeAJump(t *testing.T) {
 		"a plain restart":            {time.Hour + time.Minute, 0, 0},
 		"fast, or long down":         {2 * time.Hour, time.Minute, 0},
 		"slow, though above the seq": {time.Minute, time.Minute, 0},
-		"behind the seq":             {-time.Hour, forEver, time.Minute},
+		"behind the seq":             {-time.Hour, forEver, forEver},
 	} {
-		require.Equal(t, c.waits, PatienceForTheTime(&s, newYear.Add(c.clock), false), name)
-		require.Equal(t, c.waitsWithFlow, PatienceForTheTime(&s, newYear.Add(c.clock), true), name)
+		require.Equal(t, c.waits, PatienceForTheTime(&s, newYear.Add(c.clock), false, false), name)
+		require.Equal(t, c.waitsWithFlow, PatienceForTheTime(&s, newYear.Add(c.clock), false, true), name)
 	}
+	require.Equal(t, forEver, PatienceForTheTime(&s, newYear.Add(2*time.Hour), true, true), "known to be bad")
+	s.Clocks.Micros = newYear.Add(2 * time.Hour).UnixMicro()
+	require.Zero(t, PatienceForTheTime(&s, newYear.Add(2*time.Hour), true, false), "a plain restart after an idle spell")
 }
 
 // N92 is open for a jump that no other clock could check.

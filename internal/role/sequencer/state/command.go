@@ -35,6 +35,8 @@ type Command struct {
 	Disband      bool                 `cbor:",omitempty"` // applied at a restore, and never replicated
 	Awaited      []model.Node         `cbor:",omitempty"` // goes with Disband: stores that the state may not know
 	Tick         *Tick                `cbor:",omitempty"`
+	Undated      bool                 `cbor:",omitempty"` // goes with Tick, from Version5 on: At is in doubt, so it makes no event
+	Clocks       *model.ClockRecord   `cbor:",omitempty"` // alone or with Tick, from Version5 on
 	Repark       []Repark             `cbor:",omitempty"` // needs Version5
 	SealOrder    *Chunk               `cbor:",omitempty"`
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
@@ -100,6 +102,12 @@ type HostChanges struct {
 type HostExpiry struct {
 	Name string
 	DIDs []string `cbor:",omitempty"`
+}
+
+// MayAnnounce reports whether an operator's command, or one of upkeep, can put an event on the feed.
+func (c *Command) MayAnnounce() bool {
+	return c.TakeDown != nil || c.Redact != nil || c.Import != nil || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
+		c.Hosts != nil && (len(c.Hosts.Release) > 0 || c.Hosts.Mend != nil)
 }
 
 // appendDIDs adds the accounts that the command will read, so that they can be fetched ahead.

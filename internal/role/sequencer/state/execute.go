@@ -11,6 +11,9 @@ import (
 
 func (m *Machine) execute(c *Command) (r Result) {
 	m.ledger.At = c.At
+	if c.Clocks != nil {
+		m.ledger.Totals.Clocks = *c.Clocks
+	}
 	switch {
 	case c.Batch != nil:
 		isNext, err := m.members.TakeBatch(c.Batch)
@@ -44,7 +47,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Disband:
 		m.members.Disband(c.Awaited)
 	case c.Tick != nil:
-		m.tick(c.Tick)
+		m.tick(c.Tick, c.Undated)
 	case c.Repark != nil:
 		r.Err = m.accounts.Repark(c.Repark)
 	case c.SealOrder != nil:
@@ -81,10 +84,12 @@ func (m *Machine) execute(c *Command) (r Result) {
 	return r
 }
 
-func (m *Machine) tick(t *Tick) {
+func (m *Machine) tick(t *Tick, undated bool) {
 	m.ledger.Totals.Now += t.Elapsed
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
-	m.accounts.PayOwed()
+	if !undated {
+		m.accounts.PayOwed()
+	}
 	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)
 	if t.SealIdle {

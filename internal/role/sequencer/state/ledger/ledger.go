@@ -91,6 +91,7 @@ type Totals struct {
 	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
+	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }
 
 // Policy is what operators have decided.
