@@ -77,8 +77,8 @@ func TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage(t *testing.
 				takenDown <- err
 			}()
 			select {
-			case <-takenDown:
-				t.Fatal("a command that can make an event was dated")
+			case err := <-takenDown:
+				t.Fatalf("a command that can make an event did not wait: %v", err)
 			case <-time.After(2 * dateRetry):
 			}
 			hostsAnswer.Store(true)
