@@ -71,8 +71,11 @@ func (c *Core) Arrive(it *Item, now time.Time) {
 func (c *Core) Drop(s *Source) (finished, read model.StreamPosition) {
 	finished, read = s.ledger.finished(), s.ledger.read
 	s.dropped = true
-	for it := s.ledger.first; it != nil; it = it.next {
+	for s.ledger.first != nil {
+		it := s.ledger.first
 		delete(c.lines, lineKey{s, it.line.did})
+		it.line.items = nil // a lookup that hangs keeps the line, long after its frames have stopped counting
+		s.ledger.remove(it)
 		c.buffer.unhold(it)
 		c.release(it)
 	}

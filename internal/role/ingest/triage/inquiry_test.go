@@ -3,8 +3,10 @@ package triage
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -190,4 +192,27 @@ func TestABarrierWaitsOnlyForItsOwnAccount(t *testing.T) {
 		w.pass(time.Second)
 	}
 	require.True(t, w.core.Passed(sound))
+}
+
+func TestALookupThatHangsKeepsNoFrameOfAHostThatWasDropped(t *testing.T) {
+	w := newWorld()
+	w.roundTrip = time.Hour
+	h := w.host("new.example")
+	var frames []weak.Pointer[event.Event]
+	for _, did := range []string{alice, bob, alice} {
+		ev := &event.Event{Kind: event.Commit, DID: did}
+		frames = append(frames, weak.Make(ev))
+		h.send(ev, nil)
+	}
+	w.pass(time.Second)
+	require.Len(t, w.asked, 2)
+	w.core.Drop(h.source)
+	runtime.GC()
+	for i, frame := range frames {
+		require.Nil(t, frame.Value(), "event %d is charged to nobody, and is still in memory", i+1)
+	}
+	w.roundTrip = 0
+	w.pass(time.Second)
+	require.Empty(t, w.take())
+	require.Zero(t, h.held+h.owed)
 }
