@@ -21,6 +21,6 @@ An export could make each of a node's 64 fetches hold a block of 5 MB, twice ove
 
 **Cost.** A record that swells is given as `{}` with a note, also in a replay of one that an earlier release gave whole; subscribeRepos has it as before. A large answer or message that stalls for 3 s or 2 s is cut if another waits for its place.
 
-**Left open.** The pages of many hosts that wait for the leader are bounded one by one, at about 5 MB, and not together. K126, a peak 7% over `--memory` in 4 of 22 runs with lookups that hang, was not run again.
+**Later.** [K126](bug-K126-frames-of-a-dropped-host.md) and [E1](bug-E1-inputs-that-swell.md) are the rest of this kind.
 
 **Tests.** `TestAPageIsBoundedInEntries`, `TestALargeAnswerThatStallsGivesWay` (outside/outbound), `TestRecordsAreChargedBeforeTheyAreFetched` (role/ingest), `TestAStalledMessageGivesWayToOneThatInflates` (role/edge), `TestARecordThatSwellsGetsANote`, `TestAnUpdateIsCountedBeforeItIsDecoded` (atproto/jetstream), `TestTinyBlocksDoNotMakeALongList` (atproto/car). All but the second were seen to fail without the fix.

@@ -14,6 +14,6 @@
 
 **Left open.** Many floods that are each no larger than the honest hosts cannot be told from them.
 
-**K47**, downloads without end, has the same cause: a rate and no total. A host's large exports now get 32 GiB and then 1 MiB/s between them, and beyond that its accounts are resynced at their signed heads, as for a host that gives no export. `TestAHostsLargeExportsHaveATotal` (role/repair) fails without that. Exports of under 32 MiB still have no total, since an honest host may need hundreds of thousands at once.
+**K47**, downloads without end, has the same cause: a rate and no total. It has [an entry of its own](bug-K47-large-exports-without-end.md).
 
 **Tests.** `TestALastingFloodOnANewDiskLeavesTheOthersTheirRoom` (sequencer/plan) fails without the promise: the others get 80% of their room. `TestALargeHostThatFitsBesideTheOthersNeverWaits` guards the other side. `TestALastingFloodLeavesTheOthersTheirRoom` (regress/edge) shows it on the program, and fails at afaf386.

@@ -13,7 +13,7 @@ import (
 // disk, each split by fingerprint into partitions that are joined one at a time.
 const (
 	partitions = 256
-	chunkSize  = 6 << 10
+	chunkSize  = 3 << 9
 
 	fingerprintSize = 8
 	wantSize        = fingerprintSize + 4

@@ -137,6 +137,9 @@ func (r *Repo) adopt(root cid.CID) error {
 	return nil
 }
 
+// Nodes counts the blocks that may be tree nodes. Each takes up to 30 bytes of memory, however short it is.
+func (r *Repo) Nodes() int { return r.nodes.count }
+
 // Head returns the root of the last CAR whose commit block has arrived. Nothing
 // about it is proved until Verify succeeds.
 func (r *Repo) Head() (verify.Head, bool) { return r.commit.Head, r.commitBlock != nil }

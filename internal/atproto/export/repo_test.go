@@ -145,7 +145,7 @@ func TestTopUpWalksOnlyWhatChanged(t *testing.T) {
 }
 
 func TestListsThatSpillToDisk(t *testing.T) {
-	const count = 3 * partitions * chunkSize / fingerprintSize
+	const count = 12 * partitions * chunkSize / fingerprintSize
 	repo := newRepo(t)
 	file, err := createScratch(t.TempDir())
 	require.NoError(t, err)

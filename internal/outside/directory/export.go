@@ -21,7 +21,8 @@ import (
 const (
 	pageSize     = 1000
 	maxPageBytes = 16 << 20
-	linesPerTurn = 50 // take about a millisecond to parse
+	maxPageLines = maxPageBytes / 256 // no operation is shorter, and a line takes more memory than its text
+	linesPerTurn = 50                 // take about a millisecond to parse
 	// leastPageLimit is the fewest entries at which any directory ends a page.
 	leastPageLimit = 10
 
@@ -96,8 +97,12 @@ func (x *exporter) page(ctx context.Context, class work.Class, after position, c
 	if err != nil {
 		return nil, fmt.Errorf("read /export: %w", err)
 	}
+	body = bytes.TrimSpace(body)
+	if bytes.Count(body, []byte("\n")) >= maxPageLines {
+		return nil, fmt.Errorf("read /export: %w: over %d lines", outbound.ErrTooLarge, maxPageLines)
+	}
 	var entries []entry
-	for lines := range slices.Chunk(slices.Collect(bytes.Lines(bytes.TrimSpace(body))), linesPerTurn) {
+	for lines := range slices.Chunk(slices.Collect(bytes.Lines(body)), linesPerTurn) {
 		work.Do(class, func() { entries, err = x.readEntries(entries, lines) })
 		if err != nil {
 			return nil, fmt.Errorf("read /export after %s: %w", after, err)

@@ -22,8 +22,9 @@ import (
 const (
 	dialTimeout = 10 * time.Second
 	// callTimeout bounds a whole call. A download's caller bounds that.
-	callTimeout    = 30 * time.Second
-	maxHeaderBytes = 64 << 10
+	callTimeout = 30 * time.Second
+	// maxHeaderBytes is the limit of Node.js, and so of the reference software. Parsed, a header can take 16 times its text.
+	maxHeaderBytes = 16 << 10
 	maxRedirects   = 5
 	maxIdleConns   = 512
 )
@@ -89,6 +90,7 @@ func (c *Client) HostURL(host string) string { return hostname.URL(host, c.priva
 func (c *Client) CloseIdle() { c.http.CloseIdleConnections() }
 
 func checkRedirect(next *http.Request, via []*http.Request) error {
+	dropHeader(next.Response) // the last request keeps every answer before it
 	if len(via) > maxRedirects {
 		return fmt.Errorf("more than %d redirects", maxRedirects)
 	}
@@ -97,6 +99,9 @@ func checkRedirect(next *http.Request, via []*http.Request) error {
 	}
 	return nil
 }
+
+// dropHeader frees the memory of an answer's header, before a wait that its server can draw out.
+func dropHeader(response *http.Response) { response.Header, response.Trailer = nil, nil }
 
 // Get returns the body of a 200 answer. Any other status is a *StatusError,
 // and a body of more than limit bytes is ErrTooLarge.

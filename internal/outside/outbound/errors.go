@@ -79,13 +79,12 @@ func refusal(response *http.Response) error {
 	if isRelay(response.Header.Get("Server")) {
 		return ErrIsRelay
 	}
+	pause := retryAfter(response)
+	dropHeader(response)
 	var body struct{ Error, Message string }
 	// A proxy's page is not JSON, and then the status says all there is to say.
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBody)).Decode(&body)
-	return &StatusError{
-		Status: response.StatusCode, Name: clean(body.Error), Message: clean(body.Message),
-		RetryAfter: retryAfter(response),
-	}
+	return &StatusError{Status: response.StatusCode, Name: clean(body.Error), Message: clean(body.Message), RetryAfter: pause}
 }
 
 func retryAfter(response *http.Response) time.Duration {

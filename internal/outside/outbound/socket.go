@@ -139,7 +139,10 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 	if err := request.Write(s.conn); err != nil {
 		return fmt.Errorf("WebSocket upgrade: %w", err)
 	}
-	answer := bufio.NewReader(io.LimitReader(s.conn, maxHeaderBytes))
+	answer := bufio.NewReaderSize(io.LimitReader(s.conn, maxHeaderBytes+maxErrorBody), maxHeaderBytes)
+	if err := awaitHeader(answer); err != nil {
+		return fmt.Errorf("WebSocket upgrade: %w", err)
+	}
 	response, err := http.ReadResponse(answer, request) // its body is left open: closing it would wait for its end
 	if err != nil {
 		return fmt.Errorf("WebSocket upgrade: %w", err)
@@ -157,6 +160,22 @@ func (s *Socket) upgrade(u *url.URL, userAgent string) error {
 		s.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), s.conn)
 	}
 	return nil
+}
+
+// awaitHeader buffers an answer up to its empty line. Thousands of servers may stall within theirs, which must not be held parsed.
+func awaitHeader(answer *bufio.Reader) error {
+	for seen := 0; ; {
+		if _, err := answer.Peek(seen + 1); errors.Is(err, bufio.ErrBufferFull) {
+			return fmt.Errorf("%w: the header is over %d bytes", ErrTooLarge, maxHeaderBytes)
+		} else if err != nil {
+			return lost(err)
+		}
+		text, _ := answer.Peek(answer.Buffered())
+		if news := text[max(0, seen-2):]; bytes.Contains(news, []byte("\n\r\n")) || bytes.Contains(news, []byte("\n\n")) {
+			return nil
+		}
+		seen = len(text)
+	}
 }
 
 // Receive returns the next text message, binary message or pong, and answers pings.

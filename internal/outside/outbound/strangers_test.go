@@ -1,9 +1,13 @@
 package outbound
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -93,4 +97,51 @@ func TestFramesAmongMessagesAreNotPaced(t *testing.T) {
 	for range messages {
 		requireNext(t, stream, make([]byte, 45))
 	}
+}
+
+func TestAHeaderThatStallsIsNotHeldParsed(t *testing.T) {
+	const servers = 100
+	header := []byte("HTTP/1.1 101 \r\n")
+	for i := int64(0); len(header) < maxHeaderBytes-100; i++ {
+		header = append(strconv.AppendInt(header, i, 36), ":\n"...)
+	}
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	sent := make(chan struct{})
+	client := New(Config{AllowPrivate: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go func() {
+			_, _ = http.ReadRequest(bufio.NewReader(theirs))
+			_, _ = theirs.Write(header)
+			_, _ = theirs.Write([]byte("x")) // it returns once all before has been taken in
+			sent <- struct{}{}
+		}()
+		return ours, nil
+	}})
+	before := live()
+	for range servers {
+		go func() { _, _ = client.Subscribe(t.Context(), "localhost:1", 0) }()
+		<-sent
+	}
+	require.Less(t, (live()-before)/servers, 32<<10)
+}
+
+func TestHeadersAndCursorsAreBounded(t *testing.T) {
+	client, host := local(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "listRepos") {
+			_, _ = w.Write([]byte(`{"cursor":"` + strings.Repeat("c", 1<<20) + `"}`))
+		} else {
+			w.Header().Set("X", strings.Repeat("x", 17<<10))
+		}
+	})
+	_, _, err := client.ListRepos(t.Context(), host, "")
+	require.ErrorIs(t, err, ErrTooLarge)
+	_, err = client.Subscribe(t.Context(), host, 0)
+	require.ErrorIs(t, err, ErrTooLarge)
+	_, err = client.Get(t.Context(), client.HostURL(host), maxAnswer)
+	require.ErrorContains(t, err, "headers exceeded")
 }

@@ -20,6 +20,7 @@ const (
 	maxAnswer = 64 << 10
 	maxBlock  = 1<<20 + maxAnswer // the largest record, and its proof
 	maxPage   = 4 << 20
+	maxCursor = 8 << 10 // few servers would take a longer one back
 	pageSize  = "1000"
 )
 
@@ -96,6 +97,9 @@ func (c *Client) ListRepos(ctx context.Context, host, cursor string) ([]Repo, st
 	}
 	if err := c.query(ctx, host, "sync.listRepos", query, maxPage, &answer); err != nil {
 		return nil, "", err
+	}
+	if len(answer.Cursor) > maxCursor {
+		return nil, "", fmt.Errorf("listRepos: %w: the cursor is over %d bytes", ErrTooLarge, maxCursor)
 	}
 	if answer.Cursor == cursor { // the listing has stopped moving; an empty page does not say so
 		return answer.Repos, "", nil

@@ -18,11 +18,11 @@ const listDiffers = "the host's list of accounts differs from ours"
 
 // comparison is one pass over a host's list.
 type comparison struct {
-	*host
+	*pass
 	record model.Host
 	began  time.Time
 	dated  time.Time // began, by the cluster's clock
-	gaveUp bool      // on a page that kept failing
+	gaveUp bool      // on a page that kept failing, or that had to give way
 	reset  bool      // the host's stream is known to have lost events
 
 	seed maphash.Seed
@@ -32,10 +32,10 @@ type comparison struct {
 	newest    tid.TID // of the revs listed so far, but for those in the future
 }
 
-// run fails only if the host is forgotten.
-func (c *comparison) run() bool {
+func (c *comparison) run() {
+	defer func() { c.gaveUp = c.gaveUp || c.ctx.Err() != nil }()
 	if c.reset && !c.persist(c.awaitStream) {
-		return false
+		return
 	}
 	whole, failure := c.eachPage("", c.comparePage)
 	if errors.Is(failure, errUnlisted) {
@@ -49,7 +49,6 @@ func (c *comparison) run() bool {
 	if c.persist(c.markDiffering) && whole {
 		c.persist(c.markUnlisted)
 	}
-	return c.ctx.Err() == nil
 }
 
 // awaitStream spares a check of every account that the stream will bring in step, however late it runs.
@@ -84,7 +83,7 @@ func (c *comparison) comparePage(p *page) bool {
 		}
 	}
 	c.locked(func() { c.catchUp.Named(c.newest, now) })
-	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < control.MaxPage || c.persist(c.markDiffering))
+	return c.persist(func() error { return c.noteListed(quiet) }) && (len(c.differing) < min(control.MaxPage, c.freeEntries()) || c.persist(c.markDiffering))
 }
 
 func (h *host) isHome(a *model.Account) bool { return a.Identity.Host == h.name }

@@ -8,18 +8,20 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftwood.example/driftwood/internal/atproto/export"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
-	// smallExport is the most that a fetch reads without one of the few large
+	// A fetch reads at most so many bytes and tree nodes without one of the few large
 	// slots. That bounds the disk and memory in use.
-	smallExport = 32 << 20
-	maxExport   = 32 << 30
-	// A host can make gaps at will. Beyond one largest export, its large ones get so many bytes a second between them, and then a signed head is enough.
-	hostLargeRate = 1 << 20
+	smallExport, smallNodes = 32 << 20, 50_000
+	maxExport               = 32 << 30
+	// A host can make gaps at will. Beyond one largest export, its large ones wait for so many bytes a second: for it, and for each of its accounts.
+	hostLargeRate, accountLargeRate = 1 << 20, 128
 	// exportStep is about as much as is hashed in a millisecond.
 	exportStep   = 256 << 10
 	exportHeader = 100
@@ -48,7 +50,7 @@ func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) er
 	}
 	defer body.Close()
 	credit := max(stallLimit, startLimit-time.Since(began))
-	m := &meter{job: j, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
+	m := &meter{job: j, nodes: repo.Nodes, body: body, watchdog: watchdog, credit: credit, turn: work.Enter(work.Upkeep)}
 	defer func() { m.turn.Leave() }()
 	if err := repo.Add(m); err != nil {
 		return fmt.Errorf("getRepo: %w", cmp.Or(context.Cause(ctx), err))
@@ -60,6 +62,7 @@ func (j *job) download(ctx context.Context, repo *export.Repo, since tid.TID) er
 // waiting for the host counts against it.
 type meter struct {
 	job      *job
+	nodes    func() int
 	body     io.Reader
 	watchdog *time.Timer
 	credit   time.Duration
@@ -89,19 +92,35 @@ func (m *meter) Read(p []byte) (int, error) {
 func (m *meter) admit(n int) error {
 	j := m.job
 	j.metrics.exportBytes.Add(float64(n))
-	switch total := j.fetched.Add(int64(n)); {
+	total := j.fetched.Add(int64(n))
+	j.large = total > smallExport || m.nodes() > smallNodes
+	switch {
 	case m.credit <= 0:
 		return errTrickle
 	case total > maxExport:
 		return fmt.Errorf("%w: over %d bytes", export.ErrTooLarge, maxExport)
-	case j.lane == j.largeSlots && !j.largeBytes.AllowN(time.Now(), n):
-		return fmt.Errorf("%w: the host's large exports have had their share of the link", export.ErrTooLarge)
-	case total > smallExport && j.lane != j.largeSlots:
-		if j.hasTurn = j.largeTurns.TryAcquire(1); !j.hasTurn || !j.largeSlots.TryAcquire(1) {
+	case j.lane == j.largeSlots:
+		j.largeBytes().ReserveN(time.Now(), n) // the next download waits for it, since one that is cut would be wasted
+	case j.large:
+		if j.hasTurn = j.largeTurns.TryAcquire(1); !j.hasTurn || j.largeDebt() > 0 || !j.largeSlots.TryAcquire(1) {
 			return errLargeWaits
 		}
 		j.lane.Release(1)
 		j.lane = j.largeSlots
 	}
 	return nil
+}
+
+// largeBytes is the host's total for large exports. The node keeps it, since the host may leave and come back.
+func (h *host) largeBytes() *rate.Limiter {
+	fresh := rate.NewLimiter(hostLargeRate, maxExport)
+	known, _, _ := h.largeTotals.PeekOrAdd(h.name, fresh)
+	return cmp.Or(known, fresh)
+}
+
+// largeDebt is how long the host's next large export must wait.
+func (h *host) largeDebt() time.Duration {
+	total := h.largeBytes()
+	total.SetLimit(rate.Limit(hostLargeRate + accountLargeRate*h.accounts()))
+	return time.Duration(max(0, -total.Tokens()) / float64(total.Limit()) * float64(time.Second))
 }

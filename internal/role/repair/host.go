@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -41,7 +40,6 @@ type host struct {
 	calls, fetches *gate
 	largeTurns     *semaphore.Weighted
 	largeLine      *semaphore.Weighted
-	largeBytes     *rate.Limiter
 	room           *semaphore.Weighted // for jobs
 
 	mu                           sync.Mutex
@@ -58,8 +56,8 @@ func newHost(r *Repairer, state model.Host) *host {
 	h := &host{
 		Repairer: r, id: state.ID, name: state.Name, serial: rand.Uint64(), added: state.Added,
 		calls: newGate(hostCalls), fetches: newGate(hostFetches), largeTurns: semaphore.NewWeighted(hostLargeFetches),
-		largeBytes: rate.NewLimiter(hostLargeRate, maxExport), largeLine: semaphore.NewWeighted(hostLargeLine),
-		room: semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
+		largeLine: semaphore.NewWeighted(hostLargeLine),
+		room:      semaphore.NewWeighted(hostJobs), jobs: map[string]*job{},
 		sweeps: policy.NewSweeps(state, r.config.SweepInterval, time.Now()),
 	}
 	h.ctx, h.end = context.WithCancel(r.life)
@@ -81,6 +79,11 @@ func (h *host) locked(use func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	use()
+}
+
+func (h *host) accounts() (count int) {
+	h.locked(func() { count = int(max(h.state.Accounts, 0)) })
+	return count
 }
 
 func (h *host) connected() bool {

@@ -38,6 +38,7 @@ type job struct {
 	facts       policy.Case
 	fetching    time.Duration
 	lane        *semaphore.Weighted // the slots for exports of its size
+	large       bool                // its export has proved to be
 	hasTurn     bool                // one of its host's largeTurns
 
 	stage   atomic.Value

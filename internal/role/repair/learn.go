@@ -27,12 +27,13 @@ func (h *host) startLearning(cursor string) {
 	defer h.mu.Unlock()
 	if !h.learning && h.learnerSlots.TryAcquire(1) {
 		h.learning = true
-		h.tasks.Go(func() { h.learn(cursor) })
+		h.tasks.Go(func() { h.newPass(h.learnRoom).learn(cursor) })
 	}
 }
 
 // learn spares the directory by giving up after many accounts that are not the host's. The next pass then begins behind those.
-func (h *host) learn(cursor string) {
+func (h *pass) learn(cursor string) {
+	defer h.close()
 	defer h.learnerSlots.Release(1)
 	var skip, passed int
 	h.locked(func() { skip = h.strangers })
@@ -57,7 +58,7 @@ func (h *host) learn(cursor string) {
 func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *host) learnSome(entries []entry, spare, unknown *int) error {
+func (h *pass) learnSome(entries []entry, spare, unknown *int) error {
 	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
@@ -76,7 +77,7 @@ func (h *host) learnSome(entries []entry, spare, unknown *int) error {
 }
 
 // lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.
-func (h *host) lookUpAll(dids []string) (confirmed int, unanswered []string) {
+func (h *pass) lookUpAll(dids []string) (confirmed int, unanswered []string) {
 	var mu sync.Mutex
 	var lookups errgroup.Group
 	lookups.SetLimit(hostLookups)
@@ -104,7 +105,7 @@ func (h *host) lookUpAll(dids []string) (confirmed int, unanswered []string) {
 }
 
 // awaitDirectory waits for a turn to look up an account that no event waits for.
-func (h *host) awaitDirectory() bool {
+func (h *pass) awaitDirectory() bool {
 	for h.lookupRate.Wait(h.ctx) == nil {
 		if beatReply, _ := h.config.Control.LastReply(); beatReply.DirectoryProblem == "" {
 			return true

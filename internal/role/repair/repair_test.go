@@ -250,7 +250,7 @@ func TestDownloadLimits(t *testing.T) {
 			require.NoError(t, j.lane.Acquire(ctx, 1))
 			watchdog := time.AfterFunc(stallLimit, func() { cancel(errTrickle) })
 			defer watchdog.Stop()
-			m := &meter{j, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
+			m := &meter{j, noNodes, drip{ctx, rate}, watchdog, stallLimit, work.Enter(work.Upkeep)}
 			_, err = io.CopyN(io.Discard, m, size)
 			m.turn.Leave()
 			return j.lane == h.largeSlots, err

@@ -23,6 +23,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
+	"driftwood.example/driftwood/internal/system/memory"
+	"driftwood.example/driftwood/internal/system/places"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -35,6 +37,9 @@ const (
 	nodeLargeFetches = 2
 	nodeLearners     = 1024
 	histories        = 1 << 16
+
+	// These are the most memory that a large export takes, and the walk of a small one's tree.
+	largeMemory, walkMemory = 128 << 20, 16 << 20
 
 	// These spare other people's servers: each sweep calls a host, and each lookup asks the directory.
 	sweepsPerSecond  = 25
@@ -73,12 +78,15 @@ type Repairer struct {
 	end     context.CancelFunc
 	tasks   sync.WaitGroup
 
-	jobSlots, callSlots, fetchSlots, largeSlots, learnerSlots *semaphore.Weighted
+	jobSlots, callSlots, fetchSlots, largeSlots, walkSlots, learnerSlots *semaphore.Weighted
+
+	sweepRoom, learnRoom *places.Places
 
 	sweepStarts, lookupRate, largeRate *rate.Limiter
 	// leader takes the sweeps' calls, which read or write a page of accounts each.
-	leader    *wait.Sparing
-	histories *lru.Cache[hosted, policy.History]
+	leader      *wait.Sparing
+	histories   *lru.Cache[hosted, policy.History]
+	largeTotals *lru.Cache[string, *rate.Limiter]
 
 	mu    sync.Mutex // taken before a host's
 	hosts map[model.HostID]*host
@@ -92,16 +100,20 @@ type hosted struct {
 
 // New returns a Repairer that watches no host yet.
 func New(config Config) *Repairer {
+	share := memory.Shares().Total / 4
 	r := &Repairer{
 		config: config, log: cmp.Or(config.Log, slog.Default()), metrics: newMetrics(config.Metrics),
 		jobSlots: semaphore.NewWeighted(nodeJobs), callSlots: semaphore.NewWeighted(nodeCalls),
 		fetchSlots: semaphore.NewWeighted(nodeFetches),
-		largeSlots: semaphore.NewWeighted(nodeLargeFetches), learnerSlots: semaphore.NewWeighted(nodeLearners),
-		sweepStarts: rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
+		largeSlots: semaphore.NewWeighted(min(nodeLargeFetches, share/largeMemory)), walkSlots: semaphore.NewWeighted(share / walkMemory),
+		learnerSlots: semaphore.NewWeighted(nodeLearners),
+		sweepStarts:  rate.NewLimiter(sweepsPerSecond, sweepsPerSecond), lookupRate: rate.NewLimiter(lookupsPerSecond, hostLookups),
 		largeRate: rate.NewLimiter(largePerSecond, largeBurst), leader: wait.NewSparing(),
+		sweepRoom: newPageRoom(), learnRoom: newPageRoom(),
 		hosts: map[model.HostID]*host{},
 	}
 	r.histories, _ = lru.New[hosted, policy.History](histories) // fails only for a size below 1
+	r.largeTotals, _ = lru.New[string, *rate.Limiter](histories)
 	r.life, r.end = context.WithCancel(context.Background())
 	return r
 }

@@ -72,7 +72,7 @@ func (j *job) holdBack(ctx context.Context, finding *model.Finding) (err error) 
 }
 
 func (j *job) givesUpOnExport(err error, began time.Time) bool {
-	if _, failed := errors.AsType[downloadError](err); !failed {
+	if _, failed := errors.AsType[downloadError](err); !failed || errors.Is(err, errLargeWaits) {
 		j.past.NoExportSince = time.Time{}
 		return errors.Is(err, errCrowded)
 	}
@@ -94,7 +94,7 @@ func (j *job) fetchInTurn(ctx context.Context) (finding model.Finding, err error
 			}
 			defer func() { j.lane.Release(1) }()
 			finding, err = j.fetch(ctx)
-			j.past.Large = j.fetched.Load() > smallExport
+			j.past.Large = j.large
 			return err
 		})
 	}
@@ -121,7 +121,9 @@ func (j *job) awaitLargeTurn(ctx context.Context) error {
 	defer j.largeLine.Release(1)
 	err := j.largeTurns.Acquire(ctx, 1)
 	j.lane, j.hasTurn = j.largeSlots, err == nil
-	return err
+	for j.hasTurn && j.largeDebt() > 0 && wait.Sleep(ctx, mostRest) {
+	}
+	return ctx.Err()
 }
 
 // watchFetch ends a fetch for which too many commits wait, or that is no longer wanted.
@@ -219,6 +221,12 @@ func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, erro
 }
 
 func (j *job) verify(ctx context.Context, repo *export.Repo) (verify.Head, []byte, error) {
+	if j.lane != j.largeSlots {
+		if err := j.walkSlots.Acquire(ctx, 1); err != nil {
+			return verify.Head{}, nil, err
+		}
+		defer j.walkSlots.Release(1)
+	}
 	turn := work.Enter(work.Upkeep)
 	defer func() { turn.Leave() }()
 	repo.Yield = func() error {

@@ -45,9 +45,11 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 
 // sweep marks the accounts whose last events the host's stream has left out.
 func (h *host) sweep(state model.Host) {
-	c := &comparison{host: h, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
+	p := h.newPass(h.sweepRoom)
+	c := &comparison{pass: p, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
 	c.seed, c.ours = maphash.MakeSeed(), map[uint64]struct{}{}
-	if !c.run() {
+	c.run()
+	if p.close(); h.ctx.Err() != nil {
 		return
 	}
 	record := func() error {
@@ -71,8 +73,12 @@ func (h *host) sweep(state model.Host) {
 }
 
 // persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
-func (h *host) persist(step func() error) bool {
-	for failing := (policy.Spell{}); ; {
+func (h *host) persist(step func() error) bool { return h.persistUntil(h.ctx, step) }
+
+func (p *pass) persist(step func() error) bool { return p.persistUntil(p.ctx, step) }
+
+func (h *host) persistUntil(ctx context.Context, step func() error) bool {
+	for failing := (policy.Spell{}); ctx.Err() == nil; {
 		pause := mostRest
 		if h.connected() {
 			err := step()
@@ -82,10 +88,9 @@ func (h *host) persist(step func() error) bool {
 			h.log.Debug("cannot compare a host's accounts yet", "host", h.name, "error", err)
 			pause = failing.Again(time.Now(), mostComparePause)
 		}
-		if !wait.Sleep(h.ctx, pause) {
-			return false
-		}
+		wait.Sleep(ctx, pause)
 	}
+	return false
 }
 
 // entry is an account as a host lists it, beside what we have of it.
@@ -107,7 +112,8 @@ func waitsForPage(err error, waited time.Duration) bool {
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
 // It gives up, with the cause, on a page that keeps failing.
-func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
+func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
+	defer h.leave()
 	empty := 0
 	for range maxListPages {
 		var repos []outbound.Repo
@@ -127,31 +133,51 @@ func (h *host) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 		if !h.persist(read) || failure != nil || !h.visitInParts(cursor, repos, visit) {
 			return false, failure
 		}
-		if empty++; len(repos) > 0 {
+		h.leave()
+		listed := len(repos)
+		if repos, empty = nil, empty+1; listed > 0 {
 			empty = 0
 		}
 		if cursor = next; cursor == "" || empty == maxEmptyPages {
 			return true, nil
 		}
-		wait.Sleep(h.ctx, max(tick, time.Duration(len(repos))*listedPause))
+		wait.Sleep(h.ctx, max(tick, time.Duration(listed)*listedPause))
 	}
 	return false, nil
 }
 
-// readPage leaves out the entries that name no account.
-func (h *host) readPage(cursor string) (repos []outbound.Repo, next string, err error) {
+// readPage returns a page that has its memory. One that must wait for that is dropped, and read again.
+func (h *pass) readPage(cursor string) ([]outbound.Repo, string, error) {
+	for {
+		repos, next, err := h.fetchPage(cursor)
+		if err != nil {
+			h.leave()
+			return nil, "", err
+		}
+		cost := pageCost(repos, control.MaxPage, h.freeEntries())
+		if h.hold(cost) {
+			return repos, next, nil
+		}
+		if err := h.await(cost); err != nil {
+			return nil, "", err
+		}
+	}
+}
+
+// fetchPage leaves out the entries that name no account, and their memory.
+func (h *pass) fetchPage(cursor string) (repos []outbound.Repo, next string, err error) {
 	err = h.call(h.ctx, firstTry, func(ctx context.Context) (err error) {
 		repos, next, err = h.config.Outbound.ListRepos(ctx, h.name, cursor)
 		return err
 	})
-	return slices.DeleteFunc(repos, func(repo outbound.Repo) bool {
+	return append([]outbound.Repo(nil), slices.DeleteFunc(repos, func(repo outbound.Repo) bool {
 		_, invalid := syntax.ParseDID(repo.DID)
 		return invalid != nil
-	}), next, err
+	})...), next, err
 }
 
 // visitInParts takes a page of the usual size at a time, however long the host has made its own, since an entry takes far more memory.
-func (h *host) visitInParts(cursor string, repos []outbound.Repo, visit func(*page) bool) bool {
+func (h *pass) visitInParts(cursor string, repos []outbound.Repo, visit func(*page) bool) bool {
 	for some := range slices.Chunk(repos, control.MaxPage) {
 		p, listed := &page{cursor: cursor}, make([]entry, len(some))
 		for i, repo := range some {

@@ -18,6 +18,7 @@ import (
 
 // Places is safe for concurrent use.
 type Places struct {
+	count int
 	grace time.Duration
 	// free has the places. Only the first in line waits for it.
 	free, first *semaphore.Weighted
@@ -26,9 +27,10 @@ type Places struct {
 	holders list.List // of *Place, oldest first, without those that have been told to go
 }
 
-// Place is one that has been taken.
+// Place is what one holder has taken.
 type Place struct {
 	places *Places
+	count  int
 	evict  func()
 	// The lock of places guards these.
 	since  time.Time
@@ -49,7 +51,7 @@ func (h *Place) Leave() {
 	if !h.left {
 		h.left = true
 		p.holders.Remove(h.inLine)
-		p.free.Release(1)
+		p.free.Release(int64(h.count))
 	}
 }
 
@@ -74,50 +76,76 @@ func (r reading) Read(into []byte) (int, error) {
 
 // New returns so many places, and at least one.
 func New(count int, grace time.Duration) *Places {
-	return &Places{grace: grace, free: semaphore.NewWeighted(int64(max(count, 1))), first: semaphore.NewWeighted(1)}
+	count = max(count, 1)
+	return &Places{count: count, grace: grace, free: semaphore.NewWeighted(int64(count)), first: semaphore.NewWeighted(1)}
 }
 
 // Take waits in turn for a place, until ctx ends. Evict must not block, and must lead to a call of
 // Leave. It is not called once Leave has returned.
 func (p *Places) Take(ctx context.Context, evict func()) (*Place, error) {
+	return p.TakeMany(ctx, 1, evict)
+}
+
+// TakeMany is Take for so many places at once, or for all that there are.
+func (p *Places) TakeMany(ctx context.Context, count int, evict func()) (*Place, error) {
+	count = min(count, p.count)
 	if err := p.first.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer p.first.Release(1)
-	if !p.free.TryAcquire(1) {
-		if err := p.await(ctx); err != nil {
+	if !p.free.TryAcquire(int64(count)) {
+		if err := p.await(ctx, count); err != nil {
 			return nil, err
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	place := &Place{places: p, evict: evict, since: time.Now(), unread: progress}
-	place.inLine = p.holders.PushBack(place)
-	return place, nil
+	return p.enter(count, evict), nil
 }
 
-func (p *Places) await(ctx context.Context) error {
+// TryTakeMany returns nil where TakeMany would wait.
+func (p *Places) TryTakeMany(count int, evict func()) *Place {
+	count = min(count, p.count)
+	if !p.free.TryAcquire(int64(count)) { // which also fails while another waits
+		return nil
+	}
+	return p.enter(count, evict)
+}
+
+func (p *Places) enter(count int, evict func()) *Place {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	place := &Place{places: p, count: count, evict: evict, since: time.Now(), unread: progress}
+	place.inLine = p.holders.PushBack(place)
+	return place
+}
+
+func (p *Places) await(ctx context.Context, count int) error {
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for pause := time.Duration(0); wait.Sleep(waiting, pause); {
-			pause = p.evictOldest()
+		for pause, freed := time.Duration(0), 0; wait.Sleep(waiting, pause); {
+			var more int
+			more, pause = p.evictOldest()
+			if freed += more; freed >= count {
+				pause, freed = p.grace, 0
+			}
 		}
 	}()
-	return p.free.Acquire(ctx, 1)
+	return p.free.Acquire(ctx, int64(count))
 }
 
-// evictOldest does so if that one's grace is over, and returns how long to wait before the next try.
-func (p *Places) evictOldest() time.Duration {
+// evictOldest does so if that one's grace is over. Otherwise it returns how long to wait before the next try.
+func (p *Places) evictOldest() (freed int, pause time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if front := p.holders.Front(); front != nil {
-		oldest := front.Value.(*Place)
-		if left := p.grace - time.Since(oldest.since); left > 0 {
-			return left
-		}
-		p.holders.Remove(front)
-		oldest.evict()
+	front := p.holders.Front()
+	if front == nil {
+		return 0, p.grace
 	}
-	return p.grace
+	oldest := front.Value.(*Place)
+	if left := p.grace - time.Since(oldest.since); left > 0 {
+		return 0, left
+	}
+	p.holders.Remove(front)
+	oldest.evict()
+	return oldest.count, 0
 }

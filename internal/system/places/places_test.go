@@ -56,3 +56,18 @@ func TestOneThatKeepsMovingKeepsItsPlace(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAsManyGiveWayAsALargeOneNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start, evicted := New(10, time.Second), time.Now(), 0
+		for range 5 {
+			gone, evict := context.WithCancel(context.Background())
+			context.AfterFunc(gone, p.TryTakeMany(2, func() { evicted++; evict() }).Leave)
+		}
+		require.Nil(t, p.TryTakeMany(1, nil))
+		_, err := p.TakeMany(t.Context(), 5, nil)
+		require.NoError(t, err)
+		require.Equal(t, time.Second, time.Since(start))
+		require.Equal(t, 3, evicted)
+	})
+}

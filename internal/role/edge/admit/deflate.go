@@ -19,11 +19,18 @@ const (
 	DeclineDeflate
 )
 
+// maxOffers is in bytes. Parsed, an offer can take a hundred times its text.
+const maxOffers = 1 << 10
+
 // NegotiateDeflate takes the first offer of permessage-deflate that the shared renderings
 // can meet, and writes the answer into a header. The others are declined, as the protocol asks.
 func NegotiateDeflate(request, answer http.Header) render.Compression {
 	const header, fullWindow = "Sec-WebSocket-Extensions", 15
+	room := maxOffers
 	for _, value := range request.Values(header) {
+		if room -= len(value); room < 0 {
+			break
+		}
 		offers, _ := httphead.ParseOptions([]byte(value), nil)
 		for _, offer := range offers {
 			var asked wsflate.Parameters

@@ -20,6 +20,9 @@ import (
 // leastTimeCursor divides the records feed's cursors into seqs and times.
 const leastTimeCursor = 1e15
 
+// maxNames bounds a query's parameters, since each new name takes many times its text in memory.
+const maxNames = 100
+
 // Cursor is where a consumer asked to start.
 type Cursor struct {
 	Kind  CursorKind
@@ -93,6 +96,9 @@ func parseQuery(raw string) (url.Values, error) {
 		}
 		for name, values := range one {
 			query[name] = append(query[name], values...)
+		}
+		if len(query) > maxNames {
+			return nil, fmt.Errorf("the query has over %d different parameters", maxNames)
 		}
 	}
 	for _, name := range []string{"cursor", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
