@@ -80,7 +80,7 @@ func (n *Node) rewriteLog(ctx context.Context) error {
 	absentCall.Handle(n.net, n.answerAbsent)
 	rewriter := rewrite.Rewriter{
 		Self: n.self.ID, Control: n.control, Keep: n.store.Keep, Archive: n.archive, Log: n.Log,
-		TraceFile: n.dir.Path("uploading"), DoubtsDir: n.dir.Path("doubted"),
+		TraceFile:  n.dir.Path("uploading"),
 		Source:     assemble.New(n.control, extent.NewUpkeepReader(n.net, n.control), n.archive),
 		FrameBytes: min(memory.Shares().Store*3/4, 128*memory.MiB),
 	}

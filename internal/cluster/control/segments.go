@@ -80,8 +80,6 @@ type TaskRequest struct {
 	Lost    model.SeqRange `cbor:",omitzero"`
 	// Unanswered is set while an upload that the store gave up on may still reach the bucket.
 	Unanswered bool `cbor:",omitempty"`
-	// Doubted are the segments, by ID and Last, of which a conditional upload of this store may arrive at any time.
-	Doubted []model.Segment `cbor:",omitempty"`
 }
 
 // Task has at most one of Write, Search, Upload and Sweep.
@@ -105,13 +103,16 @@ type Task struct {
 type Sweep struct {
 	Number  uint64
 	Through model.Seq
-	// Doubted are those of all stores. The ones that are garbage get a plug. It needs Version5.
+	// Doubted are the retired segments, by ID and Last, of which an upload may still arrive. They get a plug.
 	Doubted []model.Segment `cbor:",omitempty"`
 	// Unfinished is set if some must be looked at again.
 	Unfinished bool
 	// Kept says why garbage, or its old versions, could not be removed.
 	Kept string `cbor:",omitempty"`
 }
+
+// UploadPermit is for how long a store sends a segment's bytes after it has asked whether that is Garbage.
+const UploadPermit = 5 * time.Second
 
 // NoEnd is above every seq.
 const NoEnd model.Seq = math.MaxInt64
@@ -126,6 +127,7 @@ type Outcome struct {
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
+	Doubted  bool `cbor:",omitempty"` // an earlier try at it may still arrive
 	// Gone is an upload with NoCopy that is nowhere.
 	Gone model.ExtentID `cbor:",omitempty"`
 	// Searched says of each segment whether it may hold events that the first Redactions cover.

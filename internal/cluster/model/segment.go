@@ -23,8 +23,17 @@ type Segment struct {
 	SkipsLost bool `cbor:",omitempty"`
 	// FileLast is set if this is only a run of a file's events, and is the Last of the whole file.
 	FileLast Seq `cbor:",omitempty"`
+	// Uploads may still reach the archive. They are of this file, or of those that it has replaced. It needs Version5.
+	Uploads []Upload `cbor:",omitempty"`
 	// Contents is zero until the file is written.
 	Contents
+}
+
+// Upload is a store's task, from before it is handed out until it has succeeded at the first try.
+type Upload struct {
+	File  ExtentID
+	Store NodeID
+	Again bool `cbor:",omitempty"` // no success accounts for every try
 }
 
 // Contents describes a segment's file.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -50,6 +51,11 @@ func (d *doubt) send(request *http.Request) (*http.Response, error) {
 	if request.Method != http.MethodPut || strings.HasSuffix(request.URL.Path, Probe) {
 		return d.HTTPClient.Do(request)
 	}
+	if permit, ok := request.Context().Value(permitKey{}).(func(context.Context) error); ok && request.Body != nil {
+		ctx := request.Context()
+		request = request.WithContext(ctx)
+		request.Body = permitted{request.Body, func() error { return permit(ctx) }}
+	}
 	var sent atomic.Bool
 	trace := &httptrace.ClientTrace{WroteRequest: func(wrote httptrace.WroteRequestInfo) { sent.Store(wrote.Err == nil) }}
 	answer, err := d.HTTPClient.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
@@ -64,4 +70,26 @@ func (d *doubt) send(request *http.Request) (*http.Response, error) {
 func (b *Bucket) Unanswered() bool {
 	last := b.doubt.last.Load()
 	return last != nil && time.Since(*last) < LateTime
+}
+
+type permitKey struct{}
+
+// WithPermit has each write ask just before each part of it is sent. An error cuts the write short, so that no server applies it.
+func WithPermit(ctx context.Context, permit func(context.Context) error) context.Context {
+	return context.WithValue(ctx, permitKey{}, permit)
+}
+
+type permitted struct {
+	io.ReadCloser
+	permit func() error
+}
+
+func (p permitted) Read(part []byte) (int, error) {
+	n, err := p.ReadCloser.Read(part)
+	if n > 0 {
+		if refusal := p.permit(); refusal != nil {
+			return 0, refusal
+		}
+	}
+	return n, err
 }

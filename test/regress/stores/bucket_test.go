@@ -233,6 +233,36 @@ func TestAnUploadThatArrivesAfterTheErasureIsRefused(t *testing.T) {
 	require.False(t, server.Holds(t, secret))
 }
 
+func TestAStoreThatIsRemovedInItsUploadBringsNothingBack(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	head, stores := w.add(noStore), map[string]*harness.Node{}
+	for _, key := range []string{"a", "b", "c"} {
+		stores[key] = w.add(storeOnly, "AWS_ACCESS_KEY_ID="+key)
+	}
+	var uploader *harness.Node
+	paused := make(chan func(), 1)
+	secret, apply := w.lateUpload(server, func(answer http.ResponseWriter, r *http.Request) bool {
+		_, credential, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
+		uploader = stores[credential[:1]]
+		paused <- uploader.Pause()
+		return gatewayTimeout(answer, r)
+	})
+	wake := <-paused
+	head.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	head.Do(t, "cluster", "remove", uploader.ClusterAddr)
+	w.erase(func() {})
+
+	resume := head.Pause() // so that the store has time for its next tries before it hears of its removal
+	wake()
+	time.Sleep(3 * time.Second)
+	resume()
+	uploader.AwaitEnd(t)
+	require.False(t, server.Holds(t, secret), "it has sent the segment again")
+	apply()
+	require.False(t, server.Holds(t, secret), "its first try has arrived")
+}
+
 func TestWithoutConditionsAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *testing.T) {
 	w := newWorld(t)
 	server := w.withoutConditions()

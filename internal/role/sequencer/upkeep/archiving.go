@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
 	"time"
 
@@ -33,7 +33,6 @@ type Archiving struct {
 	requests    uint64
 	lastRequest map[model.NodeID]uint64
 	unanswered  map[model.NodeID]request // the first since the last that has counted
-	doubted     map[model.NodeID][]model.Segment
 
 	sweeps, lastFull uint64 // the numbers of the last sweep that began, and of the last full one that ended
 	fullAfter        uint64 // a full sweep with a higher number is wanted
@@ -49,10 +48,9 @@ type Archiving struct {
 func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, now time.Time) (task control.Task) {
 	summary := s.Summary()
 	if a.lastRequest == nil {
-		a.lastRequest, a.unanswered, a.doubted = map[model.NodeID]uint64{}, map[model.NodeID]request{}, map[model.NodeID][]model.Segment{}
+		a.lastRequest, a.unanswered = map[model.NodeID]uint64{}, map[model.NodeID]request{}
 	}
 	a.requests++
-	a.doubted[r.Node] = r.Doubted
 	a.inUse = a.inUse || r.Archives
 	a.noteRequest(r, summary.Now)
 	a.leases.release(r.Node, summary.View, now)
@@ -65,8 +63,8 @@ func (a *Archiving) Next(s State, r *control.TaskRequest, period time.Duration, 
 	}
 	a.uploadNext = task.Sweep != nil
 	if task.Sweep != nil {
-		if task.Sweep.Through == control.NoEnd && summary.View.Reached(model.Version5) {
-			task.Sweep.Doubted = a.doubtedAbove(summary.Bounds.Trimmed)
+		if task.Sweep.Through == control.NoEnd {
+			task.Sweep.Doubted = doubted(s)
 		}
 		return task
 	}
@@ -125,11 +123,27 @@ func (a *Archiving) nextSweep(trimmed model.Seq, node model.NodeID, period time.
 	return &control.Sweep{Number: a.sweeps, Through: through}
 }
 
-func (a *Archiving) doubtedAbove(trimmed model.Seq) []model.Segment {
-	all := slices.Concat(slices.Collect(maps.Values(a.doubted))...)
-	all = slices.DeleteFunc(all, func(s model.Segment) bool { return s.Last <= trimmed })
-	slices.SortFunc(all, func(a, b model.Segment) int { return cmp.Compare(a.ID, b.ID) })
-	return slices.CompactFunc(all, func(a, b model.Segment) bool { return a.ID == b.ID })
+// retiredUploads yields the uploads that may still bring back a file, with the segment that has replaced it.
+func retiredUploads(s State) iter.Seq2[model.Upload, model.Segment] {
+	return func(yield func(model.Upload, model.Segment) bool) {
+		for segment := range s.SegmentsAbove(0) {
+			for _, u := range segment.Uploads {
+				if u.File != segment.ID && !yield(u, segment) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func doubted(s State) (files []model.Segment) {
+	seen := map[model.ExtentID]bool{}
+	for u, segment := range retiredUploads(s) {
+		if !seen[u.File] {
+			seen[u.File], files = true, append(files, model.Segment{ID: u.File, Last: segment.Last})
+		}
+	}
+	return files
 }
 
 // Swept takes a sweep that has ended, or nil.
@@ -182,9 +196,21 @@ func (l *Leader) NextArchiving(_ context.Context, r *control.TaskRequest) (*cont
 		if l.ArchiveStatus().Paused {
 			return &control.Task{}, nil
 		}
+		if err := l.noteUploading(task.Upload, r.Node); err != nil {
+			return nil, err
+		}
 		task.Stores = l.storesOf(*task.Upload)
 	}
 	return &task, nil
+}
+
+// noteUploading lets any later leader know of an upload, whatever becomes of its store.
+func (l *Leader) noteUploading(s *model.Segment, store model.NodeID) error {
+	if !l.State.Summary().View.Reached(model.Version5) || slices.Contains(s.Uploads, model.Upload{File: s.ID, Store: store, Again: true}) {
+		return nil
+	}
+	_, err := l.Commit(&state.Command{Segment: &state.SegmentChange{Uploading: &model.Segment{ID: s.ID, Last: s.Last}, Store: store}})
+	return err
 }
 
 // ArchiveWitnesses answers control.ArchiveWitnesses.

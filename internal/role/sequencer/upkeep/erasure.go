@@ -11,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -34,6 +35,7 @@ type Erasure struct {
 
 	// These are set once the state refers to none of the bytes.
 	afterPlan, afterRequest uint64
+	retiredAt               time.Duration
 	sweepAfter              *uint64                           // the last sweep that does not count; nil until no upload of them can be under way
 	undeleted               map[model.NodeID][]model.ExtentID // of the stores that have answered a later plan
 }
@@ -129,6 +131,7 @@ func (e *Erasure) Step(s State, archiving *Archiving, vitals func(model.NodeID) 
 			return 0
 		}
 		e.undeleted, e.afterPlan, e.afterRequest = map[model.NodeID][]model.ExtentID{}, lastPlan, archiving.requests
+		e.retiredAt = summary.Now
 	}
 	e.waiting = e.stillOnDisk(s, summary, archiving, vitals)
 	if e.waiting != "" {
@@ -189,6 +192,9 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		}
 	}
 	if e.sweepAfter == nil {
+		if summary.Now-e.retiredAt <= control.UploadPermit+bucket.LateTime+MaxTick && formerStoreUploads(s) {
+			return "waiting a minute for the upload of a former store"
+		}
 		e.sweepAfter, archiving.fullAfter = new(archiving.sweeps), archiving.sweeps
 		archiving.fullAt, archiving.fullPause = archiving.sweptAt, firstSweepInterval
 	}
@@ -196,6 +202,17 @@ func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiv
 		return "waiting for old objects to be deleted from the archive"
 	}
 	return ""
+}
+
+// formerStoreUploads reports whether a file that is yet to be erased may be on its way from a store that can no longer be asked.
+func formerStoreUploads(s State) bool {
+	summary := s.Summary()
+	for u, segment := range retiredUploads(s) {
+		if n, _ := summary.View.Node(u.Store); !n.Roles.Has(model.Store) && segment.Redactions > summary.Bounds.Redactions.Erased {
+			return true
+		}
+	}
+	return false
 }
 
 // NextErasure answers control.NextErasure.

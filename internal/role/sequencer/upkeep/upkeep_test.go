@@ -190,3 +190,49 @@ func TestAnErasureCoversTheExtentsThatIngestBeginsUntilItIsClear(t *testing.T) {
 	w.apply(state.Command{Tick: &state.Tick{Retention: time.Hour}})
 	require.EqualValues(t, 1, erasure.Step(w, &archiving, cleared, 0))
 }
+
+func TestAnErasureWaitsForTheUploadOfARemovedStoreAndHasItPlugged(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.fill(3*segmentEvents, false)
+	change := func(c state.SegmentChange) model.Segment { return w.apply(state.Command{Segment: &c}).Segment }
+	_, old := w.Segments(0, 3)
+	for i, stores := range [][]model.NodeID{{1}, {1, 1}, {3, 1}} { // the last of each succeeds
+		for _, store := range stores {
+			change(state.SegmentChange{Uploading: &old[i], Store: store})
+		}
+		change(state.SegmentChange{Uploaded: &old[i], Archive: archiveID, Store: 1})
+	}
+	w.apply(state.Command{RemoveNode: &state.RemoveNode{ID: 3, ForGood: true}})
+	w.apply(state.Command{Redact: &model.Redaction{DIDs: []string{"did:web:a.test"}}})
+	for i := range old {
+		draft := Replacement(&old[i], 1)
+		draft.Stores = storeIDs[:2]
+		s := change(state.SegmentChange{Begin: &draft})
+		s.Size = 100
+		change(state.SegmentChange{Written: &s})
+		w.apply(state.Command{Copies: &control.StoreReport{Node: 2, Whole: []model.ExtentID{s.ID}}})
+	}
+	var erasure Erasure
+	var archiving Archiving
+	var plugged []model.Segment
+	step := func(elapsed time.Duration) (erased uint64) {
+		w.apply(state.Command{Tick: &state.Tick{Elapsed: elapsed, Retention: time.Hour}})
+		for range 4 {
+			for _, store := range storeIDs[:2] {
+				erasure.Reported(store, 1, nil, nil)
+				if sweep := archiving.Next(w, &control.TaskRequest{Node: store, Archive: archiveID}, time.Hour, time.Unix(1.8e9, 0)).Sweep; sweep != nil {
+					plugged = sweep.Doubted
+					archiving.Swept(sweep)
+				}
+			}
+			erased = erasure.Step(w, &archiving, noVitals, 0)
+		}
+		return erased
+	}
+	require.Zero(t, step(0))
+	require.Zero(t, step(time.Minute))
+	require.EqualValues(t, 1, step(10*time.Second))
+	require.Equal(t, []model.Segment{{ID: old[1].ID, Last: old[1].Last}, {ID: old[2].ID, Last: old[2].Last}}, plugged)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,22 +18,37 @@ import (
 	"driftwood.example/driftwood/internal/system/work"
 )
 
-func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.NodeID) error {
+// upload reports whether a try may still arrive.
+func (r *Rewriter) upload(ctx context.Context, s *model.Segment, stores []model.NodeID) (doubted bool, err error) {
 	file, err := r.Source.ReadSegment(ctx, s, stores, 0, s.Size)
 	if err != nil {
-		return err
+		return false, err
 	}
 	// The bytes may be the archive's own answer, and are about to replace what it has.
 	if work.Do(work.Upkeep, func() { err = segment.Check(file) }); err != nil {
-		return fmt.Errorf("segment %d: %w", s.ID, err)
+		return false, fmt.Errorf("segment %d: %w", s.ID, err)
 	}
 	r.trace.leave()
-	first := r.doubts.add(s)
-	doubted, err := r.Archive.Upload(ctx, s, file)
-	if first && !doubted {
-		r.doubts.drop(func(other model.Segment) bool { return other.ID == s.ID })
+	return r.Archive.Upload(bucket.WithPermit(ctx, r.permit(s)), s, file)
+}
+
+// permit lets a segment's bytes out only while the leader has just said that it is in use. This process
+// may be paused at any point, and wake when the segment has been erased and the store removed.
+func (r *Rewriter) permit(s *model.Segment) func(context.Context) error {
+	var asked atomic.Pointer[time.Time]
+	asked.Store(new(time.Time))
+	return func(ctx context.Context) error {
+		for time.Since(*asked.Load()) > control.UploadPermit {
+			began := time.Now()
+			if retired, err := r.unused(ctx, []model.Segment{{ID: s.ID, Last: s.Last}}); err != nil {
+				return err
+			} else if len(retired) > 0 {
+				return control.ErrTaskOver
+			}
+			asked.Store(&began)
+		}
+		return nil
 	}
-	return err
 }
 
 // sweep deletes the objects up to a seq that no segment uses, but for those that the leader keeps.

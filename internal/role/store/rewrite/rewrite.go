@@ -51,18 +51,16 @@ type Rewriter struct {
 	// FrameBytes is the most that the frames of a new segment should take.
 	FrameBytes int64
 	Log        *slog.Logger
-	// TraceFile is made while an upload is under way, and DoubtsDir names those that may still arrive.
-	TraceFile, DoubtsDir string
+	// TraceFile is made while an upload is under way.
+	TraceFile string
 
 	damage damage
 	trace  trace
-	doubts doubts
 }
 
 // Run works until ctx ends. Each kind of task has its own goroutine, so that a slow bucket holds up no rewriting.
 func (r *Rewriter) Run(ctx context.Context) error {
 	r.trace.inherit(r.TraceFile)
-	r.doubts.load(r.DoubtsDir)
 	var workers sync.WaitGroup
 	workers.Go(func() { r.work(ctx, "rewriting", control.NextRewrite) })
 	workers.Go(func() { r.work(ctx, "erasing", control.NextErasure) })
@@ -80,8 +78,6 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 			access := r.Archive.Access()
 			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
 			request.Stamp, request.Unanswered = access.Stamp, r.trace.settle(r.Archive.Unanswered())
-			beatReply, _ := r.Control.LastReply()
-			request.Doubted = r.doubts.above(beatReply.Bounds.Trimmed)
 		}
 		busy, err := r.Do(ctx, next, new(request))
 		lost, _ := errors.AsType[model.LostError](err)
@@ -114,7 +110,8 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Redactions = task.Redactions.Made
 		outcome.Searched, err = r.search(ctx, task)
 	case task.Upload != nil:
-		outcome.Uploaded, err = task.Upload, r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
+		outcome.Uploaded = task.Upload
+		outcome.Doubted, err = r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
 		if task.NoCopy && errors.Is(err, extent.ErrGone) {
 			outcome.Uploaded, outcome.Gone, err = nil, task.Upload.ID, nil
 		}

@@ -31,6 +31,9 @@ type SegmentChange struct {
 	// Archive alone names the archive. With Uploaded, it is where that segment now is.
 	Archive  uint64         `cbor:",omitempty"`
 	Uploaded *model.Segment `cbor:",omitempty"`
+	// Uploading comes before Store is given the task. With Uploaded, Store is set if its first try has succeeded. They need Version5.
+	Uploading *model.Segment `cbor:",omitempty"`
+	Store     model.NodeID   `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -51,7 +54,9 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 	case c.SkipLost:
 		return model.Segment{}, nil
 	case c.Uploaded != nil:
-		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive)
+		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive, c.Store)
+	case c.Uploading != nil:
+		return model.Segment{}, m.noteUploading(c.Uploading, c.Store)
 	}
 	return model.Segment{}, m.useArchive(c.Archive)
 }
@@ -115,6 +120,7 @@ func (m *Machine) tendDrafts() {
 		case old != nil:
 			m.removeDraft(d.ID)
 			m.dropSegmentExtent(old)
+			d.Uploads = old.Uploads
 			*old = d.Segment
 			m.storeSegment(old)
 		case d.After <= rewritten:
@@ -173,7 +179,18 @@ func (m *Machine) useArchive(id uint64) error {
 	return nil
 }
 
-func (m *Machine) noteUploaded(uploaded *model.Segment, archive uint64) error {
+func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error {
+	s := m.segmentEndingAt(wanted.Last)
+	if s == nil || s.ID != wanted.ID || s.Archived {
+		return control.ErrTaskOver
+	}
+	others := slices.DeleteFunc(slices.Clone(s.Uploads), func(u model.Upload) bool { return u.File == s.ID && u.Store == store })
+	s.Uploads = append(others, model.Upload{File: s.ID, Store: store, Again: len(others) < len(s.Uploads)})
+	m.storeSegment(s)
+	return nil
+}
+
+func (m *Machine) noteUploaded(uploaded *model.Segment, archive uint64, atOnce model.NodeID) error {
 	s := m.segmentEndingAt(uploaded.Last)
 	switch {
 	case s == nil || s.ID != uploaded.ID:
@@ -182,7 +199,10 @@ func (m *Machine) noteUploaded(uploaded *model.Segment, archive uint64) error {
 		return control.ErrOtherArchive
 	}
 	m.dropSegmentExtent(s)
-	s.Archived = true
+	s.Archived, s.Uploads = true, model.Without(s.Uploads, model.Upload{File: s.ID, Store: atOnce})
+	if len(s.Uploads) == 0 {
+		s.Uploads = nil // as it is loaded
+	}
 	m.storeSegment(s)
 	return nil
 }
