@@ -39,6 +39,11 @@ func (n archiveState) InUse() (id uint64, known bool) {
 	return reply.Archive.InUse, reply.Leading
 }
 
+func (n archiveState) UploadedAt() uint64 {
+	reply, _ := n.control.LastReply()
+	return reply.Archive.UploadedAt
+}
+
 func (n archiveState) Split() bool {
 	reply, _ := n.control.LastReply()
 	return reply.Archive.Split

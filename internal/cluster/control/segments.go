@@ -127,7 +127,8 @@ type Outcome struct {
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
-	Doubted  bool `cbor:",omitempty"` // an earlier try at it may still arrive
+	Stamp    uint64 `cbor:",omitempty"` // as in the request
+	Doubted  bool   `cbor:",omitempty"` // an earlier try at it may still arrive
 	// Gone is an upload with NoCopy that is nowhere.
 	Gone model.ExtentID `cbor:",omitempty"`
 	// Searched says of each segment whether it may hold events that the first Redactions cover.

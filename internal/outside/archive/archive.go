@@ -87,13 +87,15 @@ func (a *Archive) Absent(ctx context.Context, s *model.Segment) error {
 	return a.Answers(ctx)
 }
 
-// Answers returns nil if the bucket gives the cluster's marker now, and is the place that the other nodes look at.
+// Answers returns nil if the bucket gives the cluster's marker now, and is the place that the other nodes look at and that uploads went to.
 func (a *Archive) Answers(ctx context.Context) error {
 	if a.State.Split() {
 		return errors.New("the nodes may have different copies of the prefix")
 	}
-	_, err := a.readMarker(ctx)
-	return err
+	if _, err := a.readMarker(ctx); err != nil {
+		return err
+	}
+	return a.upToDate(ctx, a.readStamp(ctx), a.State.UploadedAt())
 }
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }

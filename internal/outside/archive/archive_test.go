@@ -36,6 +36,8 @@ type state struct {
 
 func (s *state) InUse() (uint64, bool) { return s.inUse, true }
 
+func (s *state) UploadedAt() uint64 { return 0 }
+
 func (s *state) Split() bool { return false }
 
 func (s *state) Absent(context.Context, *model.Segment) error { return io.EOF }

@@ -30,6 +30,8 @@ type marker struct {
 	Cluster string `json:"cluster"`
 	// ID tells this prefix from any other that the same cluster has been given. A copy of the objects keeps it.
 	ID uint64 `json:"id,string"`
+	// Stamp is an operator's word that this is the prefix to which uploads went, up to that stamp.
+	Stamp uint64 `json:"stamp,string,omitempty"`
 }
 
 // Access is the outcome of the last look at the prefix. The archive may be nil.
@@ -49,6 +51,8 @@ func (a *Archive) Access() model.ArchiveAccess {
 type State interface {
 	// InUse is the archive's id once it has the only copy of a segment, and else 0. Without a leader it is not known.
 	InUse() (id uint64, known bool)
+	// UploadedAt is the highest stamp that an upload has met.
+	UploadedAt() uint64
 	// Split reports that the nodes are not known to look at the same place.
 	Split() bool
 	// Witnesses are some of those segments.
@@ -61,31 +65,42 @@ type State interface {
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
+	var known bool
 	var own stamper
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
-		before := inUse
-		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && !a.State.Split() && time.Since(worked) < watchInterval {
+		before, knew := inUse, known
+		if inUse, known = a.State.InUse(); a.Access().ID != 0 && inUse == before && known == knew && !a.State.Split() && time.Since(worked) < watchInterval {
 			continue
 		}
-		look, cancel := context.WithTimeout(ctx, watchTimeout)
-		id, err := a.Identify(look, writes)
-		if err != nil {
-			cancel()
-			a.access.Store(&model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt, Stamp: a.Access().Stamp})
-			continue
+		found, err := a.look(ctx, writes, &own)
+		if err == nil {
+			worked = time.Now()
+		} else {
+			found = model.ArchiveAccess{Problem: err.Error(), Lasting: time.Since(worked) > doubt, Stamp: a.Access().Stamp}
 		}
-		var unstamped error
-		if writes {
-			unstamped = a.stamp(look, &own)
-		}
-		found := &model.ArchiveAccess{ID: id, Stamp: a.readStamp(look)}
-		cancel()
-		if unstamped != nil {
-			found.Unstamped = unstamped.Error()
-		}
-		a.access.Store(found)
-		worked = time.Now()
+		a.access.Store(&found)
 	}
+}
+
+func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found model.ArchiveAccess, err error) {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	_, known := a.State.InUse()
+	uploadedAt := a.State.UploadedAt()
+	if found.ID, err = a.Identify(ctx, writes); err != nil {
+		return found, err
+	}
+	found.Stamp = a.readStamp(ctx)
+	if err := a.upToDate(ctx, found.Stamp, uploadedAt); err != nil || !writes || own.written && own.tries == 0 {
+		return found, err
+	}
+	if !known { // a new stamp would hide that this is an old copy
+		found.Unstamped = "the store has yet to hear from a leader"
+	} else if err := a.stamp(ctx, own, max(found.Stamp, uploadedAt)); err != nil {
+		found.Unstamped = err.Error()
+	}
+	found.Stamp = a.readStamp(ctx)
+	return found, nil
 }
 
 // Identify returns the archive's id, and refuses another cluster's prefix. With writes it keeps the marker right.
@@ -94,7 +109,7 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 // its marker says. Before that a store draws one. Not all servers can write conditionally, so two may both do
 // so. Each reads the marker again afterwards, and the leader waits until all name the same id.
 func (a *Archive) Identify(ctx context.Context, writes bool) (uint64, error) {
-	id, err := a.readMarker(ctx)
+	id, err := a.readID(ctx)
 	missing := errors.Is(err, bucket.ErrNotFound)
 	switch inUse, known := a.State.InUse(); {
 	case err != nil && !missing, id != 0 && id == inUse:
@@ -119,11 +134,11 @@ func (a *Archive) recognize(ctx context.Context, marked, inUse uint64, writes bo
 	case absent && marked != 0:
 		return marked, nil
 	case absent:
-		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse))
+		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse, a.State.UploadedAt()))
 	case err != nil:
 		return 0, fmt.Errorf("%s%s is not the cluster's marker, and its segments cannot be looked for: %w", a.Bucket, markerName, err)
 	case writes:
-		_ = a.Bucket.Put(ctx, markerName, a.marker(inUse)) // the next look tries again
+		_ = a.Bucket.Put(ctx, markerName, a.marker(inUse, 0)) // the next look tries again
 	}
 	return inUse, nil
 }
@@ -134,35 +149,39 @@ func (a *Archive) claim(ctx context.Context) (uint64, error) {
 		if err != nil {
 			return 0, err
 		} else if object.Name == markerName {
-			return a.readMarker(ctx)
+			return a.readID(ctx)
 		}
 	}
-	if err := a.Bucket.Put(ctx, markerName, a.marker(rand.Uint64()|1)); err != nil {
+	if err := a.Bucket.Put(ctx, markerName, a.marker(rand.Uint64()|1, 0)); err != nil {
 		return 0, err
 	}
-	return a.readMarker(ctx)
+	return a.readID(ctx)
 }
 
 func (a *Archive) clusterName() string { return fmt.Sprintf("%016x", a.Cluster()) }
 
-func (a *Archive) marker(id uint64) []byte {
-	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id}) // it has no field that can fail
+func (a *Archive) marker(id, stamp uint64) []byte {
+	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id, Stamp: stamp}) // it has no field that can fail
 	return text
 }
 
-func (a *Archive) readMarker(ctx context.Context) (uint64, error) {
+func (a *Archive) readID(ctx context.Context) (uint64, error) {
+	found, err := a.readMarker(ctx)
+	return found.ID, err
+}
+
+func (a *Archive) readMarker(ctx context.Context) (found marker, err error) {
 	text, err := a.Bucket.Get(ctx, markerName, 0, maxMarker)
 	if err != nil {
-		return 0, err
+		return marker{}, err
 	}
-	var found marker
 	switch err := json.Unmarshal(text, &found); {
 	case err != nil || found.ID == 0:
-		return 0, fmt.Errorf("%s%s was not written by driftwood: choose another prefix", a.Bucket, markerName)
+		return marker{}, fmt.Errorf("%s%s was not written by driftwood: choose another prefix", a.Bucket, markerName)
 	case found.Format > formatVersion:
-		return 0, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", a.Bucket, found.Format, formatVersion)
+		return marker{}, fmt.Errorf("%s has format %d, and this program reads up to %d: run a newer driftwood", a.Bucket, found.Format, formatVersion)
 	case found.Cluster != a.clusterName():
-		return 0, fmt.Errorf("%s belongs to cluster %.16q, and this is %q: choose another prefix", a.Bucket, found.Cluster, a.clusterName())
+		return marker{}, fmt.Errorf("%s belongs to cluster %.16q, and this is %q: choose another prefix", a.Bucket, found.Cluster, a.clusterName())
 	}
-	return found.ID, nil
+	return found, nil
 }

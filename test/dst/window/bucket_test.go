@@ -44,6 +44,8 @@ type archiveState struct{ *world }
 
 func (w archiveState) InUse() (uint64, bool) { return 0, true }
 
+func (w archiveState) UploadedAt() uint64 { return 0 }
+
 func (w archiveState) Split() bool { return false }
 
 func (w archiveState) Absent(context.Context, *model.Segment) error { return errRefused }

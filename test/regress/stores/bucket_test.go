@@ -277,6 +277,44 @@ func TestWithoutConditionsAnUploadThatIsOverAMinuteLateOutlivesTheErasure(t *tes
 	testkit.OpenBug(t, "W10", broken)
 }
 
+func (w *world) copyObjects(from, to *fakebucket.Server) {
+	list, err := from.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
+	require.NoError(w, err)
+	for _, entry := range list.Contents {
+		object, err := from.Backend.GetObject(fakebucket.Name, entry.Key, nil)
+		require.NoError(w, err)
+		_, err = to.Backend.PutObject(fakebucket.Name, entry.Key, map[string]string{}, object.Contents, object.Size, nil)
+		require.NoError(w, err)
+	}
+}
+
+func TestARelayThatIsBackOnItsOldBucketUploadsNothingAndCallsNothingLost(t *testing.T) {
+	w := newWorld(t)
+	old, current := w.withBucket(), fakebucket.Start(t)
+	n := w.add()
+	w.save(3, 500)
+	w.await(archived)
+	n.Stop(t)
+	w.copyObjects(old, current)
+	n.Env = append(n.Env, fakebucket.Env(current.URL)...)
+	n.Start(t)
+	harness.AwaitHealth(t, n)
+	saved := w.save(3, 500)
+	before := w.await(archived).Window.Archived
+
+	w.restart(n, fakebucket.Env(old.URL)...)
+	secret := w.send(1, 500)
+	w.await(func(c wire.Cluster) bool {
+		return c.Window.Archived > before || c.Window.Segments > before && hasProblem("an old copy of the archive")(c)
+	})
+	w.requireNotCalledLost(saved[3].Seq)
+	require.False(t, old.Holds(t, secret))
+
+	w.restart(n, fakebucket.Env(current.URL)...)
+	w.await(archived)
+	harness.RequireReplay(t, saved, n)
+}
+
 func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	w := newWorld(t)
 	server, stale := w.withBucket(), fakebucket.Start(t)
@@ -285,14 +323,7 @@ func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	missed := w.add(storeOnly)
 	w.save(3, 500)
 	before := w.await(archived).Window.Archived
-	list, err := server.Backend.ListBucket(fakebucket.Name, nil, gofakes3.ListBucketPage{})
-	require.NoError(t, err)
-	for _, entry := range list.Contents {
-		object, err := server.Backend.GetObject(fakebucket.Name, entry.Key, nil)
-		require.NoError(t, err)
-		_, err = stale.Backend.PutObject(fakebucket.Name, entry.Key, map[string]string{}, object.Contents, object.Size, nil)
-		require.NoError(t, err)
-	}
+	w.copyObjects(server, stale)
 	w.restart(missed, fakebucket.Env(stale.URL)...)
 	harness.AwaitHealth(t, missed)
 	saved := w.save(3, 500)

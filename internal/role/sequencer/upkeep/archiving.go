@@ -240,7 +240,7 @@ func anyArchived(s State) bool {
 func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	summary := l.State.Summary()
 	if anyArchived(l.State) {
-		status.InUse = summary.Archive
+		status.InUse, status.UploadedAt = summary.Archive, summary.UploadedAt
 	}
 	given, lacking := false, ""
 	for _, n := range summary.View.Nodes {

@@ -96,8 +96,10 @@ func (l *Leader) storesOf(segments ...model.Segment) map[model.ExtentID][]model.
 func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
 	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
 		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
-		if outcome.Uploaded != nil && !outcome.Doubted && l.State.Summary().View.Reached(model.Version5) {
-			change.Store = outcome.Node
+		if outcome.Uploaded != nil && l.State.Summary().View.Reached(model.Version5) {
+			if change.Stamp = outcome.Stamp; !outcome.Doubted {
+				change.Store = outcome.Node
+			}
 		}
 		_, err := l.Commit(&state.Command{Segment: change})
 		return &control.None{}, err

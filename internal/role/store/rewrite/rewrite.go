@@ -97,7 +97,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 // Do asks for one task and does it. It reports whether there was one.
 func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, control.Task], request *control.TaskRequest) (busy bool, err error) {
 	task, err := control.CallOrGiveUp(ctx, r.Control, next, request)
-	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
+	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive, Stamp: request.Stamp}
 	switch {
 	case err != nil:
 		return false, err

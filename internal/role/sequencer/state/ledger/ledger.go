@@ -77,6 +77,7 @@ type Totals struct {
 	GivenUp    model.SeqRange   `cbor:",omitzero"`
 	Drafts     []Draft          `cbor:",omitempty"` // by seq
 	Archive    uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	UploadedAt uint64           `cbor:",omitempty"` // the highest of its stamps that an upload has met
 	Redactions model.Redactions `cbor:",omitzero"`
 	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`

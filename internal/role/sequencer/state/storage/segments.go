@@ -34,6 +34,8 @@ type SegmentChange struct {
 	// Uploading comes before Store is given the task. With Uploaded, Store is set if its first try has succeeded. They need Version5.
 	Uploading *model.Segment `cbor:",omitempty"`
 	Store     model.NodeID   `cbor:",omitempty"`
+	// Stamp is the archive's, as the store of Uploaded has read it. It needs Version5.
+	Stamp uint64 `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -54,7 +56,7 @@ func (m *Machine) ChangeSegment(c *SegmentChange) (model.Segment, error) {
 	case c.SkipLost:
 		return model.Segment{}, nil
 	case c.Uploaded != nil:
-		return model.Segment{}, m.noteUploaded(c.Uploaded, c.Archive, c.Store)
+		return model.Segment{}, m.noteUploaded(c)
 	case c.Uploading != nil:
 		return model.Segment{}, m.noteUploading(c.Uploading, c.Store)
 	}
@@ -190,16 +192,17 @@ func (m *Machine) noteUploading(wanted *model.Segment, store model.NodeID) error
 	return nil
 }
 
-func (m *Machine) noteUploaded(uploaded *model.Segment, archive uint64, atOnce model.NodeID) error {
-	s := m.segmentEndingAt(uploaded.Last)
+func (m *Machine) noteUploaded(c *SegmentChange) error {
+	s := m.segmentEndingAt(c.Uploaded.Last)
 	switch {
-	case s == nil || s.ID != uploaded.ID:
+	case s == nil || s.ID != c.Uploaded.ID:
 		return control.ErrTaskOver
-	case archive != m.Totals.Archive:
+	case c.Archive != m.Totals.Archive:
 		return control.ErrOtherArchive
 	}
 	m.dropSegmentExtent(s)
-	s.Archived, s.Uploads = true, model.Without(s.Uploads, model.Upload{File: s.ID, Store: atOnce})
+	s.Archived, s.Uploads = true, model.Without(s.Uploads, model.Upload{File: s.ID, Store: c.Store})
+	m.Totals.UploadedAt = max(m.Totals.UploadedAt, c.Stamp)
 	if len(s.Uploads) == 0 {
 		s.Uploads = nil // as it is loaded
 	}

@@ -1,0 +1,34 @@
+package archive_test
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/outside/archive"
+	"driftwood.example/driftwood/test/fakebucket"
+)
+
+type uploadedAt struct {
+	archive.State
+	stamp uint64
+}
+
+func (s uploadedAt) UploadedAt() uint64 { return s.stamp }
+
+func TestAPrefixIsOldOnlyWithoutBothTheStampAndTheNewestSegment(t *testing.T) {
+	a, segment, _ := inUse(t, fakebucket.Start(t))
+	a.State = uploadedAt{a.State, 20}
+	put := func(name, text string) { require.NoError(t, a.Bucket.Put(t.Context(), name, []byte(text))) }
+	put("driftwood.stamp", "19\n")
+	require.NoError(t, a.Answers(t.Context()))
+	require.NoError(t, a.Delete(t.Context(), segment))
+	put("driftwood.stamp", "20\n")
+	require.NoError(t, a.Answers(t.Context()))
+	put("driftwood.stamp", "19\n")
+	err := a.Answers(t.Context())
+	require.ErrorContains(t, err, "an old copy")
+	put("driftwood.json", regexp.MustCompile(`{.*}`).FindString(err.Error()))
+	require.NoError(t, a.Answers(t.Context()), "the way out that the error gives")
+}
