@@ -100,6 +100,17 @@ type Lease struct {
 
 	mu sync.Mutex
 	tenure
+	unread error // why the last look failed
+}
+
+// Unread says why the lease cannot be read, if that keeps the store from deleting. The lease may be nil.
+func (l *Lease) Unread() error {
+	if l.Alone() {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.unread
 }
 
 // Alone reports whether no other history runs. Without a lease none is looked for.
@@ -129,12 +140,13 @@ func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	c, err := a.readClaim(ctx)
+	a.Lease.mu.Lock()
+	a.Lease.unread = err
+	write := err == nil && a.Lease.see(c, history, time.Now())
+	a.Lease.mu.Unlock()
 	if err != nil {
 		return // it counts for nothing
 	}
-	a.Lease.mu.Lock()
-	write := a.Lease.see(c, history, time.Now())
-	a.Lease.mu.Unlock()
 	a.Lease.Met(max(c.History, history)) // first, or a restart could take its own claim for a later one
 	if write && a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0}) != nil && c.History != 0 {
 		_ = a.Bucket.Delete(ctx, leaseName) // a history that can write answers that too

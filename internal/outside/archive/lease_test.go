@@ -46,7 +46,7 @@ func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(n
 func (s shelf) open(history model.Seq) *Archive {
 	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {}}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
-	s.objects.Store(markerName, a.marker(1))
+	s.objects.Store(markerName, a.marker(1, 0))
 	return a
 }
 

@@ -20,6 +20,7 @@ const (
 
 	watchInterval = 5 * time.Second
 	retryInterval = 500 * time.Millisecond
+	leaderPoll    = 20 * time.Millisecond
 	watchTimeout  = 10 * time.Second
 	// doubt is longer than the other nodes take to notice an outage that they share.
 	doubt = watchInterval + watchTimeout + time.Second
@@ -65,11 +66,15 @@ type State interface {
 func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
-	var known bool
 	var own stamper
+	for _, known := a.State.InUse(); writes && !known; _, known = a.State.InUse() { // a new stamp would hide that this is an old copy
+		if !wait.Sleep(ctx, leaderPoll) {
+			return
+		}
+	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = retryInterval {
-		before, knew := inUse, known
-		if inUse, known = a.State.InUse(); a.Access().ID != 0 && inUse == before && known == knew && !a.State.Split() && time.Since(worked) < watchInterval {
+		before := inUse
+		if inUse, _ = a.State.InUse(); a.Access().ID != 0 && inUse == before && !a.State.Split() && time.Since(worked) < watchInterval {
 			continue
 		}
 		found, err := a.look(ctx, writes, &own)
@@ -85,7 +90,6 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found model.ArchiveAccess, err error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	_, known := a.State.InUse()
 	uploadedAt := a.State.UploadedAt()
 	if found.ID, err = a.Identify(ctx, writes); err != nil {
 		return found, err
@@ -94,9 +98,7 @@ func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found mo
 	if err := a.upToDate(ctx, found.Stamp, uploadedAt); err != nil || !writes || own.written && own.tries == 0 {
 		return found, err
 	}
-	if !known { // a new stamp would hide that this is an old copy
-		found.Unstamped = "the store has yet to hear from a leader"
-	} else if err := a.stamp(ctx, own, max(found.Stamp, uploadedAt)); err != nil {
+	if err := a.stamp(ctx, own, max(found.Stamp, uploadedAt)); err != nil {
 		found.Unstamped = err.Error()
 	}
 	found.Stamp = a.readStamp(ctx)

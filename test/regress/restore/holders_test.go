@@ -56,6 +56,21 @@ func TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn(t *testing.T) {
 	harness.RequireReplay(t, saved, head)
 }
 
+func TestStatusNamesAStoreThatHasYetToReturnThoughAllCanBeRead(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	w.found()
+	absent := w.addStore(store)
+	w.flow(head)
+	backup := w.backup()
+	w.stop(absent)
+	w.goBack(head, backup)
+	w.start(head, store)
+	w.awaitProblem(head, absent.ClusterAddr+" has yet to return")
+	w.start(absent)
+	w.awaitStatus(head, func(c wire.Cluster) bool { return len(c.Window.Problems) == 0 })
+}
+
 func TestAStoreThatJoinedAfterTheBackupIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	w, head, store := newSplit(t)

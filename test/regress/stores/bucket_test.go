@@ -343,6 +343,18 @@ func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	harness.RequireReplay(t, saved, w.first)
 }
 
+func TestAnErasureFailsWithTheReasonIfTheLeaseIsDenied(t *testing.T) {
+	w := newWorld(t)
+	server := w.withBucket()
+	server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, ".lease") }))
+	n := w.add()
+	w.save(3, 500)
+	w.await(archived)
+	_, err := n.Try(t, "accounts", "redact", w.author.DID, "--yes")
+	require.ErrorContains(t, err, "driftwood.lease")
+	w.await(hasProblem("driftwood.lease"))
+}
+
 func TestAnEdgeThatMayOnlyGetIsLedPastAGoneSegment(t *testing.T) {
 	w := newWorld(t)
 	server := w.withBucket()

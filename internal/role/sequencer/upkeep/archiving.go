@@ -242,13 +242,15 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	if anyArchived(l.State) {
 		status.InUse, status.UploadedAt = summary.Archive, summary.UploadedAt
 	}
-	given, lacking := false, ""
+	given, pending, lacking := false, false, ""
 	for _, n := range summary.View.Nodes {
 		found := l.Vitals(n.ID).Archive
 		switch given = given || found != (model.ArchiveAccess{}); {
 		case !n.Roles.ReadsWindow():
 		case found.ID != 0 && found.ID == summary.Archive:
 			status.Readable = status.Readable || !n.Down
+		case found.Pending && !n.Down:
+			pending = true
 		case lacking == "" || found.Problem != "":
 			lacking = fmt.Sprintf("%s cannot read the archive: %s", n.Addr, found.Fault())
 		}
@@ -256,6 +258,8 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	switch {
 	case status.InUse == 0 && given && lacking != "":
 		status.Paused, status.Warning = true, "segments stay on the stores, because "+lacking
+	case pending:
+		status.Paused = status.InUse == 0
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}

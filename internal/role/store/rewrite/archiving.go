@@ -95,6 +95,11 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	if err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep)); errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
 		sweep.Unfinished, err = true, nil
 	}
+	if unread := r.Archive.Lease.Unread(); sweep.Unfinished && errors.Is(unread, bucket.ErrDenied) {
+		sweep.Kept = "nothing is deleted from the bucket until the stores may get and put their lease: " + unread.Error()
+	} else if sweep.Unfinished && err == nil {
+		err = unread
+	}
 	return err
 }
 

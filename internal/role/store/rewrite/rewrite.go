@@ -76,7 +76,9 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 		if next == control.NextArchiving {
 			// Until the prefix is known to be this cluster's there is no id. The store then gets no task, but shows that it uploads nothing.
 			access := r.Archive.Access()
-			request.Archive, request.Problem = access.ID, cmp.Or(access.Problem, request.Problem)
+			if request.Archive = access.ID; !access.Pending {
+				request.Problem = cmp.Or(access.Problem, request.Problem)
+			}
 			request.Stamp, request.Unanswered = access.Stamp, r.trace.settle(r.Archive.Unanswered())
 		}
 		busy, err := r.Do(ctx, next, new(request))
