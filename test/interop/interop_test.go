@@ -158,10 +158,15 @@ func rewind(s *session) []harness.Content {
 	return resynced(s, before)
 }
 
-// The host's ops for such a commit cannot be checked against its tree.
+// The host's ops for such a commit cannot be checked against its tree, so consumers get the net op.
 func onePathTwice(s *session) []harness.Content {
-	before := withoutSyncs(s.sent(s.post("first")))
-	s.settle()
+	s.post("first")
 	s.commit(write("create", "twice", 10), write("update", "twice", 20))
-	return resynced(s, before)
+	sent := faultless(s)
+	twice := &sent[len(sent)-2]
+	require.Len(s.t, twice.Ops, 2)
+	net := *twice.Ops[0]
+	net.Cid = twice.Ops[1].Cid
+	twice.Ops = append(twice.Ops[:0:0], &net)
+	return sent
 }

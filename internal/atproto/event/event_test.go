@@ -2,7 +2,6 @@ package event_test
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -94,17 +93,13 @@ func TestRecordedFramesComeOutUnchanged(t *testing.T) {
 		}
 		ev, err := event.Parse(line.Frame)
 		require.Equal(t, []any{line.Type, line.Seq, line.DID}, []any{"#" + ev.Kind.String(), ev.Seq, ev.DID})
-		if line.Facts.RepeatsPath {
-			require.True(t, errors.Is(err, event.ErrInvalid) || slices.ContainsFunc(ev.Ops, event.Op.LacksPrev), "line %d", line.N)
-			continue
-		}
 		require.NoError(t, err)
 		require.Equal(t, []any{line.Facts.Since, line.Facts.PrevData, line.Facts.Ops, line.Facts.Active, line.Facts.Status},
 			[]any{ev.Since.String(), ev.PrevData.String(), len(ev.Ops), ev.Active, ev.Status}, "line %d", line.N)
 		require.Equal(t, line.Frame, canonical(t, ev), "line %d", line.N)
 		count++
 	}
-	require.Equal(t, 144, count)
+	require.Equal(t, 147, count)
 }
 
 func TestEnvelopesAreMadeCanonical(t *testing.T) {

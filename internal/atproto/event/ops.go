@@ -22,7 +22,7 @@ func readOps(ops []Op, list cbor.Value) ([]Op, error) {
 	}
 	ops = slices.Grow(ops, count)
 	for item := range list.Items() {
-		op, err := readOp(item)
+		op, err := readOp(item, ops)
 		if err != nil {
 			return nil, fmt.Errorf("%w: op %d: %w", ErrInvalid, len(ops), err)
 		}
@@ -31,7 +31,7 @@ func readOps(ops []Op, list cbor.Value) ([]Op, error) {
 	return ops, nil
 }
 
-func readOp(item cbor.Value) (Op, error) {
+func readOp(item cbor.Value, earlier []Op) (Op, error) {
 	var op Op
 	cidOK, prevOK := true, true
 	for name, value := range item.Fields() {
@@ -53,10 +53,58 @@ func readOp(item cbor.Value) (Op, error) {
 		return op, fmt.Errorf("%.100q is not a collection and a record key", op.Path)
 	case !cidOK || (op.CID == nil) != (op.Action == Delete):
 		return op, fmt.Errorf("cid does not fit a %s", op.Action)
-	case !prevOK || (op.Prev != nil && op.Action == Create):
+	case !prevOK || (op.Prev != nil && op.Action == Create && indexOfPath(earlier, op.Path) < 0):
 		return op, fmt.Errorf("prev does not fit a %s, so it cannot be undone", op.Action)
 	}
 	return op, nil
+}
+
+func indexOfPath(ops []Op, path []byte) int {
+	for i := range ops { // by index, since copying 20,000 ops is slow
+		if bytes.Equal(ops[i].Path, path) {
+			return i
+		}
+	}
+	return -1
+}
+
+// FoldOps leaves each path only its net op, if any is named twice other than by a plain delete and create.
+// What lies between is in neither tree, so nobody has signed it, and hosts give it a prev from before the commit.
+// It reports whether the ops could follow each other.
+func (ev *Event) FoldOps() (possible bool) {
+	if !needFolding(ev.Ops) {
+		return true
+	}
+	var net []Op
+	for _, op := range ev.Ops {
+		i := indexOfPath(net, op.Path)
+		if i < 0 {
+			net = append(net, op)
+			continue
+		}
+		if exists := net[i].CID != nil; exists == (op.Action == Create) {
+			return false
+		}
+		switch net[i].CID = op.CID; {
+		case net[i].Action == Create:
+		case op.CID == nil:
+			net[i].Action = Delete
+		default:
+			net[i].Action = Update
+		}
+	}
+	ev.Ops = slices.DeleteFunc(net, func(op Op) bool { return op.Action == Create && op.CID == nil })
+	return true
+}
+
+func needFolding(ops []Op) bool {
+	for i := range ops {
+		later := ops[i+1:]
+		if j := indexOfPath(later, ops[i].Path); j >= 0 && (ops[i].CID != nil || later[j].Action != Create || later[j].Prev != nil) {
+			return true
+		}
+	}
+	return false
 }
 
 func readNullableLink(v cbor.Value) (cid.Link, bool) {

@@ -63,12 +63,6 @@ func (w *workspace) checkRecord(ops []event.Op, i int, whole bool) error {
 	if op.CID == nil {
 		return nil
 	}
-	// A record that a later op replaces is in neither tree, so nobody signed it.
-	for later := i + 1; later < len(ops); later++ { // by index, since copying 20,000 ops is slow
-		if bytes.Equal(ops[later].Path, op.Path) {
-			return fmt.Errorf("%w: %s is written and then changed again", ErrOps, op.Path)
-		}
-	}
 	record, ok := w.blocks.Find(op.CID)
 	if len(record) > MaxRecordSize {
 		return fmt.Errorf("%w: the record %s has %d bytes, over the limit of %d", event.ErrTooLarge, op.Path, len(record), MaxRecordSize)

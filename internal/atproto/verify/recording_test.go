@@ -23,11 +23,6 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 			continue
 		}
 		ev, err := event.Parse(line.Frame)
-		if line.Facts.RepeatsPath && err != nil {
-			require.ErrorIs(t, err, event.ErrInvalid, "line %d", line.N)
-			verdicts[verify.Reason(err)]++
-			continue
-		}
 		require.NoError(t, err, "line %d", line.N)
 
 		head, err := verifier.Event(ev, keys[line.DID], now)
@@ -36,20 +31,16 @@ func TestRecordedFramesGiveTheirFacts(t *testing.T) {
 			require.ErrorIs(t, err, verify.ErrMismatch, "line %d", line.N)
 		case !line.Facts.SigValid:
 			require.ErrorIs(t, err, verify.ErrSignature, "line %d", line.N)
-		case line.Facts.RepeatsPath:
-			require.NoError(t, err, "line %d", line.N)
-			require.Equal(t, []any{event.Sync, line.Facts.Commit}, []any{ev.Kind, head.Commit.String()}, "line %d", line.N)
-			verdicts["became a #sync"]++
-			continue
 		default:
 			require.NoError(t, err, "line %d", line.N)
 			require.Equal(t, []string{line.Facts.Rev, line.Facts.Commit, line.Facts.Data},
 				[]string{head.Rev.String(), head.Commit.String(), head.Root.String()}, "line %d", line.N)
 			require.Equal(t, line.Facts.PrevData, ev.PrevData.String(), "line %d", line.N)
+			require.Equal(t, line.Type, "#"+ev.Kind.String(), "line %d", line.N)
 			verdicts["accepted"]++
 			continue
 		}
 		verdicts[verify.Reason(err)]++
 	}
-	require.Equal(t, map[string]int{"accepted": 109, "schema": 1, "became a #sync": 2, "signature": 2, "mismatch": 3}, verdicts)
+	require.Equal(t, map[string]int{"accepted": 112, "signature": 2, "mismatch": 3}, verdicts)
 }

@@ -57,7 +57,7 @@ type Job struct {
 // Events checks #commit and #sync events that event.Parse accepted, faster together
 // than apart. It fills in the PrevData of a #commit that has a Since but lacks it.
 // A signed #commit whose ops lack prev cannot show that they are all, so it becomes a #sync.
-// After an error the event is unchanged, and may be tried again.
+// After an error the event is unchanged but for FoldOps, and may be tried again.
 func (v *Verifier) Events(jobs []Job, now time.Time) {
 	v.openAll(jobs, now)
 	// The signature comes first, so that only an account can make us walk its tree.
@@ -111,7 +111,9 @@ func (v *Verifier) checkSignatures(jobs []Job) {
 func finishAll(jobs []Job) {
 	trees := make([]*mst.Tree, 0, len(jobs))
 	for job := range unrefused(jobs) {
-		if job.canUndo() {
+		if !job.Event.FoldOps() {
+			job.Err = fmt.Errorf("%w: they create a record that exists, or change one that does not", ErrOps)
+		} else if job.canUndo() {
 			job.Err = job.workspace.undo(job.Event.Ops, job.signed.Head.Root)
 		}
 		if job.Err == nil {

@@ -227,15 +227,38 @@ func TestOnePathTwice(t *testing.T) {
 	held, fresh := records[5].Path, "a.b.c/fresh"
 	first, second := atptest.Record("first"), atptest.Record("second")
 	for name, c := range map[string]struct {
-		writes []atptest.Write
-		want   error
+		path    string
+		records [][]byte
+		want    []event.Action
 	}{
-		"delete, create": {[]atptest.Write{{Path: held}, {Path: held, Record: first}}, nil},
-		"create, update": {[]atptest.Write{{Path: fresh, Record: first}, {Path: fresh, Record: second}}, verify.ErrOps},
-		"create, delete": {[]atptest.Write{{Path: fresh, Record: first}, {Path: fresh}}, verify.ErrOps},
+		"delete, create":         {held, [][]byte{nil, second}, []event.Action{event.Delete, event.Create}},
+		"create, update":         {fresh, [][]byte{first, second}, []event.Action{event.Create}},
+		"create, delete":         {fresh, [][]byte{first, nil}, nil},
+		"update, update":         {held, [][]byte{first, second}, []event.Action{event.Update}},
+		"update, delete":         {held, [][]byte{first, nil}, []event.Action{event.Delete}},
+		"create, delete, create": {fresh, [][]byte{first, nil, second}, []event.Action{event.Create}},
+		"delete, create, update": {held, [][]byte{nil, first, second}, []event.Action{event.Update}},
 	} {
+		var writes []atptest.Write
+		for _, record := range c.records {
+			writes = append(writes, atptest.Write{Path: c.path, Record: record})
+		}
 		fork := account.Fork()
-		require.ErrorIs(t, check(fork, parse(t, fork.Commit(c.writes...).Frame(1))), c.want, name)
+		frame := fork.Commit(writes...).Frame(1)
+		ev := parse(t, frame)
+		require.NoError(t, check(fork, ev), name)
+		var actions []event.Action
+		for _, op := range ev.Ops {
+			actions = append(actions, op.Action)
+			require.NotEqual(t, cid.Sum(first).Link(), op.CID, "%s: a record that nobody has signed", name)
+		}
+		require.Equal(t, []any{event.Commit, c.want}, []any{ev.Kind, actions}, name)
+
+		if lie := parse(t, frame); len(c.want) > 0 {
+			last := &lie.Ops[len(lie.Ops)-1]
+			last.Action, last.CID = event.Update, cid.Sum(first).Link()
+			require.ErrorIs(t, check(fork, lie), verify.ErrOps, name)
+		}
 	}
 }
 

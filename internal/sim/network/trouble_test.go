@@ -135,6 +135,8 @@ func (a *aftermath) verdictsAreTrue(t *testing.T) {
 			case c.event.Verdict == record.Forged:
 				forbidden[kind] = true
 				assert.Error(t, err, kind)
+			case kind == "habit/path_twice" && len(c.Ops) == 2 && c.Ops[0].Path == c.Ops[1].Path:
+				assert.Error(t, err, "indigo takes only the net op")
 			case c.event.Verdict == record.WrongHost && kind != "host/relay":
 				forbidden[kind] = true
 				assert.NotEqual(t, "http://"+c.host+path, id.PDSEndpoint(), kind)

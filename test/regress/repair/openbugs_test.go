@@ -41,5 +41,21 @@ func TestACommitThatWritesARecordTwiceStaysACommit(t *testing.T) {
 	commit := a.Commit(atptest.Write{Path: path, Record: atptest.Record("first")}, atptest.Write{Path: path, Record: atptest.Record("second")})
 	w.host.calls.Omit(t, commit.Frame(1), a.Export(0))
 	w.host.stream(commit.Frame)
+	a.require(commits(2))
+}
+
+func TestACommitWhoseOpLacksPrevStaysACommit(t *testing.T) {
+	w := newWorld(t)
+	a := w.account("old")
+	write := func(text string, prev bool) {
+		commit := a.Commit(atptest.Write{Path: "a.b.c/d", Record: atptest.Record(text)})
+		if !prev {
+			commit.Message.Ops[0].Prev = nil
+		}
+		w.host.calls.Omit(t, commit.Frame(1), a.Export(0))
+		w.host.stream(commit.Frame)
+	}
+	write("first", true)
+	write("second", false)
 	testkit.OpenBug(t, "K25", a.lacks(2))
 }

@@ -76,7 +76,11 @@ func (s *Session) Commit(w Write) {
 	}
 	f := frame.Commit(b.frame, commit, b.blocks, w.At, w.Omit)
 	b.frame = f.Bytes
-	s.record(w.Label, record.Event{Kind: record.Commit, Rev: uint64(rev), CID: s.cid, Blocks: record.Checksum(b.blocks), Ops: digestOps(commit.Ops)})
+	owed := commit.Ops
+	if w.PathTwice { // consumers get the net op
+		owed = []repo.Op{{Record: commit.Ops[1].Record}}
+	}
+	s.record(w.Label, record.Event{Kind: record.Commit, Rev: uint64(rev), CID: s.cid, Blocks: record.Checksum(b.blocks), Ops: digestOps(owed)})
 	if w.Verdict == record.Unsent {
 		return
 	}

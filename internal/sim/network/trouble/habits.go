@@ -15,7 +15,7 @@ var habitScripts = map[string]script{
 	"habit/no_obsolete_fields": harmless(func(w *accounts.Write) { w.Omit.Obsolete = true }),
 	"habit/float":              harmless(func(w *accounts.Write) { w.Ops, w.Flavour = 1, repo.WithFloat }),
 	"habit/invalid_utf8":       harmless(func(w *accounts.Write) { w.Ops, w.Flavour = 1, repo.WithInvalidUTF8 }),
-	"habit/path_twice":         refused(habit(func(w *accounts.Write) { w.PathTwice, w.RecordBytes = true, 0 })),
+	"habit/path_twice":         harmless(func(w *accounts.Write) { w.PathTwice, w.RecordBytes = true, 0 }),
 	"habit/incomplete_proof":   refused(habit(cutProof)),
 	"habit/clock_behind":       wrongClock(-24 * time.Hour),
 	"habit/clock_ahead":        wrongClock(2 * time.Minute),
