@@ -173,7 +173,7 @@ func (c *Case) judgeStatus() Decision {
 		return conclude(model.InStep)
 	case c.Answer.Status.Inactive && a.MovedWithin(settlingIn, c.Now):
 		return postpone("the account has moved, and its new host has not activated it yet")
-	case c.Evidence < CaughtUp:
+	case c.Evidence < CaughtUp && (!a.Unasked || !c.Answer.Status.Inactive): // consumers have such an account as inactive already
 		return waitForStream
 	case c.Again == nil:
 		return Decision{Action: AskAgain}

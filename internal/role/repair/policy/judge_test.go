@@ -107,6 +107,7 @@ func TestJudge(t *testing.T) {
 		"both inactive":                      {Answer{Status: deactivated}, []tweak{inactive}, inStep},
 		"both inactive, no reason given":     {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
 		"deactivation may be backlog":        {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
+		"restored, and inactive at its host": {Answer{Status: deactivated}, []tweak{both(func(a *model.Account) { a.Unasked = true }), stands}, differs},
 		"lost deactivation":                  {Answer{Status: deactivated}, []tweak{caughtUp}, differs},
 		"a status is asked for again":        {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = nil }}, Decision{Action: AskAgain}},
 		"the status only trailed":            {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = new(hostAt(5)) }}, postponed},

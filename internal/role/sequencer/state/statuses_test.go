@@ -59,6 +59,36 @@ func TestARestoreCallsNoAccountActiveBeforeItsHostIsAsked(t *testing.T) {
 	}
 }
 
+func (r *rig) takeDownAndRestore(dids ...string) {
+	r.must(Command{TakeDown: &HostTakedown{DIDs: dids, Host: hostNames[hostA]}})
+	r.feed()
+	r.must(Command{TakeDown: &HostTakedown{DIDs: dids, Host: hostNames[hostA], Undo: true}})
+}
+
+func TestASecondRestoreWaitsForTheHostAfresh(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.takeDownAndRestore(alice)
+	r.tickFor(110 * time.Second)
+	r.takeDownAndRestore(alice)
+	r.tickFor(time.Minute)
+	r.expect()
+	r.tickFor(time.Minute)
+	r.expect(ownActive)
+}
+
+func TestARestoreWaitsForAHostThatAnswersSlowly(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(bob, 0, 1))
+	r.takeDownAndRestore(alice, bob)
+	r.find(model.InStep, model.Status{})
+	r.expect(ownActive)
+	r.tickFor(9 * time.Minute)
+	r.expect()
+	r.tickFor(time.Minute)
+	r.expect(`bob own status ""`)
+}
+
 func (r *rig) tickFor(d time.Duration) {
 	r.must(Command{Tick: &Tick{Elapsed: d, Retention: time.Hour}})
 }

@@ -19,7 +19,7 @@ func (m *Machine) TakeDown(did string, down bool) {
 		m.change(a).WithHost, a.DownWith = false, nil
 	}
 	if a.TakenDown == down {
-		m.hearHost(a) // an operator who names the account need not wait for its host
+		m.endWait(a) // an operator who names the account need not wait for its host
 		return
 	}
 	m.change(a).TakenDown = down

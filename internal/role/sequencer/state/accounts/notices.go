@@ -52,7 +52,7 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 	}
 	a.StatusSeq = m.storage.Sequence(at)
 	m.passOn(a, c.Status)
-	if a.Unasked = false; a.Rewound && m.Reached(model.Version5) {
+	if m.hearHost(a); a.Rewound && m.Reached(model.Version5) {
 		m.tell(a)
 	}
 	m.resume(a)

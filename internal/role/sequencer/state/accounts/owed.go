@@ -71,7 +71,7 @@ func (m *Machine) PayOwed() {
 	for i, key := range due {
 		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
 		if a := m.account(string(key[len(now):])); isStatus[i] {
-			m.hearHost(a)
+			m.giveUpOnHost(a)
 		} else if !a.TakenDown && !a.Held {
 			m.payIdentity(a)
 		}

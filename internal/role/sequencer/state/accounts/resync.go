@@ -49,7 +49,7 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 			m.change(a).Announced = a.Listed.Status
 		}
 		m.setHostStatus(a, f.Status)
-		a.Unasked = false
+		m.hearHost(a)
 		m.announce(a)
 	case f.Kind == model.HostRewound && sameMark && a.Head == basis.Head:
 		m.unmark(a)

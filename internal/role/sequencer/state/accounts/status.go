@@ -7,8 +7,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A restored account waits for its host's answer for answerGrace, and for checkTime for each account ahead of it.
-const answerGrace, checkTime = 2 * time.Minute, 50 * time.Millisecond
+// Restored accounts wait for their host's first answer for answerGrace. After that they wait
+// while it goes on answering, with pauses that outlast the reference host's rate limit.
+const answerGrace, nextAnswerGrace = 2 * time.Minute, 10 * time.Minute
 
 // tell sends the relay's own #account, if consumers have another status.
 func (m *Machine) tell(a open) {
@@ -35,12 +36,33 @@ func (m *Machine) setRewound(a open, rewound bool) {
 func (m *Machine) awaitHost(a open) {
 	if h := m.hosts.Named(a.Identity.Host); h != nil && m.Reached(model.Version5) {
 		m.change(a).Unasked = true
-		m.Write.Visible.Set(m.owedKey(a, answerGrace+time.Duration(h.Marked)*checkTime), []byte{1})
+		m.hosts.Await(h, answerGrace)
+		m.Write.Visible.Set(m.owedKey(a, answerGrace), []byte{1})
 	}
 }
 
-// hearHost ends that wait, with the status that the host last gave.
+// giveUpOnHost ends that wait, unless a later restore or an answer has prolonged it.
+func (m *Machine) giveUpOnHost(a open) {
+	if h := m.hosts.Named(a.Identity.Host); a.Unasked && h != nil && h.AwaitedUntil > m.Totals.Now {
+		m.Write.Visible.Set(m.owedKey(a, h.AwaitedUntil-m.Totals.Now), []byte{1})
+		return
+	}
+	m.endWait(a)
+}
+
+// hearHost takes the host's word on an account.
 func (m *Machine) hearHost(a open) {
+	if !a.Unasked {
+		return
+	}
+	if h := m.hosts.Named(a.Identity.Host); h != nil {
+		m.hosts.Await(h, nextAnswerGrace)
+	}
+	m.endWait(a)
+}
+
+// endWait announces the status that the host last gave.
+func (m *Machine) endWait(a open) {
 	if a.Unasked {
 		m.change(a).Unasked = false
 		m.tell(a)

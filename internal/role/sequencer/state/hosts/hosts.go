@@ -58,6 +58,8 @@ type hostSettings struct {
 	Lag        time.Duration `cbor:",omitempty"`
 	Held       int64         `cbor:",omitempty"`
 	Refused    model.Refusal `cbor:",omitzero"`
+	// AwaitedUntil is the log time until which its restored accounts wait for its word. It needs Version5.
+	AwaitedUntil time.Duration `cbor:",omitempty"`
 }
 
 // hostProgress changes with the host's events.
@@ -172,6 +174,11 @@ func (m *Machine) CountAccounts(h *Row, delta int64) {
 }
 
 func (m *Machine) CountHeld(h *Row, delta int64) { h.Held, m.dirty.settings[h] = h.Held+delta, true }
+
+// Await gives a host at least so long from now to answer.
+func (m *Machine) Await(h *Row, grace time.Duration) {
+	h.AwaitedUntil, m.dirty.settings[h] = max(h.AwaitedUntil, m.Totals.Now+grace), true
+}
 
 func (m *Machine) CountParked(h *Row, delta int64) {
 	h.Parked, m.dirty.progress[h] = h.Parked+delta, true
