@@ -35,6 +35,7 @@ type list struct {
 	restores      int
 	forgetful     bool // it keeps no items
 	room          *room
+	halfWay       func() // if set, a snapshot calls it as it is sent
 }
 
 // room refuses restores while it is full.
@@ -79,7 +80,7 @@ func (l *list) Sync() (uint64, error) {
 	return state.Last, nil
 }
 
-func (l *list) Snapshot() (consensus.Snapshot, error) { return l.read(), nil }
+func (l *list) Snapshot() (consensus.Snapshot, error) { return image{l.read(), l.halfWay}, nil }
 
 func (l *list) Restore(r io.Reader) error {
 	if l.room != nil && l.room.full.Load() {
@@ -101,13 +102,25 @@ func (l *list) Restore(r io.Reader) error {
 	return nil
 }
 
-func (s listState) Index() uint64 { return s.Last }
-func (s listState) Close() error  { return nil }
+type image struct {
+	listState
+	halfWay func()
+}
 
-func (s listState) WriteTo(w io.Writer) (int64, error) {
-	data, _ := json.Marshal(s)
-	n, err := w.Write(data)
-	return int64(n), err
+func (s image) Index() uint64 { return s.Last }
+func (s image) Close() error  { return nil }
+
+func (s image) WriteTo(w io.Writer) (int64, error) {
+	data, _ := json.Marshal(s.listState)
+	n, err := w.Write(data[:len(data)/2])
+	if err != nil {
+		return int64(n), err
+	}
+	if s.halfWay != nil {
+		s.halfWay()
+	}
+	rest, err := w.Write(data[n:])
+	return int64(n + rest), err
 }
 
 // disk is what survives a power cut.
@@ -124,6 +137,7 @@ type member struct {
 	retention core.Retention
 	forgetful bool
 	room      room
+	sending   atomic.Pointer[func()] // called half-way through each snapshot
 
 	node    *consensus.Node
 	machine *list
@@ -171,6 +185,11 @@ func (m *member) start(config consensus.Config) *member {
 		config.Net = listen(m.t)
 	}
 	m.Addr, m.machine = config.Net.Addr(), &list{state: m.disk.state, synced: m.disk.state, forgetful: m.forgetful, room: &m.room}
+	m.machine.halfWay = func() {
+		if hook := m.sending.Load(); hook != nil {
+			(*hook)()
+		}
+	}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention
 	config.Log = slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("node", int(m.ID))
 	if config.Dir == "" {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,7 @@ type Config struct {
 	// Open gives defaults to these, and to Seed, Retention and Log.
 	FS           vfs.FS
 	SegmentBytes int
+	LapTime      time.Duration
 }
 
 // Node is one member of a group. It is safe for concurrent use.
@@ -80,6 +82,7 @@ type Node struct {
 	// restoring keeps Restore apart from Sync and from open snapshots.
 	restoring sync.RWMutex
 	snapshots snapshots
+	arrivals  arrivals
 }
 
 // Open reads the node's log. Nothing happens until Run.
@@ -96,6 +99,7 @@ func Open(config Config) (*Node, error) {
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
 	n.snapshots.sending = map[model.NodeID]context.CancelFunc{}
+	n.arrivals.lapTime = cmp.Or(config.LapTime, defaultLapTime)
 	n.status.Store(new(n.core.Status()))
 	return n, nil
 }
@@ -121,6 +125,7 @@ func (n *Node) Run(ctx context.Context) error {
 	close(n.stopped)
 	n.links.running.Wait()
 	n.snapshots.wait()
+	n.arrivals.Lock() // so that no more begin
 	n.part()
 	return errors.Join(err, n.replica.Log.Close())
 }
@@ -151,6 +156,9 @@ func (n *Node) loop(ctx context.Context) {
 
 func (n *Node) dispatch(out core.Output) {
 	n.writes.Put(out.Write...)
+	if slices.ContainsFunc(out.Apply, func(task core.Task) bool { return task.Restore != 0 }) {
+		n.snapshots.cancel() // they hold the old state
+	}
 	n.tasks.Put(out.Apply...)
 	for _, envelope := range out.Send {
 		n.links.send(envelope)

@@ -166,6 +166,54 @@ func TestNewMemberGetsASnapshot(t *testing.T) {
 	g.hold(append(items, "after")...)
 }
 
+// K36.
+func TestASnapshotOutlastsItsSendersLead(t *testing.T) {
+	for name, stalls := range map[string]bool{"and is not sent again": false, "unless it stalls": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, core.Retention{SyncEvery: 1, ForAbsent: 64 << 10, ForPresent: 64 << 10})
+			leader, _ := g.leader()
+			behind := g.except(leader)[0]
+			others := g.except(behind)
+			behind.shutDown()
+			var items []string
+			for i := range 50 {
+				items = append(items, strings.Repeat(fmt.Sprint(i), 20_000))
+				others.commit(items[i])
+			}
+			var sent atomic.Int32
+			var sender atomic.Pointer[member]
+			held, release := context.WithCancel(t.Context())
+			defer release()
+			for _, m := range others {
+				m.sending.Store(new(func() {
+					if sent.Add(1) == 1 {
+						sender.Store(m)
+						<-held.Done()
+					}
+				}))
+			}
+			config := consensus.Config{LapTime: time.Hour}
+			if stalls {
+				config.LapTime = time.Millisecond
+			}
+			behind.start(config)
+			require.Eventually(t, func() bool {
+				leader, term := others.leader()
+				if leader == sender.Load() {
+					_ = term.HandOverTo(t.Context(), others.except(leader)[0].ID) // the next try repeats it
+					return false
+				}
+				return sender.Load() != nil && behind.node.Status().Term == term.Number() && (!stalls || sent.Load() > 1)
+			}, patience, poll)
+			others.commit("after")
+			release()
+			g.hold(append(items, "after")...)
+			require.Equal(t, stalls, sent.Load() > 1)
+		})
+	}
+}
+
 func TestAVoterWithNoRoomForItsSnapshotRestartsAndVotes(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, core.Retention{SyncEvery: 1, ForAbsent: 1, ForPresent: 64 << 10})

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -23,39 +23,37 @@ const (
 	snapshotPause = 500 * time.Millisecond
 	// snapshotPatience is how long a transfer may make no progress.
 	snapshotPatience = time.Minute
-	// crampedFor outlasts the next attempt, and so ends only if none is made.
-	crampedFor = 5 * time.Minute
 )
 
 // chunk is a part of a snapshot. The first has only Head, and the last only End.
-// The receiver replies to each of those two.
+// The receiver replies to each of those two. A last that has a Head too stands for the snapshot that the receiver holds.
 type chunk struct {
 	Head *core.Transfer `cbor:",omitempty"`
 	Data []byte         `cbor:",omitempty"`
 	End  bool           `cbor:",omitempty"`
 }
 
+// receipt is a receiver's reply.
+type receipt struct {
+	// Held is a whole snapshot whose sender's term ended before it had arrived.
+	Held *core.Position `cbor:",omitempty"`
+}
+
 var (
-	snapshotStream = rpc.Stream[chunk, struct{}]{Name: "consensus.Snapshot", Lane: rpc.Bulk}
+	snapshotStream = rpc.Stream[chunk, receipt]{Name: "consensus.Snapshot", Lane: rpc.Bulk}
 	errUnwanted    = errors.New("the snapshot is of no use just now")
 )
 
-// snapshots is the state of a node's transfers.
+// snapshots is the state of the transfers that a node sends. They outlast its term, since what is committed is so for the next leader too.
 type snapshots struct {
-	// receiving guards the inbox until the core has taken the snapshot. The core then wants no other until that is restored.
-	receiving sync.Mutex
-
-	// Only the loop touches these.
-	sending map[model.NodeID]context.CancelFunc
-	term    uint64
+	sending map[model.NodeID]context.CancelFunc // only the loop touches it
 	senders sync.WaitGroup
 }
 
-// wait ends every transfer, and lets no more begin.
+// wait ends every transfer.
 func (s *snapshots) wait() {
 	s.cancel()
 	s.senders.Wait()
-	s.receiving.Lock()
 }
 
 func (s *snapshots) cancel() {
@@ -64,13 +62,9 @@ func (s *snapshots) cancel() {
 	}
 }
 
-// sendSnapshots starts transfers, and ends those of an earlier term.
+// sendSnapshots starts transfers.
 func (n *Node) sendSnapshots(members []Member) {
-	s := &n.snapshots
-	if term := n.Status().Term; term != s.term {
-		s.cancel()
-		s.term = term
-	}
+	s, term := &n.snapshots, n.Status().Term
 	for _, to := range members {
 		if s.sending[to.ID] != nil {
 			continue // its end is reported to raft, which then asks again
@@ -86,7 +80,7 @@ func (n *Node) sendSnapshots(members []Member) {
 			}
 			n.events.Put(func() {
 				delete(s.sending, to.ID)
-				n.core.SnapshotSent(to.ID, err == nil)
+				n.core.SnapshotSent(to.ID, err == nil && n.Status().Term == term)
 			})
 		})
 	}
@@ -101,17 +95,20 @@ func (n *Node) sendSnapshot(ctx context.Context, to Member) error {
 	}
 	defer snapshot.Close()
 	index := snapshot.Index()
-	head, err := ask(ctx, n, func() (core.Transfer, error) {
+	head, err := n.describe(ctx, to, index)
+	if err != nil {
+		return err
+	}
+	return n.streamSnapshot(ctx, &head, snapshot)
+}
+
+func (n *Node) describe(ctx context.Context, to Member, index uint64) (core.Transfer, error) {
+	return ask(ctx, n, func() (core.Transfer, error) {
 		if head, ok := n.core.Describe(to, index); ok {
 			return head, nil
 		}
 		return core.Transfer{}, errUnwanted
 	})
-	if err != nil {
-		return err
-	}
-	n.log.Info("sending a snapshot", "to", to, "index", index)
-	return n.streamSnapshot(ctx, &head, snapshot)
 }
 
 func (n *Node) streamSnapshot(ctx context.Context, head *core.Transfer, snapshot io.WriterTo) error {
@@ -123,9 +120,17 @@ func (n *Node) streamSnapshot(ctx context.Context, head *core.Transfer, snapshot
 	if w.pipe, err = snapshotStream.Open(ctx, n.net, head.To.Addr); err != nil {
 		return err
 	}
-	if err := w.exchange(&chunk{Head: head}); err != nil {
+	reply, err := w.exchange(&chunk{Head: head})
+	if err != nil {
 		return err
 	}
+	if held := reply.Held; held != nil && held.Index <= head.Base.Index {
+		if same, err := n.describe(ctx, head.To, held.Index); err == nil && same.Base.Position == *held {
+			_, err = w.exchange(&chunk{Head: &same, End: true})
+			return err
+		}
+	}
+	n.log.Info("sending a snapshot", "to", head.To, "index", head.Base.Index)
 	buffered := bufio.NewWriterSize(w, chunkBytes)
 	if _, err := snapshot.WriteTo(buffered); err != nil {
 		return err
@@ -133,20 +138,19 @@ func (n *Node) streamSnapshot(ctx context.Context, head *core.Transfer, snapshot
 	if err := buffered.Flush(); err != nil {
 		return err
 	}
-	return w.exchange(&chunk{End: true})
+	_, err = w.exchange(&chunk{End: true})
+	return err
 }
 
 type chunkWriter struct {
-	pipe     *rpc.Pipe[chunk, struct{}]
+	pipe     *rpc.Pipe[chunk, receipt]
 	patience *time.Timer
 }
 
-func (w chunkWriter) exchange(c *chunk) error {
+func (w chunkWriter) exchange(c *chunk) (*receipt, error) {
 	sendErr := w.pipe.Send(c)
-	if _, err := w.pipe.Recv(); err != nil {
-		return err
-	}
-	return sendErr
+	reply, err := w.pipe.Recv()
+	return reply, cmp.Or(err, sendErr)
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
@@ -158,72 +162,4 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 		w.patience.Reset(snapshotPatience)
 	}
 	return len(data), nil
-}
-
-func (n *Node) receiveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chunk]) error {
-	first, err := pipe.Recv()
-	if err != nil {
-		return err
-	}
-	s := &n.snapshots
-	if first.Head == nil || !s.receiving.TryLock() {
-		return errUnwanted
-	}
-	defer s.receiving.Unlock()
-	if wanted, err := ask(ctx, n, func() (bool, error) { return n.core.Wants(*first.Head), nil }); !wanted {
-		return errors.Join(errUnwanted, err)
-	}
-	if err := n.noteRoom(n.saveSnapshot(ctx, pipe)); err != nil {
-		return errors.Join(err, n.replica.Inbox.Clear())
-	}
-	// From here on the log may need the file, whatever becomes of the call.
-	taken, err := ask(context.WithoutCancel(ctx), n, func() (bool, error) { return n.core.Offer(*first.Head), nil })
-	if err == nil && !taken {
-		err = n.replica.Inbox.Clear()
-	}
-	if err != nil {
-		return err
-	}
-	return pipe.Send(&struct{}{})
-}
-
-// noteRoom passes on the outcome of saving or restoring a snapshot.
-func (n *Node) noteRoom(err error) error {
-	if volume.IsFull(err) {
-		n.cramped.Store(new(time.Now()))
-	} else if err == nil {
-		n.cramped.Store(nil)
-	}
-	return err
-}
-
-func (n *Node) saveSnapshot(ctx context.Context, pipe *rpc.Pipe[struct{}, chunk]) error {
-	if err := pipe.Send(&struct{}{}); err != nil {
-		return err
-	}
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(copyChunks(w, pipe)) }()
-	go func() {
-		select {
-		case <-n.stopped:
-			w.CloseWithError(ErrStopped)
-		case <-ctx.Done():
-		}
-	}()
-	return n.replica.Inbox.Save(r)
-}
-
-func copyChunks(w io.Writer, pipe *rpc.Pipe[struct{}, chunk]) error {
-	for {
-		c, err := pipe.Recv()
-		if errors.Is(err, io.EOF) {
-			return io.ErrUnexpectedEOF
-		} else if err != nil || c.End {
-			return err
-		}
-		if _, err := w.Write(c.Data); err != nil {
-			return err
-		}
-	}
 }
