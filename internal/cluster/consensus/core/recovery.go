@@ -303,7 +303,10 @@ func (c *Core) heardEnough() bool {
 			if len(c.silentSeeds()) > 0 || count(m.Learners, c.answered) < len(m.Learners) {
 				return false
 			}
-		case count(others, c.answered) == len(others), c.forgotNothing(m):
+		case c.forgotNothing(m):
+		case count(others, c.answered) == len(others):
+			// They may all be out of date, which only a node outside that membership can say.
+			needsGrace = needsGrace || has(m.Voters, c.Self.ID) && len(c.silentSeeds()) > 0
 		case !isQuorum(m.Voters, fenced):
 			return false
 		case has(m.Voters, c.Self.ID):

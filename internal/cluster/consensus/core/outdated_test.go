@@ -1,0 +1,65 @@
+package core
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
+)
+
+// amongFormerVoters is an old disk from when the voters were 1, 2 and 3. Node 2 was down when it lost its seat, and node 3 has an old disk too.
+func amongFormerVoters(t *testing.T) *bench {
+	former := voters(1, 2, 3)
+	b := start(t, former, "addr2", "addr3", "addr4", "addr5")
+	b.answer(2, 2, Position{2, 2}, former)
+	b.answer(3, 2, Position{2, 2}, former)
+	return b
+}
+
+func TestFormerVotersThatAnswerFirstDoNotEndRecovery(t *testing.T) {
+	b, present := amongFormerVoters(t), voters(1, 4, 5)
+	b.wait(probeTicks)
+	b.answer(4, 7, Position{7, 90}, present)
+	b.answer(5, 7, Position{7, 80}, present)
+	require.False(t, b.grants(5, 8, Position{7, 80}), "it may have confirmed entries that this log lacks")
+	require.True(t, b.grants(4, 8, Position{7, 90}))
+}
+
+// The three cannot tell this from a power cut after which two --join addresses stay unused.
+func TestFormerVotersThatReachNoPresentOneElectNobody(t *testing.T) {
+	b := amongFormerVoters(t)
+	b.wait(4 * graceTicks)
+	var broken error
+	if b.grants(2, 9, Position{2, 2}) {
+		broken = errors.New("it votes in a membership that has been replaced")
+	}
+	testkit.OpenBug(t, "K7", broken)
+}
+
+// besideASilentSeed is an only voter, as its disk and one other node say.
+func besideASilentSeed(t *testing.T) *bench {
+	b := start(t, voters(1), "addr1", "addr2", "addr3")
+	b.Receive(Abstention(Envelope{Probe: &Probe{Run: b.Seed, Via: "addr2"}}, voters(1).Voters))
+	b.wait(4 * graceTicks)
+	return b
+}
+
+func TestAWitnessThatWasCutOffLetsNoOldOnlyVoterLead(t *testing.T) {
+	b := besideASilentSeed(t)
+	require.Zero(t, b.Leading())
+	b.answer(3, 7, Position{7, 90}, voters(1, 3))
+	require.True(t, b.grants(3, 8, Position{7, 90}))
+}
+
+// It has heard just the same as in the test above.
+func TestAnOnlyVoterStartsBesideAnUnusedAddress(t *testing.T) {
+	b := besideASilentSeed(t)
+	var broken error
+	if b.Leading() == 0 {
+		require.Equal(t, "an answer from addr3", b.Status().Waiting)
+		broken = errors.New("it waits for an address that no node has")
+	}
+	testkit.OpenBug(t, "K31", broken)
+}
