@@ -85,13 +85,13 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 		lost, _ := errors.AsType[model.LostError](err)
 		request.Problem, request.Lost = "", lost.SeqRange
 		switch {
+		case !busy: // an ask that fails says nothing of the work, which there may be none of
+			pause = idlePause
 		case err != nil && !errors.Is(err, control.ErrTaskOver) && ctx.Err() == nil:
 			request.Problem, pause = err.Error(), failurePauses.Next(pause)
 			complaints.Do(func() { r.Log.Warn(name+" failed, and will be tried again", "problem", err) })
-		case busy:
-			pause = 0
 		default:
-			pause = idlePause
+			pause = 0
 		}
 	}
 }
