@@ -23,6 +23,19 @@ func (n *Node) history() model.Seq {
 	return history
 }
 
+func (n *Node) expiredForAll() model.Seq {
+	reply, _ := n.control.LastReply()
+	if reply.Shortened {
+		return 0
+	}
+	return reply.Bounds.Trimmed
+}
+
+func (n *Node) isAway(id model.NodeID) bool {
+	member, found := n.control.View().Node(id)
+	return found && member.Down
+}
+
 // noteJump takes a rival's too: a node that has run beside one was not lost, and need not give way to it.
 func (n *Node) noteJump(next model.Seq) {
 	if err := n.dir.Update(func(r *datadir.Record) { r.Jumped = max(r.Jumped, next) }); err != nil {
@@ -46,7 +59,7 @@ func (n *Node) awaitLaterHistory(ctx context.Context) {
 	current := func(p founding.Peer) bool {
 		return p.Kind == founding.Current || p.Kind == founding.Unstated && p.ID != 0
 	}
-	for answer := range n.archive.AskLater(ctx, n.dir.Record().Jumped) {
+	for answer := range n.archive.AskLater(ctx, n.self.ID, n.dir.Record().Jumped) {
 		if peers, _, _ := n.askPeers(ctx, false); slices.ContainsFunc(peers, current) { // the voters then judge its state
 			return
 		}

@@ -23,6 +23,9 @@ const stampInterval = time.Minute
 // listTimeout is ample for the objects of a week.
 const listTimeout = 30 * time.Second
 
+const unlistedReason = "this node was restored, and waits to read the highest seq from its --archive: see the log for why it cannot " +
+	"or, if the bucket is lost for good, run driftwood cluster skip-recovery --yes here"
+
 // entrance is where a node waits until it may start its sequencer.
 type entrance struct {
 	sync.Mutex
@@ -114,9 +117,18 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 		peers, seen, stores := n.askPeers(ctx, own.Kind == founding.Restored)
 		step, reason := founding.Decide(self, peers)
 		e.Lock()
-		if step == founding.WaitForSilent && e.skip {
-			step, reason = founding.Found, ""
+		skip := e.skip
+		e.Unlock()
+		if step == founding.Found || step == founding.WaitForSilent && skip {
+			archived, err := n.highestArchived(ctx)
+			if step, reason, seen = founding.Found, "", max(seen, archived); err != nil && !skip {
+				step, reason = founding.WaitForSilent, unlistedReason
+			}
+			if err != nil && (skip || logged != reason) {
+				n.Log.Warn("cannot look for the highest seq in the archive", "problem", err)
+			}
 		}
+		e.Lock()
 		e.step, e.reason = step, reason
 		e.Unlock()
 		switch {
@@ -124,7 +136,6 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 		case step == founding.Start:
 			return false, nil
 		case step == founding.Found:
-			seen = max(seen, n.highestArchived(ctx))
 			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
 		case step == founding.Yield:
 			return false, n.yield(reason)
@@ -187,20 +198,14 @@ func (n *Node) highestSeen() model.Seq {
 	return seen
 }
 
-// highestArchived is highestSeen for the bucket. One that is down must not keep a restore from going on.
-func (n *Node) highestArchived(ctx context.Context) (seen model.Seq) {
+// highestArchived is highestSeen for the bucket.
+func (n *Node) highestArchived(ctx context.Context) (model.Seq, error) {
 	if n.archive == nil {
-		return 0
+		return 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	for object, err := range n.archive.List(ctx) {
-		if err != nil {
-			n.Log.Warn("cannot look for the highest seq in the archive", "problem", err)
-		}
-		seen = max(seen, object.Last)
-	}
-	return max(seen, n.archive.LastHistory(ctx))
+	return n.archive.HighestSeq(ctx)
 }
 
 func (n *Node) yield(reason string) error {

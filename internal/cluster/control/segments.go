@@ -43,6 +43,8 @@ type Orphans struct {
 	Short int64 `cbor:",omitempty"`
 	// Recent are all the archive's objects of the last hour, named or not.
 	Recent []Written `cbor:",omitempty"`
+	// Listed has the sizes of all the archive's objects, if there are runs.
+	Listed map[model.ExtentID]uint32 `cbor:",omitempty"`
 }
 
 // Written is an object, and its time by the bucket's clock.

@@ -108,7 +108,7 @@ var ErrNotAlone = errors.New("another relay may use the archive")
 
 // Delete removes a segment's object, if it has one, or gives ErrNotAlone.
 func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
-	if !a.Lease.Alone() {
+	if !a.Lease.allows(s) {
 		return ErrNotAlone
 	}
 	return a.Bucket.Delete(ctx, a.name(s))

@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/bucket"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -21,27 +23,43 @@ const (
 // answerChanges are more than nodes that ask at the same time make.
 const answerChanges = 3
 
-// LastHistory returns the history that the lease names, or 0. It hardly waits, since a bucket that is down must not keep a node from starting.
-func (a *Archive) LastHistory(ctx context.Context) model.Seq {
-	ctx, cancel := context.WithTimeout(ctx, lookInterval)
-	defer cancel()
-	if _, err := a.readMarker(ctx); err != nil { // the prefix may be another cluster's
-		return 0
+// lastHistory returns the history that the lease names, or 0.
+func (a *Archive) lastHistory(ctx context.Context) (model.Seq, error) {
+	if _, err := a.readMarker(ctx); errors.Is(err, bucket.ErrNotFound) {
+		return 0, nil
+	} else if err != nil { // the prefix may be another cluster's
+		return 0, err
 	}
-	c, _ := a.readClaim(ctx)
-	return c.History
+	c, err := a.readClaim(ctx)
+	return c.History, err
+}
+
+// HighestSeq is the highest of which the archive shows a trace. After an error it may have a higher one.
+func (a *Archive) HighestSeq(ctx context.Context) (model.Seq, error) {
+	seen, unread := a.lastHistory(ctx)
+	for object, err := range a.List(ctx) {
+		if errors.Is(err, bucket.ErrDenied) { // keys that may only get
+			return seen, unread
+		} else if err != nil {
+			return seen, err
+		}
+		seen = max(seen, object.Last)
+	}
+	return seen, unread
 }
 
 // AskLater yields an answer every few seconds, for as long as a history that began after a jump may run.
 // Only a caller that goes on asks it, and that history then deletes nothing.
-func (a *Archive) AskLater(ctx context.Context, jumped model.Seq) iter.Seq[Answer] {
+func (a *Archive) AskLater(ctx context.Context, self model.NodeID, jumped model.Seq) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
-		if a.LastHistory(ctx) <= jumped {
+		look, cancel := context.WithTimeout(ctx, lookInterval) // a bucket that is down must not keep a node from starting
+		defer cancel()
+		if history, _ := a.lastHistory(look); history <= jumped {
 			return
 		}
 		var last claim
 		for rest, changes, answer := 0, -1, Awaited; (rest < restLooks || answer == Runs) && yield(answer); {
-			switch c, err := a.ask(ctx); {
+			switch c, err := a.ask(ctx, self); {
 			case err != nil:
 			case c == last || c.History == 0:
 				rest++
@@ -57,12 +75,12 @@ func (a *Archive) AskLater(ctx context.Context, jumped model.Seq) iter.Seq[Answe
 	}
 }
 
-func (a *Archive) ask(ctx context.Context) (claim, error) {
+func (a *Archive) ask(ctx context.Context, self model.NodeID) (claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	c, err := a.readClaim(ctx)
-	if err == nil && c.History != 0 && !c.Asks {
-		_ = a.writeClaim(ctx, claim{History: c.History, Asks: true}) // the next look tries again
+	if err == nil && c.History != 0 && c.Asker == 0 {
+		_ = a.writeClaim(ctx, claim{History: c.History, Asker: self}) // the next look tries again
 	}
 	return c, err
 }

@@ -22,7 +22,8 @@ const (
 	lookInterval = 2 * time.Second
 	// restLooks that find no change give every other history the time to answer.
 	restLooks = 8
-	// unheldLooks is for a lease that cannot be written. A bucket that is full must still get room back.
+	// unheldLooks is for a lease that cannot be written. A bucket that is full must get room back, but only by what has expired for all:
+	// a rival that cannot write either gives no sign.
 	unheldLooks = 150
 	// rivalChanges without a rest are more than the stores of one history make when they take the lease.
 	rivalChanges = 6
@@ -33,8 +34,8 @@ const (
 // claim is what the lease says. The zero value stands for one that is missing or cannot be parsed.
 type claim struct {
 	History model.Seq `json:"history,string"`
-	// Asks is set by a node that wants to know whether that history runs.
-	Asks bool `json:"asks,omitempty"`
+	// Asker is a node that wants to know whether that history runs.
+	Asker model.NodeID `json:"asker,string,omitempty"`
 	// Retaken tells the writer's fellow stores of the claim that it replaced, which they may not have seen.
 	Retaken bool   `json:"retaken,omitempty"`
 	Draw    uint64 `json:"draw,string"`
@@ -63,14 +64,14 @@ type tenure struct {
 	looked, rivalAt time.Time
 }
 
-// see takes a look at the lease, and reports whether it must be written.
-func (t *tenure) see(c claim, history model.Seq, now time.Time) (write bool) {
+// see takes a look at the lease, and reports whether it must be written. A member's question is no sign of a rival.
+func (t *tenure) see(c claim, byMember bool, history model.Seq, now time.Time) (write bool) {
 	if history != t.history {
 		*t = tenure{history: history, rivalAt: t.rivalAt}
 	}
-	held := c.History == history && !c.Asks
+	held := c.History == history && c.Asker == 0
 	changed := c != t.last && c.History != 0
-	if changed && (!held || c.Retaken) {
+	if changed && !byMember && (!held || c.Retaken) {
 		if t.changes++; t.changes >= rivalChanges {
 			t.rivalAt = now
 		}
@@ -86,9 +87,9 @@ func (t *tenure) see(c claim, history model.Seq, now time.Time) (write bool) {
 
 func (t *tenure) hasRival(now time.Time) bool { return now.Sub(t.rivalAt) < RivalTime }
 
-func (t *tenure) alone(now time.Time) bool {
+func (t *tenure) alone(expired bool, now time.Time) bool {
 	fresh := now.Sub(t.looked) < lookInterval+watchTimeout
-	return fresh && !t.hasRival(now) && (t.held && t.rest >= restLooks || t.rest >= unheldLooks)
+	return fresh && !t.hasRival(now) && (t.held && t.rest >= restLooks || expired && t.rest >= unheldLooks)
 }
 
 // Lease says whether a store may delete in the archive. It is safe for concurrent use.
@@ -97,24 +98,34 @@ type Lease struct {
 	History func() model.Seq
 	// Met is given each history that the lease names, or is about to.
 	Met func(model.Seq)
+	// Expired is the last seq that has left the window, or 0 if a copy with an earlier retention may still need that.
+	Expired func() model.Seq
+	// Away reports whether a node is a member that is down. One that has missed a jump, and reaches only the bucket, asks too.
+	Away func(model.NodeID) bool
 
 	mu sync.Mutex
 	tenure
-	unread error // why the last look failed
+	fault error // why the last look failed
 }
 
-// Unread says why the lease cannot be read, if that keeps the store from deleting. The lease may be nil.
-func (l *Lease) Unread() error {
-	if l.Alone() {
+// Fault says why the lease cannot be read or written, if that keeps the store from deleting. The lease may be nil.
+func (l *Lease) Fault() error {
+	if l == nil || l.is(func(t *tenure, now time.Time) bool { return t.alone(false, now) }) {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.unread
+	return l.fault
 }
 
-// Alone reports whether no other history runs. Without a lease none is looked for.
-func (l *Lease) Alone() bool { return l == nil || l.is((*tenure).alone) }
+// allows reports whether no other history is thought to need a segment. Without a lease none is looked for.
+func (l *Lease) allows(s *model.Segment) bool {
+	if l == nil {
+		return true
+	}
+	expired := cmp.Or(s.FileLast, s.Last) <= l.Expired()
+	return l.is(func(t *tenure, now time.Time) bool { return t.alone(expired, now) })
+}
 
 // HasRival reports whether another history has lately been seen to run. The lease may be nil.
 func (l *Lease) HasRival() bool { return l != nil && l.is((*tenure).hasRival) }
@@ -130,25 +141,32 @@ func (a *Archive) KeepLease(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		pause = retryInterval
 		if history := a.Lease.History(); history != 0 && a.Access().ID != 0 {
-			a.lookAtLease(ctx, history)
+			err := a.lookAtLease(ctx, history)
+			a.Lease.mu.Lock()
+			a.Lease.fault = err
+			a.Lease.mu.Unlock()
 			pause = lookInterval
 		}
 	}
 }
 
-func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) {
+func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) error {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	c, err := a.readClaim(ctx)
-	a.Lease.mu.Lock()
-	a.Lease.unread = err
-	write := err == nil && a.Lease.see(c, history, time.Now())
-	a.Lease.mu.Unlock()
 	if err != nil {
-		return // it counts for nothing
+		return err // it counts for nothing
 	}
+	byMember := c.Asker != 0 && a.Lease.Away(c.Asker)
+	a.Lease.mu.Lock()
+	write := a.Lease.see(c, byMember, history, time.Now())
+	a.Lease.mu.Unlock()
 	a.Lease.Met(max(c.History, history)) // first, or a restart could take its own claim for a later one
-	if write && a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0}) != nil && c.History != 0 {
+	if !write {
+		return nil
+	}
+	if err = a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0 && !byMember}); err != nil && c.History != 0 {
 		_ = a.Bucket.Delete(ctx, leaseName) // a history that can write answers that too
 	}
+	return err
 }

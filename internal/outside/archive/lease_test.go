@@ -16,6 +16,8 @@ import (
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
+const trimmed, absentMember = 100, 7
+
 // shelf is a bucket that takes a while to answer.
 type shelf struct {
 	Bucket
@@ -44,7 +46,8 @@ func (s shelf) Put(_ context.Context, name string, data []byte) error {
 func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(name); return nil }
 
 func (s shelf) open(history model.Seq) *Archive {
-	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {}}}
+	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {},
+		Expired: func() model.Seq { return trimmed }, Away: func(id model.NodeID) bool { return id == absentMember }}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
 	s.objects.Store(markerName, a.marker(1, 0))
 	return a
@@ -64,7 +67,9 @@ func (s shelf) run(t *testing.T, history model.Seq, count int, random *rand.Rand
 	return stores, cancel
 }
 
-func mayDelete(a *Archive) bool { return a.Delete(context.Background(), &model.Segment{}) == nil }
+func mayDelete(a *Archive) bool {
+	return a.Delete(context.Background(), &model.Segment{Last: trimmed}) == nil
+}
 
 func requireNoneDeletes(t *testing.T, span time.Duration, stores ...*Archive) {
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
@@ -113,6 +118,36 @@ func TestAFullBucketGetsRoomBackUnlessAnotherHistoryAnswers(t *testing.T) {
 	})
 }
 
+func TestTwoHistoriesThatCannotWriteTheLeaseDeleteOnlyWhatHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := shelf{objects: new(sync.Map), full: true}, rand.New(rand.NewPCG(1, 0))
+		original, _ := s.run(t, 10, 1, random)
+		copies, _ := s.run(t, 20, 1, random)
+		time.Sleep(10 * time.Minute)
+		for _, a := range append(original, copies...) {
+			require.ErrorIs(t, a.Delete(t.Context(), &model.Segment{Last: trimmed + 1}), ErrNotAlone)
+			require.True(t, mayDelete(a))
+		}
+	})
+}
+
+func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
+	for asker, rivals := range map[model.NodeID]int{absentMember: 0, absentMember + 1: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			s := shelf{objects: new(sync.Map)}
+			stores, _ := s.run(t, 20, 3, rand.New(rand.NewPCG(1, 0)))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for range s.open(0).AskLater(ctx, asker, 10) {
+				require.Zero(t, model.Count(stores, mayDelete))
+			}
+			time.Sleep(25 * time.Second)
+			require.Equal(t, rivals, model.Count(stores, func(a *Archive) bool { return a.Access().Rival }))
+			require.Equal(t, len(stores)-rivals, model.Count(stores, mayDelete))
+		})
+	}
+}
+
 func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := shelf{objects: new(sync.Map)}
@@ -123,7 +158,7 @@ func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 			var nodes sync.WaitGroup
 			for i := range last {
 				nodes.Go(func() {
-					for answer := range s.open(0).AskLater(ctx, jumped) {
+					for answer := range s.open(0).AskLater(ctx, model.NodeID(1+i), jumped) {
 						last[i] = answer
 					}
 					waiting[i] = ctx.Err() != nil

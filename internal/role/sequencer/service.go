@@ -177,7 +177,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses = *o.witnesses.Load()
-		beatReply.RetentionWarning = retentionWarning(summary)
+		beatReply.RetentionWarning, beatReply.Shortened = retentionWarning(summary), summary.Now < summary.ShortenedUntil
 		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()
 	}

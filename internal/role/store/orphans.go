@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -14,6 +15,25 @@ import (
 
 // orphans describes the copies that the last plan released, and that could be read. One that is no segment has no runs.
 type orphans map[model.ExtentID][]model.Segment
+
+// arrivalPlans outlast a pause of the program that copies a file in.
+const arrivalPlans = 20
+
+// noteArrivals takes the files that have changed since the last plan. What is known of them is out of date.
+func (s *Store) noteArrivals(changed []model.ExtentID) {
+	earlier := s.arriving
+	s.arriving = map[model.ExtentID]int{}
+	for id, plans := range earlier {
+		if plans > 1 {
+			s.arriving[id] = plans - 1
+		}
+		delete(s.orphans, id)
+	}
+	for _, id := range changed {
+		s.arriving[id] = arrivalPlans
+		delete(s.orphans, id)
+	}
+}
 
 // withoutOrphans returns the released copies that may be deleted. Only the leader can tell: a state that
 // was put back does not know the files that were written since, and may have no other copy of their events.
@@ -32,6 +52,8 @@ func (s *Store) withoutOrphans(ctx context.Context, released []model.ExtentID) (
 			runs, err = s.describe(id, copies[id])
 		}
 		switch corrupt := errors.Is(err, segment.ErrCorrupt); {
+		case err != nil && s.arriving[id] > 0:
+			file.Problem = fmt.Sprintf("file %d is still being copied in", id)
 		case err == nil || corrupt && !copies[id].Damaged:
 			s.orphans[id], offer.Runs = runs, append(offer.Runs, runs...)
 		case corrupt || errors.Is(err, extent.ErrNoRecord):

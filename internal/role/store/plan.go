@@ -29,7 +29,7 @@ func (s *Store) followPlans(ctx context.Context) {
 
 // FollowPlan reports to the sequencer once. It deletes what the answer releases, and queues what is to be mended.
 func (s *Store) FollowPlan(ctx context.Context) error {
-	s.disk.Recount()
+	s.noteArrivals(s.disk.Recount())
 	before := Review(s.Self, s.plan, s.disk.Copies())
 	report := before.Report
 	report.Salvaged, report.Tight = s.salvages.report(before.Mend), s.Usage().Tight

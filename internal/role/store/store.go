@@ -55,7 +55,8 @@ type Store struct {
 	plan                      *control.StorePlan                // used only by FollowPlan, as are the orphans
 	published                 atomic.Pointer[control.StorePlan] // the same, for the others
 	orphans                   orphans
-	offered                   bool // the leader may have a list of them
+	arriving                  map[model.ExtentID]int // for how many more plans a file may still be being put back
+	offered                   bool                   // the leader may have a list of them
 	orphanBytes               atomic.Int64
 	losses                    losses
 	salvages                  salvages

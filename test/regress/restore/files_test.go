@@ -51,6 +51,31 @@ func TestASegmentThatCannotBeReadAfterARestoreIsKept(t *testing.T) {
 	w.requireGoesOn(saved)
 }
 
+func TestASegmentThatIsPutBackSlowlyAfterARestoreIsUsed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	n := w.nodes[0]
+	saved, backup := w.backUpExtents(allRewritten)
+	w.goBack(n, backup)
+	path := w.files(n)[0]
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	w.start(n)
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Window.Lost.Last > 0 })
+
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Write(whole[:1])
+	require.NoError(t, err)
+	w.awaitStatus(n, hasUnknown)
+	_, err = file.Write(whole[1:])
+	require.NoError(t, err)
+	w.awaitStatus(n, allRewritten)
+	w.requireGoesOn(saved)
+}
+
 func TestWrongAnswersOfTheBucketAfterARestoreDeleteNothing(t *testing.T) {
 	t.Parallel()
 	server := fakebucket.Start(t)

@@ -54,6 +54,35 @@ func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
 	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
 }
 
+func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
+	t.Parallel()
+	for name, rewrite := range map[string]string{"archived": quickRewrite, "in extents": "DRIFTWOOD_REWRITE_AFTER=8s"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := fakebucket.Start(t)
+			w := newWorld(t, 1, append(archiveEnv(server), rewrite)...).found()
+			original := w.nodes[0]
+			saved := w.flow(original)
+			if rewrite == quickRewrite {
+				w.awaitFiles(allArchived)
+			}
+			twin, own := w.snapshot(original), len(w.objects(server))
+			twin.Env = append(twin.Env, quickRewrite)
+			w.stop(original)
+			server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return r.Method == http.MethodDelete })) // as the lease would
+			w.start(twin)
+			harness.AwaitHealth(t, twin)
+			twin.Do(t, "accounts", "redact", w.account.DID, "--yes", "--no-wait")
+			w.awaitStatus(twin, func(wire.Cluster) bool { return len(w.objects(server)) > own })
+			twin.Kill()
+
+			w.start(original)
+			w.awaitStatus(original, func(c wire.Cluster) bool { return hasUnknown(c) && allArchived(c) })
+			w.requireGoesOn(saved)
+		})
+	}
+}
+
 func TestAnOlderCopyThatIsToldToGoOnDeletesNothingOfABusyOriginals(t *testing.T) {
 	t.Parallel()
 	server := fakebucket.Start(t)

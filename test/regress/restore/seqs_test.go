@@ -4,6 +4,7 @@ package restore
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"testing"
 
@@ -30,7 +31,7 @@ func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
 }
 
 // goBackInANewFolder returns the last seq of a relay that was given a first seq after its backup, and the next after a restore.
-func (w *world) goBackInANewFolder(settled func(wire.Cluster) bool) (lost, next int64) {
+func (w *world) goBackInANewFolder(settled func(wire.Cluster) bool, start func(...*harness.Node)) (lost, next int64) {
 	n := w.found().nodes[0]
 	w.flow(n)
 	w.awaitStatus(n, settled)
@@ -42,21 +43,46 @@ func (w *world) goBackInANewFolder(settled func(wire.Cluster) bool) (lost, next 
 	w.stop(n)
 	require.NoError(w.t, os.RemoveAll(n.Data))
 	require.NoError(w.t, w.restore(n, backup))
-	w.start(n)
+	start(n)
 	return lost, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head + 1
 }
 
 func TestARestoreJumpsAboveEverySeqInTheBucket(t *testing.T) {
 	t.Parallel()
-	lost, next := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).goBackInANewFolder(allArchived)
+	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...)
+	lost, next := w.goBackInANewFolder(allArchived, w.start)
 	require.Greater(t, next, lost)
+}
+
+func TestARestoreWaitsForABucketThatIsDown(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...)
+	startInOutage := func(nodes ...*harness.Node) {
+		server.SetFault(fakebucket.Refuse(http.StatusForbidden, "InvalidAccessKeyId"))
+		w.start(nodes...)
+		nodes[0].AwaitOutput(t, "cannot look for the highest seq")
+	}
+	lost, next := w.goBackInANewFolder(allArchived, func(nodes ...*harness.Node) {
+		startInOutage(nodes...)
+		server.SetFault(nil)
+	})
+	require.Greater(t, next, lost)
+
+	n := w.nodes[0]
+	w.goBack(n, w.backup())
+	startInOutage(n)
+	w.awaitWaiting(n, "waits to read the highest seq")
+	n.Do(t, "cluster", "skip-recovery", "--yes")
+	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Head > next })
 }
 
 // Neither a folder nor a bucket has a trace of the first seq.
 func TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if lost, next := newWorld(t, 1).goBackInANewFolder(allRewritten); next <= lost {
+	w := newWorld(t, 1)
+	if lost, next := w.goBackInANewFolder(allRewritten, w.start); next <= lost {
 		broken = fmt.Errorf("seq %d follows %d", next, lost)
 	}
 	testkit.OpenBug(t, "K22", broken)

@@ -74,6 +74,7 @@ func (l *Leader) PlanStore(_ context.Context, r *control.StoreReport) (*control.
 	}
 	l.noteDropped(r)
 	next, takenBack := l.plans.Answer(l.State, r)
+	l.reviewStandby()
 	workspace := l.Stores().Workspace
 	for _, d := range summary.Drafts {
 		if Urgent(summary, &d, workspace) {

@@ -94,6 +94,9 @@ func (l *Leader) storesOf(segments ...model.Segment) map[model.ExtentID][]model.
 
 // FinishTask answers control.FinishTask.
 func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*control.None, error) {
+	if outcome.Uploaded != nil {
+		l.orphans.noteArchived(l.State, outcome.Uploaded.ID)
+	}
 	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
 		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
 		if outcome.Uploaded != nil && l.State.Summary().View.Reached(model.Version5) {

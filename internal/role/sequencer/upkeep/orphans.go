@@ -21,6 +21,10 @@ type Orphans struct {
 	offers map[model.NodeID][]model.Segment // the archive's are at 0
 	spared map[model.NodeID][]control.OrphanFile
 	rival  bool // writes to the archive
+
+	standby  []model.Segment           // the archive's runs that are not read yet
+	listed   map[model.ExtentID]uint32 // the sizes of the archive's objects
+	uploaded map[model.ExtentID]bool
 }
 
 // Offer replaces what a store or the archive has, and returns the files that it must keep, in rising order.
@@ -28,16 +32,23 @@ type Orphans struct {
 func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep []model.ExtentID) {
 	summary := s.Summary()
 	bounds := summary.Bounds
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if offered.Store == 0 {
+		o.listed, o.standby = offered.Listed, nil
+	}
 	var wanted []model.Segment
 	for _, run := range offered.Runs {
-		// A jump raises the ids as well. This state itself issued any later one, and has given it up.
-		if !slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return run.ID <= model.ExtentID(j.Next) }) {
-			continue
-		}
 		run.Last, run.Archived = bounds.BeforeJumps(min(run.Last, bounds.Head)), offered.Store == 0
-		if needed(s, &bounds, &run) {
-			wanted, keep = append(wanted, run), append(keep, run.ID)
+		switch {
+		case !isBeforeAJump(&bounds, run.ID) || !needed(s, &bounds, &run) || run.Archived && o.isSpare(s, &run):
+			continue
+		case run.Archived && !slices.ContainsFunc(o.offers[0], func(read model.Segment) bool { return read.ID == run.ID && read.After == run.After }):
+			o.standby = append(o.standby, run)
+		default:
+			wanted = append(wanted, run)
 		}
+		keep = append(keep, run.ID)
 	}
 	slices.Sort(keep)
 	spared := spare(summary, offered, keep, erasing)
@@ -49,8 +60,6 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 		keep = append(keep, file.ID)
 	}
 	slices.Sort(keep)
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	if o.offers == nil {
 		o.offers, o.spared = map[model.NodeID][]model.Segment{}, map[model.NodeID][]control.OrphanFile{}
 	}
@@ -62,6 +71,11 @@ func (o *Orphans) Offer(s State, offered *control.Orphans, erasing uint64) (keep
 		delete(o.offers, offered.Store)
 	}
 	return slices.Compact(keep)
+}
+
+// isBeforeAJump is false for an id that this state has issued since its last, as a jump raises the ids too.
+func isBeforeAJump(bounds *control.Bounds, id model.ExtentID) bool {
+	return slices.ContainsFunc(bounds.Jumps, func(j model.Jump) bool { return id <= model.ExtentID(j.Next) })
 }
 
 // needed reports whether the window has some of a run's events only in an older form.
@@ -87,7 +101,7 @@ func replacing(drafts []state.Draft, id model.ExtentID) bool {
 }
 
 // Find returns the orphan from which to read the first event above after, if there is one, and its stores.
-func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores []model.NodeID) {
+func (o *Orphans) Find(s State, after model.Seq) (best *model.Segment, stores []model.NodeID) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	if len(o.offers) == 0 {
@@ -95,29 +109,32 @@ func (o *Orphans) Find(s State, after model.Seq) (newest *model.Segment, stores 
 	}
 	summary := s.Summary()
 	after = summary.Bounds.PastJumps(after)
+	own := segmentAfter(s, after).ID
 	for holder, runs := range o.offers {
 		if n, member := summary.View.Node(holder); holder != 0 && (!member || n.Down) {
 			continue
 		}
 		for _, run := range runs {
-			if run.After > after || run.Last <= after || (newest != nil && run.ID < newest.ID) {
-				continue
-			}
-			if newest == nil || run.ID > newest.ID {
-				newest, stores = &run, nil
-			}
-			if holder != 0 {
-				newest.Archived, stores = false, append(stores, holder)
+			switch {
+			case run.After > after || run.Last <= after || run.ID <= own:
+			case best == nil || isBetter(&run, best):
+				if best, stores = &run, nil; holder != 0 {
+					stores = []model.NodeID{holder}
+				}
+			case run.ID == best.ID && holder != 0:
+				stores = append(stores, holder)
 			}
 		}
 	}
-	for segment := range s.SegmentsAbove(after) {
-		if newest != nil && segment.ID >= newest.ID {
-			return nil, nil
-		}
-		break
+	return best, stores
+}
+
+// isBetter puts the stores' newest first, and then the archive's oldest: an erasure that was this relay's has left no older one.
+func isBetter(run, other *model.Segment) bool {
+	if run.Archived != other.Archived {
+		return other.Archived
 	}
-	return newest, stores
+	return run.Archived && run.ID < other.ID || !run.Archived && run.ID > other.ID
 }
 
 // Outdated returns a segment that must be written again from an orphan, or nil.
@@ -146,6 +163,7 @@ func (l *Leader) OfferOrphans(_ context.Context, offered *control.Orphans) (*[]m
 		erasing = l.erasure.target.Made
 	}
 	l.mu.Unlock()
+	defer l.reviewStandby()
 	return new(l.orphans.Offer(l.State, offered, erasing)), nil
 }
 

@@ -89,7 +89,7 @@ func (o *Orphans) Unknown(view *model.View) (unknown control.UnknownFiles) {
 func (o *Orphans) unsettled(summary *state.Summary) bool {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return len(o.offers[0]) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
+	return len(o.offers[0])+len(o.standby) > 0 || slices.ContainsFunc(o.spared[0], func(file control.OrphanFile) bool {
 		return file.Problem != "" || file.Damaged && awaitsOrphans(&summary.Bounds, file.ID)
 	})
 }

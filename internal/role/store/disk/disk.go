@@ -126,8 +126,8 @@ func (d *Disk) Copies() map[model.ExtentID]Copy {
 }
 
 // Recount marks the copies whose files have vanished or shrunk, which a scrub can take days to reach,
-// and takes up those that were put back. It must not run beside Remove.
-func (d *Disk) Recount() {
+// and takes up those that were put back. It returns those that another program has changed, and must not run beside Remove.
+func (d *Disk) Recount() (changed []model.ExtentID) {
 	copies := d.Copies()
 	ids, _ := d.list() // the next call tries again
 	for _, id := range ids {
@@ -136,20 +136,22 @@ func (d *Disk) Recount() {
 		}
 	}
 	for id, known := range copies {
-		if size, err := d.fileSize(id); err == nil && size != known.Size {
-			d.noteSize(id, known.Size, size)
+		if size, err := d.fileSize(id); err == nil && size != known.Size && d.noteSize(id, known.Size, size) {
+			changed = append(changed, id)
 		}
 	}
+	return changed
 }
 
-func (d *Disk) noteSize(id model.ExtentID, before, size uint32) {
+func (d *Disk) noteSize(id model.ExtentID, before, size uint32) (changed bool) {
 	e, _ := d.ensure(id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if shrunk := size < before; shrunk || !e.growing() && e.Size == before {
 		d.resize(e, size)
-		e.Damaged, e.Sound = e.Damaged || shrunk, 0
+		e.Damaged, e.Sound, changed = e.Damaged || shrunk, 0, true
 	}
+	return changed
 }
 
 // Remove deletes a copy. Whoever is still writing it gets an error.

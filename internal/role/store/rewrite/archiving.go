@@ -63,23 +63,29 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	}
 	var keep []model.ExtentID
 	if sweep.Through == control.NoEnd { // any other meets only expired events
-		if keep, err = r.offerOrphans(ctx, garbage, recent); err != nil {
+		if keep, err = r.offerOrphans(ctx, garbage, objects, recent); err != nil {
 			return err
 		}
 	}
 	sweep.Unfinished = len(keep) > 0 && !r.Control.View().Reached(model.Version5) // from then on the leader knows why it keeps them
 	deletes, deleting := errgroup.WithContext(ctx)
 	deletes.SetLimit(bucket.Parallel)
+	var held atomic.Bool // the lease may allow some and not others
 	for _, object := range garbage {
 		if _, kept := slices.BinarySearch(keep, object.ID); !kept {
-			deletes.Go(func() error { return r.Archive.Delete(deleting, &object) })
+			deletes.Go(func() error {
+				if err := r.Archive.Delete(deleting, &object); !errors.Is(err, archive.ErrNotAlone) {
+					return err
+				}
+				held.Store(true)
+				return nil
+			})
 		}
 	}
-	if err := deletes.Wait(); errors.Is(err, archive.ErrNotAlone) {
-		sweep.Unfinished = true
-	} else if err != nil {
+	if err := deletes.Wait(); err != nil {
 		return err
 	}
+	sweep.Unfinished = sweep.Unfinished || held.Load()
 	var unasked error
 	err = r.Archive.Purge(ctx, sweep.Through, func(deleted []model.Segment) (unused []model.Segment, _ error) {
 		unused, unasked = r.unused(ctx, deleted)
@@ -95,10 +101,10 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	if err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep)); errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
 		sweep.Unfinished, err = true, nil
 	}
-	if unread := r.Archive.Lease.Unread(); sweep.Unfinished && errors.Is(unread, bucket.ErrDenied) {
-		sweep.Kept = "nothing is deleted from the bucket until the stores may get and put their lease: " + unread.Error()
+	if fault := r.Archive.Lease.Fault(); sweep.Unfinished && errors.Is(fault, bucket.ErrDenied) {
+		sweep.Kept = "nothing is deleted from the bucket until the stores may get and put their lease: " + fault.Error()
 	} else if sweep.Unfinished && err == nil {
-		err = unread
+		err = fault
 	}
 	return err
 }
@@ -142,7 +148,7 @@ func (r *Rewriter) unused(ctx context.Context, objects []model.Segment) (garbage
 	return garbage, nil
 }
 
-func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment, recent []control.Written) (keep []model.ExtentID, err error) {
+func (r *Rewriter) offerOrphans(ctx context.Context, objects, all []model.Segment, recent []control.Written) (keep []model.ExtentID, err error) {
 	runs, files := make([][]model.Segment, len(objects)), make([]control.OrphanFile, len(objects))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(bucket.Parallel)
@@ -155,7 +161,14 @@ func (r *Rewriter) offerOrphans(ctx context.Context, objects []model.Segment, re
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, &control.Orphans{Runs: slices.Concat(runs...), Files: files, Recent: recent})
+	offer := &control.Orphans{Runs: slices.Concat(runs...), Files: files, Recent: recent}
+	if len(offer.Runs) > 0 {
+		offer.Listed = map[model.ExtentID]uint32{}
+		for _, object := range all {
+			offer.Listed[object.ID] = object.Size
+		}
+	}
+	kept, err := control.CallOrGiveUp(ctx, r.Control, control.OfferOrphans, offer)
 	if err != nil {
 		return nil, err
 	}
