@@ -32,18 +32,22 @@ const (
 	echoTimeout = 2 * time.Second
 )
 
-// neighbours returns the nodes on either side of self, in the ring of all members.
-func neighbours(self model.NodeID, view *model.View) (peers []model.Node) {
+// neighbours returns the nodes on either side of self, in the ring of some members.
+func neighbours(self model.NodeID, view *model.View, among func(model.Node) bool) (peers []model.Node) {
 	at := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.ID == self })
 	if at < 0 {
 		return nil
 	}
-	ring := slices.Concat(view.Nodes[at+1:], view.Nodes[:at])
+	ring := slices.DeleteFunc(slices.Concat(view.Nodes[at+1:], view.Nodes[:at]), func(n model.Node) bool { return !among(n) })
 	if len(ring) <= 2*reach {
 		return ring
 	}
 	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
 }
+
+func anyNode(model.Node) bool { return true }
+
+func liveStore(n model.Node) bool { return n.Roles.Has(model.Store) && !n.Down }
 
 type peerProbe struct {
 	addr string
@@ -54,10 +58,13 @@ type peerProbe struct {
 
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 	view := p.config.Control.View()
-	peers := neighbours(p.config.Self.ID, view)
+	peers := neighbours(p.config.Self.ID, view, anyNode)
 	leader, known := view.Node(p.config.Control.Leader())
-	if known && leader.ID != p.config.Self.ID && p.config.Self.Roles.Has(model.Ingest) {
-		peers = append(slices.Clip(peers), leader) // every batch takes this link
+	if p.config.Self.Roles.Has(model.Ingest) { // every batch goes to some stores, and to the leader
+		peers = slices.Concat(peers, neighbours(p.config.Self.ID, view, liveStore))
+		if known && leader.ID != p.config.Self.ID {
+			peers = append(peers, leader)
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -24,7 +24,7 @@ func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
 			view.Nodes = append(view.Nodes, model.Node{ID: id + 1})
 		}
 		for _, n := range view.Nodes {
-			for _, peer := range neighbours(n.ID, view) {
+			for _, peer := range neighbours(n.ID, view, anyNode) {
 				require.NotEqual(t, n.ID, peer.ID)
 				probed[peer.ID]++
 			}

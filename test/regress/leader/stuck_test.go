@@ -94,6 +94,19 @@ func TestHostsLeaveANodeWhoseBatchesCannotReachTheLeader(t *testing.T) {
 	}
 }
 
+// Q11.
+func TestHostsLeaveANodeThatCannotReachTheStores(t *testing.T) {
+	const worker = "ingest,store,edge"
+	w := newWorld(t, []string{"sequencer", "sequencer", "sequencer", worker, worker, worker})
+	w.addAuthors(6)
+	w.keepPosting()
+	w.requireFlow(w.nodes[3])
+	cutOff, others := w.nodes[5], w.nodes[3:5]
+	w.cut(cutOff.addr, addrs(others...)...)
+	w.awaitCondition(others[0], cutOff, "degraded")
+	w.requireFlow(others[0])
+}
+
 // S4.
 func TestAHostThatOneNodeCannotReachGoesToAnother(t *testing.T) {
 	w := newWorld(t, alike(3))

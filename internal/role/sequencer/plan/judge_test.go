@@ -371,6 +371,29 @@ func TestOneBadLinkToTheLeaderDemotesItsOtherEnd(t *testing.T) {
 	}
 }
 
+// Q11.
+func TestAReaderThatReachesTooFewStoresIsDemoted(t *testing.T) {
+	for name, c := range map[string]struct {
+		side map[model.NodeID]int
+		want ids
+	}{
+		"it has only its own": {map[model.NodeID]int{4: 1, 5: -1, 6: -1}, ids{4}},
+		"two are enough":      {map[model.NodeID]int{4: 1, 5: -1}, nil},
+	} {
+		court := newCourt(6, 1)
+		court.view.SyncCopies = 2
+		for i := range 3 {
+			court.view.Nodes[i].Roles, court.view.Nodes[3+i].Roles = model.Sequencer, model.AllRoles&^model.Sequencer
+		}
+		court.partition(c.side)
+		court.run(2 * time.Second)
+		require.Equal(t, c.want, court.demoted(), name)
+		court.run(time.Minute)
+		require.Equal(t, c.want, court.demoted(), name)
+		require.Equal(t, len(c.want), court.demotions, name)
+	}
+}
+
 func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 	view, contacts := cluster(6, 3), map[model.NodeID]Contact{}
 	for i := range 3 {

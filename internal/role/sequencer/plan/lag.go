@@ -67,7 +67,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 			}
 		}
 	}
-	r.compareLinks(floor, standings)
+	r.compareLinks(view, floor, standings)
 	r.compare(slowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
 	return r.late
@@ -130,8 +130,8 @@ func (l links) usual() time.Duration {
 
 // compareLinks blames few nodes for many late links: first the one with the largest share of them, or else
 // with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
-// unless one is the leader: the other can then get none of its work done.
-func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]Standing) {
+// unless a node can then get none of its work done, for want of the leader or of stores.
+func (r reports) compareLinks(view *model.View, floor time.Duration, standings map[model.NodeID]Standing) {
 	all := links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
@@ -169,8 +169,49 @@ func (r reports) compareLinks(floor time.Duration, standings map[model.NodeID]St
 		delete(late, worst)
 	}
 	for id, peers := range late {
-		if leader := r.progress[id].Leader; r.demoted[id] || peers[leader] > severe && !r.crowded[leader] || peers[leader] > fullLinkFloor {
+		if leader := r.progress[id].Leader; r.spoils(peers[leader], leader) {
 			r.blameLinks(id, peers[leader])
+		}
+		for _, delay := range peers {
+			if r.demoted[id] { // it would only be demoted again
+				r.blameLinks(id, delay)
+			}
+		}
+	}
+	r.compareWriters(view, all, late)
+}
+
+// spoils reports whether a link to a peer is too late to carry the feed.
+func (r reports) spoils(delay time.Duration, peer model.NodeID) bool {
+	return delay > severe && !r.crowded[peer] || delay > fullLinkFloor
+}
+
+// compareWriters blames the readers of hosts whose late links leave them too few stores, if another has enough.
+func (r reports) compareWriters(view *model.View, all, late links) {
+	stranded, others := map[model.NodeID]time.Duration{}, false
+	for _, writer := range view.Nodes {
+		if !writer.Takes(model.Ingest) {
+			continue
+		}
+		timely, delays := 0, []time.Duration(nil)
+		for _, store := range view.Nodes {
+			switch _, probed := all[writer.ID][store.ID]; {
+			case !store.Takes(model.Store) || store.Full || r.late[store.ID].cause != "":
+			case r.spoils(late[writer.ID][store.ID], store.ID):
+				delays = append(delays, late[writer.ID][store.ID])
+			case probed || store.ID == writer.ID:
+				timely++
+			}
+		}
+		if timely >= view.SyncCopies {
+			others = true
+		} else if len(delays) > 0 {
+			stranded[writer.ID] = slices.Min(delays)
+		}
+	}
+	for id, delay := range stranded {
+		if others {
+			r.blameLinks(id, delay)
 		}
 	}
 }
