@@ -107,7 +107,7 @@ func (s *server) part() {
 	if s.sequencer == nil || s.sequencer.Replica == nil {
 		return // it was still starting
 	}
-	if e, ok := s.sequencer.Core.Part(); ok {
+	for _, e := range s.sequencer.Core.Part() {
 		if to := s.world.serverAt(e.To.Addr); to != nil {
 			s.world.oracle.tally["parting"]++
 			s.process.sendTo(to, func() { to.sequencer.Core.Receive(e) })

@@ -14,10 +14,10 @@ var partingCall = rpc.Method[core.Envelope, struct{}]{Name: "consensus.Parting"}
 
 // part follows the end of the loop.
 func (n *Node) part() {
-	if e, ok := n.core.Part(); ok {
-		ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
-		defer cancel()
-		_, _ = partingCall.Call(ctx, n.net, e.To.Addr, &e) // without it, the next run waits for every voter
+	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
+	defer cancel()
+	for _, e := range n.core.Part() {
+		_, _ = partingCall.Call(ctx, n.net, e.To.Addr, &e) // without it, the next run waits for more voters
 	}
 }
 

@@ -91,6 +91,24 @@ func TestAVoterRestartsWhileAnotherIsDead(t *testing.T) {
 	}
 }
 
+// Q14.
+func TestAVoterRestartsWhileTwoOfFiveAreDead(t *testing.T) {
+	w := newWorld(t, alike(5))
+	w.addAuthors(1)
+	alive := w.nodes[:3]
+	for _, n := range w.nodes[3:] {
+		w.requireFlow(alive[0])
+		n.Kill()
+	}
+	for _, n := range alive[:2] {
+		w.requireFlow(n)
+		n.Stop(t)
+		w.start(n)
+		w.awaitHealth(alive...)
+	}
+	w.requireFlow(alive[0])
+}
+
 // S10 is open for a crash, after which nothing can prove a disk current.
 func TestAVoterCrashesWhileAnotherIsDead(t *testing.T) {
 	w, alive := oneOfThreeIsDead(t)

@@ -80,7 +80,7 @@ type Core struct {
 	leadership leadership
 	compaction compaction
 	witness    witness
-	keeper     keeper
+	keepers    []keeper // the last to be heard first
 	keepings   map[model.NodeID]keeping
 	applying   applying
 }
@@ -146,6 +146,7 @@ func (c *Core) Tick() {
 	c.tickRecovery()
 	c.tickElection()
 	c.tickLeadership()
+	c.offerTokens()
 	c.forgetPeers()
 	c.considerSync()
 }

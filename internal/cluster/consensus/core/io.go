@@ -54,7 +54,7 @@ type Change struct {
 	Sync bool
 }
 
-// Envelope is a message between nodes. One of Raft, Lost, Probe, Answer and Parting is set.
+// Envelope is a message between nodes. One of Raft, Lost, Probe, Answer and Parting is set, or Token alone.
 type Envelope struct {
 	From Member
 	// To.ID is zero in a probe for whoever is at To.Addr.

@@ -1,22 +1,29 @@
 package core
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // Nothing on a disk can prove it current, since a copy has the same. So a voter that stops in good order
-// leaves its last state in the memory of one other, which gives it to the next run that asks, and to no later one.
+// leaves its last state in the memory of some others. Each gives it to the next run that asks, and to no later one.
 //
-// Among at most three voters no run can take part without asking that one, unless it was told to skip
-// recovery. A run that is given the parting is thus the very next, and if its log is as current as the
-// parting says, it has forgotten nothing and need not wait for the third voter.
+// They are so many that no run can take part without asking one of them, unless it was told to skip
+// recovery, and no more. A run that is given the parting by all of them is thus the very next, and if its log
+// is as current as the parting says, it has forgotten nothing and need not wait for the other voters.
 
-const mostVotersForParting = 3
+// tokenTicks is how often voters that exchange no heartbeats offer each other a token.
+const tokenTicks = 5
+
+// keepersAmong is the fewest of the other voters that share one with every quorum of the others.
+func keepersAmong(m Membership) int { return len(m.Voters) / 2 }
 
 // Parting is all that a run had promised when it ended.
 type Parting struct {
+	Run  uint64
 	Term uint64
 	Last Position
 	// Membership is that of the voters among which it holds.
@@ -32,7 +39,7 @@ type keeping struct {
 	heir    uint64 // the run that was given it, or 0
 }
 
-// keeper is the voter that was last heard to offer a token.
+// keeper is a voter that has offered a token.
 type keeper struct {
 	id    model.NodeID
 	token uint64
@@ -47,18 +54,35 @@ func (c *Core) tokenWith(m *pb.Message) uint64 {
 
 func (c *Core) tokenFor(id model.NodeID) uint64 { return c.Seed + c.keepings[id].probes }
 
-func (c *Core) noteToken(e Envelope) {
-	if e.Token != 0 && has(c.membership.Voters, e.From.ID) {
-		c.keeper = keeper{e.From.ID, e.Token}
+// offerTokens is needed only where a follower's leader is not keeper enough.
+func (c *Core) offerTokens() {
+	if m := c.membership; c.now%tokenTicks == 0 && keepersAmong(m) > 1 && has(m.Voters, c.Self.ID) && c.recovery.phase != listening {
+		for _, voter := range without(m.Voters, c.Self.ID) {
+			c.post(Envelope{To: c.locate(voter.ID), Token: c.tokenFor(voter.ID)})
+		}
 	}
 }
 
-// Part returns the last message of a run, if it has one. The core must not be used afterwards.
-func (c *Core) Part() (_ Envelope, ok bool) {
+func (c *Core) noteToken(e Envelope) {
+	if e.Token != 0 && has(c.membership.Voters, e.From.ID) {
+		others := slices.DeleteFunc(c.keepers, func(k keeper) bool { return k.id == e.From.ID || !has(c.membership.Voters, k.id) })
+		c.keepers = slices.Insert(others, 0, keeper{e.From.ID, e.Token})
+	}
+}
+
+// Part returns the last messages of a run, if it has any. The core must not be used afterwards.
+func (c *Core) Part() (last []Envelope) {
 	m := c.history.newest()
-	parting := &Parting{Term: c.raft.BasicStatus().GetTerm(), Last: c.log.last(), Membership: m.Position, Token: c.keeper.token}
-	return Envelope{From: c.Self, To: c.locate(c.keeper.id), Group: m.Group, Parting: parting},
-		c.recovered() && len(m.Voters) <= mostVotersForParting && has(m.Voters, c.Self.ID) && has(m.Voters, c.keeper.id)
+	for _, k := range c.keepers {
+		if has(m.Voters, k.id) && len(last) < keepersAmong(m) {
+			parting := &Parting{Run: c.Seed, Term: c.raft.BasicStatus().GetTerm(), Last: c.log.last(), Membership: m.Position, Token: k.token}
+			last = append(last, Envelope{From: c.Self, To: c.locate(k.id), Group: m.Group, Parting: parting})
+		}
+	}
+	if !c.recovered() || !has(m.Voters, c.Self.ID) || len(last) < keepersAmong(m) {
+		return nil
+	}
+	return last
 }
 
 func (c *Core) keepParting(from model.NodeID, parting *Parting) {
@@ -80,8 +104,13 @@ func (c *Core) partingFor(from model.NodeID, run uint64) *Parting {
 
 // forgotNothing reports whether a parting proves this disk current, for the voters of a membership.
 func (c *Core) forgotNothing(m Membership) bool {
-	return count(m.Voters, func(id model.NodeID) bool {
-		p := c.recovery.answers[id].Parting
-		return p != nil && p.Membership == m.Position && c.last.Compare(p.Last) >= 0
-	}) > 0
+	given := map[uint64]int{} // by run
+	for _, voter := range m.Voters {
+		if p := c.recovery.answers[voter.ID].Parting; p != nil && p.Membership == m.Position && c.last.Compare(p.Last) >= 0 {
+			if given[p.Run]++; given[p.Run] >= keepersAmong(m) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 func TestAPartingGoesOnlyToTheVeryNextRun(t *testing.T) {
@@ -47,14 +49,30 @@ func TestAPartingSparesTheWaitOnlyForADiskThatMatchesIt(t *testing.T) {
 	}
 }
 
-func TestOneOfFiveVotersLeavesNoParting(t *testing.T) {
-	for _, m := range []Membership{voters(1, 2, 3), voters(1, 2, 3, 4, 5)} {
+func TestAPartingIsLeftWithJustEnoughVotersToMeetEveryRun(t *testing.T) {
+	for keepers, m := range map[int]Membership{1: voters(1, 2, 3), 2: voters(1, 2, 3, 4, 5)} {
 		b := start(t, m)
 		b.SkipRecovery()
-		e := message(pb.MsgHeartbeat, 2, 2, Position{})
-		e.Token = 9
-		b.hear(2, e)
-		_, parts := b.Part()
-		require.Equal(t, len(m.Voters) == 3, parts, "a run can recover without asking the keeper")
+		for i, voter := range m.Voters[1:] {
+			require.Equal(t, i < keepers, b.Part() == nil, "a run could recover without asking a keeper")
+			b.hear(voter.ID, Envelope{Token: 9})
+		}
+		require.Len(t, b.Part(), keepers, "two runs could each be given it")
+	}
+}
+
+// Q14.
+func TestOneOfFiveVotersNeedsOnePartingFromBothKeepers(t *testing.T) {
+	five := voters(1, 2, 3, 4, 5)
+	of := func(run uint64) *Parting {
+		return &Parting{Run: run, Term: 6, Last: Position{2, 2}, Membership: five.Position}
+	}
+	for name, second := range map[string]*Parting{"the same": of(7), "another run's": of(8), "none": nil} {
+		b := start(t, five)
+		for id, parting := range map[model.NodeID]*Parting{2: of(7), 3: second} {
+			b.hear(id, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{five}, Parting: parting}})
+		}
+		b.wait(4 * graceTicks)
+		require.Equal(t, name == "the same", b.Status().Waiting == "", name)
 	}
 }

@@ -48,6 +48,8 @@ func (c *Core) Receive(e Envelope) {
 		c.takeTestimony(e)
 		c.noteToken(e)
 		c.learnCommit(e.From.ID, e.Committed)
+	default:
+		c.noteToken(e)
 	}
 }
 
