@@ -1,6 +1,6 @@
 # A2: `hosts restore` called accounts active that their host would have called inactive
 
-**Found by** a model-run check of the fix for [W9](bug-W9-own-status.md), and a reading of its code.
+**Found by** a model-run check of the fix for [W9](bug-W9-own-status.md), and a reading of its code. The first row is also Q28.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -16,6 +16,11 @@ type Head struct {
 	Root   cid.CID
 }
 
+// SignsAgain reports the same rev and tree under another signature.
+func (h Head) SignsAgain(old Head) bool {
+	return h.Rev == old.Rev && h.Root == old.Root && h.Commit != old.Commit
+}
+
 // Status is whether an account's content may be passed on. The zero value is active.
 type Status struct {
 	_        struct{} `cbor:",toarray"`
@@ -96,7 +101,7 @@ func (a *Account) Status() Status {
 	case a.Identity.Deleted():
 		return Status{Inactive: true, Reason: "deleted"}
 	case a.Held:
-		return Status{Inactive: true, Reason: "throttled"}
+		return Throttled
 	case a.Listed.Rev != 0 && a.StatusSeq == 0:
 		return a.Listed.Status
 	case a.Rewound && !a.HostStatus.Inactive:
@@ -166,6 +171,8 @@ var (
 	Absent = Status{Inactive: true}
 	// Desynchronized is that of an active account whose host has gone back.
 	Desynchronized = Status{Reason: "desynchronized"}
+	// Throttled is that of an account that is held over its host's limit.
+	Throttled = Status{Inactive: true, Reason: "throttled"}
 )
 
 // Gone reports whether the account's repository may no longer exist.

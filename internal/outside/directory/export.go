@@ -21,7 +21,7 @@ import (
 const (
 	pageSize     = 1000
 	maxPageBytes = 16 << 20
-	maxPageLines = maxPageBytes / 256 // no operation is shorter, and a line takes more memory than its text
+	maxPageLines = maxPageBytes / 128 // no operation is shorter, and a line takes more memory than its text
 	linesPerTurn = 50                 // take about a millisecond to parse
 	// leastPageLimit is the fewest entries at which any directory ends a page.
 	leastPageLimit = 10

@@ -124,7 +124,10 @@ func (f *follower) take(e entry) {
 	if !e.nullified {
 		f.taken++
 		e.order = f.taken
-		_, e.Several = f.backlog[e.DID]
+		earlier, several := f.backlog[e.DID]
+		if e.Since, e.Several = e.millis, several; several && earlier.Identity.Host == e.Identity.Host {
+			e.Since = earlier.Since
+		}
 		f.backlog[e.DID] = e
 	}
 	if len(f.backlog) >= maxBacklog && !f.trailing() {

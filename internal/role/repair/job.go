@@ -118,7 +118,8 @@ func (j *job) reread(ctx context.Context) (err error) {
 func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 	facts, asked := &j.facts, time.Now()
 	j.past.Heard(facts, asked)
-	stream := j.beginWait(j.did, facts.Answer.Rev)
+	facts.Now = j.config.Control.Latest()
+	stream := j.beginWait(j.did, facts.Awaited())
 	for {
 		facts.Now = j.config.Control.Latest()
 		var err error

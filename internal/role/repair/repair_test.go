@@ -392,3 +392,26 @@ func TestASweepWaitsOutARateLimit(t *testing.T) {
 	require.True(t, waitsForPage(&outbound.StatusError{Status: http.StatusTooManyRequests, RetryAfter: time.Second}, time.Hour))
 	require.False(t, waitsForPage(&outbound.StatusError{Status: http.StatusInternalServerError}, time.Hour))
 }
+
+func TestAnotherCommitAtOurRevIsARewindOnlyWithAnotherTree(t *testing.T) {
+	w := newWorld(t)
+	signed, ours := w.add("signed again", 0)
+	forked, other := w.add("forked", 0)
+	ours.Head.Commit = other.Head.Commit
+	other.Head.Commit, other.Head.Root = signed.Head.Commit, signed.Head.Commit
+	w.repairer.Watch(w.host)
+	w.requireEnd(signed, model.Resynced)
+	w.await(func() bool {
+		return slices.ContainsFunc(w.findings, func(f model.Finding) bool { return f.Basis.DID == forked.DID && f.Kind == model.HostRewound })
+	})
+}
+
+func TestAHeadInTheFutureHoldsUpNoStatus(t *testing.T) {
+	w := newWorld(t)
+	repo, account := w.add("future", 0)
+	repo.Now = func() time.Time { return time.Now().AddDate(1, 0, 0) }
+	repo.Post()
+	account.HostStatus = model.Status{Inactive: true}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return !account.HostStatus.Inactive })
+}

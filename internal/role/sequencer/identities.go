@@ -81,6 +81,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	defer ids.mu.Unlock()
 	changes := make([]state.IdentityChange, len(update.Changes))
 	var repeats []int
+	var since []int64
 	upgraded := ids.o.state.Summary().View.Reached(model.Version5)
 	for i := range update.Changes {
 		c := &update.Changes[i]
@@ -92,8 +93,11 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if foreseen := ids.wasForeseen(c); (foreseen || c.MayRepeat) && upgraded {
 			repeats = append(repeats, i)
 		}
+		if upgraded {
+			since = append(since, c.Since)
+		}
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, WentBack: update.WentBack && upgraded, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, WentBack: update.WentBack && upgraded, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {

@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -117,7 +118,8 @@ func Judge(c *Case) Decision {
 
 // Advances reports whether a #sync of a head would tell consumers anything.
 func Advances(a *model.Account, head verify.Head) bool {
-	return head.Rev > a.Head.Rev || a.OwesSync && head.Commit == a.Head.Commit
+	return head.Rev > a.Head.Rev || a.OwesSync && head.Commit == a.Head.Commit ||
+		model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root}.SignsAgain(a.Head)
 }
 
 // Outruns reports whether a finding's #sync is of a head that the stream has not been shown to lack.
@@ -205,6 +207,8 @@ func (c *Case) judgeRewind() Decision {
 		return postpone("the host's head is older than ours")
 	case c.Evidence < CaughtUp:
 		return waitForStream // which may bring a higher rev, or our head under a new signature
+	case c.Answer.Rev == c.Basis.Head.Rev && !c.badlySigned() && c.Again != nil && *c.Again == c.Answer:
+		return Decision{Action: Resync} // which shows whether that is our tree
 	}
 	return c.onceItStands(model.HostRewound)
 }
@@ -242,12 +246,26 @@ func (c *Case) Finding(kind model.FindingKind) model.Finding {
 	return f
 }
 
+func (c *Case) isFuture() bool { return c.Answer.Rev.Time().Sub(c.Now) > verify.MaxRevAhead }
+
+// Awaited is the rev that the stream must pass. It may never pass one in the future.
+func (c *Case) Awaited() tid.TID {
+	if c.isFuture() {
+		return 0
+	}
+	return c.Answer.Rev
+}
+
+func (c *Case) badlySigned() bool {
+	return c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero()
+}
+
 func (c *Case) judgeGap() Decision {
 	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Current.Rereading
 	switch {
-	case c.Answer.Rev.Time().Sub(c.Now) > verify.MaxRevAhead:
+	case c.isFuture():
 		return postpone("the host's clock is wrong: its head has a rev in the future")
-	case c.BadSigning == Signing{c.Answer.Commit, c.Current.Identity.Key} && !c.Answer.Commit.IsZero():
+	case c.badlySigned():
 		return postpone("the host's head is not signed with the directory's key")
 	case c.Evidence < CaughtUp && c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
 		return overtaken // a new check has the parked commit as its proof

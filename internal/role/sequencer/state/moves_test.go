@@ -20,10 +20,38 @@ func awayForAnHour(t *testing.T) *rig {
 	r.submit(r.commit(alice, 0, minute(0)))
 	r.moveTo(alice, hostNames[hostB])
 	r.now = start.Add(time.Hour)
-	r.moveTo(alice, hostNames[hostA])
+	r.returnSince(r.now)
 	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
 	r.feed()
 	return r
+}
+
+func (r *rig) returnSince(moment time.Time) {
+	change := IdentityChange{DID: alice, Identity: model.Identity{Host: hostNames[hostA], Key: key1}, FromFeed: true}
+	r.must(Command{Identities: &Identities{Changes: []IdentityChange{change}, Since: []int64{moment.UnixMilli()}}})
+}
+
+func TestAReturnThatIsHeardOfLateDropsNoCommit(t *testing.T) {
+	byLookup := func(r *rig) { r.moveTo(alice, hostNames[hostA]) }
+	byFeed := func(r *rig) { r.returnSince(start.Add(time.Second)) }
+	for name, hear := range map[string][]func(*rig){"from the feed": {byFeed}, "first from a lookup": {byLookup, byFeed}, "with no date": {byLookup}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.moveTo(alice, hostNames[hostB])
+			r.now = start.Add(time.Hour)
+			for _, step := range hear {
+				step(r)
+			}
+			first, second, sync := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2)), r.claim(model.ClaimSync, alice)
+			sync.Head = head(minute(4))
+			r.feed()
+			r.submit(first, second)
+			require.Equal(t, name == "with no date", r.get(alice).Parked > 0)
+			r.submit(sync)
+			r.expect("alice own identity", label(first), label(second), label(sync))
+		})
+	}
 }
 
 func (r *rig) named(basis model.Account, rev tid.TID) {

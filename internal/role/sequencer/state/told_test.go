@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -127,4 +128,70 @@ func TestAHeldAccountGetsNoIdentity(t *testing.T) {
 	r.resolve(alice, hostA, key2)
 	r.tickFor(time.Minute)
 	r.expect()
+}
+
+func (r *rig) list(status model.Status) {
+	listed := model.Listed{Rev: 5, Commit: head(5).Commit, Status: status}
+	r.must(Command{Listing: &control.Listing{Host: hostA, Accounts: []control.ListedAccount{{DID: alice, Listed: listed}}}})
+}
+
+func TestAnAccountThatIsListedAsInactiveIsActiveOnlyOnItsHostsWord(t *testing.T) {
+	deactivated := model.Status{Inactive: true, Reason: "deactivated"}
+	r := newRig(t)
+	r.list(deactivated)
+	r.submit(r.commit(alice, 5, 6))
+	r.expect(ownActive, "alice 5>6")
+
+	r = newRig(t)
+	r.list(deactivated)
+	r.moderate(control.TakeDownAccount, alice, false)
+	r.moderate(control.TakeDownAccount, alice, true)
+	r.expect(`alice own status "takendown"`, `alice own status "deactivated"`)
+}
+
+func TestAListedAccountIsFollowedToItsNewHost(t *testing.T) {
+	for name, detour := range map[string]bool{"directly": false, "by way of an unusable document": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.list(model.Status{})
+			r.limit(control.LimitHost, hostNames[hostB], 1)
+			r.resolve(bob, hostB, key1)
+			r.submit(from(hostB, r.commit(bob, 0, 1)))
+			if detour {
+				r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: alice, Identity: model.Unusable, FromFeed: true}}}})
+			}
+			r.resolve(alice, hostB, key1)
+			require.Equal(t, []string{alice}, r.markedOn(hostB))
+			require.False(t, r.get(alice).Held)
+		})
+	}
+}
+
+func TestConsumersAreToldWhenAListedAccountIsLetThrough(t *testing.T) {
+	r := newRig(t)
+	r.limit(control.LimitHost, hostNames[hostA], 1)
+	r.submit(r.commit(bob, 0, 1))
+	r.list(model.Status{})
+	r.resolve(alice, hostA, key2)
+	r.tickFor(time.Minute)
+	r.feed()
+	r.limit(control.LimitHost, hostNames[hostA], 2)
+	r.must(Command{Hosts: &HostChanges{Release: []string{alice}}})
+	require.Equal(t, []string{alice}, r.markedOn(hostA))
+	r.resync(r.get(alice), 5)
+	r.expect("alice own identity", ownActive, "alice own sync 5")
+}
+
+func TestAHeadThatIsSignedAgainGoesOutAfterItsCheck(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1))
+	r.must(Command{Suspect: &control.Suspicion{Host: hostA, DIDs: []string{alice}}})
+	again := head(1)
+	again.Commit = head(2).Commit
+	frame := model.Payload(nil).Append(event.NewSync(alice, 1, []byte{0xa0}), start)
+	finding := Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: again, Frame: frame}}
+	r.must(finding)
+	r.must(finding)
+	r.expect("alice 0>1", "alice own sync 1")
+	require.Empty(t, r.markedOn(hostA))
 }

@@ -73,6 +73,7 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	if old == h {
 		return
 	}
+	wasHeld := a.Held
 	if old != nil {
 		m.dropParked(a)
 		m.unmark(a)
@@ -85,9 +86,13 @@ func (m *Machine) moveHome(a open, h *hosts.Row) {
 	m.change(a).Home, a.Uncounted = 0, false
 	if h != nil {
 		a.Home = h.ID
-		m.setHeld(a, h.Full() && !a.relayed() && m.Upgraded())
+		movesIn := m.onlyListed(a) && a.Former != 0 && !wasHeld
+		m.setHeld(a, h.Full() && !a.relayed() && !movesIn && m.Upgraded())
 		m.hosts.CountAccounts(h, +1)
 		m.hosts.MoveIn(h, a.did)
+		if wasHeld && !a.Held {
+			m.letListedThrough(a)
+		}
 	}
 }
 
@@ -101,6 +106,9 @@ func (m *Machine) followMove(a open) {
 	m.noteMove(a, h)
 	m.moveHome(a, h)
 	a.Rewound = a.Rewound && m.Reached(model.Version5) // until the new host has been asked
+	if a.Identity.Deleted() {
+		m.adoptListed(a)
+	}
 	if a.relayed() || m.onlyListed(a) && a.Identity.Deleted() {
 		m.announce(a)
 	}

@@ -146,9 +146,8 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 
 // signsAgain reports a #sync of the account's very head under a new signature, as a new host may send.
 func (m *Machine) signsAgain(a open, c *model.Claim) bool {
-	same := c.Kind == model.ClaimSync && c.Head.Rev == a.Head.Rev && c.Head.Root == a.Head.Root
 	isNews := !a.LastCommit.sameStream(c) || a.LastCommit.precedes(c)
-	return same && c.Head.Commit != a.Head.Commit && isNews && m.Reached(model.Version5)
+	return c.Kind == model.ClaimSync && c.Head.SignsAgain(a.Head) && isNews && m.Reached(model.Version5)
 }
 
 // chains reports whether a claim with a higher rev may follow the head. A #sync
@@ -167,6 +166,7 @@ func (m *Machine) leavesListed(a open, c *model.Claim) bool {
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.Upgraded() }
 
 func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
+	m.activateListed(a, c)
 	m.hearHost(a)
 	m.payIdentity(a)
 	breaks := m.followsUnheard(a, c) || a.OwesSync || c.Kind == model.ClaimSync

@@ -17,6 +17,8 @@ type Identities struct {
 	Changes []IdentityChange
 	// Repeats has the indexes, in rising order, of changes from the feed that may have been applied before. It needs Version5.
 	Repeats []int `cbor:",omitempty"`
+	// Since, if set, has for each change the Unix milliseconds from which the directory has named its host, or 0. It needs Version5.
+	Since []int64 `cbor:",omitempty"`
 	// WentBack says that the directory may have lost earlier changes. It needs Version5.
 	WentBack bool `cbor:",omitempty"`
 	Cursor   string
@@ -64,6 +66,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		_, repeats := slices.BinarySearch(ids.Repeats, i)
 		changed := change.FromFeed && !repeats || change.Identity != a.Identity
 		m.setIdentity(a, change.Identity, resolved, changed)
+		if i < len(ids.Since) {
+			m.dateReturn(a, ids.Since[i])
+		}
 		if ids.Refused != 0 && !a.hasHead() {
 			m.noteUnheard(a, &model.Claim{Head: model.Head{Rev: ids.Refused}})
 		}
@@ -77,7 +82,7 @@ func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, c
 	if changed && (a.relayed() && m.Reached(model.Version3) || m.onlyListed(a)) {
 		m.oweIdentity(a)
 	}
-	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.Upgraded()) {
+	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.Upgraded() || m.onlyListed(a)) {
 		m.followMove(a)
 	}
 	if changed && a.OwesIdentity && a.Mark == 0 && !m.Reached(model.Version5) {

@@ -24,6 +24,7 @@ func (m *Machine) TakeDown(did string, down bool) {
 	}
 	m.change(a).TakenDown = down
 	if down {
+		m.adoptListed(a)
 		m.Write.Blind.Set(ledger.Takedowns.ByName(did), nil)
 		a.Missed, a.Unasked = a.Missed || a.Mark != 0, false
 		m.unmark(a)
@@ -126,6 +127,7 @@ func (m *Machine) Release(dids []string) {
 	for _, did := range dids {
 		if a := m.account(did); a.Held && !m.hosts.ByID(a.Home).Full() {
 			m.setHeld(a, false)
+			m.letListedThrough(a)
 			if a.Missed {
 				a.Missed = false
 				m.mark(a, "it was held over its host's limit of accounts")

@@ -93,7 +93,7 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 					return size
 				}
 			}
-		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head):
+		case stuck && f.Frame != nil && (f.Head.Rev > a.Head.Rev || a.OwesSync && f.Head == a.Head || f.Head.SignsAgain(a.Head) && m.Reached(model.Version5)):
 			m.storage.SequenceOwn(f.Frame)
 			m.setHead(a, f.Head)
 			a.Unheard = 0

@@ -10,6 +10,9 @@ import (
 // verifies, and may chain. So each commit that is dated before a return is parked, until the host names a rev of
 // the account's history: as the since of a later commit, in a #sync, or to a check. A slow clock costs only that wait.
 
+// dated, in account.Returned, says that the directory has told the moment. Otherwise it is only when we heard of the return, which may be long after.
+const dated = 1
+
 // noteMove comes before the account's home changes. Nothing is kept before Version5.
 func (m *Machine) noteMove(a open, to *hosts.Row) {
 	if !m.Reached(model.Version5) || to == m.hosts.ByID(a.Home) {
@@ -19,8 +22,18 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	if to != nil && (to.ID == a.Former || to.ID == a.LastCommit.Host) {
 		a.Returned = tid.TID(m.At.UnixMicro()) << 10
 	}
-	if a.Home != 0 {
+	if a.Home != 0 && !a.Held {
 		a.Former = a.Home
+	}
+}
+
+// dateReturn takes the Unix milliseconds from which the directory has named the account's host.
+func (m *Machine) dateReturn(a open, millis int64) {
+	if a.Returned == 0 || a.Returned&dated != 0 || millis <= 0 {
+		return
+	}
+	if m.change(a).Returned = min(a.Returned, tid.TID(millis*1000)<<10) | dated; a.Head.Rev >= a.Returned {
+		a.Returned = 0
 	}
 }
 
@@ -51,9 +64,10 @@ func (m *Machine) concludeNamed(a open, f *model.Finding) {
 	}
 }
 
-// bearOut releases the parked commits up to a rev that the host has named, and drops the others. A rev beyond them all speaks for none.
+// bearOut releases the parked commits up to a rev that the host has named, and drops the others.
+// A rev beyond them all speaks for none, and so drops those that are known to be dated before the return.
 func (m *Machine) bearOut(a open, named tid.TID, moreMayCome bool) {
-	if named > a.ParkedRev {
+	if named > a.ParkedRev && a.Returned&dated != 0 {
 		named = 0
 	}
 	m.change(a).ParkedRev = 0

@@ -61,11 +61,6 @@ func (a *account) hasHead() bool { return !a.Head.Commit.IsZero() }
 // relayed reports whether consumers have heard of the account.
 func (a *account) relayed() bool { return a.hasHead() || a.StatusSeq != 0 || a.LastNotice.Host != 0 }
 
-// onlyListed reports an account that consumers can have from listRepos, and of which they have had no commit and no status.
-func (m *Machine) onlyListed(a open) bool {
-	return a.Listed.Rev != 0 && a.StatusSeq == 0 && m.Reached(model.Version5)
-}
-
 // status is what consumers should have been told, but for a rewind.
 func (a *account) status() model.Status {
 	return (&model.Account{Identity: a.Identity, HostStatus: a.HostStatus, TakenDown: a.TakenDown}).Status()
