@@ -291,3 +291,35 @@ func TestHalfOpenConnectionIsCutAndDialledAgain(t *testing.T) {
 		return len(p.dials()) == 2 && c.reports[p.id].Problem == stream.ErrNoPong.Error()
 	})
 }
+
+func TestKeepAliveFramesDoNotEndASilence(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.newPDS()
+	a := p.account("alice")
+	p.assign()
+	var sent int64
+	idleAfter := func(frames ...ws.Frame) (since time.Time) {
+		for _, frame := range frames {
+			p.write(ws.MustCompileFrame(frame))
+			sent++
+		}
+		status := &c.ingest.current.Load().host(p.id).status
+		c.await("the frames are read", func() bool {
+			read := int64(testutil.ToFloat64(c.ingest.metrics.events[event.Info]) + testutil.ToFloat64(c.ingest.metrics.events[event.Commit]))
+			since = status.progress().IdleSince
+			return read == sent && !since.IsZero()
+		})
+		return since
+	}
+	c.await("the host is connected", func() bool {
+		progress, _ := c.ingest.Progress(p.id)
+		return progress.Connected
+	})
+	const lull = 200 * time.Millisecond
+	idleAfter()
+	time.Sleep(lull)
+	require.GreaterOrEqual(t, time.Since(idleAfter(ws.NewBinaryFrame(event.InfoFrame("KeepAlive", "")))), lull)
+	before := time.Now()
+	require.True(t, idleAfter(ws.NewBinaryFrame(a.Post().Frame(1))).After(before), "an event does")
+}

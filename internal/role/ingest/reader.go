@@ -35,7 +35,8 @@ type reader struct {
 	endSurvey context.CancelFunc
 	opened    time.Time
 	from      model.StreamPosition // when it opened
-	listened  time.Time            // since when it has waited for the next frame
+	listened  time.Time            // since when it has waited for the next event, but for the time that fillers took
+	silence   time.Duration        // that wait, up to the last frame if that was a filler
 	idle      bool                 // none has begun
 
 	// The frame being read.
@@ -156,7 +157,7 @@ func (r *reader) connect(ctx context.Context) error {
 		return err
 	}
 	now := time.Now()
-	r.conn, r.opened = conn, now
+	r.conn, r.opened, r.silence = conn, now, 0
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.pipeline.metrics.connected.Inc()
 	r.status.connect(conn, r.tracker.Echoes(), now, r.pipeline.config.Control.Now())
@@ -260,8 +261,9 @@ func (r *reader) endFrame() {
 // next deals with one message. An error ends the connection, unless the reader is idle.
 func (r *reader) next(ctx context.Context) error {
 	if !r.idle {
-		r.listened = time.Now()
-		r.status.begin(listening, r.listened)
+		now := time.Now()
+		r.listened = now.Add(-r.silence)
+		r.status.listen(now, r.listened)
 	}
 	defer r.endFrame()
 	frame, err := r.conn.Poll(r.grow)
@@ -274,6 +276,9 @@ func (r *reader) next(ctx context.Context) error {
 	if err == nil {
 		r.pipeline.metrics.bytes.Add(float64(len(frame)))
 		ev, err = event.Parse(r.trim(frame))
+	}
+	if r.silence = 0; isFiller(ev) {
+		r.silence = it.Read.Sub(r.listened)
 	}
 	if ev == nil {
 		err = r.unreadable(err)
@@ -302,6 +307,11 @@ func (r *reader) next(ctx context.Context) error {
 	return errors.Join(err, r.pass(ctx, it))
 }
 
+// isFiller reports a frame that says nothing of how far the stream has come, such as a keep-alive. Nil is one that cannot be read.
+func isFiller(ev *event.Event) bool {
+	return ev == nil || ev.Seq <= 0 && (ev.Kind == event.Info || ev.Kind == event.Unknown)
+}
+
 func (r *reader) unreadable(err error) error {
 	r.Refused("", "framing", triage.Describe(err))
 	if r.tracker.Unreadable(time.Now()) == stream.Redial {
@@ -315,6 +325,9 @@ var errStreamChanged = errors.New("the host's stream does not continue from our 
 // accept puts an event into its item, if it needs a claim. Invalid is the parser's complaint.
 func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	r.pipeline.metrics.events[ev.Kind].Inc()
+	if r.tracker.NeedsReplay(ev) && !r.replays(ev.Seq) {
+		r.tracker.NoReplay()
+	}
 	switch action := r.tracker.Frame(ev, it.Read); {
 	case ev.Kind == event.Error:
 		return fmt.Errorf("the host sent the error %q: %q", ev.Name, ev.Message)

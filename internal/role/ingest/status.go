@@ -26,6 +26,7 @@ type status struct {
 	conn     *outbound.Stream
 	activity activity
 	since    time.Time // when the activity began
+	silent   time.Time // since when it has listened for an event
 	liveness stream.Liveness
 	pace     stream.Pace
 	survey   surveyStatus
@@ -77,6 +78,12 @@ func (s *status) begin(next activity, now time.Time) {
 	}
 }
 
+func (s *status) listen(now, silentSince time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.activity, s.since, s.silent = listening, now, silentSince
+}
+
 // frame records that a whole message has been read, or only that the position has changed.
 func (s *status) frame(position model.StreamPosition, sent model.Traffic, isEvent bool, now time.Time) {
 	s.mu.Lock()
@@ -126,8 +133,8 @@ func (s *status) progress() model.StreamProgress {
 		progress.Settled = model.Unsettled
 	}
 	if s.activity == listening {
-		progress.IdleSince = s.since
-		if s.survey.heard.After(s.since) {
+		progress.IdleSince = s.silent
+		if s.survey.heard.After(s.silent) {
 			progress.IdleSince = s.survey.heard
 		}
 	}

@@ -42,7 +42,10 @@ func (r *reader) beginSurvey(ctx context.Context) {
 	r.pipeline.readers.Go(func() {
 		err := h.survey(ctx, &s, tell)
 		s.busy = false
-		if tell(); ctx.Err() == nil && (s.Found || err != nil && s.Resumed) {
+		if tell(); s.ReplayDue() > 0 { // what it has found may be live, and come only once: on the first connection
+			wait.Sleep(ctx, model.StreamLag)
+		}
+		if ctx.Err() == nil && (s.Found || err != nil && s.Resumed) {
 			h.status.redial(opened)
 		}
 	})
@@ -53,6 +56,39 @@ func (r *reader) stopSurvey() {
 		r.endSurvey()
 		r.endSurvey = nil
 	}
+}
+
+// replays reports whether a new connection would bring an event again. The present one stays open, with all that follows it.
+func (r *reader) replays(seq int64) bool {
+	r.stopSurvey()
+	r.status.begin(working, time.Now())
+	due := r.status.replayDue()
+	if due == 0 || r.pipeline.surveys.Acquire(r.reading, 1) != nil {
+		return true
+	}
+	defer r.pipeline.surveys.Release(1)
+	ctx, cancel := context.WithTimeout(r.reading, due)
+	defer cancel()
+	frames, err := r.surveyFrames(ctx, 0)
+	for err == nil {
+		switch f, _ := wait.Receive(ctx, frames); {
+		case ctx.Err() != nil:
+			return r.reading.Err() != nil
+		case f.ev != nil && f.ev.Seq > 0:
+			return f.ev.Seq <= seq
+		case f.ev != nil && f.ev.Kind == event.Error:
+			return true // the tracker has an answer to each
+		default:
+			err = f.err
+		}
+	}
+	return true // it may take one subscription at a time
+}
+
+func (s *status) replayDue() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.survey.ReplayDue()
 }
 
 func (s *status) surveying(opened time.Time, survey surveyStatus) {
@@ -98,15 +134,17 @@ func (h *host) survey(ctx context.Context, s *surveyStatus, tell func()) error {
 				s.Worked = false
 				return errUnsurveyed
 			}
-			if f.ev != nil {
+			if !isFiller(f.ev) {
 				s.Event(f.ev)
 			}
 			size := max(f.size, outbound.FirstPiece)
 			if err := h.pipeline.surveyRate.WaitN(ctx, size); err != nil {
 				return err
 			}
-			quiet = time.Now()
-			s.heard, total, silence = quiet, total+size, 0
+			if total += size; !isFiller(f.ev) {
+				quiet = time.Now()
+				s.heard, silence = quiet, 0
+			}
 		}
 	}
 	return nil

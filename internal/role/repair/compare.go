@@ -38,10 +38,10 @@ func (c *comparison) run() {
 		return
 	}
 	whole, failure := c.eachPage("", c.comparePage)
-	if errors.Is(failure, errUnlisted) {
-		if failure = nil; c.reset || c.record.Swept { // a first sweep is for the accounts that we do not know
-			failure = c.askEach()
-		}
+	if errors.Is(failure, errUnlisted) && !c.reset && !c.record.Swept { // a first sweep is for the accounts that we do not know
+		failure = nil
+	} else if failure != nil {
+		whole, failure = c.askEach()
 	}
 	if c.gaveUp = failure != nil; c.gaveUp {
 		c.locked(func() { c.sweeps.Unfinished(time.Now()) })

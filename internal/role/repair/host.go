@@ -42,6 +42,8 @@ type host struct {
 	largeLine      *semaphore.Weighted
 	room           *semaphore.Weighted // for jobs
 
+	unswept policy.Spell // of sweeps that gave up; it belongs to the one that runs
+
 	mu                           sync.Mutex
 	state                        model.Host
 	checking, sweeping, learning bool

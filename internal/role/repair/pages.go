@@ -29,11 +29,12 @@ func newPageRoom() *places.Places { return places.New(int(memory.Shares().Socket
 // pass is one reading of a host's list. Its context ends early if a page must give way.
 type pass struct {
 	*host
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	room  *places.Places
-	place *places.Place // of the present page, or nil
-	held  int
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	room   *places.Places
+	place  *places.Place // of the present page, or nil
+	held   int
+	failed *string // the cursor of the page that ended eachPage, if one did
 }
 
 func (h *host) newPass(room *places.Places) *pass {

@@ -23,8 +23,10 @@ const (
 	// listedPause for each account makes two full pages a second, a fifth of what the reference host allows.
 	listedPause      = 500 * time.Microsecond
 	mostComparePause = 10 * time.Minute
-	// pagePatience is how long a page may fail before the sweep ends with what the earlier ones showed.
+	// pagePatience is how long a page may fail before the accounts are asked about one by one.
 	pagePatience = 30 * time.Second
+	// limitPatience takes its place if the host asks for pauses. It is twice the longest.
+	limitPatience = 2 * time.Hour
 )
 
 // sweepIfDue starts to compare the host's list with ours, if it has reset its stream or its turn has come.
@@ -66,8 +68,11 @@ func (h *host) sweep(state model.Host) {
 	}
 	h.metrics.sweeps.Inc()
 	h.locked(func() { h.sweeps.Ended(c.began, time.Now()) })
-	if c.reset { // a host may keep resetting
-		wait.Sleep(h.ctx, time.Since(c.began))
+	if !c.gaveUp {
+		h.unswept = policy.Spell{}
+	}
+	if c.reset { // a host may keep resetting, or keep failing
+		wait.Sleep(h.ctx, max(min(time.Since(c.began), mostComparePause), h.unswept.Again(time.Now(), mostComparePause)))
 	}
 	h.locked(func() { h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false })
 }
@@ -105,13 +110,13 @@ type page struct {
 	cursor  string
 }
 
-// waitsForPage has no end for a host that asks for a pause: a new sweep would only spend its quota on the same first pages.
+// waitsForPage is patient with a host that asks for a pause: any other request would only spend its quota.
 func waitsForPage(err error, waited time.Duration) bool {
-	return err != nil && (waited < pagePatience || outbound.RetryAfter(err) > 0)
+	return err != nil && (waited < pagePatience || waited < limitPatience && outbound.RetryAfter(err) > 0)
 }
 
 // eachPage visits the host's list from a cursor until visit returns false, and reports whether it reached the end.
-// It gives up, with the cause, on a page that keeps failing.
+// It gives up, with the cause, on a page that keeps failing, which is then h.failed. That page gets only one more try at a time.
 func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, failure error) {
 	defer h.leave()
 	empty := 0
@@ -119,6 +124,9 @@ func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 		var repos []outbound.Repo
 		var next string
 		began := time.Now()
+		if h.failed != nil {
+			began, h.failed = began.Add(-pagePatience), nil
+		}
 		read := func() (err error) {
 			repos, next, err = h.readPage(cursor)
 			if isRefused(err) {
@@ -131,6 +139,9 @@ func (h *pass) eachPage(cursor string, visit func(*page) bool) (whole bool, fail
 			return nil
 		}
 		if !h.persist(read) || failure != nil || !h.visitInParts(cursor, repos, visit) {
+			if failure != nil {
+				h.failed = &cursor
+			}
 			return false, failure
 		}
 		h.leave()

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -20,34 +21,48 @@ const (
 
 var errUnlisted = errors.New("the host does not list its accounts")
 
-// askEach stands in for a list, by asking about each account that we have at the host. It ends if a whole run of them gets no answer.
-func (c *comparison) askEach() error {
+// askEach stands in for a list that has failed, by asking about each account that we have at the host. Between
+// runs of them it tries the list again, and goes on with that if it can. It returns what eachPage would.
+func (c *comparison) askEach() (whole bool, failure error) {
 	for request := (control.AccountsOfHost{Host: c.id, Limit: askedTogether}); ; {
-		accounts, err := callSparingly(c.host, control.Hosted, &request)
-		if err != nil {
-			return err
+		more, err := c.askNext(&request)
+		whole, failure = c.eachPage(*c.failed, c.comparePage)
+		if failure != nil && more {
+			continue
 		}
-		answered, failure := c.askAbout(*accounts)
-		if len(answered) == 0 && (errors.Is(failure, errNoAnswer) || errors.Is(failure, errNoHead)) {
-			c.log.Debug("a host names no heads, so a lost commit shows only at the account's next one", "host", c.name)
-			return nil
+		if errors.Is(failure, errUnlisted) { // then the answers are all that there is to know
+			failure = err
 		}
-		if len(answered) == 0 && failure != nil {
-			return failure
-		}
-		if len(answered) > 0 && !c.believesAnswers(answered) {
-			answered = nil
-		}
-		if !c.comparePage(&page{entries: answered}) || !c.persist(c.markDiffering) || len(*accounts) < request.Limit {
-			return nil
-		}
-		request.After = (*accounts)[len(*accounts)-1].DID
+		return whole, failure
 	}
+}
+
+// askNext asks about a run of accounts. There are no more if none of them gets an answer.
+func (c *comparison) askNext(request *control.AccountsOfHost) (more bool, err error) {
+	accounts, err := callSparingly(c.host, control.Hosted, request)
+	if err != nil || len(*accounts) == 0 {
+		return false, err
+	}
+	request.After = (*accounts)[len(*accounts)-1].DID
+	answered, failure := c.askAbout(*accounts)
+	if len(answered) == 0 && (errors.Is(failure, errNoAnswer) || errors.Is(failure, errNoHead)) {
+		c.log.Debug("a host names no heads, so a lost commit shows only at the account's next one", "host", c.name)
+		return false, nil
+	}
+	if len(answered) == 0 && failure != nil {
+		return false, failure
+	}
+	if len(answered) > 0 && !c.believesAnswers(answered) {
+		answered = nil
+	}
+	return c.comparePage(&page{entries: answered}) && c.persist(c.markDiffering) && len(*accounts) == request.Limit, nil
 }
 
 func (c *comparison) askAbout(accounts []model.Account) (answered []entry, failure error) {
 	for _, a := range accounts {
-		if a.Head.Rev == 0 || a.Mark != 0 || a.TakenDown || a.Held || a.HostStatus.Gone() || !wait.Sleep(c.ctx, askedPause) {
+		_, listed := c.ours[maphash.String(c.seed, a.DID)]
+		unknown := a.Head.Rev == 0 && a.Listed.Rev == 0
+		if listed || unknown || a.Mark != 0 || a.TakenDown || a.Held || a.HostStatus == model.Deleted || !wait.Sleep(c.ctx, askedPause) {
 			continue
 		}
 		var answer policy.Answer

@@ -158,3 +158,13 @@ func TestAHostThatCannotListIsAskedAboutEachAccount(t *testing.T) {
 	a.write()
 	a.require("commit sync")
 }
+
+func TestAListThatAlwaysFailsIsLikeNone(t *testing.T) {
+	w := newRelay(t, "--sweep-interval", "2s")
+	w.host.replace("listRepos", answer(http.StatusOK, "<html>"))
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	a := w.known("lost")
+	w.keepBusy()
+	a.write()
+	a.require("commit sync")
+}

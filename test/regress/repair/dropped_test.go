@@ -66,3 +66,23 @@ func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
 	w.restart(func() { a.post(3) })
 	a.require(commits(4))
 }
+
+func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
+	w := newRelay(t)
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery = ""
+		w.host.honest(out, r)
+	})
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	w.host.awaitDials(t, 1)
+	a := w.known("quiet")
+	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	w.host.awaitDials(t, 3) // the survey begins well after the position is saved
+	var dials int
+	w.restart(func() { w.host.change(func() { dials = w.host.dials }) })
+	w.host.awaitDials(t, dials+2)
+	a.post(3)
+	w.host.awaitDials(t, dials+3)
+	a.post(1)
+	a.require(commits(5))
+}

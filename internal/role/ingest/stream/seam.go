@@ -48,6 +48,19 @@ func (t *Tracker) openSeam(now time.Time) {
 	}
 }
 
+// mayFollowABreak reports a first live event that is to be read again in a replay, behind any that came while nothing was connected.
+func (t *Tracker) mayFollowABreak(ev *event.Event) bool {
+	return t.resumed && ev.Seq > 0 && ev.Seq != t.passedOver+1 && t.FromNow()
+}
+
+// NeedsReplay reports that Frame would give an event up for a replay, though the host has yet to show that it has any.
+func (t *Tracker) NeedsReplay(ev *event.Event) bool {
+	return t.mayFollowABreak(ev) && t.passedOver == 0
+}
+
+// NoReplay says that the host would not bring that event again, so that Frame takes it.
+func (t *Tracker) NoReplay() { t.resumed = false }
+
 func (t *Tracker) boundSeam(live int64) {
 	if t.firstLive = live; t.passedOver >= live { // the host has reset its stream, or its clock is slow
 		t.passedOver = 0
@@ -131,6 +144,14 @@ func (s *Survey) Event(ev *event.Event) {
 		s.passedOver = ev.Seq
 	}
 	s.Last = model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
+}
+
+// ReplayDue is how much longer the host may take to begin a replay, or 0 if it has given old events.
+func (s *Survey) ReplayDue() time.Duration {
+	if s.Last.Cursor > 0 {
+		return 0
+	}
+	return max(model.ReplayPatience-s.silence, model.StreamPatience)
 }
 
 // Next is what a host says to a cursor just beyond a survey's last event.

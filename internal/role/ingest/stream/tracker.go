@@ -115,7 +115,7 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		return Skip
 	case ev.Seq <= 0:
 		return Take
-	case t.resumed && ev.Seq != t.passedOver+1 && t.FromNow():
+	case t.mayFollowABreak(ev):
 		t.boundSeam(ev.Seq)
 		return Redial
 	case t.isOld(ev):
