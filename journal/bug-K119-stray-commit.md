@@ -16,6 +16,6 @@ The clock only decides who waits, so a slow one loses nothing, and waits once.
 
 **What remains.** The relay cannot know of a stray commit that a fast clock dates after the return, or of a stay elsewhere that began and ended while it was down, since it then applies only the last change. A stray `#sync` goes out too.
 
-**A case that does not hold.** In `Caveat8` the stray commit no longer goes out, but the case also forbids the `#identity` that consumers are promised for a move. The first test below replaces it.
+**A case that does not hold.** In `Caveat8` the stray commit no longer goes out, but the case also forbids the `#identity` that consumers are promised for a move. `TestAStrayCommitThatIsReadAfterTheMoveBackNeverGoesOut` replaces it, on the program.
 
 **Tests.** `TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn`, `TestASlowClockWaitsOnceAfterAReturn`, `TestJudge`.

@@ -10,7 +10,7 @@
 It is repeated after a host's own `#account`, which would hide it. Since it is now an event, it needs what other statuses need: the stream has had its turn, and the host has kept to its answer for 10 s.
 Without the first, a late new host that signs our head again would have been called desynchronized.
 
-**A case that does not hold.** `flow-no-sync` asks for a `#sync`, which would take a rev back. `TestConsumersHearOfAHostThatHasGoneBack` replaces it.
+**A case that does not hold.** `flow-no-sync` asks for a `#sync`, which would take a rev back. `TestConsumersHearThatAnOldHostWasRelayedInAnOutage` replaces it, with the same steps.
 
 **Cost.** Two more events for each rewind. On a silent host `getRepoStatus` says `desynchronized` after about 20 s, where it took 3 s.
 

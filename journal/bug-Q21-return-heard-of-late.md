@@ -10,4 +10,4 @@
 
 **Cost.** A number for each change in the log, from format 5 on. A `did:web`'s stray commit goes out if a `#sync` or a gap follows it, as at the release before.
 
-**Tests.** `TestAReturnThatIsHeardOfLateDropsNoCommit`.
+**Tests.** `TestAReturnThatIsHeardOfLateDropsNoCommit`, `TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation`.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -109,6 +110,32 @@ func (x *exporter) page(ctx context.Context, class work.Class, after position, c
 		}
 	}
 	return entries, nil
+}
+
+// pageOnAnyConnection asks again on a new connection if the answer is overdue, since those that are open
+// may all have died with no sign. The first request goes on, in case the server is only slow.
+func (x *exporter) pageOnAnyConnection(ctx context.Context, overdue time.Duration, after position, count int) ([]entry, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		page []entry
+		err  error
+	}
+	answers := make(chan answer, 2)
+	ask := func() {
+		page, err := x.page(ctx, work.Live, after, count)
+		answers <- answer{page, err}
+	}
+	go ask()
+	again := time.AfterFunc(overdue, func() {
+		if x.awaitTurn(ctx) == nil {
+			x.client.trusted.CloseIdle()
+			ask()
+		}
+	})
+	defer again.Stop()
+	first := <-answers
+	return first.page, first.err
 }
 
 func (x *exporter) readEntries(entries []entry, lines [][]byte) ([]entry, error) {

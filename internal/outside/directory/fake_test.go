@@ -54,10 +54,11 @@ type fakeFeed struct {
 	inclusive                  bool  // by time, it gives the operations of the millisecond asked for too, as if their times were finer
 	hidden                     int64 // an operation that /export does not show yet
 	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
+	dead                       int   // so many of the first connections get no more answers
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
 
-	polls, pongs, streams, lookups int
-	changed                        *sync.Cond
+	conns, polls, pongs, streams, lookups int
+	changed                               *sync.Cond
 }
 
 func (f *fakeFeed) change(do func()) {
@@ -96,11 +97,24 @@ func (f *fakeFeed) line(n int64) string {
 		position, did, n, at.Format(layout), keyText, hostServiceType, n)
 }
 
+type connNumber struct{}
+
+func (f *fakeFeed) numberConn(ctx context.Context, _ net.Conn) context.Context {
+	f.change(func() {
+		f.conns++
+		ctx = context.WithValue(ctx, connNumber{}, f.conns)
+	})
+	return ctx
+}
+
 func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var status int
 	var delay time.Duration
 	f.change(func() {
 		delay = f.roundTrip
+		if number, ok := r.Context().Value(connNumber{}).(int); ok && number <= f.dead {
+			delay = time.Minute
+		}
 		switch r.URL.Path {
 		case "/export":
 			f.polls++
@@ -228,7 +242,7 @@ func startAs(t *testing.T, name string, feeds ...*fakeFeed) *Client {
 	config, listeners := Config{Log: slog.New(slog.DiscardHandler)}, map[string]*pipes{}
 	for i, f := range feeds {
 		f.spacing, f.pageCap, f.changed = max(f.spacing, 1), cmp.Or(f.pageCap, pageSize), sync.NewCond(&f.mu)
-		l, server, addr := &pipes{conns: make(chan net.Conn)}, &http.Server{Handler: f}, fmt.Sprintf("%s%d.test:80", name, i)
+		l, server, addr := &pipes{conns: make(chan net.Conn)}, &http.Server{Handler: f, ConnContext: f.numberConn}, fmt.Sprintf("%s%d.test:80", name, i)
 		l.ctx, l.close = context.WithCancel(t.Context())
 		go server.Serve(l) //nolint:errcheck // it ends with the test
 		t.Cleanup(func() { server.Close(); time.Sleep(time.Minute) })

@@ -9,7 +9,6 @@ import (
 
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/system/backoff"
-	"driftwood.example/driftwood/internal/system/work"
 )
 
 const (
@@ -18,6 +17,8 @@ const (
 	fastPollGap = 20 * time.Millisecond
 	// checkGap is the time between the polls that check a stream.
 	checkGap = 2 * time.Second
+	// leastOverdue, or three times the last poll's time, is how long one may take before it is made again.
+	leastOverdue = time.Second
 	// preferGap is how often the first server is tried while another is in use.
 	preferGap = time.Minute
 )
@@ -116,6 +117,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 	if len(f.sources) > 1 {
 		timeout = pollTimeout.After(f.source.failures + 1)
 	}
+	overdue := max(leastOverdue, 3*f.poll.took)
 	return func(after position, count int) ([]entry, error) {
 		if err := x.awaitTurn(ctx); err != nil {
 			return nil, err
@@ -127,7 +129,7 @@ func (f *follower) reader(ctx context.Context, repeats int) func(position, int) 
 		})
 		request, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		page, err := x.page(request, work.Live, after, count)
+		page, err := x.pageOnAnyConnection(request, overdue, after, count)
 		if err == nil {
 			f.send(ctx, func(now time.Time) {
 				f.poll.took = now.Sub(began)

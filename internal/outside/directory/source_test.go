@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -253,5 +254,21 @@ func TestAClockThatIsAheadSkipsNothingAtTheFirstStart(t *testing.T) {
 		time.Sleep(time.Until(genesis.Add(ops * time.Minute)))
 		r := follow(t, start(t, &fakeFeed{ops: ops}), Before(time.Now().AddDate(0, 0, 1)))
 		r.requireOps(t, ops-60, ops)
+	})
+}
+
+func TestConnectionsThatDieSilentlyHoldTheFenceOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, roundTrip: time.Millisecond}
+		client := start(t, feed)
+		r := follow(t, client, "")
+		var lookups sync.WaitGroup
+		for range 8 {
+			lookups.Go(func() { _, _ = client.Resolve(t.Context(), "did:plc:unknown") })
+		}
+		lookups.Wait()
+		r.sync(t)
+		feed.change(func() { feed.dead = feed.conns })
+		require.Less(t, r.keepWanting(time.Minute), 2*leastOverdue)
 	})
 }

@@ -1,0 +1,116 @@
+//go:build regress
+
+package repair
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+// followed is a world whose directory has a change feed, and a second host.
+type followed struct {
+	*world
+	other *host
+	down  atomic.Bool
+
+	mu  sync.Mutex
+	ops []string
+}
+
+func newFollowed(t *testing.T, flags ...string) *followed {
+	t.Parallel()
+	f := &followed{world: &world{t: t, directory: harness.NewDirectory(t), host: newHost(t), flags: flags}, other: newHost(t)}
+	server := httptest.NewServer(f)
+	t.Cleanup(server.Close)
+	f.relay = harness.StartRelay(t, server.URL, 1, flags...)[0]
+	f.feed = harness.Subscribe(t, f.relay.URL, 0)
+	require.NoError(t, f.relay.RequestCrawl(t.Context(), f.host.Name))
+	return f
+}
+
+func (f *followed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch after, _ := strconv.Atoi(r.FormValue("after")); {
+	case f.down.Load():
+		w.WriteHeader(http.StatusServiceUnavailable)
+	case r.URL.Path == "/export":
+		fmt.Fprint(w, strings.Join(f.ops[min(after, len(f.ops)):], "\n"))
+	default:
+		http.Redirect(w, r, f.directory.URL+r.URL.Path, http.StatusTemporaryRedirect)
+	}
+}
+
+func (f *followed) move(a account, to *host) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.directory.Publish(a.DID, a.Document(to.URL))
+	f.ops = append(f.ops, fmt.Sprintf(`{"seq":%d,"did":%q,"createdAt":%q,"operation":{"type":"create","signingKey":%q,"service":%q}}`,
+		len(f.ops)+1, a.DID, time.Now().Format(time.RFC3339Nano), a.Key, to.URL))
+}
+
+// settled returns an account whose first commit has been relayed, and which is also at that commit on the other host.
+func (f *followed) settled(name string) account {
+	f.move(f.account("first operation"), f.host)
+	a := f.account(name)
+	first := a.write()
+	f.other.calls.Omit(f.t, first.Frame(1), a.Export(0))
+	f.host.stream(first.Frame)
+	a.require("commit")
+	return a
+}
+
+func TestAStrayCommitThatIsReadAfterTheMoveBackNeverGoesOut(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.move(a, f.other)
+	stray := a.Fork().Post()
+	a.require("commit identity")
+	f.move(a, f.host)
+	a.require("commit identity identity")
+	f.host.stream(stray.Frame)
+	f.relay.AwaitCursor(t, f.host.URL, 2)
+	a.post(1)
+	a.require("commit identity identity commit")
+	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
+}
+
+func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.move(a, f.other)
+	a.require("commit identity")
+	f.restart(func() {
+		f.move(a, f.host)
+		a.post(5)
+		a.sendStatus("deactivated")
+	})
+	a.require("commit identity identity" + commits(5) + "inactive:deactivated")
+}
+
+func TestConsumersHearThatAnOldHostWasRelayedInAnOutage(t *testing.T) {
+	f := newFollowed(t, "--directory-outage=flow")
+	a := f.settled("moves")
+	there := a.Fork()
+	f.down.Store(true)
+	f.move(a, f.other)
+	a.post(1)
+	a.require(commits(2))
+	f.down.Store(false)
+	a.require(commits(2) + "identity active:desynchronized")
+	next := there.Post()
+	f.other.calls.Omit(t, next.Frame(1), there.Export(0))
+	f.other.stream(next.Frame)
+	a.require(commits(2) + "identity active:desynchronized sync active")
+}
