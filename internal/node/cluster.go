@@ -215,8 +215,8 @@ func (n *Node) heartbeat() control.Heartbeat {
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
-		beat.Node.Full, beat.Node.Failing = usage.Full, n.store.Failing()
-		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room}
+		beat.Node.Full, beat.Node.Failing = usage.Full || n.storeGivesWay(), n.store.Failing()
+		beat.Vitals = control.Vitals{DiskFree: usage.DiskFree, DiskTotal: usage.DiskTotal, Stored: usage.Stored, Room: usage.Room, Spare: usage.Spare}
 	} else if n.formerStore != nil {
 		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/node/probe"
 	"driftwood.example/driftwood/internal/role/store"
 )
 
@@ -25,4 +27,10 @@ func (n *Node) openStore() (err error) {
 		n.Log.Warn("this node is no store any more, and is handing over its files: keep extents/ until cluster status shows that it stores nothing")
 	}
 	return err
+}
+
+// storeGivesWay reports that the store is to count as full, so that what expires there leaves room for the sequencer's snapshot.
+func (n *Node) storeGivesWay() bool {
+	service := n.sequencer.Load()
+	return service != nil && service.Cramped() && n.control.View().StoresEnoughWithout(n.self.ID) && !probe.OnOtherDisks(n.dir.Path("extents"), n.dir.Path(datadir.SequencerFolder))
 }

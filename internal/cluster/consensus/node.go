@@ -219,10 +219,16 @@ func ask[T any](ctx context.Context, n *Node, f func() (T, error)) (T, error) {
 // Status describes the node. The caller must not modify its slices.
 func (n *Node) Status() Status {
 	status := *n.status.Load()
-	if since := n.cramped.Load(); since != nil && time.Since(*since) < crampedFor {
+	if n.Cramped() {
 		status.Stuck = "its disk has no room for a snapshot of the state"
 	}
 	return status
+}
+
+// Cramped reports that a snapshot has lately found no room.
+func (n *Node) Cramped() bool {
+	since := n.cramped.Load()
+	return since != nil && time.Since(*since) < crampedFor
 }
 
 // SkipRecovery makes the node trust its disk. If that is an old one, committed

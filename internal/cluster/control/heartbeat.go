@@ -43,7 +43,9 @@ type Vitals struct {
 
 	DiskFree, DiskTotal, Stored int64
 	// Room is what the store may still write.
-	Room    int64               `cbor:",omitempty"`
+	Room int64 `cbor:",omitempty"`
+	// Spare is the room that is left for rewriting, or 0 if that is not known.
+	Spare   int64               `cbor:",omitempty"`
 	Archive model.ArchiveAccess `cbor:",omitzero"`
 	Audience
 	// EdgeErased is how many redactions have left nothing on an edge's disk.

@@ -123,8 +123,11 @@ func (v *View) Taking(role Roles) int {
 }
 
 // LacksStores reports that too few stores are up and have room for any event to be saved.
-func (v *View) LacksStores() bool {
-	return Count(v.Nodes, func(n Node) bool { return n.Takes(Store) && !n.Full }) < v.SyncCopies
+func (v *View) LacksStores() bool { return !v.StoresEnoughWithout(0) }
+
+// StoresEnoughWithout reports that events can be saved without some node.
+func (v *View) StoresEnoughWithout(id NodeID) bool {
+	return Count(v.Nodes, func(n Node) bool { return n.ID != id && n.Takes(Store) && !n.Full }) >= v.SyncCopies
 }
 
 // Count is how many of some nodes, or of their copies, match.

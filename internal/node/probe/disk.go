@@ -54,7 +54,8 @@ func (p *Probes) fill(ctx context.Context, path string, watch *stopwatch) (err e
 	return nil
 }
 
-func onOtherDisks(a, b string) bool {
+// OnOtherDisks is false if either path is missing.
+func OnOtherDisks(a, b string) bool {
 	var one, other syscall.Stat_t
 	return syscall.Stat(a, &one) == nil && syscall.Stat(b, &other) == nil && one.Dev != other.Dev
 }

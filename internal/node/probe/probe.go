@@ -57,7 +57,7 @@ func (p *Probes) Run(ctx context.Context) error {
 	if p.config.Self.Roles.Has(model.Store | model.Sequencer) {
 		tasks.Go(func() { p.probeDisk(ctx, p.config.File, &p.disk) })
 	}
-	if onOtherDisks(p.config.Mount, filepath.Dir(p.config.File)) {
+	if OnOtherDisks(p.config.Mount, filepath.Dir(p.config.File)) {
 		tasks.Go(func() { p.probeDisk(ctx, filepath.Join(p.config.Mount, ".probe"), &p.mounted) })
 	}
 	for {

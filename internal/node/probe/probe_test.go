@@ -82,7 +82,7 @@ func TestAStallShowsBeforeTheProbeOfTheCoresHasRun(t *testing.T) {
 
 func TestADiskThatIsMountedInTheFolderIsProbedToo(t *testing.T) {
 	mount, err := os.MkdirTemp("/dev/shm", "probe")
-	if err != nil || !onOtherDisks(mount, t.TempDir()) {
+	if err != nil || !OnOtherDisks(mount, t.TempDir()) {
 		t.Skip("skipped: /dev/shm is no second file system")
 	}
 	t.Cleanup(func() { os.RemoveAll(mount) })

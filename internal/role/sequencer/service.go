@@ -155,6 +155,9 @@ func (s *Service) Measure(vitals *control.Vitals) {
 // Stuck says why this sequencer does none of its work, or "".
 func (s *Service) Stuck() string { return s.raft.Status().Stuck }
 
+// Cramped reports that it is stuck for lack of room for a snapshot.
+func (s *Service) Cramped() bool { return s.raft.Cramped() }
+
 // SkipRecovery lets this voter vote at once. It is safe only if its disk is current.
 func (s *Service) SkipRecovery() { s.raft.SkipRecovery() }
 

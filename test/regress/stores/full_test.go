@@ -4,6 +4,7 @@ package stores
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,6 +12,9 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // sendMegabyte makes a commit that the smallest store has no room for.
@@ -46,4 +50,74 @@ func TestAnErasureWaitsForABatchThatNoStoreHasTakenYet(t *testing.T) {
 	head.AwaitCursor(t, w.host.URL, 1)
 	w.await(func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	require.False(t, holds(store, secret))
+}
+
+func TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=5m")
+	w.withBucket()
+	n := w.add()
+	for range 100 { // in records of their own
+		w.send(1, 60_000)
+		n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
+	}
+	saved, stored := w.relayed(), int64(0)
+	for _, path := range files(n) {
+		stored += size(path)
+	}
+	w.restart(n, fmt.Sprint("DRIFTWOOD_MAX_DISK=", stored+300_000))
+	w.await(func(c wire.Cluster) bool { return c.Window.Events >= 100 && c.Window.Archived == c.Window.Segments })
+	w.send(1, 500)
+	w.relayed()
+	harness.RequireReplay(t, saved, n)
+}
+
+func TestAStoreWhoseWholeWorkspaceIsTakenFreesItself(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=5m")
+	w.withBucket()
+	n := w.add()
+	w.sendMegabyte()
+	w.sendMegabyte()
+	saved := w.relayed()
+	w.restart(n, "DRIFTWOOD_MAX_DISK=1800000")
+	var broken error
+	if status := w.await(func(c wire.Cluster) bool { return c.Window.Archived > 0 || hasProblem("disk is full")(c) }); status.Window.Archived == 0 {
+		broken = errors.New(status.Window.Problems[0])
+	}
+	testkit.OpenBug(t, "K34", broken)
+	w.restart(n, "DRIFTWOOD_MAX_DISK=1GiB")
+	harness.AwaitHealth(t, n)
+	harness.RequireReplay(t, saved, n)
+}
+
+func TestAnEdgeThatIsDownDoesNotKeepTheStoresFull(t *testing.T) {
+	w := newWorld(t)
+	n := w.add()
+	w.add("DRIFTWOOD_ROLES=edge").Kill()
+	w.save(100, 60_000)
+	w.withBucket()
+	w.restart(n, w.env...)
+	require.Zero(t, w.await(hasProblem("segments stay on the stores")).Window.Archived)
+	w.restart(n, "DRIFTWOOD_MAX_DISK=8MB")
+	w.await(func(c wire.Cluster) bool { return c.Window.Archived > 0 })
+}
+
+func TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted(t *testing.T) {
+	w := newWorld(t, "DRIFTWOOD_MAX_DISK=16MiB")
+	w.withBucket()
+	n := w.add()
+	send := func(frame func(seq int64) []byte) { w.host.Send(t, frame(w.host.Sent().Last().Seq+1), nil) }
+	bystander := atptest.NewAccount("bystander")
+	w.directory.Publish(bystander.DID, bystander.Document(w.host.URL))
+	send(bystander.Post().Frame)
+	send(func(seq int64) []byte { return bystander.AccountFrame(seq, false, "deactivated") })
+	for range 75 { // so that each extent has one
+		send(bystander.Post().Frame)
+		w.send(4, 60_000)
+	}
+	w.relayed()
+	w.await(func(c wire.Cluster) bool { return archived(c) && c.Nodes[0].Stored < 6<<20 })
+	require.Regexp(t, `\b75 `, n.Do(t, "explain", bystander.DID), "they are all still parked")
+	send(func(seq int64) []byte { return bystander.AccountFrame(seq, true, "") })
+	history := harness.Subscribe(t, n.URL, 0).AwaitHead(t, bystander.DID, bystander.Head.Commit.String())
+	require.Equal(t, w.host.Sent().Of(bystander.DID, harness.Commit).Contents(), history.Of(bystander.DID, harness.Commit, harness.Sync).Contents())
 }

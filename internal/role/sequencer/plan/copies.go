@@ -21,6 +21,8 @@ type Stores struct {
 	Spent map[model.ExtentID][]model.NodeID
 	// Workspace is the least that any store keeps for rewriting, or 0 if that is unknown.
 	Workspace int64
+	// Spare is what as many stores as sync a batch have left for rewriting, or 0 if that is unknown.
+	Spare int64
 }
 
 // roomiest lists the stores that take new data, those with most room first.
@@ -70,8 +72,11 @@ func (s Stores) ExtentBytes() uint32 {
 	return uint32(s.Workspace / extentsPerWorkspace * stores / max(int64(s.View.Taking(model.Ingest)), stores))
 }
 
-// SegmentBytes lowers what a writer can put into a segment to what every store can take.
+// SegmentBytes lowers what a writer can put into a segment to what every store can take, even if other files are in its workspace.
 func (s Stores) SegmentBytes(most int64) int64 {
+	if s.Spare > 0 {
+		most = min(most, s.Spare/segmentsPerWorkspace+1)
+	}
 	return min(most, cmp.Or(s.Workspace/segmentsPerWorkspace, most))
 }
 

@@ -35,5 +35,8 @@ func MeasureRoom(stores []control.Vitals, syncCopies int) (room Room) {
 
 // Worrying reports whether the operator should hear of the hosts that write the most, given the highest charge.
 func (r Room) Worrying(share model.DiskShare, largest int64) bool {
-	return largest > share.Limit()/2 || largest > 0 && r.Free < (r.Free+r.Stored)/shortRoom
+	return largest > share.Limit()/2 || largest > 0 && r.Short()
 }
+
+// Short reports whether little of the room is free.
+func (r Room) Short() bool { return r.Free < (r.Free+r.Stored)/shortRoom }

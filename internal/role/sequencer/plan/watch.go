@@ -14,6 +14,7 @@ import (
 // NewStores describes the stores. A node is lost once it has been down for patience, or another has its address.
 func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, patience time.Duration) Stores {
 	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
+	var spares []int64
 	for _, n := range view.Nodes {
 		c, heard := contacts[n.ID]
 		if !heard {
@@ -25,7 +26,11 @@ func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, pat
 		stores.Free[n.ID] = c.Vitals.DiskFree
 		if workspace := model.Workspace(c.Vitals.DiskTotal); workspace > 0 && n.Serves() {
 			stores.Room[n.ID], stores.Workspace = c.Vitals.Room, min(workspace, cmp.Or(stores.Workspace, workspace))
+			spares = append(spares, c.Vitals.Spare)
 		}
+	}
+	if slices.Sort(spares); len(spares) > 0 {
+		stores.Spare = spares[max(len(spares)-max(view.SyncCopies, 1), 0)]
 	}
 	return stores
 }

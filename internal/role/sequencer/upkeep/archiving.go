@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/bucket"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -235,7 +236,7 @@ func anyArchived(s State) bool {
 
 // ArchiveStatus compares what the nodes find at their --archive with the cluster's.
 //
-// The first segment leaves the stores only when all of them can read it, those that are down too.
+// The first segment leaves the stores only when all of them can read it, those that are down too, unless the stores run short.
 // From then on a node that cannot is unhealthy, and to wait for it would only fill the stores.
 func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	summary := l.State.Summary()
@@ -247,6 +248,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 		found := l.Vitals(n.ID).Archive
 		switch given = given || found != (model.ArchiveAccess{}); {
 		case !n.Roles.ReadsWindow():
+		case n.Down && status.InUse == 0 && (n.WrittenOff || l.storesRunShort(summary.View)):
 		case found.ID != 0 && found.ID == summary.Archive:
 			status.Readable = status.Readable || !n.Down
 		case found.Pending && !n.Down:
@@ -277,4 +279,14 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	}
 	status.Warning = cmp.Or(status.Warning, l.archiving.kept)
 	return status
+}
+
+func (l *Leader) storesRunShort(view *model.View) bool {
+	var stores []control.Vitals
+	for _, n := range view.Nodes {
+		if n.Takes(model.Store) {
+			stores = append(stores, l.Vitals(n.ID))
+		}
+	}
+	return plan.MeasureRoom(stores, view.SyncCopies).Short()
 }

@@ -68,7 +68,8 @@ func (l *Leader) Free() error {
 // Unpark frees the extents that parked commits have kept for too long. Each account that can be relayed
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
-	l.unmoved.Store(new(l.repark()))
+	l.unmoved.Store(new(l.reparkForErasure()))
+	l.reparkForRoom()
 	if !l.State.Summary().View.Reached(model.Version3) {
 		return nil
 	}

@@ -52,6 +52,7 @@ type Leader struct {
 
 	writing   sync.Mutex                   // held while the leader has an extent open
 	goneSince map[model.ExtentID]time.Time // guarded by writing
+	written   map[model.ExtentID]bool      // by this leader; also guarded by writing
 	drafting  sync.Mutex                   // held from the choice of a draft to its commit
 
 	mu         sync.Mutex

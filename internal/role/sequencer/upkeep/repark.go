@@ -30,15 +30,41 @@ type Records interface {
 	Write(e model.Extent, payloads []model.Payload) ([]model.Location, error)
 }
 
-// repark copies parked commits out of the extents that an erasure waits for. Where that fails,
+// reparkForErasure copies parked commits out of the extents that an erasure waits for. Where that fails,
 // as for lack of room, it waits until they are released or their time is up, unless their bytes are gone.
-func (l *Leader) repark() error {
+func (l *Leader) reparkForErasure() error {
 	l.mu.Lock()
 	through := l.erasure.extents
 	l.mu.Unlock()
-	extents, stores := l.State.Pinned(through), l.Stores().NewExtent(0, nil, nil)
+	gone, err := l.repark(l.State.Pinned(through))
+	return cmp.Or(l.letGoneGo(gone), err)
+}
+
+// reparkForRoom copies them out of the extents whose room is wanted, which each release would keep for longer.
+// It does so once: an extent of the leader's holds nothing else, so no second move would free any room.
+func (l *Leader) reparkForRoom() {
+	var pinned []*model.Extent
+	for _, id := range slices.Backward(l.State.Pinned(l.State.Summary().LastExtent)) {
+		if e, live := l.State.Extent(id); live {
+			pinned = append(pinned, &e)
+		}
+	}
+	wanted := l.Stores().Excess(pinned)
+	l.writing.Lock()
+	maps.DeleteFunc(l.written, func(id model.ExtentID, _ bool) bool { _, live := l.State.Extent(id); return !live })
+	wanted = slices.DeleteFunc(wanted, func(id model.ExtentID) bool { return l.written[id] })
+	l.writing.Unlock()
+	slices.Reverse(wanted)
+	if _, err := l.repark(wanted); err != nil {
+		l.Log.Debug("parked commits stay where they are", "error", err)
+	}
+}
+
+// repark takes one step with some extents, in rising order. If it can move nothing, it returns those whose parked commits no store has.
+func (l *Leader) repark(extents []model.ExtentID) (gone []model.ExtentID, _ error) {
+	stores := l.Stores().NewExtent(0, nil, nil)
 	if len(extents) == 0 || stores == nil || !l.State.Summary().View.Reached(model.Version5) {
-		return nil
+		return nil, nil
 	}
 
 	l.writing.Lock()
@@ -46,20 +72,23 @@ func (l *Leader) repark() error {
 	// The extent comes first. A redaction that the list then misses is a later one, and so covers it.
 	opened, err := l.Commit(&state.Command{OpenExtent: &state.OpenExtent{Stores: stores}})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	wanted, err := l.State.ToRepark(extents, reparkCommits)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	moves, payloads, gone, unread := l.gather(wanted)
 	if len(moves) == 0 {
-		return cmp.Or(l.letGoneGo(gone), unread)
+		return gone, unread
 	}
-	l.goneSince = nil
+	if l.written == nil {
+		l.written = map[model.ExtentID]bool{}
+	}
+	l.written[opened.Extent.ID] = true
 	locations, err := l.Records.Write(opened.Extent, payloads)
 	if err != nil {
-		return fmt.Errorf("moving parked commits: %w", err)
+		return nil, fmt.Errorf("moving parked commits: %w", err)
 	}
 	record := -1
 	for i := range moves {
@@ -69,14 +98,18 @@ func (l *Leader) repark() error {
 		moves[i].To.Location = locations[record]
 	}
 	_, err = l.Commit(&state.Command{Repark: moves})
-	return cmp.Or(err, unread)
+	return nil, cmp.Or(err, unread)
 }
 
 // letGoneGo drops the extents whose parked commits no store has, as after a restore. Their hosts are then read again.
 func (l *Leader) letGoneGo(gone []model.ExtentID) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	earlier := l.goneSince
 	l.goneSince = map[model.ExtentID]time.Time{}
-	if _, err := l.FilesKnown(context.Background(), nil); err != nil || len(gone) == 0 {
+	if len(gone) == 0 {
+		return nil
+	} else if _, err := l.FilesKnown(context.Background(), nil); err != nil {
 		return err
 	}
 	gone = slices.DeleteFunc(gone, func(id model.ExtentID) bool {

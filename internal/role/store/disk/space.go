@@ -18,6 +18,7 @@ const maxMargin = 64 << 20
 type Usage struct {
 	DiskFree, DiskTotal, Stored int64
 	Room                        int64 // what new events may still take
+	Spare                       int64 // what urgent segments may still take, together with what they must leave
 	Full                        bool
 	Tight                       bool // it has refused a further copy, and still has no room for that
 	// Lacks is how much more room it would need even if it stored nothing. Limited is set if the limit, not the disk, denies it that.
@@ -51,6 +52,8 @@ func (s *space) unused(left int64) int64 { return min(s.capacity()-s.Stored, s.D
 func (s *space) room() int64 {
 	return s.unused(volume.Reserve(s.DiskTotal)) - model.Workspace(s.capacity())
 }
+
+func (s *space) spare() int64 { return s.unused(volume.Reserve(s.DiskTotal) / 2) }
 
 func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 
@@ -102,7 +105,7 @@ func (d *Disk) Fits(n uint32, urgent bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if urgent {
-		return 2*int64(n) <= d.space.unused(volume.Reserve(d.space.DiskTotal)/2)
+		return 2*int64(n) <= d.space.spare()
 	}
 	return d.space.fitsCopy(int64(n))
 }
@@ -125,7 +128,7 @@ func (d *Disk) Usage() Usage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	usage := d.space.Usage
-	usage.Room = max(d.space.room(), 0)
+	usage.Room, usage.Spare = max(d.space.room(), 0), max(d.space.spare(), 1)
 	empty := d.space
 	empty.add(-empty.Stored)
 	usage.Lacks = max(empty.needed()-empty.room(), 0)

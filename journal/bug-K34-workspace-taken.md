@@ -1,0 +1,13 @@
+# K34: a full store could not free itself once other files had taken some of its workspace
+
+**Found by** the project's own work on [room](room.md), which left it.
+
+**Cause.** Segments were sized by the workspace that a store should have. With less than half of it left, none fitted, so nothing reached the bucket.
+
+**Fix.** Stores report what is left for rewriting, and a segment takes at most a quarter of that. With a bucket, room for twice the largest batch is then enough: a store with 6 MB of extents and 300 KB to spare freed itself in under a minute.
+
+**What stays open.** With less than that, or without a bucket and too little for the segments of one extent, the store waits for expiry or for an operator. No event can be dropped before its new form is durable. Writing a draft straight to the bucket was not built: sweeps and erasures would have to know of objects that no segment names yet, and a mistake there loses events or brings erased ones back.
+
+**Cost.** Smaller segments while a store is that full.
+
+**Tests.** `TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace`, and `TestAStoreWhoseWholeWorkspaceIsTakenFreesItself`, which is expected to fail (test/regress/stores).
