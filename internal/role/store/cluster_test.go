@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -24,7 +25,6 @@ import (
 )
 
 const (
-	secret   = "a secret for the tests"
 	deadline = 30 * time.Second
 	dir      = "/extents"
 )
@@ -57,12 +57,13 @@ type node struct {
 	stop      func()
 	hang      sync.RWMutex // held to make the disk hang
 	failSync  atomic.Bool
+	stopped   bool
 }
 
 func listen(tb testing.TB, addr string) *rpc.Network {
 	listener, err := net.Listen("tcp", addr)
 	require.NoError(tb, err)
-	network, err := rpc.New(listener, listener.Addr().String(), secret)
+	network, err := rpc.New(listener, listener.Addr().String(), "the secret of "+tb.Name()) // a stopped store's port may go to another test's
 	require.NoError(tb, err)
 	tb.Cleanup(network.Close)
 	return network
@@ -118,7 +119,7 @@ func (c *cluster) start(n *node) *node {
 	require.NoError(c.tb, err)
 	stopBeats := background(c.tb, n.control.Run)
 	stopStore := background(c.tb, func(ctx context.Context) { require.NoError(c.tb, n.Run(ctx)) })
-	n.stop = func() { n.net.Close(); stopBeats(); stopStore() }
+	n.stop = func() { n.stopped = true; n.net.Close(); stopBeats(); stopStore() }
 	c.nodes[n.id] = n
 	c.announce(model.Node{ID: n.id, Addr: n.net.Addr(), Roles: model.Store})
 	return n
@@ -260,8 +261,23 @@ func (c *cluster) wait(records []record) []record {
 
 func (c *cluster) write(w *extent.Writer, n int) []record { return c.wait(begin(w, n)) }
 
+// connect opens both lanes to the stores that run, since a handshake can time out on a busy machine.
+func (c *cluster) connect(from *rpc.Network) {
+	for _, n := range c.nodes {
+		for !n.stopped {
+			_, live := extent.LiveRead.Call(c.tb.Context(), from, n.net.Addr(), &extent.ReadRequest{})
+			_, bulk := extent.CheckCall.Call(c.tb.Context(), from, n.net.Addr(), &extent.ReadRequest{})
+			if !errors.Is(errors.Join(live, bulk), rpc.ErrUnreachable) {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
 // read fetches records from the given stores, or else from their extents' own.
 func (c *cluster) read(records []record, lane rpc.Lane, stores ...model.NodeID) ([][]byte, error) {
+	c.connect(c.net)
 	reader := extent.NewReader(c.net, c.client)
 	locs := map[model.ExtentID][]model.Location{}
 	for _, r := range records {

@@ -122,9 +122,16 @@ func TestOldDiskIsRecountedAndCompleted(t *testing.T) {
 func TestASurplusCopyStaysUntilTheOthersAreReadAndSound(t *testing.T) {
 	t.Parallel()
 	c, id, records := sealedCluster(t, 3)
+	stopped := []*node{c.cutPower(1), c.cutPower(2), c.cutPower(3)} // or a scrub may mend a copy by the plan that still names the first
+	for _, n := range stopped {
+		c.nodes[n.id] = n
+	}
 	c.flipByte(2, records[10].at)
 	c.flipByte(3, records[10].at)
 	c.edit(id, func(e *model.Extent) { e.Stores, e.Whole = []model.NodeID{2, 3}, []model.NodeID{2, 3} })
+	for _, n := range stopped {
+		c.start(n)
+	}
 	stored := func() bool { return c.nodes[1].Usage().Stored > 0 }
 	require.Never(t, func() bool { return !stored() }, 3*time.Second, 10*time.Millisecond)
 	c.flipByte(2, records[10].at)

@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -111,11 +110,8 @@ func TestNewNodeAtAnOldAddressRefusesItsCalls(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	addr := c.nodes[1].net.Addr()
-	var err error
-	c.eventually(func() bool { // a handshake can time out on a busy machine
-		_, err = extent.LiveRead.Call(t.Context(), c.net, addr, &extent.ReadRequest{Store: 2, Extent: 1})
-		return !errors.Is(err, rpc.ErrUnreachable)
-	})
+	c.connect(c.net)
+	_, err := extent.LiveRead.Call(t.Context(), c.net, addr, &extent.ReadRequest{Store: 2, Extent: 1})
 	require.ErrorIs(t, err, extent.ErrWrongStore)
 
 	c.announce(model.Node{ID: 2, Addr: addr, Roles: model.Store})
@@ -178,6 +174,7 @@ func TestReaderGetsPastAHungLocalStore(t *testing.T) {
 	c := newCluster(t, 2)
 	r := c.write(c.writer(time.Hour), 5)[4]
 	local := c.nodes[1]
+	c.connect(local.net)
 	local.hang.Lock()
 	t.Cleanup(local.hang.Unlock)
 	payloads, err := extent.NewReader(local.net, c.client).Read(t.Context(), []model.NodeID{1, 2}, []model.Location{r.at}, rpc.Live)

@@ -131,7 +131,15 @@ func (m *Machine[T]) wantsSpare(good []model.NodeID, sinceAnswer time.Duration) 
 		return false
 	case m.placed < len(m.queue) && !m.writable(spare) && sinceAnswer >= reissuePause:
 		return true
+	case sinceAnswer >= reissuePause && slices.ContainsFunc(spare.Stores, m.isOutOfUse): // the leader knew of it before this writer did
+		return true
 	}
 	// Asking again about the same stores would only get the same answer.
 	return m.flawed(spare, good) && !slices.Equal(good, spare.goodThen)
+}
+
+// isOutOfUse reports that the leader would give no new extent to a store.
+func (m *Machine[T]) isOutOfUse(store model.NodeID) bool {
+	n, _ := m.view.Node(store)
+	return !n.Takes(model.Store) || n.Full
 }

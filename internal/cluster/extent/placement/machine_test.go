@@ -206,3 +206,24 @@ func TestCopiesNeededNeverFallWithinAnExtent(t *testing.T) {
 	w.run(time.Second, batch)
 	require.Greater(t, w.last.extent, before.extent, "a new extent needs only what the view says")
 }
+
+func TestAnIdleWriterLeavesADrainedStoreThatTheLeaderKnewOfFirst(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	w.step() // it asks for an extent
+	w.step() // and for a spare
+	for w.asked == nil {
+		w.step()
+	}
+	w.addStore()
+	w.answerIssue()
+	require.Contains(t, w.issued[len(w.issued)-1].Stores, model.NodeID(3))
+	w.node(2).Draining = true
+	for range 2 * time.Second / step {
+		w.step()
+	}
+	w.append(0)
+	w.drain()
+	for _, e := range w.issued[w.last.extent-1:] {
+		require.NotContains(t, e.Stores, model.NodeID(3), "extent %d stays open", e.ID)
+	}
+}

@@ -69,12 +69,10 @@ func (l *Leader) Free() error {
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
 	l.unmoved.Store(new(l.reparkForErasure()))
-	l.reparkForRoom()
 	if !l.State.Summary().View.Reached(model.Version3) {
 		return nil
 	}
-	_, parked := l.State.Unsettled()
-	extents := l.State.Overstayed(l.Stores().Excess(parked))
+	extents := l.State.Overstayed(l.reparkForRoom())
 	if len(extents) == 0 {
 		return nil
 	}

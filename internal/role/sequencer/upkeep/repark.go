@@ -36,35 +36,41 @@ func (l *Leader) reparkForErasure() error {
 	l.mu.Lock()
 	through := l.erasure.extents
 	l.mu.Unlock()
-	gone, err := l.repark(l.State.Pinned(through))
+	_, gone, err := l.repark(l.State.Pinned(through))
 	return cmp.Or(l.letGoneGo(gone), err)
 }
 
-// reparkForRoom copies them out of the extents whose room is wanted, which each release would keep for longer.
-// It does so once: an extent of the leader's holds nothing else, so no second move would free any room.
-func (l *Leader) reparkForRoom() {
-	var pinned []*model.Extent
-	for _, id := range slices.Backward(l.State.Pinned(l.State.Summary().LastExtent)) {
-		if e, live := l.State.Extent(id); live {
-			pinned = append(pinned, &e)
-		}
-	}
-	wanted := l.Stores().Excess(pinned)
+// reparkForRoom copies them out of the extents whose room is wanted, which each release would keep for longer. It returns those for
+// which that is no help: all if nothing can be moved, and the leader's own, which hold nothing else and so have the first claim to room.
+func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
+	var own, others []*model.Extent
 	l.writing.Lock()
 	maps.DeleteFunc(l.written, func(id model.ExtentID, _ bool) bool { _, live := l.State.Extent(id); return !live })
-	wanted = slices.DeleteFunc(wanted, func(id model.ExtentID) bool { return l.written[id] })
+	written := maps.Clone(l.written)
 	l.writing.Unlock()
-	slices.Reverse(wanted)
-	if _, err := l.repark(wanted); err != nil {
-		l.Log.Debug("parked commits stay where they are", "error", err)
+	for _, id := range slices.Backward(l.State.Pinned(l.State.Summary().LastExtent)) {
+		if e, _ := l.State.Extent(id); written[id] {
+			own = append(own, &e)
+		} else {
+			others = append(others, &e)
+		}
 	}
+	stores := l.Stores()
+	movable := slices.DeleteFunc(stores.Excess(slices.Concat(own, others)), func(id model.ExtentID) bool { return written[id] })
+	slices.Reverse(movable)
+	if moved, _, err := l.repark(movable); len(movable) > 0 && !moved {
+		l.Log.Debug("parked commits cannot be moved", "error", err)
+		_, parked := l.State.Unsettled()
+		return stores.Excess(parked)
+	}
+	return stores.Excess(own)
 }
 
 // repark takes one step with some extents, in rising order. If it can move nothing, it returns those whose parked commits no store has.
-func (l *Leader) repark(extents []model.ExtentID) (gone []model.ExtentID, _ error) {
+func (l *Leader) repark(extents []model.ExtentID) (moved bool, gone []model.ExtentID, _ error) {
 	stores := l.Stores().NewExtent(0, nil, nil)
 	if len(extents) == 0 || stores == nil || !l.State.Summary().View.Reached(model.Version5) {
-		return nil, nil
+		return false, nil, nil
 	}
 
 	l.writing.Lock()
@@ -72,15 +78,15 @@ func (l *Leader) repark(extents []model.ExtentID) (gone []model.ExtentID, _ erro
 	// The extent comes first. A redaction that the list then misses is a later one, and so covers it.
 	opened, err := l.Commit(&state.Command{OpenExtent: &state.OpenExtent{Stores: stores}})
 	if err != nil {
-		return nil, err
+		return false, nil, err
 	}
 	wanted, err := l.State.ToRepark(extents, reparkCommits)
 	if err != nil {
-		return nil, err
+		return false, nil, err
 	}
 	moves, payloads, gone, unread := l.gather(wanted)
 	if len(moves) == 0 {
-		return gone, unread
+		return false, gone, unread
 	}
 	if l.written == nil {
 		l.written = map[model.ExtentID]bool{}
@@ -88,7 +94,7 @@ func (l *Leader) repark(extents []model.ExtentID) (gone []model.ExtentID, _ erro
 	l.written[opened.Extent.ID] = true
 	locations, err := l.Records.Write(opened.Extent, payloads)
 	if err != nil {
-		return nil, fmt.Errorf("moving parked commits: %w", err)
+		return false, nil, fmt.Errorf("moving parked commits: %w", err)
 	}
 	record := -1
 	for i := range moves {
@@ -98,7 +104,7 @@ func (l *Leader) repark(extents []model.ExtentID) (gone []model.ExtentID, _ erro
 		moves[i].To.Location = locations[record]
 	}
 	_, err = l.Commit(&state.Command{Repark: moves})
-	return nil, cmp.Or(err, unread)
+	return err == nil, nil, cmp.Or(err, unread)
 }
 
 // letGoneGo drops the extents whose parked commits no store has, as after a restore. Their hosts are then read again.
