@@ -3,6 +3,7 @@
 **Found by** a model-run check of the fix for [W6](bug-W6-wrong-clocks.md). afaf386 did the same.
 
 **How it showed.** Three nodes that were all an hour fast, or ten minutes slow, dated every event so, though the directory and the hosts had the right time. Where the directory had overruled the clocks at first, they took over once most were heard.
+Three that booted with unset clocks added a stride at each boot, so a restore lowered the seq (Q13).
 Events that are dated ahead stay so, and a time cursor skips those that are dated early.
 
 **Cause.** A majority of clocks counted as a proof, and then nobody asked outside. But nodes boot together, from one image or with one time server. And what a leader had found out was in its memory alone.

@@ -14,6 +14,8 @@ A later check (N04) added a stride with clocks that were ten seconds apart, and 
 **The boot race.** A wrong clock and a missing directory have one common cause, a power cut after which the relay starts before the network. So a clock that is over two minutes from the log's last time now waits up to a minute for the directory.
 With `flow`, one that is behind the seq waits as long. It used not to, so a machine with no battery for its clock added a stride at each such boot, and the ninth took the seq past 10^15, which the records feed reads as a time. That now takes nine outages of over a minute, each at a boot.
 
+[D1](bug-D1-shared-wrong-clock.md) has since ended that: such a clock waits for a proof under `flow` too, and hosts can give one.
+
 **Smaller strides were weighed, and left.** A target must rise with the clock, and lie above the head for every clock. It cannot then equal the clock from the head on, so some copy of the state always jumps lower than another.
 With a step of hours in place of years that heals sooner, but the lower jump can land among seqs that were used, with no error. A stride gives `FutureCursor` instead.
 

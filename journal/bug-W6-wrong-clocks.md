@@ -21,6 +21,6 @@ For older states the number is worked out from the times of their jumps and head
 **Cost and limits.** One `HEAD` request when no majority exists, and one each 5 s while the clocks differ. A directory that hangs delays a lone node's start by 2 s.
 With `--directory-outage=flow`, or a directory that sends no `Date`, a lone node's own clock counts as before. The state has a new field, from version 5 on.
 
-The first version of this fix caused [N91](bug-N91-clocks-put-right.md), [N92](bug-N92-blind-jump.md) and [N93](bug-N93-wrong-date.md).
+The first version of this fix caused [N91](bug-N91-clocks-put-right.md), [N92](bug-N92-blind-jump.md) and [N93](bug-N93-wrong-date.md). Since [D1](bug-D1-shared-wrong-clock.md), a majority of clocks is no proof.
 
 **Tests.** `plan/clock_test.go`, `plan/jump_test.go`, and `TestALoneNodeWithAWrongClockGoesByTheDirectorys` (regress/leader), which fails at afaf386. The three cases and `first-seq-falls` hold.

@@ -115,7 +115,8 @@ func (q *sequencer) doTasks() {
 	if !q.serves() {
 		return
 	}
-	if q.world.now < faultTime && q.world.chance(0.2) {
+	// Once the faults are over the log must come to rest, but only a tick drops a copy that was kept while a store was down.
+	if q.world.now < faultTime && q.world.chance(0.2) || q.world.now >= faultTime && len(slices.Collect(q.machine.Catalog().Surplus())) > 0 {
 		q.propose(state.Command{Tick: &state.Tick{Retention: time.Hour}}, nil)
 	}
 	if !q.machine.Summary().View.Reached(model.NewestVersion) {

@@ -103,6 +103,21 @@ func TestVotesOnlyInLaterTermsAndForTheBestLog(t *testing.T) {
 	require.True(t, b.grants(3, 6, Position{4, 8}))
 }
 
+// Q15.
+func TestAVoterThatStaysAMomentBehindRecovers(t *testing.T) {
+	three := voters(1, 2, 3)
+	b := start(t, three)
+	b.answer(2, 2, Position{2, 3}, three)
+	b.answer(3, 2, Position{2, 3}, three)
+	b.answer(2, 2, Position{2, 4}, three)
+	require.NotEmpty(t, b.Status().Waiting)
+	entry := message(pb.MsgApp, 2, 2, Position{2, 2})
+	entry.Raft.Entries = []*pb.Entry{{Term: new(uint64(2)), Index: new(uint64(3))}}
+	b.hear(2, entry)
+	b.wait(1)
+	require.Empty(t, b.Status().Waiting, "it cannot have confirmed entry 4 in an earlier run")
+}
+
 func TestAnAnswerToAnEarlierRunDoesNotCount(t *testing.T) {
 	two := voters(1, 2)
 	b := start(t, two)
@@ -110,6 +125,20 @@ func TestAnAnswerToAnEarlierRunDoesNotCount(t *testing.T) {
 	require.NotEmpty(t, b.Status().Waiting)
 	b.answer(2, 2, Position{2, 2}, two)
 	require.Empty(t, b.Status().Waiting)
+}
+
+func TestAnAnswerFromBeforeTheFenceDoesNotLowerTheFloor(t *testing.T) {
+	five := voters(1, 2, 3, 4, 5)
+	b := start(t, five)
+	for _, last := range []Position{{2, 2}, {2, 3}} { // node 5 commits one more meanwhile
+		b.wait(2 * graceTicks)
+		b.answer(2, max(2, b.recovery.fence), last, five)
+		b.answer(3, max(2, b.recovery.fence), Position{2, 2}, five)
+		b.answer(4, max(2, b.recovery.fence), Position{2, 2}, five)
+	}
+	b.hear(2, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{five}}})
+	require.False(t, b.grants(3, b.recovery.fence+1, Position{2, 2}))
+	require.True(t, b.grants(2, b.recovery.fence+1, Position{2, 3}))
 }
 
 func TestASilentVoterIsFencedOff(t *testing.T) {

@@ -66,7 +66,8 @@ type recovery struct {
 	fence    uint64
 	term     uint64
 	floor    Position
-	holder   model.NodeID // of the floor
+	holder   model.NodeID              // of the floor
+	lowest   map[model.NodeID]Position // of each node's answers, since this one follows
 }
 
 type phase uint8
@@ -198,6 +199,9 @@ func (c *Core) takeAnswer(from Member, answer Answer) {
 		return
 	}
 	c.noteSeed(answer)
+	if c.recovery.phase == following && answer.Probe.Fence != c.recovery.fence {
+		return // it was delayed, and would lower the floor to before what the silent ones could still commit
+	}
 	if c.last.Index == 0 && c.recovery.group == 0 {
 		newest := history(answer.Memberships).newest()
 		if !has(newest.all(), c.Self.ID) && !has(answer.Memberships[0].all(), c.Self.ID) {
@@ -242,10 +246,14 @@ func (c *Core) reviewRecovery() {
 	if r.phase != following {
 		return
 	}
-	// The floor moves with the answers, as a leader may replace what was never committed.
+	// The floor falls with the answers, as a leader may replace what was never committed. It need not rise, and a slow disk would never reach it.
 	r.floor = Position{}
 	for _, id := range slices.Sorted(maps.Keys(r.answers)) {
-		if at := c.floorOf(id, r.answers[id]); at.Compare(r.floor) > 0 {
+		at := c.floorOf(id, r.answers[id])
+		if lowest, known := r.lowest[id]; known && lowest.Compare(at) < 0 {
+			at = lowest
+		}
+		if r.lowest[id] = at; at.Compare(r.floor) > 0 {
 			r.floor, r.holder = at, id
 		}
 	}
@@ -265,7 +273,7 @@ func (c *Core) floorOf(id model.NodeID, answer Answer) Position {
 
 func (c *Core) follow() {
 	r := &c.recovery
-	r.phase, r.term = following, c.highestTerm()
+	r.phase, r.term, r.lowest = following, c.highestTerm(), map[model.NodeID]Position{}
 	c.raiseTerm(r.term)
 	c.restartTimer(2 * heartbeatTicks)
 }

@@ -121,3 +121,12 @@ func TestAVotersAbsenceIsNoAilment(t *testing.T) {
 	ailingAfter(time.Minute, nil)
 	require.Equal(t, ids{1}, ailingAfter(20*time.Second, stuck), "a restart does not hide one")
 }
+
+// Q15.
+func TestASoundSpareIsSeatedBeforeADemotedOne(t *testing.T) {
+	view, lost := cluster(7, 5), map[model.NodeID]bool{1: true}
+	view.Nodes[1].Degraded, view.Nodes[5].Degraded = slowDisk, slowLinks
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 7}, idsOf(Voters(view, lost)))
+	view.Nodes[6].Down = true
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, idsOf(Voters(view, lost)))
+}

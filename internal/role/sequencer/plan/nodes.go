@@ -123,13 +123,16 @@ func Voters(view *model.View, lost map[model.NodeID]bool, ailing ...model.NodeID
 			candidates = append(candidates, n)
 		}
 	}
-	const spare, unwell, gone = 1, 2, 4
+	const spare, slow, unwell, gone = 1, 2, 4, 8
 	rank := func(n model.Node) (rank int) {
 		if lost[n.ID] {
 			return gone
 		}
 		if !n.Voter {
 			rank += spare
+		}
+		if !n.Voter && n.Degraded != "" { // it might never catch up
+			rank += slow
 		}
 		if slices.Contains(ailing, n.ID) {
 			rank += unwell
