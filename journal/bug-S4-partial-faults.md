@@ -23,7 +23,7 @@ With five voters a writer now waits for a third copy, while the view has three s
 Waiting without end was rejected: with three stores, one bad link would stop a node's hosts for good. A writer makes do with two after 1 s, by when one that is being cut off has lost its session.
 With five voters an event now takes as long as the slowest of three syncs, and a store that hangs holds its writers for 0.4 s, or for 1 s if there is no other. The case holds, but it often did before as well, so the unit test is the evidence.
 
-**Still open.** Two stores that go on alone for over a second, and lose the leader only then, still stop the feed. Nothing is lost. Sending the third copy by way of the leader is left to try.
+**Still open.** Two stores that go on alone for over a second, and lose the leader only then, still stop the feed. Nothing is lost. Sending the third copy by way of the leader was built, and taken out again. On a busy machine the test's event had its third copy in 5 runs of 9, and the other four failed as before. It has to notice the bad link, dial again and get a new extent within the writer's second. To wait longer would hold up every writer behind a store that hangs.
 
 **Tests.** `regress/leader/stuck_test.go`; in plan, `TestTwoNodesOfThreeThatAilDifferently…`, `TestOneBadLinkToTheLeader…`, `TestALeaderGivesWay…` and `TestAHostThatOnlyItsReaderCannotReach…`. `TestTheSmallSideOfASplitConfirmsNothing…` (placement). The other eight cases hold.
 `TestTheLargerSideOfASplitGoesOn` is expected to fail.
