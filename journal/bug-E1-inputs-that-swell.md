@@ -22,3 +22,5 @@ A plain semaphore would let hosts that disconnect keep every place. Places for a
 **Not bounded.** A host that really has its accounts keeps up to 1 MB for a page of 1,000 without a place. Each kind of input fits, but all at their worst together could still pass the smallest `--memory`.
 
 **Tests.** `TestARequestDoesNotSwellAsItIsParsed` (edge/admit), `TestAHeaderThatStallsIsNotHeldParsed`, `TestHeadersAndCursorsAreBounded` (outside/outbound), `TestAPageWaitsForItsMemoryUnreadUnlessItsHostHasTheAccounts` and `TestAnExportOfManyTinyNodesIsALargeOne` (role/repair) were seen to fail without their fixes. `TestASweepThatGivesWayIsMadeAgain` guards the new path.
+
+**K50 was not shown.** 100 hosts each delivered a valid commit on every connection, to earn the preference in evictions, and then left a frame of 2 MB unfinished. So did 400 with 120 kB. New hosts' commits of up to 900 kB took at most 62 ms, and the process 194 MiB.

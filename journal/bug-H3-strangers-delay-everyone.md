@@ -27,6 +27,7 @@ The slow list and the restart could be mended. A new key or a move cannot wait, 
 | Stop reading a host that has parked much | The commit that fills the gap lies behind the stop, and a resync waits for the host's stream to be read |
 | A limit on parked bytes, beyond which the oldest goes out as a `#sync` | It trades the delay for the late commit, which is then lost |
 | Leave a large release to the resync's steps | The case would hold, but one `#account` brings the lump back ([N75](bug-N75-resyncs-release-overtaken.md)) |
+| Judge the commits at once, and queue only their seqs, with every later event of the account behind them | Nothing overtakes. But an old host's commits then get seqs after a move, against P3, and a queued commit whose bytes are lost breaks a chain with no `#sync` |
 
 **What may work** takes three parts together. A release of over some megabytes goes in steps. The account's `#sync` and `#account` wait in ingest until it is done, as events wait for the directory, with the host's cursor held back. The closing event is charged as above, for the smaller lumps. A move or a new key during such a release would still cost the rest, as it costs any commit in flight.
 

@@ -10,6 +10,8 @@
 | A password in `--plc-url` was logged | | That URL's type hides it from any log | `TestAPasswordInTheURLIsNotLogged` (outside/directory) |
 | A lead: idle connections could evict a running backup | Every request gave way by age | One that has given the password is spared | `TestASparedRequestOutlastsNewerOnes` (api/port), not run without the fix |
 
-The forged commit that forced a `#sync` is refused by `mayBeFormerHosts` in state/accounts, from format 5 on. An account with no head can still be given one `#sync` (K49): a refused commit may be from the host that it has just left.
+The forged commit that forced a `#sync` is refused by `mayBeFormerHosts` in state/accounts, from format 5 on. An account with no head can still be given one `#sync` (K49): a refused commit may be from the host that it has just left. `TestAStrangerWhoCopiesARevCausesNoSync` (sequencer/state) is expected to fail.
+
+Two ways out were weighed, and not built. The signature proves nothing: the former host's key is unknown, and a stranger can send a true commit. That the change feed has shown no move is only a missing entry, and to believe it would trade a needless `#sync` for a gap that nobody is told of. The directory's audit log names a `did:plc`'s former hosts, and is left to try.
 
 **Cost.** While strangers keep the cluster port's places full, a peer's new connection waits its turn behind theirs. Connections that are open are not affected. With no `--rate`, repeats are still read as fast as any frame that is refused.

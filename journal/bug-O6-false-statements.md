@@ -16,6 +16,8 @@
 | No new accounts at a host whose accounts a sweep had found | Only a change of home was counted | A listed account's first commit is too | `TestAnAccountThatASweepFoundIsNewAtItsFirstCommit` (sequencer/state) |
 | "Not serving", for a changed password | Any failure was | "Password refused" | `...SaysThatItsPasswordIsRefused` |
 
-A new host that showed a removed one's fault was mended with the reuse of hosts' rows. `explain` still shows a handle's DID without checking the document, since the relay keeps no handles.
+A new host that showed a removed one's fault was mended with the reuse of hosts' rows. Handles are in [K29](bug-K29-unchecked-handle.md).
+
+`explain` calls a host not coming through when its last five events were refused, even if all were of one account. A change to that was written and undone: the changelog promises that a host is not called well while all its events are refused.
 
 **Cost.** `explain` of an account that is coming through makes one request to its host, and waits up to 2 s for it.

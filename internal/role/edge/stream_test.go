@@ -2,6 +2,8 @@ package edge
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestLiveAndReplayGiveTheSameBytes(t *testing.T) {
@@ -177,6 +180,27 @@ func TestLargeMessagesArriveWholeWhenNoBlockMayBePinned(t *testing.T) {
 		e.awaitStall(t, 1, 50*time.Millisecond)
 		c.expectAll()
 	})
+}
+
+func TestAConsumerInsideALargeMessageThatExpiresGetsItsError(t *testing.T) {
+	t.Parallel()
+	e := startLone(t, smallCache, func(s *setup) { s.PinnedBytes = 1 })
+	e.log.add(30, 2, 1_000_000)
+	c := e.connect(t, "cursor=0", 0)
+	e.awaitStall(t, 1, 200*time.Millisecond)
+	e.log.trim(56)
+	require.Eventually(t, func() bool { return e.streams.Trimmed.Load() == 56 }, deadline, poll)
+	e.cache.Tend(time.Now().Add(time.Hour), 1, 56) // its block has long left the memory
+	require.NoError(t, c.conn.SetReadDeadline(time.Now().Add(deadline)))
+	var cut error
+	for header := (ws.Header{}); cut == nil && header.OpCode != ws.OpClose; {
+		if header, cut = ws.ReadHeader(c.input); cut == nil {
+			_, cut = io.CopyN(io.Discard, c.input, header.Length)
+		}
+	}
+	require.NotErrorIs(t, cut, os.ErrDeadlineExceeded)
+	e.connect(t, "cursor=1", 60).expectError("OutdatedCursor")
+	testkit.OpenBug(t, "K75", cut)
 }
 
 func TestPingsAreAnsweredDuringAReplay(t *testing.T) {
