@@ -62,6 +62,8 @@ type Account struct {
 	Rereading bool `cbor:",omitempty"`
 	// Returned is set while its parked commits may be from when it was at another host. It needs Version5.
 	Returned bool `cbor:",omitempty"`
+	// Moved is set if it has had another host. It needs Version5.
+	Moved bool `cbor:",omitempty"`
 	// Unasked is set from its host's restore until that has answered for it. It needs Version5.
 	Unasked bool `cbor:",omitempty"`
 	// Miscounted is set if it was deleted before Version2, and its host's count still has it.

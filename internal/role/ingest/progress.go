@@ -17,6 +17,8 @@ import (
 
 const (
 	intakeLooks = 10
+	// leastPause between two looks shows that this process has not been running.
+	leastPause = 5 * time.Second
 	// A host counts as heard just now for heardLooks after a frame.
 	heardLooks = 3
 	// One witness may bar this node alone.
@@ -34,6 +36,21 @@ type gauges struct {
 	reach  stream.Reach
 	intake float64
 	lively int // looks for which heard is still fresh
+	// The last look, and the last that ended a pause of this process.
+	looked, woke time.Time
+}
+
+// awakeFor cuts a wait that ends now down to the time since this process was last paused, which says nothing of a host.
+func (g *gauges) awakeFor(waited time.Duration, now time.Time) time.Duration {
+	if waited < leastPause {
+		return waited
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.looked.IsZero() && now.Sub(g.looked) >= leastPause {
+		return 0
+	}
+	return min(waited, max(0, now.Sub(g.woke)))
 }
 
 func (g *gauges) hear(host string, bytes int) {
@@ -68,12 +85,17 @@ func (in *Ingest) watchOutside(ctx context.Context) {
 func (g *gauges) look(elapsed time.Duration) (probe bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	now := time.Now()
+	if !g.looked.IsZero() && now.Sub(g.looked) >= leastPause {
+		g.woke = now
+	}
+	g.looked = now
 	g.intake += (float64(g.bytes.Swap(0))/elapsed.Seconds() - g.intake) / intakeLooks
 	frames := g.frames.Swap(0)
 	if g.lively = max(0, g.lively-1); frames > 0 {
 		g.lively = heardLooks
 	}
-	return g.reach.Look(time.Now(), frames)
+	return g.reach.Look(now, frames)
 }
 
 func (g *gauges) reached() {

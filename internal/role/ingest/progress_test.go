@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,22 @@ func TestTheOutsideIsLateOnlyIfNeitherDirectoryNorHostCanBeDialled(t *testing.T)
 	c.await("the wait grows", func() bool { return measure().Outside > 300*time.Millisecond })
 	p.post(p.account("bob"), 1)
 	c.await("traffic ends it", func() bool { return measure().Outside < time.Millisecond })
+}
+
+func TestAPauseOfTheProcessIsNoWaitForAHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g gauges
+		run := func(seconds int) {
+			for range seconds {
+				time.Sleep(time.Second)
+				g.look(time.Second)
+			}
+		}
+		run(60)
+		require.Equal(t, time.Minute, g.awakeFor(time.Minute, time.Now()))
+		time.Sleep(time.Minute)
+		require.Zero(t, g.awakeFor(time.Minute, time.Now()), "a reader may wake first")
+		run(11)
+		require.Equal(t, 10*time.Second, g.awakeFor(time.Minute, time.Now()))
+	})
 }

@@ -283,7 +283,7 @@ func (r *reader) next(ctx context.Context) error {
 	if ev == nil {
 		err = r.unreadable(err)
 	} else {
-		waited := r.arriving.Sub(r.listened)
+		waited := r.pipeline.gauges.awakeFor(r.arriving.Sub(r.listened), r.arriving)
 		r.tracker.Waited(waited)
 		err = r.accept(it, ev, err)
 		r.status.event(ev, r.tracker.Position(), waited, it.Read)

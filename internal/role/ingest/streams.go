@@ -25,10 +25,15 @@ func (in *Ingest) reading(id model.HostID) *host {
 
 // Progress tells how far a host's stream has come, if this node reads it.
 func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
-	if h := in.reading(id); h != nil {
-		return h.status.progress(), true
+	h := in.reading(id)
+	if h == nil {
+		return model.StreamProgress{}, false
 	}
-	return model.StreamProgress{}, false
+	p := h.status.progress()
+	if now := time.Now(); !p.IdleSince.IsZero() {
+		p.IdleSince = now.Add(-in.gauges.awakeFor(now.Sub(p.IdleSince), now))
+	}
+	return p, true
 }
 
 // Redial replaces the connection that was opened at a moment, and reports whether that was still open and idle.

@@ -42,6 +42,11 @@ func (h *host) call(ctx context.Context, try attempt, request func(context.Conte
 
 // ask gets an account's status and head. Any of the three methods is enough.
 func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
+	return h.askAssuming(ctx, did, model.Status{})
+}
+
+// askAssuming is ask with the status to give if the host names a head, but no status.
+func (h *host) askAssuming(ctx context.Context, did string, assumed model.Status) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 	repo.Status = policy.Plain(repo.Status)
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
@@ -56,6 +61,8 @@ func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
 	switch {
 	case inactive && !statusKnown:
 		return policy.Answer{Status: status}, nil
+	case err == nil && !statusKnown && assumed.Inactive:
+		return policy.Answer{Status: assumed}, nil
 	case inactive || !isRefused(err):
 		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
 	case repo.Rev != 0:

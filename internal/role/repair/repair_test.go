@@ -21,6 +21,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestBusyHost(t *testing.T) { eachKindOfCheck(t, newWorld(t)) }
@@ -414,4 +415,33 @@ func TestAHeadInTheFutureHoldsUpNoStatus(t *testing.T) {
 	account.HostStatus = model.Status{Inactive: true}
 	w.repairer.Watch(w.host)
 	w.await(func() bool { return !account.HostStatus.Inactive })
+}
+
+func TestAHeadAloneTakesBackNoStatusInASweep(t *testing.T) {
+	w := newWorld(t)
+	_, down := w.add("down", 0)
+	_, absent := w.add("absent", 0)
+	down.Mark, down.HostStatus = 0, model.Status{Inactive: true, Reason: "takendown"}
+	absent.Mark, absent.HostStatus = 0, model.Absent
+	w.methods["listRepos"], w.methods["getRepoStatus"] = http.NotFound, http.NotFound
+	w.host.Marked = 0
+	w.repairer.Watch(w.host)
+	w.do(func() { w.progress.Epoch = 1 })
+	w.await(func() bool { return w.compared == 1 })
+	require.Equal(t, []uint64{0, 1}, []uint64{down.Mark, absent.Mark})
+}
+
+func TestAHostWhoseStreamIsGoneForGoodIsRepaired(t *testing.T) {
+	w := newWorld(t)
+	_, account := w.add("alice", 1)
+	w.do(func() { w.progress.Connected = false })
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return w.looks >= 3 })
+	var behind error
+	w.do(func() {
+		if account.Mark != 0 && len(w.calls) == 0 {
+			behind = errors.New("the host is asked nothing")
+		}
+	})
+	testkit.OpenBug(t, "K44", behind)
 }

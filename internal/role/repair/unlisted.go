@@ -65,9 +65,14 @@ func (c *comparison) askAbout(accounts []model.Account) (answered []entry, failu
 		if listed || unknown || a.Mark != 0 || a.TakenDown || a.Held || a.HostStatus == model.Deleted || !wait.Sleep(c.ctx, askedPause) {
 			continue
 		}
+		// A head alone shows that an account is there, and not that its host has taken back its word.
+		var assumed model.Status
+		if a.HostStatus != model.Absent {
+			assumed = a.HostStatus
+		}
 		var answer policy.Answer
 		err := c.call(c.ctx, firstTry, func(ctx context.Context) (err error) {
-			answer, err = c.ask(ctx, a.DID)
+			answer, err = c.askAssuming(ctx, a.DID, assumed)
 			return err
 		})
 		if err != nil {

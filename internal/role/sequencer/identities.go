@@ -35,6 +35,7 @@ type identities struct {
 	unapplied map[string]*model.Identity // the feed's last word, until the state has it
 	lookups   map[string]*lookup         // those that are running
 	foreseen  *simplelru.LRU[string, foreseen]
+	doubted   []string // their last change may have been lost
 
 	covered time.Time // owned by the feed's goroutine
 }
@@ -64,11 +65,13 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 		if len(update.Changes) > 0 && ids.o.awaitClock(ids.o.ctx) != nil || room.Acquire(ids.o.ctx, weight) != nil {
 			return // the term is over, and the next leader starts from the stored cursor
 		}
+		doubted := ids.mayBeLost(update)
 		proposed := ids.absorb(update)
 		go func() {
 			defer room.Release(weight)
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
 			ids.applied(update)
+			ids.doubt(doubted)
 		}()
 	}, func(status directory.Status) {
 		ids.covered = status.Covered

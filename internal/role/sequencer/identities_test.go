@@ -241,10 +241,7 @@ func TestLookupsCorrectAChangeThatTheDirectoryHasLost(t *testing.T) {
 		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
 	})
 	r.directory.publish(alice, oldHost)
-	r.eventually(func() bool {
-		identity, err := try(r, control.Lookup, bob.DID)
-		return err == nil && identity.Host == oldHost
-	})
+	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
 }
 
 func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {

@@ -92,6 +92,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{tickInterval, o.reviewHosts()},
 		{time.Second, o.watchConnected()},
 		{awaitInterval, o.watchAwaited},
+		{awaitInterval, o.lookUpDoubted},
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.watchRetention()},

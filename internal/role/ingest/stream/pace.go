@@ -18,6 +18,8 @@ type Pace struct {
 	Slow   time.Duration
 	last   model.StreamPosition
 	newest time.Time // of the clocks so far; a replayed event says nothing of the lag
+	// misdates says that the last commit's time was not that of its rev.
+	misdates bool
 
 	// A backlog gets younger as it is read. Since gained, no event has been much younger than oldest.
 	gained time.Time
@@ -47,8 +49,13 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 		return
 	}
 	if p.Advanced = now; !dated {
+		// A rev in the future may be one account's fault, and must not keep the stream from ever catching up.
+		if !made.IsZero() && !ev.Time.IsZero() && !p.misdates && ev.Time.Sub(now) <= p.Slow+model.StreamLag {
+			p.Clock = ev.Time
+		}
 		return
 	}
+	p.misdates = ev.Time.Sub(made).Abs() > model.StreamLag
 	newest := made.After(p.newest)
 	if p.gained.IsZero() || newest && (p.newest.IsZero() || age < p.oldest-model.StreamLag) {
 		p.gained, p.oldest = now, age

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -29,6 +30,7 @@ type scene struct {
 	noEcho    bool
 	// Each connection from the answer on pauses after the event that it repeats. Before that the relay was away.
 	pause, away  time.Duration
+	futureFrom   time.Time     // if set, the revs of later commits are a year ahead
 	noticesFor   time.Duration // the host makes no commit for so long before the one that it names
 	zone         time.Duration // of the events' times, against their revs
 	stampsAtSend bool
@@ -87,6 +89,9 @@ func (s scene) play(t *testing.T) (after time.Duration, brought bool, dials int)
 
 func (s scene) event(seq int64, made, now time.Time) *event.Event {
 	ev := &event.Event{Kind: event.Commit, Seq: seq, Rev: atptest.RevAt(made.Add(s.skew)), Time: made.Add(s.skew + s.zone)}
+	if !s.futureFrom.IsZero() && made.After(s.futureFrom) {
+		ev.Rev = atptest.RevAt(made.AddDate(1, 0, 0))
+	}
 	if s.stampsAtSend {
 		ev.Time = now
 	}
@@ -115,6 +120,7 @@ func TestCatchUp(t *testing.T) {
 	}{
 		"busy":                               {scene{gap: second}, 4 * second},
 		"late":                               {scene{gap: second, late: 40 * second}, 45 * second},
+		"late, with revs in the future":      {scene{gap: second, late: 40 * second, futureFrom: epoch}, 45 * second},
 		"hours late":                         {scene{gap: second, late: 3 * hour}, 3*hour + 5*second},
 		"quiet and hours late":               {scene{gap: 10 * minute, late: 3 * hour}, 3*hour + 20*second},
 		"late, with a fast clock":            {scene{gap: second, late: minute, skew: 3 * minute}, minute + 5*second},
@@ -211,6 +217,35 @@ func TestAHostThatPausesForMinutesLosesNoCommit(t *testing.T) {
 		lost = fmt.Errorf("its commit counts as lost after %v", after)
 	}
 	testkit.OpenBug(t, "L10", lost)
+}
+
+func TestATimeOfSendingStandsInForNoRev(t *testing.T) {
+	var pace stream.Pace
+	late := scene{stampsAtSend: true, futureFrom: epoch}
+	pace.Event(late.event(1, epoch, at(60)), true, time.Second, at(60))
+	pace.Event(late.event(2, at(1), at(61)), true, time.Second, at(61))
+	require.WithinDuration(t, epoch, pace.Clock, time.Millisecond)
+}
+
+func TestAHostThatSendsOnlyNoticesIsRepaired(t *testing.T) {
+	var (
+		c       CatchUp
+		pace    stream.Pace
+		q       Question
+		waiting error
+	)
+	for seq := range int64(1000) {
+		now := at(10 * float64(seq))
+		pace.Event(&event.Event{Kind: event.Identity, Seq: seq + 1, Time: now}, true, 10*time.Second, now)
+		c.Observe(model.StreamProgress{Read: seq + 1, Connected: true, IdleSince: now, StreamPace: pace.StreamPace}, now.Add(9*time.Second))
+		if seq == 0 {
+			q = c.Ask(head(0).Rev)
+		}
+	}
+	if c.Since(q) != CaughtUp {
+		waiting = errors.New("its stream has not caught up after hours")
+	}
+	testkit.OpenBug(t, "M22", waiting)
 }
 
 func TestSeqsShowThatAStreamHasMovedOnOnlyWithinAnEpoch(t *testing.T) {

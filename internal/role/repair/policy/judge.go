@@ -161,7 +161,7 @@ func (c *Case) dormant() bool {
 // stillAsListed reports an account that consumers have only from our list, and that has not written since it came to its host, or that to us.
 func (c *Case) stillAsListed() bool {
 	a := &c.Current
-	silent := a.MovedWithin(settlingIn, c.Now) || !a.Refused && c.Answer.Rev.Time().Before(c.HostAdded)
+	silent := a.MovedWithin(settlingIn, c.Now) || !a.Refused && (a.Moved || c.Answer.Rev.Time().Before(c.HostAdded))
 	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && !leftListed(a, c.Answer) && silent
 }
 

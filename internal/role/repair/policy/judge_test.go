@@ -154,6 +154,8 @@ func TestSuspect(t *testing.T) {
 		"unknown, and inactive":         {model.Account{}, Answer{Status: deactivated, Rev: head(5).Rev}, false},
 		"announced, with a counter":     {model.Account{Identity: home, StatusSeq: 1}, Answer{Rev: 3}, true},
 		"rewound, and back":             {model.Account{Identity: home, Head: head(5), Rewound: true}, hostAt(5), true},
+		"listed, and came with it":      {model.Account{Identity: home, Listed: hostAt(5).Listed(), Moved: true, StatusSeq: 1}, hostAt(5), false},
+		"listed, and wrote it here":     {model.Account{Identity: home, Listed: hostAt(5).Listed(), StatusSeq: 1}, hostAt(5), true},
 		"listed, and the same":          {listed, hostAt(2), false},
 		"listed, with a new head":       {listed, hostAt(3), true},
 		"listed, and now inactive":      {listed, Answer{Status: deactivated}, true},

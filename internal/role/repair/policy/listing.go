@@ -17,7 +17,7 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	case onlyListed(a) && a.Identity.Host == host.Name && (!SameStatus(a.Listed.Status, listed.Status) || leftListed(a, listed)):
 		return true
 	case a.Head.Rev == 0 && a.StatusSeq == 0:
-		return !listed.Status.Inactive && listed.Rev.Time().After(host.Added)
+		return !listed.Status.Inactive && wroteAt(host, a, listed)
 	case a.Identity.Host != host.Name: // no change feed shows the move of a did:web
 		return strings.HasPrefix(a.DID, "did:web:") && !listed.Status.Inactive && listed.Rev > a.Head.Rev
 	case !SameStatus(a.HostStatus, listed.Status):
@@ -25,7 +25,7 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 	case listed.Status.Inactive:
 		return false
 	case a.Head.Rev == 0:
-		return listed.Rev.Time().After(host.Added) || leftListed(a, listed) || mayBeNew(a, listed)
+		return wroteAt(host, a, listed) || leftListed(a, listed) || mayBeNew(a, listed)
 	case a.Rewound:
 		return true
 	}
@@ -33,6 +33,12 @@ func Suspect(a *model.Account, listed Answer, host model.Host) bool {
 		return listed.Rev != 0 && listed.Rev != a.Head.Rev
 	}
 	return listed.Commit != a.Head.Commit
+}
+
+// wroteAt reports a head that the host's stream should have brought. One that the account came with is none.
+func wroteAt(host model.Host, a *model.Account, listed Answer) bool {
+	cameWithIt := a.Moved && a.Listed.Rev != 0 && a.Identity.Host == host.Name && !leftListed(a, listed)
+	return !cameWithIt && listed.Rev.Time().After(host.Added)
 }
 
 // Missing reports whether an account's absence from its host's list calls for a check.

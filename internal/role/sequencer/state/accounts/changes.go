@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -67,4 +68,18 @@ func (q Queries) RecentChange(did string) (identity *model.Identity, err error) 
 		}
 	}
 	return identity, err
+}
+
+// RecentlyChanged returns the DIDs for which RecentChange has a word, in rising order.
+func (q Queries) RecentlyChanged() ([]string, error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	var dids []string
+	err := q.m.DB.Scan(ledger.Changes.Key(), nil, func(key, _ []byte) (bool, error) {
+		dids = append(dids, string(key[len(ledger.Number(0)):]))
+		return true, nil
+	})
+	slices.Sort(dids)
+	return slices.Compact(dids), err
 }
