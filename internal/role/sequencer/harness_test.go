@@ -42,6 +42,7 @@ type rig struct {
 	diskFull  atomic.Bool // the sequencer's
 	short     atomic.Bool // what its heartbeats say of that disk
 	refusals  atomic.Int64
+	beatsFrom time.Time // earlier heartbeats are lost
 
 	*Service
 	stop    func()
@@ -94,6 +95,9 @@ func (r *rig) start() {
 	service, err := Open(c)
 	require.NoError(r.t, err)
 	control.Beat.Handle(c.Net, func(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
+		if time.Now().Before(r.beatsFrom) {
+			return nil, rpc.ErrUnreachable
+		}
 		return new(service.Beat(beat)), nil
 	})
 	extents, err := store.Open(store.Config{Dir: "/extents", FS: r.storeDisk, Self: c.Self.ID, Net: c.Net, Control: c.Control, Log: quiet})

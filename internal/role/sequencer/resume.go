@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"context"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
@@ -13,6 +12,8 @@ import (
 const (
 	// rollCallTime is how long a new leader waits for the first heartbeats of voters that have just started.
 	rollCallTime = time.Second
+	// wordTime is for a rolling upgrade. A leader that hands over and stops gives no word then, so the slowest voter's is needed.
+	wordTime     = 10 * time.Second
 	rollCallPoll = 5 * time.Millisecond
 )
 
@@ -34,19 +35,20 @@ func (o *leadership) resumeSeq(vouched bool) error {
 func (o *leadership) rollCall() (vouched bool) {
 	began := time.Now()
 	o.contacts.BeginTerm(o.state.Summary().View, began)
-	ctx, cancel := context.WithTimeout(o.ctx, rollCallTime)
-	defer cancel()
 	members := max(len(o.state.Summary().View.Nodes), len(o.Founders))
 	for {
 		roll, err := o.term.Roll(o.ctx)
 		if err != nil {
 			return false
 		}
+		patience := rollCallTime
 		if !o.state.Summary().View.Reached(model.Version5) {
-			o.takeWord(roll, began)
+			if o.takeWord(roll, began); !roll.Decided() {
+				patience = wordTime
+			}
 		}
 		contacts, _ := o.contacts.All(time.Now())
-		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || !wait.Sleep(ctx, rollCallPoll) {
+		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || time.Since(began) > patience || !wait.Sleep(o.ctx, rollCallPoll) {
 			return roll.Vouched()
 		}
 	}
