@@ -10,6 +10,7 @@
 
 - The state notes each upload before it is handed out, in the segment's row, and forgets it only if it succeeds at the first try. The segment that replaces it inherits the note. That replaces the stores' folder `doubted/`, and also covers a store that has lost its disk or its role.
 - A store sends each part of an upload only within 5 s of the leader's word that the segment is in use.
+- A store whose upload comes too late leaves the object to the next sweep. It used to delete it, and could take a plug away.
 - An erasure waits 65 s if a former store has such a note on a file that it erases.
 
 A permit by heartbeats was not used: a paused leader answers its own for a moment after it wakes.

@@ -125,10 +125,5 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 	if err == nil {
 		_, err = control.CallOrGiveUp(ctx, r.Control, control.FinishTask, outcome)
 	}
-	if task.Upload != nil && errors.Is(err, control.ErrTaskOver) { // the sweep for it may have gone by
-		if err = r.Archive.Delete(ctx, task.Upload); errors.Is(err, archive.ErrNotAlone) {
-			err = nil // a later one will find it
-		}
-	}
 	return true, err
 }
