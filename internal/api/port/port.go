@@ -2,7 +2,7 @@
 //
 // A connection is a request until it is upgraded. Requests share a few places, and
 // when those are short the oldest gives way, since an honest one is over in a moment.
-// A consumer needs a slot of its own, and keeps it.
+// Large ones also take turns at the memory. A consumer needs a slot of its own, and keeps it.
 package port
 
 import (
@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/api/web"
 	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/gather"
+	"driftwood.example/driftwood/internal/system/places"
 )
 
 const (
@@ -26,8 +27,10 @@ const (
 	grace = 250 * time.Millisecond
 	// maxHeaderBytes has room for a URL with 10,000 DIDs.
 	maxHeaderBytes = 640 << 10
-	// A byte of a request is copied while it is parsed.
-	memoryPerByte = 3
+	headerTimeout  = 10 * time.Second
+	// A request above smallBytes is read only while it has room for the largest, so that those which have begun can end.
+	// It keeps that while its bytes keep coming, and for largeGrace.
+	smallBytes, largeGrace = 8 << 10, time.Second
 )
 
 // Config describes a port.
@@ -41,10 +44,10 @@ type Config struct {
 
 // New returns a server and the listener to serve it on. Inner must accept TCP connections.
 func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
-	l := &listener{Listener: inner, places: config.Requests, bytes: max(config.Requests*files.SocketBytes, 4*memoryPerByte*maxHeaderBytes)}
+	l := &listener{Listener: inner, places: config.Requests, large: places.New(max(config.Requests*smallBytes/maxHeaderBytes, 4), largeGrace)}
 	server := &http.Server{
 		Handler:           admit(config.Consumers, config.Handler),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       time.Minute,
@@ -106,7 +109,7 @@ func Spare(r *http.Request) (done func()) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if !evicted {
-			c.place, c.since, c.received = l.requests.PushBack(c), time.Now(), 0
+			c.place, c.since = l.requests.PushBack(c), time.Now()
 			c.left.Store(false)
 		}
 	}
@@ -114,11 +117,11 @@ func Spare(r *http.Request) (done func()) {
 
 type listener struct {
 	net.Listener
-	places, bytes int
+	places int
+	large  *places.Places
 
 	mu       sync.Mutex
 	requests list.List // of *conn, oldest first
-	received int
 }
 
 // conn keeps the methods of a TCP connection, which the edge writes through.
@@ -132,6 +135,8 @@ type conn struct {
 	place    *list.Element
 	since    time.Time
 	received int
+	room     *places.Place      // among the large requests
+	giveUp   context.CancelFunc // ends its wait for that
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -168,8 +173,19 @@ func (l *listener) evict(c *conn) {
 func (l *listener) leave(c *conn) {
 	if !c.left.Swap(true) {
 		l.requests.Remove(c.place)
-		l.received -= c.received
+		c.endRequest()
 	}
+}
+
+// endRequest needs the listener's lock.
+func (c *conn) endRequest() {
+	if c.giveUp != nil {
+		c.giveUp()
+	}
+	if c.room != nil {
+		c.room.Leave()
+	}
+	c.received, c.room, c.giveUp = 0, nil, nil
 }
 
 func (l *listener) changed(served net.Conn, state http.ConnState) {
@@ -181,8 +197,8 @@ func (l *listener) changed(served net.Conn, state http.ConnState) {
 	case state == http.StateHijacked || state == http.StateClosed:
 		l.leave(c)
 	case state == http.StateIdle: // its next request is a new one
-		l.received -= c.received
-		c.received, c.since = 0, time.Now()
+		c.endRequest()
+		c.since = time.Now()
 		l.requests.MoveToBack(c.place)
 	}
 }
@@ -201,26 +217,39 @@ func (c *conn) Close() error {
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
 	if n > 0 && !c.left.Load() {
-		c.listener.charge(c, n*memoryPerByte)
+		if err := c.charge(n); err != nil {
+			return 0, err
+		}
 	}
 	return n, err
 }
 
-// charge closes the largest requests while all have sent too much.
-func (l *listener) charge(c *conn, bytes int) {
+// charge waits for room once a request has proved to be large.
+func (c *conn) charge(bytes int) error {
+	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c.room != nil { // these are few, and must outlast the retries of those that wait
+		c.room.Moved(bytes)
+		c.since = time.Now()
+		l.requests.MoveToBack(c.place)
+		return nil
+	}
 	if c.left.Load() {
-		return
+		return nil
 	}
-	c.received += bytes
-	for l.received += bytes; l.received > l.bytes; {
-		largest := l.requests.Front().Value.(*conn)
-		for e := l.requests.Front(); e != nil; e = e.Next() {
-			if other := e.Value.(*conn); other.received > largest.received {
-				largest = other
-			}
-		}
-		l.evict(largest)
+	if c.received += bytes; c.received <= smallBytes {
+		return nil
 	}
+	ctx, giveUp := context.WithTimeout(context.Background(), headerTimeout)
+	defer giveUp()
+	c.giveUp = giveUp
+	l.mu.Unlock()
+	room, err := l.large.Take(ctx, func() { c.TCPConn.Close() })
+	l.mu.Lock()
+	if c.room = room; c.left.Load() {
+		c.endRequest()
+		return nil // it has been closed, or spared
+	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -86,7 +87,7 @@ func TestUnfinishedRequestsGiveWayAndConsumersDoNot(t *testing.T) {
 	}, 8*time.Second, 10*time.Millisecond, "its slot is given back")
 }
 
-func TestTheLargestRequestsGiveWay(t *testing.T) {
+func TestALargeRequestThatStallsGivesWay(t *testing.T) {
 	addr := serve(t, 100)
 	small, largest := send(t, addr, ""), send(t, addr, "X: "+strings.Repeat("x", maxHeaderBytes-100))
 	for range 16 {
@@ -111,4 +112,24 @@ func TestASparedRequestOutlastsNewerOnes(t *testing.T) {
 		send(t, addr, "")
 	}
 	requireClosed(t, long)
+}
+
+func TestACrowdOfLargeRequestsAllGetIn(t *testing.T) {
+	const part = 32 << 10
+	addr, crowd := serve(t, 100), make([]net.Conn, 12)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for i := range crowd {
+		crowd[i] = send(t, addr, "X: ")
+		sending.Go(func() {
+			for range maxHeaderBytes/part - 1 {
+				fmt.Fprint(crowd[i], strings.Repeat("x", part))
+				time.Sleep(10 * time.Millisecond)
+			}
+			fmt.Fprint(crowd[i], "\r\n\r\n")
+		})
+	}
+	for _, conn := range crowd {
+		requireLine(t, conn, "200")
+	}
 }

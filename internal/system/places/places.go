@@ -65,13 +65,18 @@ type reading struct {
 
 func (r reading) Read(into []byte) (int, error) {
 	n, err := r.from.Read(into)
-	if r.unread -= n; r.unread <= 0 {
-		r.places.mu.Lock()
-		defer r.places.mu.Unlock()
-		r.since, r.unread = time.Now(), progress
-		r.places.holders.MoveToBack(r.inLine)
-	}
+	r.Moved(n)
 	return n, err
+}
+
+// Moved is for a holder that does its own reading. Calls must not overlap.
+func (h *Place) Moved(bytes int) {
+	if h.unread -= bytes; h.unread <= 0 {
+		h.places.mu.Lock()
+		defer h.places.mu.Unlock()
+		h.since, h.unread = time.Now(), progress
+		h.places.holders.MoveToBack(h.inLine)
+	}
 }
 
 // New returns so many places, and at least one.
