@@ -6,7 +6,7 @@
 
 **Cause.** A node was blamed only if half of its probed links were late, or the one to the leader. From six nodes on, its links to the stores can be fewer than half, or not probed at all.
 
-**Fix.** A node that reads hosts also probes up to four stores. It is demoted if late links leave it too few, while another reader has enough.
+**Fix.** A node that reads hosts also probes up to four stores. It is demoted if late links leave it too few, while another reader has enough. That takes its hosts and consumers but not its store, and may befall most nodes: with one store of three full and the link between the others cut, only the full one can write to two.
 
 The test then showed a second fault. A demoted node was meant to stay so while any link is late, but only the delay to the leader was charged. So it came back after each rest, and stalled its hosts again.
 

@@ -120,7 +120,7 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 	crowded := room < model.Count(nodes, func(n model.Node) bool { return !n.Down && n.Degraded != "" || overdue(n) })
 	for i, n := range nodes {
 		switch r := j.records[n.ID]; {
-		case overdue(n) && taken[r.cause] < room:
+		case overdue(n) && (taken[r.cause] < room || r.cause == noStores): // which is held only against one that another can replace
 			nodes[i].Degraded = r.cause
 			taken[r.cause]++
 		case r != nil && r.demoted && r.Debt == 0 && (crowded || !j.at.Before(r.rested)):

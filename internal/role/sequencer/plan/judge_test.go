@@ -394,6 +394,17 @@ func TestAReaderThatReachesTooFewStoresIsDemoted(t *testing.T) {
 	}
 }
 
+func TestBothEndsOfALinkLoseTheirHostsIfTheThirdStoreIsFull(t *testing.T) {
+	c := newCourt(3, 1)
+	c.view.SyncCopies = 2
+	c.report = func(id model.NodeID, contact *Contact) { contact.Node.Full = id == 1 }
+	c.partition(map[model.NodeID]int{2: 1, 3: -1})
+	c.until(t, 2*time.Second, 2, 3)
+	c.run(time.Minute)
+	require.Equal(t, 2, c.demotions)
+	require.Equal(t, []int{1, 3}, []int{c.view.Taking(model.Ingest), c.view.Taking(model.Store)})
+}
+
 func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 	view, contacts := cluster(6, 3), map[model.NodeID]Contact{}
 	for i := range 3 {

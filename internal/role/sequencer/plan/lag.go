@@ -29,6 +29,7 @@ const (
 	slowDisk  = "its disk syncs slowly"
 	slowLinks = "its links to other nodes are slow"
 	noOutside = "it cannot reach the hosts"
+	noStores  = "it reaches too few stores"
 )
 
 // hampered returns the roles that a cause of demotion affects. Only a store has no need of the outside.
@@ -38,6 +39,8 @@ func hampered(cause string) model.Roles {
 		return 0
 	case noOutside:
 		return model.AllRoles &^ model.Store
+	case noStores:
+		return model.Ingest | model.Edge
 	}
 	return model.AllRoles
 }
@@ -196,7 +199,7 @@ func (r reports) compareWriters(view *model.View, all, late links) {
 		timely, delays := 0, []time.Duration(nil)
 		for _, store := range view.Nodes {
 			switch _, probed := all[writer.ID][store.ID]; {
-			case !store.Takes(model.Store) || store.Full || r.late[store.ID].cause != "":
+			case !store.Takes(model.Store) || store.Full || r.late[store.ID].cause != "" && !r.demoted[store.ID]:
 			case r.spoils(late[writer.ID][store.ID], store.ID):
 				delays = append(delays, late[writer.ID][store.ID])
 			case probed || store.ID == writer.ID:
@@ -210,8 +213,8 @@ func (r reports) compareWriters(view *model.View, all, late links) {
 		}
 	}
 	for id, delay := range stranded {
-		if others {
-			r.blameLinks(id, delay)
+		if others && r.spoils(delay, id) {
+			r.blame(id, noStores, delay)
 		}
 	}
 }
