@@ -41,6 +41,7 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	trusted, web *outbound.Client
+	unpooled     *outbound.Client // like trusted, but it keeps no connection
 	allowPrivate bool
 	log          *slog.Logger
 
@@ -60,6 +61,7 @@ func New(config Config) (*Client, error) {
 	domains, _ := lru.New[string, *server](knownDomains) // fails only for a size below 1
 	c := &Client{
 		trusted:      outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, IdlePerHost: plcLookups, Dial: config.Dial}),
+		unpooled:     outbound.New(outbound.Config{AllowPrivate: true, UserAgent: config.UserAgent, Dial: config.Dial}),
 		web:          config.Outbound,
 		allowPrivate: config.AllowPrivate,
 		log:          cmp.Or(config.Log, slog.Default()),

@@ -89,8 +89,12 @@ func isAbsent(err error) bool {
 
 // page reads up to count entries, though older directories ignore the count. Await a turn first.
 func (x *exporter) page(ctx context.Context, class work.Class, after position, count int) ([]entry, error) {
+	return x.pageThrough(ctx, x.client.trusted, class, after, count)
+}
+
+func (x *exporter) pageThrough(ctx context.Context, via *outbound.Client, class work.Class, after position, count int) ([]entry, error) {
 	query := url.Values{"after": {after.String()}, "count": {strconv.Itoa(count)}}
-	body, err := x.client.trusted.Get(ctx, string(x.url)+"/export?"+query.Encode(), maxPageBytes)
+	body, err := via.Get(ctx, string(x.url)+"/export?"+query.Encode(), maxPageBytes)
 	x.pause.record(err)
 	if outbound.Refusal(err).Status == http.StatusTooManyRequests {
 		x.refused.Store(true)
@@ -113,7 +117,7 @@ func (x *exporter) page(ctx context.Context, class work.Class, after position, c
 }
 
 // pageOnAnyConnection asks again on a new connection if the answer is overdue, since those that are open
-// may all have died with no sign. The first request goes on, in case the server is only slow.
+// may all have died with no sign. The first request goes on, in case the server is only slow, and only its failure counts.
 func (x *exporter) pageOnAnyConnection(ctx context.Context, overdue time.Duration, after position, count int) ([]entry, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -122,15 +126,18 @@ func (x *exporter) pageOnAnyConnection(ctx context.Context, overdue time.Duratio
 		err  error
 	}
 	answers := make(chan answer, 2)
-	ask := func() {
+	go func() {
 		page, err := x.page(ctx, work.Live, after, count)
 		answers <- answer{page, err}
-	}
-	go ask()
+	}()
 	again := time.AfterFunc(overdue, func() {
-		if x.awaitTurn(ctx) == nil {
+		if x.awaitTurn(ctx) != nil {
+			return
+		}
+		defer x.client.unpooled.CloseIdle()
+		if page, err := x.pageThrough(ctx, x.client.unpooled, work.Live, after, count); err == nil {
 			x.client.trusted.CloseIdle()
-			ask()
+			answers <- answer{page, nil}
 		}
 	})
 	defer again.Stop()

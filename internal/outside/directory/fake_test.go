@@ -54,11 +54,12 @@ type fakeFeed struct {
 	inclusive                  bool  // by time, it gives the operations of the millisecond asked for too, as if their times were finer
 	hidden                     int64 // an operation that /export does not show yet
 	redoneFrom                 int64 // if set, this operation and the later ones were lost and made again, a day later
+	oneAtATime                 bool  // /export refuses a request while it serves another
 	dead                       int   // so many of the first connections get no more answers
 	dids                       int64 // if set, operation n is for account n modulo this, and moves it to host n
 
-	conns, polls, pongs, streams, lookups int
-	changed                               *sync.Cond
+	conns, serving, polls, pongs, streams, lookups int
+	changed                                        *sync.Cond
 }
 
 func (f *fakeFeed) change(do func()) {
@@ -119,6 +120,10 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case "/export":
 			f.polls++
 			status = cmp.Or(f.status, f.exportStatus)
+			if f.oneAtATime && f.serving > 0 {
+				status, delay = http.StatusServiceUnavailable, 0
+			}
+			f.serving++
 			if f.failingAfter != 0 && r.FormValue("after") == fmt.Sprint(f.failingAfter) {
 				status, f.failingAfter = http.StatusBadGateway, 0
 			}
@@ -134,7 +139,9 @@ func (f *fakeFeed) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			status = cmp.Or(f.status, http.StatusNotFound)
 		}
 	})
-	wait.Sleep(r.Context(), delay)
+	if wait.Sleep(r.Context(), delay); r.URL.Path == "/export" {
+		f.change(func() { f.serving-- })
+	}
 	switch {
 	case status != 0:
 		w.WriteHeader(status)

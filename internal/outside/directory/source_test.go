@@ -272,3 +272,10 @@ func TestConnectionsThatDieSilentlyHoldTheFenceOnlyBriefly(t *testing.T) {
 		require.Less(t, r.keepWanting(time.Minute), 2*leastOverdue)
 	})
 }
+
+func TestASlowPollOutlastsTheRefusalOfItsSecondTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 1, roundTrip: 3 * time.Second, oneAtATime: true}
+		follow(t, start(t, feed), "").requireOps(t, 1, 1)
+	})
+}
