@@ -24,7 +24,9 @@ func (c *Client) Date(ctx context.Context, address string) (time.Time, error) {
 	}
 	defer response.Body.Close()
 	date, err := http.ParseTime(response.Header.Get("Date"))
-	if err != nil {
+	if err != nil && response.StatusCode >= http.StatusInternalServerError {
+		return time.Time{}, errors.New(response.Status) // a proxy's page says nothing of the server behind it
+	} else if err != nil {
 		return time.Time{}, ErrNoDate
 	}
 	cached, _ := strconv.ParseUint(response.Header.Get("Age"), 10, 31) // only a cache gives one

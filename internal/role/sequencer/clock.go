@@ -141,7 +141,8 @@ func (o *leadership) timeSettled() bool {
 		o.clock.excused.Store(false)
 		return true
 	}
-	return o.clock.dateless.Load() && o.clock.asked.Load()
+	// Where a time has been proved before, the outside can do so again.
+	return o.clock.dateless.Load() && o.clock.asked.Load() && (o.state.Summary().Clocks.Micros == 0 || !o.clock.Discredited())
 }
 
 // mayDate reports whether an event may be given the present time.
@@ -169,9 +170,9 @@ func (o *leadership) awaitClock(ctx context.Context) error {
 	})
 }
 
-// awaitCredit takes its place for an operator, whose takedown must not wait for an outage to end. Only a clock that is known to be bad holds that.
+// awaitCredit takes its place for an operator, whose takedown must not wait for an outage to end. After one try, only a clock that is known to be bad holds that.
 func (o *leadership) awaitCredit(ctx context.Context) error {
-	return o.awaitTime(ctx, func(time.Duration) bool { return !o.clockHolds() })
+	return o.awaitTime(ctx, func(time.Duration) bool { return o.timeSettled() || o.clock.asked.Load() && !o.clock.Discredited() })
 }
 
 func (o *leadership) clockHolds() bool { return o.clock.Discredited() && !o.timeSettled() }

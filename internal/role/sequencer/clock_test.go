@@ -89,3 +89,13 @@ func TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage(t *testing.
 		})
 	}
 }
+
+// Q53.
+func TestAnAnswerWithNoDateExcusesNoBadClock(t *testing.T) {
+	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.date = func() time.Time { return time.Now().Add(-time.Hour) } })
+	r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) != 0 })
+	r.directory.do(func() { r.directory.date = func() time.Time { return time.Time{} } })
+	r.restart()
+	call(r, control.ConfirmBounds, control.None{})
+	require.False(t, r.leadership.Load().mayDate())
+}

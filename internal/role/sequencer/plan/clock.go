@@ -64,7 +64,9 @@ func (c *Clock) choose(now time.Time) {
 func (c *Clock) Inherit(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, r := range append([]reading{c.seen.most}, c.seen.corrected()...) {
+	gap := func(r reading) time.Duration { return r.on(now).Sub(time.UnixMicro(c.seen.log.Micros)).Abs() }
+	nearest := slices.SortedFunc(slices.Values(c.seen.corrected()), func(a, b reading) int { return cmp.Compare(gap(a), gap(b)) })
+	for _, r := range append([]reading{c.seen.most}, nearest...) {
 		if r.known() && c.seen.follows(r.on(now)) && near(r.on(now), c.seen.log.Micros) {
 			c.proved = r
 			c.choose(now)

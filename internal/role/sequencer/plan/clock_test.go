@@ -267,3 +267,20 @@ func TestWhatDiscreditsAClock(t *testing.T) {
 	fast.Consult(right, nil, now)
 	require.False(t, fast.Discredited())
 }
+
+// Q52.
+func TestAClockThatWasPutRightCountsAfterAFailover(t *testing.T) {
+	now := time.Now()
+	right := now.Round(0)
+	for name, face := range map[string]Face{
+		"put right":  {Wall: right, Believed: right.Add(time.Hour)},
+		"by little":  {Wall: right.Add(100 * time.Second), Believed: right},
+		"just leapt": {Wall: right.Add(time.Hour), Believed: right},
+	} {
+		var c Clock
+		observe(&c, model.ClockRecord{Micros: right.UnixMicro()}, now, face, face, Face{})
+		require.True(t, c.Discredited(), "%s: one of its two times is wrong", name)
+		c.Inherit(now)
+		require.Equal(t, right, c.Now(now), name)
+	}
+}

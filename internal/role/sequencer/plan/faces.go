@@ -14,6 +14,9 @@ type Face struct {
 	Bad            bool // in the view
 }
 
+// leapt reports whether the clock has been put right, or wrong, since its process began.
+func (f Face) leapt() bool { return !model.ClocksAgree(f.Wall, f.Believed) }
+
 // faces is all clocks at one moment, and what the log has against them.
 type faces struct {
 	heard []Face // this node's first
@@ -33,8 +36,7 @@ func newFaces(own Face, all []Face, log model.ClockRecord, now time.Time) faces 
 	}
 	var steady []time.Time
 	for _, face := range f.heard {
-		// One that has leapt may have been put right, or wrong.
-		if f.unmarked(face) && model.ClocksAgree(face.Wall, face.Believed) {
+		if f.unmarked(face) && !face.leapt() {
 			steady = append(steady, face.Believed)
 		}
 	}
@@ -79,7 +81,7 @@ func (f faces) corrected() (times []reading) {
 		if ahead := f.log.Ahead(face.Node); ahead != 0 {
 			times = append(times, reading{face.Wall.Add(-ahead), f.at})
 		} else if !face.Bad {
-			times = append(times, reading{face.Believed, f.at})
+			times = append(times, reading{face.Wall, f.at}, reading{face.Believed, f.at}) // it may have leapt before the log's record, or since
 		}
 	}
 	return times
@@ -87,11 +89,13 @@ func (f faces) corrected() (times []reading) {
 
 // guess chooses among clocks that have no majority, and reports whether nothing is known against that one.
 func (f faces) guess() (_ reading, credible bool) {
-	var unmarked, wrong, either []time.Time
+	var unmarked, leapt, wrong, either []time.Time
 	for _, face := range f.heard {
 		if ahead := f.log.Ahead(face.Node); ahead != 0 {
 			// It may have been put right since.
 			wrong, either = append(wrong, face.Wall), append(either, face.Wall, face.Wall.Add(-ahead))
+		} else if !face.Bad && face.leapt() {
+			leapt = append(leapt, face.Believed)
 		} else if !face.Bad {
 			unmarked = append(unmarked, face.Believed)
 		}
@@ -101,7 +105,7 @@ func (f faces) guess() (_ reading, credible bool) {
 	if t, found := f.earliest(unmarked); found {
 		return t, true
 	}
-	if t, found := f.earliest(either); found {
+	if t, found := f.earliest(append(either, leapt...)); found {
 		return t, false
 	}
 	return f.own(), false
