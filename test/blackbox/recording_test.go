@@ -47,7 +47,22 @@ type played struct {
 func (p played) allows(e harness.Event) bool {
 	same := assert.ObjectsAreEqual(p.Content, e.Content)
 	resynced := e.Type == harness.Sync && e.Head == p.Head
-	return map[string]bool{"deliver": same, "optional": resynced, "resync": resynced, "deliver-or-resync": same || resynced}[p.line.Expect]
+	return map[string]bool{"deliver": same, "optional": resynced, "resync": resynced, "deliver-or-resync": p.isFolded(e)}[p.line.Expect]
+}
+
+// isFolded reports the frame's commit, with the net op in place of two on one path.
+func (p played) isFolded(e harness.Event) bool {
+	if len(p.Ops) != 2 {
+		return false
+	}
+	want, net := p.Content, *p.Ops[0]
+	if net.Cid = p.Ops[1].Cid; net.Action == "delete" {
+		net.Action = "update"
+	}
+	if want.Ops = append(want.Ops[:0:0], &net); net.Cid == nil {
+		want.Ops = nil
+	}
+	return assert.ObjectsAreEqual(want, e.Content)
 }
 
 func (p played) mustShow() bool { return p.line.Expect != "drop" && p.line.Expect != "optional" }
