@@ -27,16 +27,18 @@ const (
 var hello = rpc.Method[introduction, greeting]{Name: "node.Hello"}
 
 type introduction struct {
-	Version  model.ClusterVersion
-	Restored string `cbor:",omitempty"` // the caller's address, if its state is to found a group
+	Version   model.ClusterVersion
+	Restored  string `cbor:",omitempty"` // the caller's address, if its state is to found a group
+	ArchiveAt string `cbor:",omitempty"` // the same, if it has an --archive
 }
 
 type greeting struct {
-	Node     model.Node
-	Cluster  uint64 // 0 for none yet
-	Version  model.ClusterVersion
-	FirstSeq model.Seq `cbor:",omitempty"` // its flag
-	Standing founding.Standing
+	Node      model.Node
+	Cluster   uint64 // 0 for none yet
+	Version   model.ClusterVersion
+	FirstSeq  model.Seq `cbor:",omitempty"` // its flag
+	Standing  founding.Standing
+	ArchiveAt string `cbor:",omitempty"` // its address, if it has an --archive
 	// Restored are the addresses of the restored nodes that it knows of, Seen is its highest seq, and Stores are those of its record. Only such a node is told them.
 	Restored []string           `cbor:",omitempty"`
 	Seen     model.Seq          `cbor:",omitempty"`
@@ -79,7 +81,8 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq}
+	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq, ArchiveAt: n.archiveAt()}
+	n.entrance.noteArchiveAt(caller.ArchiveAt)
 	var restored []string
 	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
 		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores
@@ -89,7 +92,7 @@ func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, 
 
 // greetPeers says hello to every --join address.
 func (n *Node) greetPeers(ctx context.Context) []greeting {
-	return n.greet(ctx, n.Join, &introduction{Version: model.NewestVersion})
+	return n.greet(ctx, n.Join, &introduction{Version: model.NewestVersion, ArchiveAt: n.archiveAt()})
 }
 
 func (n *Node) greet(ctx context.Context, addrs []string, intro *introduction) []greeting {

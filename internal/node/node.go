@@ -156,6 +156,7 @@ func (n *Node) openRoles() (err error) {
 	}
 	control.Beat.Handle(n.net, n.answerBeat)
 	hello.Handle(n.net, n.answerHello)
+	highestCall.Handle(n.net, n.answerHighest)
 	reserveCall.Handle(n.net, new(reservation).answer(n))
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
@@ -20,18 +22,14 @@ import (
 // stampInterval is how much older than its folder a copy of a running sequencer's state can be unnoticed.
 const stampInterval = time.Minute
 
-// listTimeout is ample for the objects of a week.
-const listTimeout = 30 * time.Second
-
-const unlistedReason = "this node was restored, and waits to read the highest seq from its --archive: see the log for why it cannot " +
-	"or, if the bucket is lost for good, run driftwood cluster skip-recovery --yes here"
-
 // entrance is where a node waits until it may start its sequencer.
 type entrance struct {
 	sync.Mutex
 	own      founding.Standing
 	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
 	former   []string        // the members' addresses that the folder knows, which may be long gone
+	archives map[string]bool // the addresses of nodes that have an --archive
+	archived bool            // the state names an archive
 	step     founding.Step
 	reason   string // why it waits, if it does
 	skip     bool   // an operator says that the silent nodes are lost
@@ -39,7 +37,7 @@ type entrance struct {
 
 // lookAtState compares the sequencer's folder with the rest of the data folder.
 func (n *Node) lookAtState() error {
-	n.entrance.own, n.entrance.restored = founding.Standing{Kind: founding.Nothing}, map[string]bool{}
+	n.entrance.own, n.entrance.restored, n.entrance.archives = founding.Standing{Kind: founding.Nothing}, map[string]bool{}, map[string]bool{}
 	if !n.Roles.Has(model.Sequencer) {
 		return nil
 	}
@@ -57,6 +55,7 @@ func (n *Node) lookAtState() error {
 		return nil
 	}
 	contents, err := sequencer.Inspect(folder, record.Node)
+	n.entrance.archived = contents.Archived
 	for _, member := range contents.Members {
 		n.entrance.former = append(n.entrance.former, member.Addr)
 	}
@@ -113,6 +112,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 	if step, _ := founding.Decide(self, nil); step == founding.Start {
 		return false, nil
 	}
+	complaints := rate.Sometimes{Interval: remindAfter}
 	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
 		peers, seen, stores := n.askPeers(ctx, own.Kind == founding.Restored)
 		step, reason := founding.Decide(self, peers)
@@ -124,8 +124,8 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 			if step, reason, seen = founding.Found, "", max(seen, archived); err != nil && !skip {
 				step, reason = founding.WaitForSilent, unlistedReason
 			}
-			if err != nil && (skip || logged != reason) {
-				n.Log.Warn("cannot look for the highest seq in the archive", "problem", err)
+			if err != nil {
+				complaints.Do(func() { n.Log.Warn("cannot look for the highest seq in the archive", "problem", err) })
 			}
 		}
 		e.Lock()
@@ -179,6 +179,7 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 				continue
 			}
 			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen, g.FirstSeq-1)
+			n.entrance.noteArchiveAt(g.ArchiveAt)
 			for _, store := range g.Stores {
 				stores = append(model.Without(stores, store), store)
 			}
@@ -196,16 +197,6 @@ func (n *Node) highestSeen() model.Seq {
 		seen = max(seen, model.Seq(n.store.HighestID()))
 	}
 	return seen
-}
-
-// highestArchived is highestSeen for the bucket.
-func (n *Node) highestArchived(ctx context.Context) (model.Seq, error) {
-	if n.archive == nil {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	return n.archive.HighestSeq(ctx)
 }
 
 func (n *Node) yield(reason string) error {

@@ -3,6 +3,7 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -108,5 +109,26 @@ func TestARestoreJumpsAboveEverySeqThatAStoreOutsideItsListHasSeen(t *testing.T)
 	require.NoError(t, os.RemoveAll(head.Data))
 	require.NoError(t, w.restore(head, backup))
 	w.start(store, head)
+	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
+}
+
+func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	head.Env = append(head.Env, "DRIFTWOOD_ROLES=sequencer,ingest")
+	store.Env = append(append(store.Env, archiveEnv(fakebucket.Start(t))...), "DRIFTWOOD_ROLES=store,edge")
+	w.found().flow(store)
+	w.awaitStatus(head, allArchived)
+	backup := w.backup()
+	w.stop(head, store)
+	head.Start(t, "--first-seq", "1700000000000000")
+	w.start(store)
+	lost := w.flow(store).Last().Seq
+	w.awaitStatus(head, allArchived)
+	w.stop(store, head)
+	require.NoError(t, errors.Join(os.RemoveAll(head.Data), os.RemoveAll(store.Data)))
+	require.NoError(t, w.restore(head, backup))
+	store.ClusterAddr = harness.NewNode(t, w.directory.URL).ClusterAddr // which nothing names
+	w.start(head, store)
 	require.GreaterOrEqual(t, w.awaitStatus(head, func(wire.Cluster) bool { return true }).Head, lost)
 }
