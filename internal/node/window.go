@@ -39,9 +39,9 @@ func (n archiveState) InUse() (id uint64, known bool) {
 	return reply.Archive.InUse, reply.Leading
 }
 
-func (n archiveState) UploadedAt() uint64 {
+func (n archiveState) Level() uint64 {
 	reply, _ := n.control.LastReply()
-	return reply.Archive.UploadedAt
+	return reply.Archive.Level
 }
 
 func (n archiveState) Split() bool {

@@ -129,7 +129,7 @@ type Outcome struct {
 	// Uploaded is in the Archive, with the same bytes.
 	Uploaded *model.Segment
 	Archive  uint64
-	Stamp    uint64 `cbor:",omitempty"` // as in the request
+	Level    uint64 `cbor:",omitempty"` // to which it has been raised since
 	Doubted  bool   `cbor:",omitempty"` // an earlier try at it may still arrive
 	// Gone is an upload with NoCopy that is nowhere.
 	Gone model.ExtentID `cbor:",omitempty"`

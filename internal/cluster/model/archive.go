@@ -33,8 +33,8 @@ func (a ArchiveAccess) Fault() string {
 type ArchiveStatus struct {
 	// InUse is the id of the archive, once it has the only copy of a segment.
 	InUse uint64 `cbor:",omitempty"`
-	// UploadedAt is the highest stamp that an upload to it has met.
-	UploadedAt uint64 `cbor:",omitempty"`
+	// Level is the highest to which an upload has raised it.
+	Level uint64 `cbor:",omitempty"`
 	// Readable is set while some node can read it.
 	Readable bool `cbor:",omitempty"`
 	// Split is set unless all nodes that are up are known to look at the same place. Nothing there is then changed, or called lost.

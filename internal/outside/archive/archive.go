@@ -2,6 +2,7 @@
 //
 //	PREFIX/driftwood.json            whose prefix it is
 //	PREFIX/driftwood.lease           which history of that cluster runs
+//	PREFIX/CLUSTER/.level            how far its uploads have come
 //	PREFIX/CLUSTER/LAST-ID.segment   in the order of their seqs; an empty one is a plug
 package archive
 
@@ -95,7 +96,7 @@ func (a *Archive) Answers(ctx context.Context) error {
 	if _, err := a.readMarker(ctx); err != nil {
 		return err
 	}
-	return a.upToDate(ctx, a.readStamp(ctx), a.State.UploadedAt())
+	return a.upToDate(ctx)
 }
 
 func (a *Archive) folder() string { return fmt.Sprintf("%016x/", a.Cluster()) }

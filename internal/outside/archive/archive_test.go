@@ -36,7 +36,7 @@ type state struct {
 
 func (s *state) InUse() (uint64, bool) { return s.inUse, true }
 
-func (s *state) UploadedAt() uint64 { return 0 }
+func (s *state) Level() uint64 { return 0 }
 
 func (s *state) Split() bool { return false }
 

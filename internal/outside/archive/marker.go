@@ -31,8 +31,8 @@ type marker struct {
 	Cluster string `json:"cluster"`
 	// ID tells this prefix from any other that the same cluster has been given. A copy of the objects keeps it.
 	ID uint64 `json:"id,string"`
-	// Stamp is an operator's word that this is the prefix to which uploads went, up to that stamp.
-	Stamp uint64 `json:"stamp,string,omitempty"`
+	// Level is an operator's word that this is the prefix to which uploads went, up to that level.
+	Level uint64 `json:"level,string,omitempty"`
 }
 
 // Access is the outcome of the last look at the prefix. The archive may be nil.
@@ -52,8 +52,8 @@ func (a *Archive) Access() model.ArchiveAccess {
 type State interface {
 	// InUse is the archive's id once it has the only copy of a segment, and else 0. Without a leader it is not known.
 	InUse() (id uint64, known bool)
-	// UploadedAt is the highest stamp that an upload has met.
-	UploadedAt() uint64
+	// Level is the highest to which an upload has raised the archive.
+	Level() uint64
 	// Split reports that the nodes are not known to look at the same place.
 	Split() bool
 	// Witnesses are some of those segments.
@@ -67,7 +67,7 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 	var worked time.Time
 	var inUse uint64
 	var own stamper
-	for _, known := a.State.InUse(); writes && !known; _, known = a.State.InUse() { // a new stamp would hide that this is an old copy
+	for _, known := a.State.InUse(); writes && !known; _, known = a.State.InUse() { // until then an old copy would pass
 		if !wait.Sleep(ctx, leaderPoll) {
 			return
 		}
@@ -90,18 +90,18 @@ func (a *Archive) Watch(ctx context.Context, writes bool) {
 func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found model.ArchiveAccess, err error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
-	uploadedAt := a.State.UploadedAt()
 	if found.ID, err = a.Identify(ctx, writes); err != nil {
 		return found, err
 	}
-	found.Stamp = a.readStamp(ctx)
-	if err := a.upToDate(ctx, found.Stamp, uploadedAt); err != nil || !writes || own.written && own.tries == 0 {
+	if err := a.upToDate(ctx); err != nil {
 		return found, err
 	}
-	if err := a.stamp(ctx, own, max(found.Stamp, uploadedAt)); err != nil {
-		found.Unstamped = err.Error()
+	if writes {
+		if err := a.stamp(ctx, own); err != nil {
+			found.Unstamped = err.Error()
+		}
 	}
-	found.Stamp = a.readStamp(ctx)
+	found.Stamp = a.readNumber(ctx, stampName)
 	return found, nil
 }
 
@@ -136,7 +136,7 @@ func (a *Archive) recognize(ctx context.Context, marked, inUse uint64, writes bo
 	case absent && marked != 0:
 		return marked, nil
 	case absent:
-		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse, a.State.UploadedAt()))
+		return 0, fmt.Errorf("%s has neither %s nor the cluster's segments: correct --archive or, if they are lost for good, write that file with %s", a.Bucket, markerName, a.marker(inUse, a.State.Level()))
 	case err != nil:
 		return 0, fmt.Errorf("%s%s is not the cluster's marker, and its segments cannot be looked for: %w", a.Bucket, markerName, err)
 	case writes:
@@ -162,8 +162,8 @@ func (a *Archive) claim(ctx context.Context) (uint64, error) {
 
 func (a *Archive) clusterName() string { return fmt.Sprintf("%016x", a.Cluster()) }
 
-func (a *Archive) marker(id, stamp uint64) []byte {
-	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id, Stamp: stamp}) // it has no field that can fail
+func (a *Archive) marker(id, level uint64) []byte {
+	text, _ := json.Marshal(marker{Format: formatVersion, Cluster: a.clusterName(), ID: id, Level: level}) // it has no field that can fail
 	return text
 }
 

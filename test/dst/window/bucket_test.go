@@ -44,7 +44,7 @@ type archiveState struct{ *world }
 
 func (w archiveState) InUse() (uint64, bool) { return 0, true }
 
-func (w archiveState) UploadedAt() uint64 { return 0 }
+func (w archiveState) Level() uint64 { return 0 }
 
 func (w archiveState) Split() bool { return false }
 

@@ -288,17 +288,13 @@ func (w *world) copyObjects(from, to *fakebucket.Server) {
 	}
 }
 
-func TestARelayThatIsBackOnItsOldBucketUploadsNothingAndCallsNothingLost(t *testing.T) {
+func TestARelayOnAnOldCopyOfItsBucketUploadsNothingAndCallsNothingLost(t *testing.T) {
 	w := newWorld(t)
-	old, current := w.withBucket(), fakebucket.Start(t)
+	current, old := w.withBucket(), fakebucket.Start(t)
 	n := w.add()
 	w.save(3, 500)
 	w.await(archived)
-	n.Stop(t)
-	w.copyObjects(old, current)
-	n.Env = append(n.Env, fakebucket.Env(current.URL)...)
-	n.Start(t)
-	harness.AwaitHealth(t, n)
+	w.copyObjects(current, old)
 	saved := w.save(3, 500)
 	before := w.await(archived).Window.Archived
 

@@ -129,7 +129,7 @@ func TestDamageIsNotGivenUpWhileAnotherCopyMayBeSound(t *testing.T) {
 			bringBack := hide(w, other, path)
 			w.await(hasLost)
 			w.send(220, 60_000)
-			w.await(func(c wire.Cluster) bool { return c.Window.Rewritten > 0 || c.Head > 215 }) // under a tenth of the room is left
+			w.await(func(c wire.Cluster) bool { return c.Window.Rewritten > 0 || slices.ContainsFunc(c.Nodes, isCramped) })
 			cramped := time.Now()
 			w.await(func(c wire.Cluster) bool { return c.Window.Rewritten > 0 || time.Since(cramped) > 20*time.Second })
 			bringBack()
@@ -139,6 +139,9 @@ func TestDamageIsNotGivenUpWhileAnotherCopyMayBeSound(t *testing.T) {
 		})
 	}
 }
+
+// isCramped is for a store of 16 MiB, of whose room under a fifth is then left.
+func isCramped(n wire.Node) bool { return n.Stored > 12_300_000 }
 
 func TestWhatIsGivenUpStaysSoThroughARestart(t *testing.T) {
 	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=3s")

@@ -241,7 +241,7 @@ func anyArchived(s State) bool {
 func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	summary := l.State.Summary()
 	if anyArchived(l.State) {
-		status.InUse, status.UploadedAt = summary.Archive, summary.UploadedAt
+		status.InUse, status.Level = summary.Archive, summary.ArchiveLevel
 	}
 	given, pending, lacking := false, false, ""
 	for _, n := range summary.View.Nodes {

@@ -101,7 +101,7 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 	if outcome.Written != nil || outcome.Uploaded != nil || outcome.Abandoned != 0 {
 		change := &state.SegmentChange{Written: outcome.Written, Uploaded: outcome.Uploaded, Archive: outcome.Archive, Abandon: outcome.Abandoned}
 		if outcome.Uploaded != nil && l.State.Summary().View.Reached(model.Version5) {
-			if change.Stamp = outcome.Stamp; !outcome.Doubted {
+			if change.Level = outcome.Level; !outcome.Doubted {
 				change.Store = outcome.Node
 			}
 		}

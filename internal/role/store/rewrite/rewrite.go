@@ -99,7 +99,7 @@ func (r *Rewriter) work(ctx context.Context, name string, next rpc.Method[contro
 // Do asks for one task and does it. It reports whether there was one.
 func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, control.Task], request *control.TaskRequest) (busy bool, err error) {
 	task, err := control.CallOrGiveUp(ctx, r.Control, next, request)
-	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive, Stamp: request.Stamp}
+	outcome := &control.Outcome{Node: r.Self, Archive: request.Archive}
 	switch {
 	case err != nil:
 		return false, err
@@ -113,7 +113,9 @@ func (r *Rewriter) Do(ctx context.Context, next rpc.Method[control.TaskRequest, 
 		outcome.Searched, err = r.search(ctx, task)
 	case task.Upload != nil:
 		outcome.Uploaded = task.Upload
-		outcome.Doubted, err = r.upload(ctx, task.Upload, task.Stores[task.Upload.ID])
+		if outcome.Doubted, err = r.upload(ctx, task.Upload, task.Stores[task.Upload.ID]); err == nil {
+			outcome.Level = r.Archive.Raise(ctx)
+		}
 		if task.NoCopy && errors.Is(err, extent.ErrGone) {
 			outcome.Uploaded, outcome.Gone, err = nil, task.Upload.ID, nil
 		}

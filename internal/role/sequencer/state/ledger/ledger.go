@@ -74,11 +74,11 @@ type Totals struct {
 	Formed          bool
 	Rewritten       model.Seq `cbor:",omitempty"` // the events up to here are in segments, or trimmed
 	// GivenUp is the seqs whose lost events a segment may be written without.
-	GivenUp    model.SeqRange   `cbor:",omitzero"`
-	Drafts     []Draft          `cbor:",omitempty"` // by seq
-	Archive    uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
-	UploadedAt uint64           `cbor:",omitempty"` // the highest of its stamps that an upload has met
-	Redactions model.Redactions `cbor:",omitzero"`
+	GivenUp      model.SeqRange   `cbor:",omitzero"`
+	Drafts       []Draft          `cbor:",omitempty"` // by seq
+	Archive      uint64           `cbor:",omitempty"` // the id of the one that holds the archived segments
+	ArchiveLevel uint64           `cbor:",omitempty"` // the highest to which an upload has raised it
+	Redactions   model.Redactions `cbor:",omitzero"`
 	// RedactedExtents and RedactedAt are LastExtent and Now as of the last redaction.
 	RedactedExtents model.ExtentID       `cbor:",omitempty"`
 	RedactedAt      time.Duration        `cbor:",omitempty"`

@@ -34,8 +34,8 @@ type SegmentChange struct {
 	// Uploading comes before Store is given the task. With Uploaded, Store is set if its first try has succeeded. They need Version5.
 	Uploading *model.Segment `cbor:",omitempty"`
 	Store     model.NodeID   `cbor:",omitempty"`
-	// Stamp is the archive's, as the store of Uploaded has read it. It needs Version5.
-	Stamp uint64 `cbor:",omitempty"`
+	// Level is the archive's after Uploaded. It needs Version5.
+	Level uint64 `cbor:",omitempty"`
 }
 
 // The list of drafts is replaced, never edited, because summaries hand it out.
@@ -202,7 +202,7 @@ func (m *Machine) noteUploaded(c *SegmentChange) error {
 	}
 	m.dropSegmentExtent(s)
 	s.Archived, s.Uploads = true, model.Without(s.Uploads, model.Upload{File: s.ID, Store: c.Store})
-	m.Totals.UploadedAt = max(m.Totals.UploadedAt, c.Stamp)
+	m.Totals.ArchiveLevel = max(m.Totals.ArchiveLevel, c.Level)
 	if len(s.Uploads) == 0 {
 		s.Uploads = nil // as it is loaded
 	}

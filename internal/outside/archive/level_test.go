@@ -10,23 +10,23 @@ import (
 	"driftwood.example/driftwood/test/fakebucket"
 )
 
-type uploadedAt struct {
+type raised struct {
 	archive.State
-	stamp uint64
+	level uint64
 }
 
-func (s uploadedAt) UploadedAt() uint64 { return s.stamp }
+func (s raised) Level() uint64 { return s.level }
 
-func TestAPrefixIsOldOnlyWithoutBothTheStampAndTheNewestSegment(t *testing.T) {
+func TestAPrefixIsOldOnlyWithoutBothTheLevelAndTheNewestSegment(t *testing.T) {
 	a, segment, _ := inUse(t, fakebucket.Start(t))
-	a.State = uploadedAt{a.State, 20}
+	a.State = raised{a.State, 20}
 	put := func(name, text string) { require.NoError(t, a.Bucket.Put(t.Context(), name, []byte(text))) }
-	put("driftwood.stamp", "19\n")
+	put("0000000000000001/.level", "19\n")
 	require.NoError(t, a.Answers(t.Context()))
 	require.NoError(t, a.Delete(t.Context(), segment))
-	put("driftwood.stamp", "20\n")
+	put("0000000000000001/.level", "20\n")
 	require.NoError(t, a.Answers(t.Context()))
-	put("driftwood.stamp", "19\n")
+	put("0000000000000001/.level", "19\n")
 	err := a.Answers(t.Context())
 	require.ErrorContains(t, err, "an old copy")
 	put("driftwood.json", regexp.MustCompile(`{.*}`).FindString(err.Error()))
