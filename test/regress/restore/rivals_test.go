@@ -3,9 +3,12 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -26,6 +29,10 @@ const rivalWarning = "another relay writes"
 // snapshot returns a node with a copy of a running one's folder. Its start cannot be told from one after a crash.
 func (w *world) snapshot(original *harness.Node) *harness.Node {
 	twin := harness.NewNode(w.t, w.directory.URL)
+	require.Eventually(w.t, func() bool { // an earlier copy would wait for the original
+		record, _ := os.ReadFile(filepath.Join(original.Data, "node.json"))
+		return bytes.Contains(record, []byte(`"jumped"`))
+	}, harness.Patience, 50*time.Millisecond)
 	defer original.Pause()()
 	twin.Data, twin.Env = w.copyOf(original.Data), slices.Clone(original.Env)
 	return twin
@@ -66,9 +73,10 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 			if rewrite == quickRewrite {
 				w.awaitFiles(allArchived)
 			}
-			twin, own := w.snapshot(original), len(w.objects(server))
+			twin := w.snapshot(original)
 			twin.Env = append(twin.Env, quickRewrite)
 			w.stop(original)
+			own := len(w.objects(server))
 			server.SetFault(fakebucket.RefuseIf(http.StatusForbidden, "AccessDenied", func(r *http.Request) bool { return r.Method == http.MethodDelete })) // as the lease would
 			w.start(twin)
 			harness.AwaitHealth(t, twin)
@@ -80,6 +88,30 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 			w.awaitStatus(original, func(c wire.Cluster) bool { return hasUnknown(c) && allArchived(c) })
 			w.requireGoesOn(saved)
 		})
+	}
+}
+
+func TestAnErasureThatACopyHeldUpReachesItsObjectsAfterARestart(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	original := w.nodes[0]
+	w.flow(original)
+	twin := w.snapshot(original)
+	w.start(twin)
+	w.flow(twin)
+	w.awaitStatus(twin, allArchived)
+	w.awaitHealth(original, http.StatusOK, rivalWarning)
+	twin.Kill()
+	w.awaitStatus(original, allArchived)
+	before := w.objects(server)
+	_, err := original.Try(t, "accounts", "redact", w.account.DID, "--yes")
+	require.ErrorContains(t, err, rivalWarning)
+
+	w.restart()
+	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
+	for _, object := range w.objects(server) {
+		require.NotContains(t, before, object)
 	}
 }
 

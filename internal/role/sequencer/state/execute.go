@@ -68,6 +68,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		m.accounts.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
+		m.ledger.Totals.Rivalled = false
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

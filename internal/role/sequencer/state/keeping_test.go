@@ -49,6 +49,18 @@ func TestAnErasureFromBeforeARestoreEndsOnlyTheKeepingOfWhatWasOpenThen(t *testi
 	require.Equal(t, []bool{false, true}, []bool{r.Summary().IsUnknown(r.extent), r.Summary().IsUnknown(500)})
 }
 
+func TestAnErasureFromBeforeAJumpReachesARivalsFiles(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
+	for i, kept := range []bool{false, true} {
+		next := model.Seq(1000 * (i + 1))
+		r.must(Command{Redact: &model.Redaction{DIDs: []string{[]string{alice, bob}[i]}}})
+		r.must(Command{FirstSeq: next})
+		r.must(Command{Erased: r.Summary().Redactions.Made})
+		require.Equal(t, kept, r.Summary().IsUnknown(model.ExtentID(next-1)), "only the first erasure has a rival's files to reach")
+	}
+}
+
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{Disband: true})

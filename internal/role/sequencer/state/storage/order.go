@@ -32,6 +32,8 @@ type Tick struct {
 	LetGo []model.ExtentID `cbor:",omitempty"`
 	// SealIdle seals the extents that their writers cannot go on with. It needs Version3.
 	SealIdle bool `cbor:",omitempty"`
+	// Rival is set if another history shares the archive. It needs Version5.
+	Rival bool `cbor:",omitempty"`
 }
 
 // Chunk is a run of order records that a leader before Version3 moved to the stores. Sealing one
@@ -152,6 +154,7 @@ func (m *Machine) Trim(t *Tick) {
 		m.Totals.Trimmed, m.Totals.TrimmedMicros = t.Trim, max(m.Totals.TrimmedMicros, t.TrimMicros)
 		m.trimSegments()
 	}
+	m.Totals.Rivalled = m.Totals.Rivalled || t.Rival
 	m.tendDrafts()
 	m.trimJumps()
 	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))

@@ -17,7 +17,7 @@ const keptExpired = 16
 // disown makes ids unknown from now on.
 func (m *Machine) disown(ids ledger.UnknownIDs) {
 	ids.Since, ids.Redactions = m.Totals.Now, m.Totals.Redactions.Made
-	if ids.After < m.Totals.RedactedExtents { // it was open at the last redaction
+	if ids.After < m.Totals.RedactedExtents || m.Totals.Rivalled { // it was open at the last redaction, or may be a copy's, which was never given that
 		ids.Redactions = m.Totals.Redactions.Erased
 	}
 	unknown := append(slices.Clone(m.Totals.Unknown), ids)
