@@ -6,7 +6,7 @@
 
 **Cause.** A sweep had only the list to go by.
 
-**Fix.** The sweep then asks about each account that the relay has at that host, and compares the answers as it would a page. It ends at 25 accounts in a row with no answer.
+**Fix.** The sweep then asks about each account that the relay has at that host, and compares the answers as it would a page. [Q22](bug-Q22-lists-that-fail.md) says when it begins and ends.
 Marking them all was rejected: each mark is a write to the log, and stays for good if the host answers nothing.
 
 **Cost.** Five requests a second to such a host, for 0.4 s an account in each sweep.

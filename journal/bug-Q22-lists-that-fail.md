@@ -12,4 +12,6 @@
 
 **Cost.** One more request for each 25 accounts. A host whose list is down for over 30 s is asked about its accounts meanwhile.
 
-All three tests were seen to fail without the fix.
+**Q64**, found by a model-run check of this fix. A run of 25 with no answer ended the asking, and a run could now be one broken account, since the listed ones are left out. Only 25 in a row end it now, and only at a host that has told of no account in that sweep. Elsewhere they have the sweep made again. Test: `TestABrokenAccountDoesNotEndTheAsking`.
+
+All four tests were seen to fail without the fix.

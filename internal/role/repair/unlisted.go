@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -21,44 +22,72 @@ const (
 
 var errUnlisted = errors.New("the host does not list its accounts")
 
+// asking is how far the questions that stand in for a list have come.
+type asking struct {
+	request control.AccountsOfHost
+	// heard says that the host has told of some account in this sweep, and unanswered counts the questions since its last answer.
+	heard      bool
+	unanswered int
+	// failure is the last that a later sweep may not meet, and lapse one that too many in a row have met.
+	failure, lapse error
+}
+
+// note takes the outcome of a question.
+func (a *asking) note(err error) {
+	if err == nil {
+		a.heard, a.unanswered, a.failure = true, 0, nil
+		return
+	}
+	if !errors.Is(err, errNoAnswer) && !errors.Is(err, errNoHead) { // of such a host, a lost commit shows only at the account's next one
+		a.failure = err
+	}
+	if a.unanswered++; a.unanswered >= askedTogether {
+		a.lapse = cmp.Or(a.lapse, a.failure)
+	}
+}
+
+// outcome is why the sweep must be made again, or nil.
+func (a *asking) outcome() error {
+	if !a.heard {
+		return a.failure
+	}
+	return a.lapse
+}
+
+// hopeless spares a host that answers nothing. Where any account works, the broken ones must not hide the rest.
+func (a *asking) hopeless() bool { return !a.heard && a.unanswered >= askedTogether }
+
 // askEach stands in for a list that has failed, by asking about each account that we have at the host. Between
 // runs of them it tries the list again, and goes on with that if it can. It returns what eachPage would.
 func (c *comparison) askEach() (whole bool, failure error) {
-	for request := (control.AccountsOfHost{Host: c.id, Limit: askedTogether}); ; {
-		more, err := c.askNext(&request)
+	for a := (&asking{request: control.AccountsOfHost{Host: c.id, Limit: askedTogether}, heard: len(c.ours) > 0}); ; {
+		more, err := c.askNext(a)
 		whole, failure = c.eachPage(*c.failed, c.comparePage)
 		if failure != nil && more {
 			continue
 		}
 		if errors.Is(failure, errUnlisted) { // then the answers are all that there is to know
-			failure = err
+			failure = cmp.Or(err, a.outcome())
 		}
 		return whole, failure
 	}
 }
 
-// askNext asks about a run of accounts. There are no more if none of them gets an answer.
-func (c *comparison) askNext(request *control.AccountsOfHost) (more bool, err error) {
-	accounts, err := callSparingly(c.host, control.Hosted, request)
+// askNext asks about a run of accounts.
+func (c *comparison) askNext(a *asking) (more bool, err error) {
+	accounts, err := callSparingly(c.host, control.Hosted, &a.request)
 	if err != nil || len(*accounts) == 0 {
 		return false, err
 	}
-	request.After = (*accounts)[len(*accounts)-1].DID
-	answered, failure := c.askAbout(*accounts)
-	if len(answered) == 0 && (errors.Is(failure, errNoAnswer) || errors.Is(failure, errNoHead)) {
-		c.log.Debug("a host names no heads, so a lost commit shows only at the account's next one", "host", c.name)
-		return false, nil
-	}
-	if len(answered) == 0 && failure != nil {
-		return false, failure
-	}
+	a.request.After = (*accounts)[len(*accounts)-1].DID
+	answered := c.askAbout(*accounts, a.note)
 	if len(answered) > 0 && !c.believesAnswers(answered) {
 		answered = nil
 	}
-	return c.comparePage(&page{entries: answered}) && c.persist(c.markDiffering) && len(*accounts) == request.Limit, nil
+	return c.comparePage(&page{entries: answered}) && c.persist(c.markDiffering) && len(*accounts) == a.request.Limit && !a.hopeless(), nil
 }
 
-func (c *comparison) askAbout(accounts []model.Account) (answered []entry, failure error) {
+func (c *comparison) askAbout(accounts []model.Account, note func(error)) (answered []entry) {
 	for _, a := range accounts {
 		_, listed := c.ours[maphash.String(c.seed, a.DID)]
 		unknown := a.Head.Rev == 0 && a.Listed.Rev == 0
@@ -75,13 +104,11 @@ func (c *comparison) askAbout(accounts []model.Account) (answered []entry, failu
 			answer, err = c.askAssuming(ctx, a.DID, assumed)
 			return err
 		})
-		if err != nil {
-			failure = err
-		} else {
+		if note(err); err == nil {
 			answered = append(answered, entry{answer, a})
 		}
 	}
-	return answered, failure
+	return answered
 }
 
 // believesAnswers has the patience of an empty list with a host that has none of its accounts.

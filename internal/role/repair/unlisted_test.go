@@ -2,7 +2,9 @@ package repair
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +53,25 @@ func TestAHostThatCannotListIsAskedAboutAbsentAndSilentAccounts(t *testing.T) {
 		require.NotZero(t, absent.Mark, "its host has it again")
 		require.NotZero(t, silent.Mark, "it has written")
 	})
+}
+
+func TestABrokenAccountDoesNotEndTheAsking(t *testing.T) {
+	w := newWorld(t)
+	for i := range askedTogether + 1 {
+		_, account := w.add(fmt.Sprint("account", i), 1)
+		account.Mark, account.Held = 0, true // so that it is not asked about
+	}
+	dids := slices.Sorted(maps.Keys(w.accounts))
+	broken, behind := w.accounts[dids[0]], w.accounts[dids[askedTogether]]
+	broken.Held, behind.Held = false, false
+	w.methods["listRepos"] = refuse
+	w.methods["getRepoStatus"] = func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("did") == broken.DID {
+			out.WriteHeader(http.StatusInternalServerError)
+		} else {
+			w.answer(out, r)
+		}
+	}
+	w.sweepAfterReset()
+	w.do(func() { require.NotZero(t, behind.Mark) })
 }
