@@ -249,7 +249,6 @@ func TestAStoreThatIsRemovedInItsUploadBringsNothingBack(t *testing.T) {
 		return gatewayTimeout(answer, r)
 	})
 	wake := <-paused
-	head.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
 	head.Do(t, "cluster", "remove", uploader.ClusterAddr)
 	w.erase(func() {})
 
