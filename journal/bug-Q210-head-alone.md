@@ -8,6 +8,8 @@
 
 **Fix.** In a sweep such an answer leaves the host's last word standing. It still shows that an absent account is back.
 
+A second check found the same after `hosts restore` (Q65). So a check leaves it standing too, unless a parked commit, the host's list or a move speaks against it (`TestAHeadAloneTakesBackNoStatusInACheck`).
+
 **Cost.** At such a host a lost reactivation is found only at the account's next commit.
 
 **Tests.** `TestAHeadAloneTakesBackNoStatusInASweep`.

@@ -8,6 +8,8 @@
 
 **Fix.** It fetches the repository. The same tree gives a `#sync` at the same rev. Another tree, or a bad signature, is a rewind as before.
 
-**Cost.** One download before such a rewind is announced.
+A second check found that an account which was `desynchronized` already was never fetched (Q63). It now is, once for each head and key.
+
+**Cost.** One download before such a rewind is announced, and one more under each new reader.
 
 **Tests.** `TestAnotherCommitAtOurRevIsARewindOnlyWithAnotherTree`, `TestAHeadThatIsSignedAgainGoesOutAfterItsCheck`, `TestJudge`.

@@ -68,7 +68,7 @@ func indexOfPath(ops []Op, path []byte) int {
 	return -1
 }
 
-// FoldOps leaves each path only its net op, if any is named twice other than by a plain delete and create.
+// FoldOps leaves each path only its net op, or none, if any is named twice.
 // What lies between is in neither tree, so nobody has signed it, and hosts give it a prev from before the commit.
 // It reports whether the ops could follow each other.
 func (ev *Event) FoldOps() (possible bool) {
@@ -93,14 +93,13 @@ func (ev *Event) FoldOps() (possible bool) {
 			net[i].Action = Update
 		}
 	}
-	ev.Ops = slices.DeleteFunc(net, func(op Op) bool { return op.Action == Create && op.CID == nil })
+	ev.Ops = slices.DeleteFunc(net, func(op Op) bool { return bytes.Equal(op.CID, op.Prev) && !op.LacksPrev() })
 	return true
 }
 
 func needFolding(ops []Op) bool {
 	for i := range ops {
-		later := ops[i+1:]
-		if j := indexOfPath(later, ops[i].Path); j >= 0 && (ops[i].CID != nil || later[j].Action != Create || later[j].Prev != nil) {
+		if indexOfPath(ops[:i], ops[i].Path) >= 0 {
 			return true
 		}
 	}

@@ -231,7 +231,8 @@ func TestOnePathTwice(t *testing.T) {
 		records [][]byte
 		want    []event.Action
 	}{
-		"delete, create":         {held, [][]byte{nil, second}, []event.Action{event.Delete, event.Create}},
+		"delete, create":         {held, [][]byte{nil, second}, []event.Action{event.Update}},
+		"there and back":         {held, [][]byte{first, records[5].Record}, nil},
 		"create, update":         {fresh, [][]byte{first, second}, []event.Action{event.Create}},
 		"create, delete":         {fresh, [][]byte{first, nil}, nil},
 		"update, update":         {held, [][]byte{first, second}, []event.Action{event.Update}},

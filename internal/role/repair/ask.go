@@ -40,12 +40,7 @@ func (h *host) call(ctx context.Context, try attempt, request func(context.Conte
 	})
 }
 
-// ask gets an account's status and head. Any of the three methods is enough.
-func (h *host) ask(ctx context.Context, did string) (policy.Answer, error) {
-	return h.askAssuming(ctx, did, model.Status{})
-}
-
-// askAssuming is ask with the status to give if the host names a head, but no status.
+// askAssuming gets an account's status and head. Any of the three methods is enough. Assumed is the status if the host names only a head.
 func (h *host) askAssuming(ctx context.Context, did string, assumed model.Status) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 	repo.Status = policy.Plain(repo.Status)

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -96,12 +97,21 @@ func (j *job) question(ctx context.Context) (err error) {
 		return err
 	}
 	j.facts.Basis = j.facts.Current
-	j.facts.Answer, err = j.ask(ctx, j.did)
+	j.facts.Answer, err = j.askAssuming(ctx, j.did, j.assumedStatus())
 	// Parked commits stand in for a head, and never for a status.
 	if basis := &j.facts.Basis; basis.Parked > 0 && (errors.Is(err, errNoHead) || errors.Is(err, errNoAnswer) && !basis.HostStatus.Inactive) {
 		j.facts.Answer.Rev, err = basis.ParkedRev, nil
 	}
 	return err
+}
+
+// assumedStatus is the host's last word, which a head alone takes back only if something else speaks against it.
+func (j *job) assumedStatus() model.Status {
+	a := &j.facts.Basis
+	if a.HostStatus == model.Absent || a.Parked > 0 || a.Trouble == listDiffers || strings.HasPrefix(a.Trouble, model.MovedTo) {
+		return model.Status{}
+	}
+	return a.HostStatus
 }
 
 func (j *job) attempt() attempt { return j.past.Problem != "" }
@@ -130,7 +140,7 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 		case policy.AskAgain:
 			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
 			err = j.call(ctx, firstTry, func(ctx context.Context) error {
-				again, err := j.ask(ctx, j.did)
+				again, err := j.askAssuming(ctx, j.did, j.assumedStatus())
 				if facts.Again = &again; errors.Is(err, errNoHead) {
 					return nil
 				}
@@ -171,7 +181,10 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	if finding.Kind == model.StatusDiffers && finding.Status.Gone() {
 		j.locked(func() { j.sweeps.Lost(time.Now()) })
 	}
-	j.past.BadSigning = policy.Signing{}
+	j.past.BadSigning, j.past.Forked = policy.Signing{}, policy.Signing{}
+	if finding.Kind == model.HostRewound {
+		j.past.Forked = policy.Signing{Commit: j.facts.Answer.Commit, Key: finding.Basis.Identity.Key}
+	}
 	j.metrics.checks.WithLabelValues(outcomes[finding.Kind]).Inc()
 	if finding.Kind != model.InStep {
 		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", finding.Basis.Trouble)

@@ -445,3 +445,15 @@ func TestAHostWhoseStreamIsGoneForGoodIsRepaired(t *testing.T) {
 	})
 	testkit.OpenBug(t, "K44", behind)
 }
+
+func TestAHeadAloneTakesBackNoStatusInACheck(t *testing.T) {
+	w := newWorld(t)
+	repo, down := w.add("down", 0)
+	_, listed := w.add("listed as active", 0)
+	down.HostStatus = model.Status{Inactive: true, Reason: "takendown"}
+	listed.HostStatus, listed.Trouble = down.HostStatus, listDiffers
+	w.methods["getRepoStatus"] = http.NotFound
+	w.repairer.Watch(w.host)
+	w.requireEnd(repo, model.InStep)
+	w.await(func() bool { return !listed.HostStatus.Inactive })
+}

@@ -35,8 +35,8 @@ func (s *Spell) Again(now time.Time, most time.Duration) time.Duration {
 type History struct {
 	Spell
 	// Problem is why the last check left the account marked, or "".
-	Problem    string
-	BadSigning Signing
+	Problem            string
+	BadSigning, Forked Signing
 	// Large says that the last export outgrew the room for small ones.
 	Large bool
 	// NoExportSince is when the downloads began to fail.
@@ -71,6 +71,7 @@ func (h *History) Heard(c *Case, now time.Time) {
 		h.answer, h.answered = c.Answer, now
 	}
 	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
+	c.Forked = h.Forked
 }
 
 // End closes a check that began from basis, and spent fetching on a download.

@@ -52,7 +52,9 @@ type Case struct {
 	HostAdded         time.Time
 	// BadSigning is the last export that failed for its signature.
 	BadSigning Signing
-	Now        time.Time
+	// Forked is the last head that was found to be a rewind.
+	Forked Signing
+	Now    time.Time
 }
 
 // Action is the next step for a case.
@@ -198,16 +200,17 @@ func (c *Case) judgeSameHead() Decision {
 }
 
 func (c *Case) judgeRewind() Decision {
+	maySignAgain := c.Answer.Rev == c.Basis.Head.Rev && !c.badlySigned() && c.Forked != Signing{c.Answer.Commit, c.Current.Identity.Key}
 	switch {
 	case c.Current.Head != c.Basis.Head:
 		return overtaken
-	case c.Basis.Rewound:
+	case c.Basis.Rewound && !maySignAgain:
 		return conclude(model.HostRewound)
 	case !c.Repeated:
 		return postpone("the host's head is older than ours")
 	case c.Evidence < CaughtUp:
 		return waitForStream // which may bring a higher rev, or our head under a new signature
-	case c.Answer.Rev == c.Basis.Head.Rev && !c.badlySigned() && c.Again != nil && *c.Again == c.Answer:
+	case maySignAgain && c.Again != nil && *c.Again == c.Answer:
 		return Decision{Action: Resync} // which shows whether that is our tree
 	}
 	return c.onceItStands(model.HostRewound)

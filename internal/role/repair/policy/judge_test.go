@@ -94,6 +94,7 @@ func TestJudge(t *testing.T) {
 		"returned, and without it":           {hostAt(5), []tweak{both(park), commits, returned}, Decision{Action: AskAgain}},
 		"returned, and without it for good":  {hostAt(5), []tweak{both(park), commits, returned, stands}, conclude(model.Named)},
 		"another commit at our rev":          {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated, caughtUp}, resync},
+		"rewound, and then at our rev":       {Answer{Rev: head(5).Rev, Commit: head(4).Commit}, []tweak{repeated, caughtUp, both(func(a *model.Account) { a.Rewound = true })}, resync},
 		"a badly signed one at our rev":      {Answer{Rev: head(5).Rev, Commit: head(7).Commit}, []tweak{repeated, caughtUp, badlySig}, rewound},
 		"behind, but our head moves":         {hostAt(3), []tweak{repeated, reaches(6)}, postponed},
 		"rev in the future":                  {hostAt(1000), []tweak{caughtUp}, postponed},

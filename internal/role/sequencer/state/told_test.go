@@ -140,6 +140,8 @@ func TestAnAccountThatIsListedAsInactiveIsActiveOnlyOnItsHostsWord(t *testing.T)
 	r := newRig(t)
 	r.list(deactivated)
 	r.submit(r.commit(alice, 5, 6))
+	r.expect()
+	r.find(model.StatusDiffers, model.Status{})
 	r.expect(ownActive, "alice 5>6")
 
 	r = newRig(t)

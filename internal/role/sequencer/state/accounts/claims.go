@@ -123,6 +123,9 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.change(a).Missed = true
 		return model.TakenDown
 	}
+	if c.Head.Rev > a.Listed.Rev { // it was made since its host listed the account
+		m.adoptListed(a)
+	}
 	switch stray := m.mayBeStray(a, c); {
 	case a.hasHead() && c.Head.Rev <= a.Head.Rev && !m.signsAgain(a, c): // the commits that it has borne out reach so far
 		return model.Replayed
@@ -166,7 +169,6 @@ func (m *Machine) leavesListed(a open, c *model.Claim) bool {
 func (m *Machine) fillsSince(c *model.Claim) bool { return c.LacksSince() && m.Upgraded() }
 
 func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
-	m.activateListed(a, c)
 	m.hearHost(a)
 	m.payIdentity(a)
 	breaks := m.followsUnheard(a, c) || a.OwesSync || c.Kind == model.ClaimSync

@@ -9,18 +9,10 @@ func (m *Machine) onlyListed(a open) bool {
 	return a.Listed.Rev != 0 && a.StatusSeq == 0 && m.Reached(model.Version5)
 }
 
-// adoptListed comes before a status of the relay's own, so that the listed one returns after it.
+// adoptListed lets a listed status count like one from the host's stream: it holds commits back, and returns after one of the relay's own.
 func (m *Machine) adoptListed(a open) {
 	if m.onlyListed(a) && a.Listed.Status.Inactive {
 		m.change(a).HostStatus = a.Listed.Status
-	}
-}
-
-// activateListed comes before a commit. One beyond the listed head shows that the account is no longer inactive.
-func (m *Machine) activateListed(a open, c *model.Claim) {
-	if m.onlyListed(a) && a.Listed.Status.Inactive && c.Head.Rev > a.Listed.Rev {
-		m.change(a).Announced = a.Listed.Status
-		m.tell(a)
 	}
 }
 
