@@ -14,3 +14,5 @@
 **What remains.** A commit whose first op on a path is an update or delete with no `prev` still becomes a `#sync`. The old record's CID is then in no block of the frame, the relay keeps no trees, and a host need not keep the old one, so nothing can show that the ops are all.
 
 **Tests.** `TestOnePathTwice`, `TestRecordedFramesGiveTheirFacts`, `TestACommitThatWritesARecordTwiceStaysACommit`, and the story `samepath` against the reference PDS. The simulator's `path_twice` now demands the commit. `TestACommitWhoseOpLacksPrevStaysACommit` shows what remains.
+
+**A case that does not hold.** A random check of folds still has indigo refuse 24 commits in which no path is named twice. Each is for an update to the same record, which the reference PDS sends, and which goes out unchanged as it always has.
