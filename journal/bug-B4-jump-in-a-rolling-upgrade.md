@@ -8,6 +8,6 @@
 
 **Fix.** Below version 5 an undecided roll call waits 10 s. To count the old leader's last heartbeat would have brought W2 back.
 
-**Cost.** During an upgrade, a jump waits 9 s longer if a voter is dead.
+**Cost.** During an upgrade, a jump waits 9 s longer if a voter has only just died. At first it also waited for one that had long been down, at each restart, as a model-run check found (Q54, `TestNoWordIsAwaitedOfAVoterThatIsDown`).
 
 **Test.** `TestALateWordDuringARollingUpgradeCostsNoJump` (role/sequencer) fails without the fix. With the slow disk, three runs of three now make no jump.

@@ -27,6 +27,7 @@ type leadership struct {
 	fence      *gate
 	upkeep     *upkeep.Leader
 	clock      timekeeping
+	passedOver plan.PassedOver // for seatVoters
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex

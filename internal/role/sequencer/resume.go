@@ -41,13 +41,13 @@ func (o *leadership) rollCall() (vouched bool) {
 		if err != nil {
 			return false
 		}
+		contacts, _ := o.contacts.All(time.Now())
 		patience := rollCallTime
-		if !o.state.Summary().View.Reached(model.Version5) {
-			if o.takeWord(roll, began); !roll.Decided() {
+		if view := o.state.Summary().View; !view.Reached(model.Version5) {
+			if o.takeWord(roll, began); !roll.Decided() && plan.WordMayCome(view, contacts, roll.Vouches, roll.Voters) {
 				patience = wordTime
 			}
 		}
-		contacts, _ := o.contacts.All(time.Now())
 		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || time.Since(began) > patience || !wait.Sleep(o.ctx, rollCallPoll) {
 			return roll.Vouched()
 		}

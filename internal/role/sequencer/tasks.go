@@ -49,7 +49,8 @@ func (o *leadership) seatVoters() error {
 	}
 	var want []consensus.Member
 	contacts, _ := o.contacts.All(time.Now())
-	for _, n := range plan.Voters(summary.View, o.stores().Lost, plan.Ailing(contacts, o.RepairAfter)...) {
+	view := o.passedOver.Mark(summary.View, o.raft.Status().Deaf)
+	for _, n := range plan.Voters(view, o.stores().Lost, plan.Ailing(contacts, o.RepairAfter)...) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {

@@ -96,15 +96,14 @@ func TestHostsLeaveANodeWhoseBatchesCannotReachTheLeader(t *testing.T) {
 
 // Q11.
 func TestHostsLeaveANodeThatCannotReachTheStores(t *testing.T) {
-	const worker = "ingest,store,edge"
-	w := newWorld(t, []string{"sequencer", "sequencer", "sequencer", worker, worker, worker})
+	w := newWorld(t, []string{"sequencer", "ingest,store,edge", "ingest", "store"})
+	other, cutOff := w.nodes[1], w.nodes[2]
 	w.addAuthors(6)
 	w.keepPosting()
-	w.requireFlow(w.nodes[3])
-	cutOff, others := w.nodes[5], w.nodes[3:5]
-	w.cut(cutOff.addr, addrs(others...)...)
-	w.awaitCondition(others[0], cutOff, "degraded")
-	w.requireFlow(others[0])
+	w.requireFlow(other)
+	w.cut(cutOff.addr, w.nodes[3].addr)
+	w.awaitCondition(other, cutOff, "too few stores")
+	w.requireFlow(other)
 }
 
 // S4.

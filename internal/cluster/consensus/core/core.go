@@ -283,7 +283,7 @@ func (c *Core) Status() Status {
 	status, waiting := c.raft.BasicStatus(), c.waitingFor()
 	return Status{
 		Group: c.history.newest().Group, Term: status.GetTerm(), Leader: model.NodeID(status.Lead), Voters: c.located(c.membership.Voters),
-		Waiting: waiting, Stuck: c.stuckAt(waiting),
+		Waiting: waiting, Stuck: c.stuckAt(waiting), Deaf: c.deafLearners(),
 	}
 }
 

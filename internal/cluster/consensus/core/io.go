@@ -133,6 +133,8 @@ type Status struct {
 	Waiting string
 	// Stuck says why the node does none of its work.
 	Stuck string
+	// Deaf are the learners that have long not answered this node as their leader.
+	Deaf []model.NodeID
 }
 
 // Merge joins consecutive runs of entries, so that a machine that has fallen

@@ -33,7 +33,8 @@ type leadership struct {
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
 	snapshots   map[model.NodeID]*delivery
-	settledAt   uint64 // the last index at the call of Settle; 0 before
+	answered    map[model.NodeID]int // when each learner last did
+	settledAt   uint64               // the last index at the call of Settle; 0 before
 }
 
 type barrier struct {
@@ -153,6 +154,7 @@ func (c *Core) tickLeadership() {
 	if o.term == 0 {
 		return
 	}
+	c.watchLearners()
 	if c.now%leaseTicks == 0 {
 		o.recentCommits = [2]uint64{o.recentCommits[1], c.state.Commit}
 	}

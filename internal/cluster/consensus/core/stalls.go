@@ -1,5 +1,7 @@
 package core
 
+import "driftwood.example/driftwood/internal/cluster/model"
+
 // stuckTicks is a stall that no load explains.
 const stuckTicks = 250
 
@@ -32,6 +34,31 @@ func (c *Core) noteHanded(last uint64) {
 		c.applying.advanced = c.now
 	}
 	c.applying.handed = last
+}
+
+// watchLearners goes by answers, since a learner that this leader cannot call may well call it.
+func (c *Core) watchLearners() {
+	o, known := &c.leadership, c.leadership.answered
+	o.answered = nil
+	for _, learner := range c.membership.Learners {
+		at, seen := known[learner.ID]
+		if !seen || c.progress()[learner.ID].RecentActive {
+			at = c.now
+		}
+		if o.answered == nil {
+			o.answered = map[model.NodeID]int{}
+		}
+		o.answered[learner.ID] = at
+	}
+}
+
+func (c *Core) deafLearners() (deaf []model.NodeID) {
+	for _, learner := range c.membership.Learners {
+		if at, seen := c.leadership.answered[learner.ID]; seen && c.now-at >= stuckTicks {
+			deaf = append(deaf, learner.ID)
+		}
+	}
+	return deaf
 }
 
 // stuckAt says why the node does none of its work, or "". One that is being sent the log is at work.

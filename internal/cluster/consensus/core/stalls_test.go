@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // runStuck plays a leader whose log is written while its state machine finishes nothing, and returns what it sends.
@@ -32,6 +34,20 @@ func TestALeaderWhoseStateTakesNoEntriesHandsOver(t *testing.T) {
 		require.Equal(t, othersFit, includes(b.runStuck(stuckTicks, othersFit), pb.MsgTimeoutNow))
 		require.Equal(t, "its disk does not take the state", b.Status().Stuck)
 	}
+}
+
+// Q55.
+func TestALeaderNamesALearnerThatDoesNotAnswer(t *testing.T) {
+	m := voters(1, 2, 3)
+	m.Learners = []Member{member(4), member(5)}
+	b := elect(t, m)
+	for range stuckTicks + 2*quorumTicks {
+		b.hear(2, message(pb.MsgHeartbeatResp, 2, 3, Position{}))
+		b.hear(4, Envelope{Probe: &Probe{}})
+		b.hear(5, message(pb.MsgHeartbeatResp, 5, 3, Position{}))
+		b.wait(1)
+	}
+	require.Equal(t, []model.NodeID{4}, b.Status().Deaf)
 }
 
 func TestTheLogThatIsKeptForOthersFitsMemoryAndDisk(t *testing.T) {

@@ -130,3 +130,20 @@ func TestASoundSpareIsSeatedBeforeADemotedOne(t *testing.T) {
 	view.Nodes[6].Down = true
 	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, idsOf(Voters(view, lost)))
 }
+
+// Q54.
+func TestNoWordIsAwaitedOfAVoterThatIsDown(t *testing.T) {
+	view, words := cluster(3, 3), map[model.NodeID]bool{1: true, 2: false}
+	require.True(t, WordMayCome(view, nil, words, 3))
+	view.Nodes[2].Down = true
+	require.False(t, WordMayCome(view, nil, words, 3))
+	require.True(t, WordMayCome(view, map[model.NodeID]Contact{3: {}}, words, 3), "it is back")
+}
+
+// Q55.
+func TestSparesThatDoNotAnswerAreTriedInTurn(t *testing.T) {
+	view, lost := cluster(7, 5), map[model.NodeID]bool{1: true}
+	var passed PassedOver
+	chosen := func(deaf ...model.NodeID) model.NodeID { return Voters(passed.Mark(view, deaf), lost)[4].ID }
+	require.Equal(t, ids{6, 7, 7, 7, 6, 7}, ids{chosen(), chosen(6), chosen(6), chosen(), chosen(7), chosen(6)})
+}

@@ -61,6 +61,15 @@ func CountAlive(contacts map[model.NodeID]Contact) int {
 	return model.Count(slices.Collect(maps.Values(contacts)), Contact.alive)
 }
 
+// WordMayCome reports whether one of so many voters has yet to give its word, and is not known to be down.
+func WordMayCome(view *model.View, contacts map[model.NodeID]Contact, words map[model.NodeID]bool, voters int) bool {
+	return len(words)+model.Count(view.Nodes, func(n model.Node) bool {
+		c, heard := contacts[n.ID]
+		_, spoke := words[n.ID]
+		return n.Voter && n.Down && !spoke && (!heard || !c.alive())
+	}) < voters
+}
+
 // MayBeGone reports whether a proof that the node's process has ended would save time.
 func (c Contact) MayBeGone() bool {
 	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter
@@ -112,6 +121,31 @@ func Ailing(contacts map[model.NodeID]Contact, patience time.Duration) (ailing [
 		}
 	}
 	return ailing
+}
+
+// PassedOver is the spares that did not answer when they were to be seated. The zero value is ready.
+type PassedOver struct{ ids, deaf []model.NodeID }
+
+// Mark takes the learners that do not answer, and returns a view for Voters, in which such spares count as demoted.
+// If one of those has been chosen and fails again, no better was left, and the others get another chance.
+func (p *PassedOver) Mark(view *model.View, deaf []model.NodeID) *model.View {
+	for _, id := range deaf {
+		switch {
+		case slices.Contains(p.deaf, id): // it is still the same try
+		case slices.Contains(p.ids, id):
+			p.ids = slices.Clone(deaf)
+		default:
+			p.ids = append(p.ids, id)
+		}
+	}
+	p.deaf = deaf
+	marked := &model.View{Nodes: slices.Clone(view.Nodes)}
+	for i, n := range marked.Nodes {
+		if slices.Contains(p.ids, n.ID) {
+			marked.Nodes[i].Degraded = slowLinks
+		}
+	}
+	return marked
 }
 
 // Voters chooses up to five voters. One that is lost or ails keeps its seat until a better
