@@ -13,7 +13,10 @@ Once the start has been found, it is held against the directory's `Date`, and fo
 
 **Rejected.** A day: a new relay would first have to read a day of the feed, at 1.45 requests a second.
 
-**Cost.** Format 5. A row for each change of the last two hours. An operation that a feed without seqs has lost or never shown is corrected after up to two hours, not two minutes, if the account had another in that time.
+**Cost.** Format 5. A row for each change of the last two hours. Lookups correct a feed without seqs after up to two hours, not two minutes, where it has never shown an account's second operation, or has lost one unseen.
+
+**What it broke (Q67).** A model-run check of the fix found two faults. A feed without seqs was never seen to go back, so a move that it had lost stood for an hour. A page that lacks an entry which it has shown, and has a later one, now counts as that, once in ten minutes (`TestAFeedWithoutSeqsIsSeenToGoBack`). A leader knows only the last 500 entries, and only those that it has read itself.
+With `--directory-outage=flow` and only the feed away, an account that had changed within the hour could not move. There a lookup counts again after a minute (`TestUnderFlowALookupShowsAMoveWhileTheFeedIsAway`).
 
 **What remains.** P3 asks for a cache under an hour stale. Beyond any such limit, nothing tells a stale answer from an operation that the feed has missed.
 

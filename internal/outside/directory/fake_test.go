@@ -275,6 +275,7 @@ type reader struct {
 	mu       sync.Mutex
 	changes  []Change
 	cursor   string
+	wentBack int
 	status   Status
 	reported chan struct{}
 }
@@ -286,6 +287,9 @@ func follow(tb testing.TB, client *Client, cursor string) *reader {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.cursor, r.changes = cmp.Or(u.Cursor, r.cursor), append(r.changes, u.Changes...)
+		if u.WentBack {
+			r.wentBack++
+		}
 	}, func(status Status) {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -168,6 +168,10 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		f.seekAgain()
 		err = errPlaceLost
 	}
+	if s := f.source; err == nil && at.byTime() && now.Sub(s.lacked) > lackedGap && s.lacksShown(after, page) {
+		s.lacked, err = now, errPlaceLost
+		f.seekAgain()
+	}
 	if err != nil {
 		f.failed(err, now)
 		return

@@ -22,6 +22,9 @@ const rewind = time.Hour
 // placePatience is how long polls may lack our place before it is sought, since a replica may only trail.
 const placePatience = 5 * time.Second
 
+// lackedGap keeps replicas that show late operations at different times from having the last hour read again and again.
+const lackedGap = 10 * time.Minute
+
 var errPlaceLost = errors.New("its feed lacks an operation that it has shown")
 
 // source is a follower's place at one exporter.
@@ -44,6 +47,7 @@ type source struct {
 	// Of a feed that pages by time, the entries after floor are read again, and recent has their times by CID.
 	recent map[string]int64
 	floor  int64
+	lacked time.Time // when it was last read again for lacking one of them
 	// emitted is how far entries may have been emitted before the source was resumed. It has no seq if the place was found by time.
 	emitted position
 	// wentBackAt is the time of the last operation that was confirmed before the feed went back, until the place is found again.
@@ -103,6 +107,23 @@ func (s *source) anchor() position {
 func (s *source) contradicts(entries []entry) bool {
 	shared := min(len(entries), len(s.trail))
 	return !slices.EqualFunc(entries[:shared], s.trail[:shared], entry.isAt)
+}
+
+// lacksShown reports a page of a feed without seqs that has a later entry than one which it has shown, and not that one.
+func (s *source) lacksShown(after position, page []entry) bool {
+	if len(page) == 0 {
+		return false
+	}
+	has := make(map[string]bool, len(page))
+	for i := range page {
+		has[page[i].cid] = true
+	}
+	for cid, millis := range s.recent {
+		if after.Millis < millis && millis < page[len(page)-1].millis && !has[cid] {
+			return true
+		}
+	}
+	return false
 }
 
 // polledTo shortens the trail.

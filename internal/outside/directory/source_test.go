@@ -279,3 +279,18 @@ func TestASlowPollOutlastsTheRefusalOfItsSecondTry(t *testing.T) {
 		follow(t, start(t, feed), "").requireOps(t, 1, 1)
 	})
 }
+
+func TestAFeedWithoutSeqsIsSeenToGoBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := &fakeFeed{ops: 100, perMilli: 1, stretch: 60_000}
+		r := follow(t, start(t, feed), "")
+		r.requireOps(t, 1, 100)
+		r.keepWanting(time.Minute)
+		require.Zero(t, r.wentBack)
+		feed.change(func() { feed.hidden, feed.ops = 100, 101 })
+		r.keepWanting(time.Minute)
+		seen, _ := r.sync(t)
+		require.EqualValues(t, 101, seen[len(seen)-1])
+		require.Equal(t, 1, r.wentBack)
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -265,5 +266,24 @@ func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {
 			r.age(time.Minute)
 			require.EqualValues(t, laterOps, r.state.Summary().Bounds.Head-told)
 		})
+	}
+}
+
+func TestUnderFlowALookupShowsAMoveWhileTheFeedIsAway(t *testing.T) {
+	r := newRig(t, Config{FlowInOutage: true})
+	r.readFeed()
+	r.directory.publish(bob, oldHost)
+	r.readFeed()
+	r.requireBobAt(oldHost)
+	r.directory.do(func() { r.directory.feedDown = true })
+	r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+	r.directory.publish(bob, newHost)
+	_, err := try(r, control.Lookup, bob.DID)
+	require.ErrorIs(t, err, control.ErrDirectoryUnavailable, "a cache may still have an older answer")
+
+	earlier := &state.Command{At: time.Now().Add(-2 * usualCaching), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: bob.DID, Identity: r.account(bob).Identity}}}}
+	require.NoError(t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(t.Context()))
+	for range 2 {
+		require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
 	}
 }

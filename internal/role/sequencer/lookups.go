@@ -16,6 +16,8 @@ import (
 // usableOnce is a freshness that has run out before the next event comes.
 const usableOnce = time.Nanosecond
 
+const usualCaching = time.Minute
+
 // lookup is one request to the directory.
 type lookup struct {
 	began    time.Time
@@ -92,10 +94,21 @@ func (ids *identities) ask(did string) (_ model.Identity, fromFeed bool, _ error
 	}
 	ids.o.metrics.lookups.Inc()
 	identity, err := ids.o.Directory.Resolve(ids.o.ctx, did)
-	if err == nil && changed != nil && identity != *changed {
+	fromFeed = changed != nil && identity == *changed
+	if err == nil && changed != nil && !fromFeed && !ids.flowsOn(did, identity) {
 		err = errors.New("its answer differs from its last change, and its change feed cannot tell which is newer")
 	}
-	return identity, changed != nil, err
+	return identity, fromFeed, err
+}
+
+// flowsOn reports whether an answer counts against the feed's word while the feed is away. An operator who has given
+// up P3 for such times has it so once most caches have expired.
+func (ids *identities) flowsOn(did string, answer model.Identity) bool {
+	if !ids.o.FlowInOutage {
+		return false
+	}
+	stored, err := ids.o.state.Accounts([]string{did})
+	return err == nil && stored[0].Identity.Exists() && (stored[0].Identity == answer || ids.o.now().Sub(stored[0].Resolved) > usualCaching)
 }
 
 // worthStoring counts a confirmation too, if commits may be parked for want of one.
