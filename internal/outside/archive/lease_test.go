@@ -71,9 +71,13 @@ func mayDelete(a *Archive) bool {
 	return a.Delete(context.Background(), &model.Segment{Last: trimmed}) == nil
 }
 
+func mayErase(a *Archive) bool {
+	return a.Delete(context.Background(), &model.Segment{Last: trimmed + 1}) == nil
+}
+
 func requireNoneDeletes(t *testing.T, span time.Duration, stores ...*Archive) {
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
-		require.Zero(t, model.Count(stores, mayDelete))
+		require.Zero(t, model.Count(stores, mayDelete)+model.Count(stores, mayErase))
 	}
 }
 
@@ -87,6 +91,7 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 			original, _ := s.run(t, 10, count, random)
 			time.Sleep(25 * time.Second)
 			require.Equal(t, count, model.Count(original, mayDelete), "a restart makes no rival")
+			require.Equal(t, count, model.Count(original, mayErase))
 
 			copies, stop := s.run(t, 20, count, random)
 			requireNoneDeletes(t, time.Minute, copies...)
@@ -95,7 +100,7 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 			if seed == 0 {
 				requireNoneDeletes(t, RivalTime-time.Minute, original...)
 				time.Sleep(2 * time.Minute)
-				require.True(t, mayDelete(original[0]))
+				require.True(t, mayDelete(original[0]) && mayErase(original[0]))
 			}
 		})
 	}
