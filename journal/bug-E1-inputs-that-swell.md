@@ -15,6 +15,8 @@ By reading alone, a list's cursor and the lines of a page of the directory got l
 
 **Pages.** A page stayed in memory for as long as its accounts took to look up, or its host's stream was late or down, and nothing bounded them together. Now what a host lists beyond the accounts that it is known to have needs a place, by its size. A page that finds none is dropped, and read again once it has one. A pass that keeps its place for a minute while another waits is ended, and made again. Sweeps and learners have separate places.
 
+**Q66**, found by a model-run check of this fix. A learner that gave way was left to the next regular sweep, so at 512 MiB, 24 hosts of 1,200 silent accounts were listed only in part. It now ends its hundred lookups, and gets in line for the same page again. `TestALearnerThatGivesWayGoesOnAfterItsTurn` was seen to fail without that.
+
 A plain semaphore would let hosts that disconnect keep every place. Places for all pages would let strangers hold up a large honest host at each of its 200.
 
 **Cost.** Under that pressure a new host's first sweep takes longer, and a page is requested twice. Below 1 GiB a node fetches one large export at a time, where it was two.

@@ -106,7 +106,7 @@ func (c *comparison) markDiffering() error {
 			return err
 		}
 	}
-	_, unanswered := c.lookUpAll(didsOf(c.differing, c.isHome))
+	_, unanswered := c.lookUpAll(c.ctx, didsOf(c.differing, c.isHome))
 	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
 		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
 	}

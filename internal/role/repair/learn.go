@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -27,30 +28,42 @@ func (h *host) startLearning(cursor string) {
 	defer h.mu.Unlock()
 	if !h.learning && h.learnerSlots.TryAcquire(1) {
 		h.learning = true
-		h.tasks.Go(func() { h.newPass(h.learnRoom).learn(cursor) })
+		h.tasks.Go(func() { h.learn(cursor) })
 	}
 }
 
 // learn spares the directory by giving up after many accounts that are not the host's. The next pass then begins behind those.
-func (h *pass) learn(cursor string) {
-	defer h.close()
+// One whose page must give way gets in line for that page again.
+func (h *host) learn(cursor string) {
 	defer h.learnerSlots.Release(1)
 	var skip, passed int
 	h.locked(func() { skip = h.strangers })
-	spare := spareLookups
-	whole, _ := h.eachPage(cursor, func(p *page) bool {
+	spare, earlier := spareLookups, 0 // of those passed, so many are on earlier pages
+	var reading *pass
+	visit := func(p *page) bool {
+		if p.cursor != cursor {
+			cursor, earlier = p.cursor, passed
+		}
 		unknown := slices.DeleteFunc(p.entries, func(e entry) bool { return isResolved(&e.ours) || !policy.Unnoted(&e.ours, e.listed) })
 		skipped := min(max(0, skip-passed), len(unknown))
 		passed += skipped
 		for some := range slices.Chunk(unknown[skipped:], learnedTogether) {
-			if !h.persist(func() error { return h.learnSome(some, &spare, &passed) }) || spare < 0 {
+			if !reading.persist(func() error { return h.learnSome(some, &spare, &passed) }) || spare < 0 {
 				return false
 			}
 		}
 		return true
-	})
-	if whole {
-		passed = 0
+	}
+	for {
+		reading = h.newPass(h.learnRoom)
+		whole, _ := reading.eachPage(cursor, visit)
+		if gaveWay := reading.close(); whole {
+			passed = 0
+		} else if gaveWay && spare >= 0 {
+			skip, passed = max(skip, passed), earlier
+			continue
+		}
+		break
 	}
 	h.locked(func() { h.learning, h.strangers = false, passed })
 }
@@ -58,13 +71,13 @@ func (h *pass) learn(cursor string) {
 func isResolved(a *model.Account) bool { return !a.Resolved.IsZero() }
 
 // learnSome spares the directory the accounts that have written since their page was read.
-func (h *pass) learnSome(entries []entry, spare, unknown *int) error {
+func (h *host) learnSome(entries []entry, spare, unknown *int) error {
 	entries, err := h.refresh(entries)
 	if err != nil {
 		return err
 	}
 	dids := didsOf(entries, isResolved)
-	confirmed, _ := h.lookUpAll(dids)
+	confirmed, _ := h.lookUpAll(h.ctx, dids)
 	*spare += confirmed - (len(dids) - confirmed)
 	if entries, err = h.refresh(entries); err != nil {
 		return err
@@ -77,18 +90,18 @@ func (h *pass) learnSome(entries []entry, spare, unknown *int) error {
 }
 
 // lookUpAll has the sequencer resolve DIDs, and counts those that the directory gives to this host.
-func (h *pass) lookUpAll(dids []string) (confirmed int, unanswered []string) {
+func (h *host) lookUpAll(ctx context.Context, dids []string) (confirmed int, unanswered []string) {
 	var mu sync.Mutex
 	var lookups errgroup.Group
 	lookups.SetLimit(hostLookups)
 	for _, did := range dids {
-		if !h.awaitDirectory() {
+		if !h.awaitDirectory(ctx) {
 			break
 		}
 		lookups.Go(func() error {
-			identity, err := h.lookUp(h.ctx, did)
+			identity, err := h.lookUp(ctx, did)
 			if err != nil {
-				wait.Sleep(h.ctx, mostRest)
+				wait.Sleep(ctx, mostRest)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -105,12 +118,12 @@ func (h *pass) lookUpAll(dids []string) (confirmed int, unanswered []string) {
 }
 
 // awaitDirectory waits for a turn to look up an account that no event waits for.
-func (h *pass) awaitDirectory() bool {
-	for h.lookupRate.Wait(h.ctx) == nil {
+func (h *host) awaitDirectory(ctx context.Context) bool {
+	for h.lookupRate.Wait(ctx) == nil {
 		if beatReply, _ := h.config.Control.LastReply(); beatReply.DirectoryProblem == "" {
 			return true
 		}
-		wait.Sleep(h.ctx, mostRest)
+		wait.Sleep(ctx, mostRest)
 	}
 	return false
 }

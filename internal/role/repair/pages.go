@@ -43,12 +43,9 @@ func (h *host) newPass(room *places.Places) *pass {
 	return p
 }
 
-// close has the list read again soon, if this pass was cut short.
-func (p *pass) close() {
-	if errors.Is(context.Cause(p.ctx), errGaveWay) {
-		p.locked(func() { p.sweeps.Unfinished(time.Now()) })
-	}
+func (p *pass) close() (gaveWay bool) {
 	p.end(nil)
+	return errors.Is(context.Cause(p.ctx), errGaveWay)
 }
 
 // freeEntries is how many entries the host may have in memory without a place.

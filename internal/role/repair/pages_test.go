@@ -91,3 +91,32 @@ func TestASweepThatGivesWayIsMadeAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestALearnerThatGivesWayGoesOnAfterItsTurn(t *testing.T) {
+	const listed = 2 * learnedTogether
+	w := newWorld(t)
+	w.repairer.learnRoom = places.New(1, time.Millisecond)
+	var entries []string
+	for i := range listed {
+		repo, account := w.add(fmt.Sprint("silent", i), 0)
+		*account = model.Account{DID: repo.DID}
+		entries = append(entries, fmt.Sprintf(`{"did":%q,"rev":%q,"head":%q}`, repo.DID, repo.Head.Rev, repo.Head.Commit))
+	}
+	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(out, `{"repos":[%s]}`, strings.Join(entries, ","))
+	}
+	count := func(is func(*model.Account) bool) (n int) {
+		for _, account := range w.accounts {
+			if is(account) {
+				n++
+			}
+		}
+		return n
+	}
+	newHost(w.repairer, w.host).startLearning("")
+	w.await(func() bool { return count(isResolved) > 0 })
+	place, err := w.repairer.learnRoom.Take(t.Context(), func() {})
+	require.NoError(t, err)
+	place.Leave()
+	w.await(func() bool { return count(func(a *model.Account) bool { return a.Listed.Rev != 0 }) == listed })
+}

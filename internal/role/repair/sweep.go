@@ -51,7 +51,10 @@ func (h *host) sweep(state model.Host) {
 	c := &comparison{pass: p, record: state, began: time.Now(), dated: h.config.Control.Now(), reset: state.Position.Epoch > state.Compared}
 	c.seed, c.ours = maphash.MakeSeed(), map[uint64]struct{}{}
 	c.run()
-	if p.close(); h.ctx.Err() != nil {
+	if p.close() {
+		h.locked(func() { h.sweeps.Unfinished(time.Now()) })
+	}
+	if h.ctx.Err() != nil {
 		return
 	}
 	record := func() error {

@@ -148,7 +148,14 @@ func (w *world) serveControl(network *rpc.Network) {
 	})
 	handle(w, network, control.Lookup, func(did string) model.Identity {
 		w.accounts[did].Identity = model.Identity{Host: w.host.Name, Key: w.repos[did].Key}
+		w.accounts[did].Resolved = time.Now()
 		return w.accounts[did].Identity
+	})
+	handle(w, network, control.NoteListed, func(l control.Listing) (none control.None) {
+		for _, a := range l.Accounts {
+			w.accounts[a.DID].Listed = a.Listed
+		}
+		return none
 	})
 	handle(w, network, control.Suspect, func(s control.Suspicion) (none control.None) {
 		for _, did := range s.DIDs {
