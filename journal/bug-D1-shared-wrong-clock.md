@@ -19,14 +19,15 @@ Events that are dated ahead stay so, and a time cursor skips those that are date
 **What failed.** An earlier attempt kept the proof in memory, and asked again in each term. A failover in a 3 s outage then dated events by the fast clocks, and a slow clock passed for right after an idle spell, being later than the last event. It also held every start in an outage for a minute.
 Serving history before the jump was weighed, and left: stores and edges take the jump as the sign that a state may be old.
 
-**Two holes in the first form,** which a model-run check found.
+**Three holes in the first form,** which a model-run check found.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | Q52. Fast clocks were put right, the leader was killed, and a takedown dated the feed an hour ahead | The log spoke of wall clocks, and the next leader went by what the processes still believed. An operator's command did not wait for the first question | Either time of a clock that has leapt may go on from the log, and neither counts by itself. Such a command waits for one try |
 | Q53. With a proxy's 503 that had no `Date`, unset clocks added a stride | Any answer without one meant a directory that never tells the time | A 5xx is an outage, and a bad clock is not excused once a time has been proved |
+| Q56. While the elected node waited for the time, health blamed absent voters | Only its log knew | Its health says so |
 
 **Cost.** A cluster now asks the directory for the time each minute, and its start waits up to 2 s for that. While no time is proved and something waits, the directory and three hosts are asked twice a second.
 A restart on a clock that is known to be bad, with neither directory nor hosts, relays nothing. It serves history only if the corrected clock is within two minutes of the log. The state has a new field, from version 5 on.
 
-**Tests.** `TestAWrongClockThatAllNodesShareDatesNothing` (regress/leader), `TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage` (role/sequencer), `TestAClockThatWasOverruledDatesNothingInALaterTerm`, `TestWhatDiscreditsAClock` and `TestWhichClockCounts` (plan). For the holes, `TestAClockThatWasPutRightCountsAfterAFailover` (plan) and `TestAnAnswerWithNoDateExcusesNoBadClock` (role/sequencer).
+**Tests.** `TestAWrongClockThatAllNodesShareDatesNothing` (regress/leader), `TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage` (role/sequencer), `TestAClockThatWasOverruledDatesNothingInALaterTerm`, `TestWhatDiscreditsAClock` and `TestWhichClockCounts` (plan). For the holes, `TestAClockThatWasPutRightCountsAfterAFailover` (plan), `TestAnAnswerWithNoDateExcusesNoBadClock` and `TestALeaderThatWaitsForTheTimeSaysSo` (role/sequencer).

@@ -10,6 +10,6 @@
 
 The test then showed a second fault. A demoted node was meant to stay so while any link is late, but only the delay to the leader was charged. So it came back after each rest, and stalled its hosts again.
 
-**Cost.** Up to four more probes from each reader, ten times a second. A demoted node with one late link stays demoted until that is mended.
+**Cost.** Up to four more probes from each reader, ten times a second. A demoted node with a late link to a store or the leader stays demoted until that is mended.
 
 **Tests.** `TestAReaderThatReachesTooFewStoresIsDemoted` (plan), and `TestHostsLeaveANodeThatCannotReachTheStores` (regress/leader).

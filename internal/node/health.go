@@ -119,5 +119,8 @@ func (n *Node) whyNoLeader() error {
 	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
 		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
 	}
+	if service := n.sequencer.Load(); service != nil && service.AwaitsTime() {
+		return errors.New("no leader: this voter is elected, but its clock may be wrong, and neither the directory nor a host has proved the time: set the clocks, or mend the network")
+	}
 	return errors.New("no leader can be reached: most voters must be up, and each one's /xrpc/_health says what it waits for")
 }

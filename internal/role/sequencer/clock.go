@@ -179,7 +179,9 @@ func (o *leadership) clockHolds() bool { return o.clock.Discredited() && !o.time
 
 // proveClock comes before a jump. One by a wrong clock can never be taken back, so a clock that is in doubt waits for the outside.
 func (o *leadership) proveClock() error {
+	defer o.awaitsTime.Store(false)
 	warn := sync.OnceFunc(func() {
+		o.awaitsTime.Store(true)
 		o.Log.Warn("this node's clock is known to be wrong, behind the seq, or far from the log's last time, so it waits for the directory or hosts to tell the time")
 	})
 	err := o.awaitTime(o.ctx, func(waited time.Duration) bool {

@@ -99,3 +99,16 @@ func TestAnAnswerWithNoDateExcusesNoBadClock(t *testing.T) {
 	call(r, control.ConfirmBounds, control.None{})
 	require.False(t, r.leadership.Load().mayDate())
 }
+
+// Q56.
+func TestALeaderThatWaitsForTheTimeSaysSo(t *testing.T) {
+	r := newRig(t, Config{})
+	_, err := r.leadership.Load().commit(t.Context(), plan.Resume(r.state.Summary(), 0, false, time.Now().Add(time.Hour)))
+	require.NoError(t, err)
+	r.directory.do(func() { r.directory.cut = true })
+	r.restart()
+	r.eventually(r.AwaitsTime)
+	r.directory.do(func() { r.directory.cut = false })
+	call(r, control.ConfirmBounds, control.None{})
+	require.False(t, r.AwaitsTime())
+}

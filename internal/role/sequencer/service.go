@@ -81,6 +81,7 @@ type Service struct {
 	judge            plan.Judge
 	metrics          *metrics
 	short            atomic.Bool
+	awaitsTime       atomic.Bool
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
 	hears            atomic.Int64 // members
 	leadership       atomic.Pointer[leadership]
@@ -146,6 +147,9 @@ func (s *Service) HandOver(ctx context.Context) error {
 
 // Waiting says whom this voter must hear from before it may vote, or "".
 func (s *Service) Waiting() string { return s.raft.Status().Waiting }
+
+// AwaitsTime reports whether this node has been elected, and serves nothing until the time is proved.
+func (s *Service) AwaitsTime() bool { return s.awaitsTime.Load() }
 
 // Measure fills in the figures of the sequencer role.
 func (s *Service) Measure(vitals *control.Vitals) {

@@ -36,7 +36,7 @@ func (o *leadership) compareHearing() func() error {
 	return func() error {
 		contacts, _ := o.contacts.All(time.Now())
 		o.witnesses.Store(new(plan.Witnesses(contacts)))
-		if better := plan.BetterPlaced(o.state.Summary().View, contacts, o.Self.ID); better == 0 {
+		if better := plan.BetterPlaced(o.state.Summary().View, contacts, o.Self.ID, o.judge.Stranded()); better == 0 {
 			content = time.Now()
 		} else if time.Since(content) > betterFor {
 			o.giveWay(better, "hears nodes that this one does not")

@@ -45,7 +45,9 @@ func TestALoneNodeWithAWrongClockGoesByTheDirectorys(t *testing.T) {
 
 			history := harness.Subscribe(t, relay.URL, 0).AwaitHead(t, honest.DID, sent.Head.CID)
 			require.Empty(t, history.Of(early.DID))
-			require.WithinDuration(t, truth(), dateOf(t, relay, sent.Rev), 2*time.Minute)
+			date, err := dateOf(t, relay, sent.Rev, harness.Patience)
+			require.NoError(t, err)
+			require.WithinDuration(t, truth(), date, 2*time.Minute)
 			harness.Await(t, func() error {
 				var health struct{ Warning, Message string }
 				err := harness.Call(t, relay.URL, "", "_health", nil, &health)
@@ -78,7 +80,9 @@ func TestAWrongClockThatAllNodesShareDatesNothing(t *testing.T) {
 			requireRightDate := func(n *harness.Node, when string) {
 				seq++
 				before, sent := truth(), host.Send(t, alice.Post().Frame(seq), nil)
-				date := dateOf(t, n, sent.Rev)
+				var date time.Time
+				// A node may refuse or close its consumers during a fault, so each try has a connection of its own.
+				harness.Await(t, func() (err error) { date, err = dateOf(t, n, sent.Rev, 5*time.Second); return err })
 				require.WithinRange(t, date, before.Add(-2*time.Second), truth().Add(2*time.Second), when)
 			}
 			requireRightDate(nodes[0], "at first")
@@ -164,26 +168,25 @@ func shifted(t *testing.T, server string, now func() time.Time, up *atomic.Bool)
 	return front.URL
 }
 
-// dateOf waits for the commit with a rev. A node may close its consumers during a fault, so each try has a connection of its own.
-func dateOf(t *testing.T, relay *harness.Node, rev string) time.Time {
-	var event struct {
-		Commit struct{ Rev string }
-		Micros int64 `json:"time_us"`
+// dateOf reads the records feed up to the commit with a rev.
+func dateOf(t *testing.T, relay *harness.Node, rev string, patience time.Duration) (time.Time, error) {
+	stream, hangUp, err := dial(t, relay, "/subscribe?cursor=0", patience)
+	if err != nil {
+		return time.Time{}, err
 	}
-	harness.Await(t, func() error {
-		stream, hangUp, err := dial(t, relay, "/subscribe?cursor=0", 5*time.Second)
+	defer hangUp()
+	for {
+		message, err := wsutil.ReadServerText(stream)
 		if err != nil {
-			return err
+			return time.Time{}, err
 		}
-		defer hangUp()
-		for event.Commit.Rev != rev {
-			message, err := wsutil.ReadServerText(stream)
-			if err != nil {
-				return err
-			}
-			require.NoError(t, json.Unmarshal(message, &event))
+		var event struct {
+			Commit struct{ Rev string }
+			Micros int64 `json:"time_us"`
 		}
-		return nil
-	})
-	return time.UnixMicro(event.Micros)
+		require.NoError(t, json.Unmarshal(message, &event))
+		if event.Commit.Rev == rev {
+			return time.UnixMicro(event.Micros), nil
+		}
+	}
 }

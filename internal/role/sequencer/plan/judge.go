@@ -25,9 +25,10 @@ var rests = backoff.Doubling{First: 5 * time.Second, Most: 5 * time.Minute}
 // keeps one, so that a new leader knows at once who lags. The view holds the verdicts. The zero value is ready,
 // and safe for concurrent use.
 type Judge struct {
-	mu      sync.Mutex
-	records map[model.NodeID]*record
-	at      time.Time
+	mu       sync.Mutex
+	records  map[model.NodeID]*record
+	at       time.Time
+	stranded bool
 }
 
 // Standing is what a Judge thinks of a node.
@@ -51,9 +52,10 @@ func (r *record) rest() time.Duration { return rests.After(r.setbacks) }
 
 // Observe takes the newest heartbeats. Call it many times a second.
 func (j *Judge) Observe(now time.Time, view *model.View, contacts map[model.NodeID]Contact) {
-	late := findLate(view, contacts, j.Standings())
+	late, stranded := findLate(view, contacts, j.Standings())
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.stranded = stranded
 	elapsed, known := min(now.Sub(j.at), longestStep), j.records
 	j.at, j.records = now, make(map[model.NodeID]*record, len(view.Nodes))
 	for _, n := range view.Nodes {
@@ -88,6 +90,13 @@ func (r *record) follow(now time.Time, n model.Node) {
 		r.away = now
 	}
 	r.Weight = min(1, now.Sub(r.away).Seconds()/(2*r.rest()).Seconds())
+}
+
+// Stranded reports whether no reader of hosts reaches enough of the stores that are up.
+func (j *Judge) Stranded() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.stranded
 }
 
 // Standings returns those of all members.

@@ -411,7 +411,37 @@ func TestALeaderGivesWayToAVoterThatHearsTheWorkers(t *testing.T) {
 		view.Nodes[i].Roles, contacts[model.NodeID(i+1)] = model.Sequencer, Contact{Vitals: control.Vitals{Hears: 3 + i}}
 		view.Nodes[3+i].Down = true
 	}
-	require.EqualValues(t, 3, BetterPlaced(view, contacts, 1))
+	require.EqualValues(t, 3, BetterPlaced(view, contacts, 1, false))
 	view.Nodes[3].Down, view.Nodes[4].Down = false, false
-	require.Zero(t, BetterPlaced(view, contacts, 1), "the feed runs")
+	require.Zero(t, BetterPlaced(view, contacts, 1, false), "the feed runs")
+}
+
+// Q57.
+func TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther(t *testing.T) {
+	c := newCourt(6, 1)
+	c.view.SyncCopies = 2
+	for i := range 3 {
+		c.view.Nodes[i].Roles, c.view.Nodes[3+i].Roles = model.Sequencer, model.AllRoles&^model.Sequencer
+	}
+	c.report = func(id model.NodeID, contact *Contact) {
+		if contact.Vitals.Hears = 6; id == 5 {
+			contact.Silence = time.Minute
+		}
+	}
+	better := func() model.NodeID {
+		c.run(2 * time.Second)
+		return BetterPlaced(c.view, c.contacts, 1, c.judge.Stranded())
+	}
+	require.Zero(t, better())
+	c.partition(map[model.NodeID]int{4: 1, 6: -1})
+	require.EqualValues(t, 2, better())
+
+	c.heal()
+	c.link = func(from, to model.NodeID) time.Duration {
+		return map[[2]model.NodeID]time.Duration{{4, 6}: time.Minute, {1, 5}: time.Minute}[[2]model.NodeID{from, to}]
+	}
+	c.until(t, 2*time.Second, 5)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Progress.Leader = 2 }
+	c.run(time.Minute)
+	require.Empty(t, c.demoted(), "its link to the former leader holds nothing up")
 }

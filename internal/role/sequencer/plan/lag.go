@@ -59,7 +59,8 @@ type reports struct {
 }
 
 // findLate returns the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
-func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) map[model.NodeID]lateness {
+// It also reports whether late links leave every reader too few stores.
+func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map[model.NodeID]Standing) (_ map[model.NodeID]lateness, stranded bool) {
 	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting {
@@ -70,10 +71,10 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, standings map
 			}
 		}
 	}
-	r.compareLinks(view, floor, standings)
+	stranded = r.compareLinks(view, floor, standings)
 	r.compare(slowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor)
 	r.compare(noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe)
-	return r.late
+	return r.late, stranded
 }
 
 // own takes from a probe's time what a node's busy cores have added.
@@ -134,7 +135,7 @@ func (l links) usual() time.Duration {
 // compareLinks blames few nodes for many late links: first the one with the largest share of them, or else
 // with the most debt, whose links then count against nobody else. One late link alone says nothing of either end,
 // unless a node can then get none of its work done, for want of the leader or of stores.
-func (r reports) compareLinks(view *model.View, floor time.Duration, standings map[model.NodeID]Standing) {
+func (r reports) compareLinks(view *model.View, floor time.Duration, standings map[model.NodeID]Standing) (allStranded bool) {
 	all := links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
@@ -145,7 +146,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		}
 	}
 	if len(all) == 0 {
-		return
+		return false
 	}
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
@@ -175,13 +176,19 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, standings m
 		if leader := r.progress[id].Leader; r.spoils(peers[leader], leader) {
 			r.blameLinks(id, peers[leader])
 		}
-		for _, delay := range peers {
-			if r.demoted[id] { // it would only be demoted again
+	}
+	if r.compareWriters(view, all, late) {
+		return true // a demoted store may be the one that they reach
+	}
+	for id, peers := range late {
+		for peer, delay := range peers {
+			// While a link that would carry its events is late, it would only be demoted again.
+			if n, _ := view.Node(peer); r.demoted[id] && (n.Roles.Has(model.Store) || peer == r.progress[id].Leader) {
 				r.blameLinks(id, delay)
 			}
 		}
 	}
-	r.compareWriters(view, all, late)
+	return false
 }
 
 // spoils reports whether a link to a peer is too late to carry the feed.
@@ -190,7 +197,7 @@ func (r reports) spoils(delay time.Duration, peer model.NodeID) bool {
 }
 
 // compareWriters blames the readers of hosts whose late links leave them too few stores, if another has enough.
-func (r reports) compareWriters(view *model.View, all, late links) {
+func (r reports) compareWriters(view *model.View, all, late links) (allStranded bool) {
 	stranded, others := map[model.NodeID]time.Duration{}, false
 	for _, writer := range view.Nodes {
 		if !writer.Takes(model.Ingest) {
@@ -217,6 +224,7 @@ func (r reports) compareWriters(view *model.View, all, late links) {
 			r.blame(id, noStores, delay)
 		}
 	}
+	return len(stranded) > 0 && !others
 }
 
 func (r reports) blameLinks(id model.NodeID, delay time.Duration) {

@@ -5,9 +5,9 @@ import (
 )
 
 // BetterPlaced returns a voter that hears more nodes than the leader, if those that the leader hears are
-// too few to carry the feed, or at most half as many. Otherwise it returns 0.
-func BetterPlaced(view *model.View, contacts map[model.NodeID]Contact, leader model.NodeID) (best model.NodeID) {
-	own, stopped := CountAlive(contacts), view.LacksStores() || view.Taking(model.Ingest) == 0 || view.Taking(model.Edge) == 0
+// too few to carry the feed, are stranded, or at most half as many. Otherwise it returns 0.
+func BetterPlaced(view *model.View, contacts map[model.NodeID]Contact, leader model.NodeID, stranded bool) (best model.NodeID) {
+	own, stopped := CountAlive(contacts), stranded || view.LacksStores() || view.Taking(model.Ingest) == 0 || view.Taking(model.Edge) == 0
 	most := own
 	for _, n := range view.Nodes {
 		hears := contacts[n.ID].Vitals.Hears
