@@ -4,7 +4,7 @@
 
 **Cause.** Segments were sized by the workspace that a store should have. With less than half of it left, none fitted, so nothing reached the bucket.
 
-**Fix.** Stores report what is left for rewriting, and a segment takes at most a quarter of that. With a bucket, room for twice the largest batch is then enough: a store with 6 MB of extents and 300 KB to spare freed itself in under a minute.
+**Fix.** Stores report what is left for rewriting, and a segment takes at most a quarter of that. With a bucket, room for twice the largest batch is then enough: a store with 3 MB of extents and 200 KB to spare frees itself.
 
 **What stays open.** With less than that, or without a bucket and too little for the segments of one extent, the store waits for expiry or for an operator. No event can be dropped before its new form is durable. Writing a draft straight to the bucket was not built: sweeps and erasures would have to know of objects that no segment names yet, and a mistake there loses events or brings erased ones back.
 

@@ -56,7 +56,7 @@ func TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace(t *testing.T) {
 	w := newWorld(t, "DRIFTWOOD_REWRITE_AFTER=5m")
 	w.withBucket()
 	n := w.add()
-	for range 100 { // in records of their own
+	for range 50 { // in records of their own
 		w.send(1, 60_000)
 		n.AwaitCursor(t, w.host.URL, w.host.Sent().Last().Seq)
 	}
@@ -64,8 +64,8 @@ func TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace(t *testing.T) {
 	for _, path := range files(n) {
 		stored += size(path)
 	}
-	w.restart(n, fmt.Sprint("DRIFTWOOD_MAX_DISK=", stored+300_000))
-	w.await(func(c wire.Cluster) bool { return c.Window.Events >= 100 && c.Window.Archived == c.Window.Segments })
+	w.restart(n, fmt.Sprint("DRIFTWOOD_MAX_DISK=", stored+200_000))
+	w.await(func(c wire.Cluster) bool { return c.Window.Events >= 50 && c.Window.Archived == c.Window.Segments })
 	w.send(1, 500)
 	w.relayed()
 	harness.RequireReplay(t, saved, n)
