@@ -43,6 +43,7 @@ type Archive struct {
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
+	restamp       atomic.Bool // this store has deleted the stamp
 	conditional   atomic.Bool // the server refuses to create an object that it has
 }
 

@@ -23,7 +23,7 @@ const (
 	// restLooks that find no change give every other history the time to answer.
 	restLooks = 8
 	// unheldLooks is for a lease that cannot be written. A bucket that is full must get room back, but only by what has expired for all:
-	// a rival that cannot write either gives no sign.
+	// a rival that never held it gives no sign.
 	unheldLooks = 150
 	// rivalChanges without a rest are more than the stores of one history make when they take the lease.
 	rivalChanges = 6
@@ -61,6 +61,7 @@ type tenure struct {
 	last            claim // that could be parsed
 	held            bool
 	rest, changes   int
+	stampless       int // looks in a row
 	looked, rivalAt time.Time
 }
 
@@ -83,6 +84,18 @@ func (t *tenure) see(c claim, byMember bool, history model.Seq, now time.Time) (
 	}
 	t.held, t.looked = held, now
 	return !held
+}
+
+func (t *tenure) robbed(time.Time) bool {
+	return t.last.History == t.history && t.last.Asker == 0 && !t.held && t.rest >= restLooks
+}
+
+func (t *tenure) seeStamp(missing bool, now time.Time) {
+	if t.stampless++; !missing {
+		t.stampless = 0
+	} else if t.stampless >= restLooks {
+		t.rivalAt = now
+	}
 }
 
 func (t *tenure) hasRival(now time.Time) bool { return now.Sub(t.rivalAt) < RivalTime }
@@ -166,7 +179,24 @@ func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) error {
 		return nil
 	}
 	if err = a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0 && !byMember}); err != nil && c.History != 0 {
-		_ = a.Bucket.Delete(ctx, leaseName) // a history that can write answers that too
+		_ = a.Bucket.Delete(ctx, leaseName) // the history that held it answers that too
+	} else if err != nil {
+		a.signalByStamp(ctx)
 	}
 	return err
+}
+
+// signalByStamp is for a lease that is missing and cannot be written, as on a full bucket.
+// The history that has been robbed of it deletes the stamp, and a missing stamp tells of a rival.
+func (a *Archive) signalByStamp(ctx context.Context) {
+	if a.Lease.is((*tenure).robbed) && a.Bucket.Delete(ctx, stampName) == nil {
+		a.restamp.Store(true)
+	}
+	if a.State.Level() == 0 { // there may never have been one
+		return
+	}
+	_, err := a.Bucket.Get(ctx, stampName, 0, maxMarker)
+	a.Lease.mu.Lock()
+	defer a.Lease.mu.Unlock()
+	a.Lease.seeStamp(errors.Is(err, bucket.ErrNotFound), time.Now())
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,7 @@ type shelf struct {
 	Bucket
 	objects *sync.Map
 	full    bool
+	quota   *atomic.Bool // makes it full for all
 }
 
 func (s shelf) String() string { return "shelf/" }
@@ -36,7 +38,7 @@ func (s shelf) Get(_ context.Context, name string, _, _ int64) ([]byte, error) {
 }
 
 func (s shelf) Put(_ context.Context, name string, data []byte) error {
-	if s.full {
+	if s.full || s.quota.Load() {
 		return io.ErrShortWrite
 	}
 	s.objects.Store(name, data)
@@ -45,10 +47,22 @@ func (s shelf) Put(_ context.Context, name string, data []byte) error {
 
 func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(name); return nil }
 
+type leveled struct{ State }
+
+func (leveled) Level() uint64 { return 5 }
+
+// newShelf has a stamp, as any archive has after an upload.
+func newShelf() shelf {
+	s := shelf{objects: new(sync.Map), quota: new(atomic.Bool)}
+	s.objects.Store(stampName, []byte("5"))
+	return s
+}
+
 func (s shelf) open(history model.Seq) *Archive {
 	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {},
 		Expired: func() model.Seq { return trimmed }, Away: func(id model.NodeID) bool { return id == absentMember }}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
+	a.State = leveled{}
 	s.objects.Store(markerName, a.marker(1, 0))
 	return a
 }
@@ -84,7 +98,7 @@ func requireNoneDeletes(t *testing.T, span time.Duration, stores ...*Archive) {
 func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 	for seed := range uint64(12) {
 		synctest.Test(t, func(t *testing.T) {
-			s, random, count := shelf{objects: new(sync.Map)}, rand.New(rand.NewPCG(seed, 0)), 1+int(seed%3)*2
+			s, random, count := newShelf(), rand.New(rand.NewPCG(seed, 0)), 1+int(seed%3)*2
 			_, stop := s.run(t, 5, count, random)
 			time.Sleep(10 * time.Second)
 			stop()
@@ -108,7 +122,7 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 
 func TestAFullBucketGetsRoomBackUnlessAnotherHistoryAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, random := shelf{objects: new(sync.Map)}, rand.New(rand.NewPCG(1, 0))
+		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
 		_, stopOriginal := s.run(t, 10, 1, random)
 		time.Sleep(time.Minute)
 		s.full = true
@@ -125,7 +139,8 @@ func TestAFullBucketGetsRoomBackUnlessAnotherHistoryAnswers(t *testing.T) {
 
 func TestTwoHistoriesThatCannotWriteTheLeaseDeleteOnlyWhatHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, random := shelf{objects: new(sync.Map), full: true}, rand.New(rand.NewPCG(1, 0))
+		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
+		s.full = true
 		original, _ := s.run(t, 10, 1, random)
 		copies, _ := s.run(t, 20, 1, random)
 		time.Sleep(10 * time.Minute)
@@ -139,7 +154,7 @@ func TestTwoHistoriesThatCannotWriteTheLeaseDeleteOnlyWhatHasExpired(t *testing.
 func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
 	for asker, rivals := range map[model.NodeID]int{absentMember: 0, absentMember + 1: 3} {
 		synctest.Test(t, func(t *testing.T) {
-			s := shelf{objects: new(sync.Map)}
+			s := newShelf()
 			stores, _ := s.run(t, 20, 3, rand.New(rand.NewPCG(1, 0)))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -153,9 +168,26 @@ func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
 	}
 }
 
+func TestHistoriesFindEachOtherOnABucketThatHasBecomeFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
+		original, _ := s.run(t, 10, 3, random)
+		time.Sleep(time.Minute)
+		s.quota.Store(true)
+		time.Sleep(time.Minute)
+		require.Equal(t, 3, model.Count(original, mayDelete))
+		for _, history := range []model.Seq{20, 30} { // the copy is restarted
+			copies, stop := s.run(t, history, 1, random)
+			requireNoneDeletes(t, 6*time.Minute, copies...)
+			require.True(t, copies[0].Access().Rival && original[0].Access().Rival)
+			stop()
+		}
+	})
+}
+
 func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := shelf{objects: new(sync.Map)}
+		s := newShelf()
 		// Each of three nodes asks for a minute.
 		lastAnswers := func(jumped model.Seq) (last [3]Answer, waiting [3]bool) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
