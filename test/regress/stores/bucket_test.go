@@ -184,6 +184,10 @@ func hang(_ http.ResponseWriter, r *http.Request) bool { <-r.Context().Done(); r
 // erase calls meanwhile once the erasure has done all else, and is well into its minute's wait for an upload.
 func (w *world) erase(meanwhile func()) {
 	w.first.Do(w.T, "accounts", "redact", w.author.DID, "--yes", "--no-wait")
+	w.awaitErasure(meanwhile)
+}
+
+func (w *world) awaitErasure(meanwhile func()) {
 	since := time.Now()
 	w.await(func(c wire.Cluster) bool {
 		if !strings.Contains(c.Window.Erasing, "upload") {
@@ -234,7 +238,13 @@ func TestAnUploadThatArrivesAfterTheErasureIsRefused(t *testing.T) {
 }
 
 func TestAStoreThatIsRemovedInItsUploadBringsNothingBack(t *testing.T) {
-	w := newWorld(t)
+	t.Parallel()
+	t.Run("before the redaction", func(t *testing.T) { removeInUpload(newWorld(t), false) })
+	t.Run("during the erasure", func(t *testing.T) { removeInUpload(newWorld(t), true) })
+}
+
+func removeInUpload(w *world, redactsFirst bool) {
+	t := w.T
 	server := w.withBucket()
 	head, stores := w.add(noStore), map[string]*harness.Node{}
 	for _, key := range []string{"a", "b", "c"} {
@@ -249,8 +259,18 @@ func TestAStoreThatIsRemovedInItsUploadBringsNothingBack(t *testing.T) {
 		return gatewayTimeout(answer, r)
 	})
 	wake := <-paused
+	redact := func() { head.Do(t, "accounts", "redact", w.author.DID, "--yes", "--no-wait") }
+	if redactsFirst {
+		redact()
+		w.await(func(c wire.Cluster) bool {
+			return strings.Contains(c.Window.Erasing, "the store "+uploader.ClusterAddr)
+		})
+	}
 	head.Do(t, "cluster", "remove", uploader.ClusterAddr)
-	w.erase(func() {})
+	if !redactsFirst {
+		redact()
+	}
+	w.awaitErasure(func() {})
 
 	resume := head.Pause() // so that the store has time for its next tries before it hears of its removal
 	wake()

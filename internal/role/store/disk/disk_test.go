@@ -410,3 +410,11 @@ func TestARecordThatACopyNeverHadIsMissingAndNotDamaged(t *testing.T) {
 	require.NoError(t, mend(d, s.length(), s.fetch))
 	require.Equal(t, s.file, served(d))
 }
+
+func TestASegmentOfOneLargeBatchFitsMostOfTheWorkspace(t *testing.T) {
+	files := vfs.NewMem()
+	put(t, files, path, make([]byte, 21_000))
+	d := open(t, files, 24_000)
+	require.True(t, d.Fits(2000, true))
+	require.False(t, d.Fits(2001, true))
+}

@@ -101,11 +101,12 @@ func (d *Disk) Measure() error {
 // Fits reports whether a segment or a further copy may take n more bytes. It must not be what makes the store
 // refuse live writes. An urgent one, which frees room, may take the workspace and half the reserve. It
 // must leave as much again, so that there is always room for a smaller one, such as a redaction makes.
+// One that a single batch has made too large for that leaves a third of the workspace, or it would never be written.
 func (d *Disk) Fits(n uint32, urgent bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if urgent {
-		return 2*int64(n) <= d.space.spare()
+		return int64(n)+min(int64(n), model.Workspace(d.space.capacity())/3) <= d.space.spare()
 	}
 	return d.space.fitsCopy(int64(n))
 }
