@@ -21,3 +21,5 @@ With `--directory-outage=flow` and only the feed away, an account that had chang
 **What remains.** P3 asks for a cache under an hour stale. Beyond any such limit, nothing tells a stale answer from an operation that the feed has missed.
 
 **Tests.** `TestCachedLookupDoesNotHideAnUnknownAccountsMove`, `TestAClockThatIsAheadSkipsNothingAtTheFirstStart`, `TestLookupsCorrectAChangeThatTheDirectoryHasLost`.
+
+**A case that does not hold.** The check's case for a feed without seqs gives a new operation the CID of the lost one, which no directory can do. With distinct CIDs it holds.

@@ -12,7 +12,8 @@ Nothing is emitted until the feed has an operation as new as our newest, since a
 The first version checked only the newest place. Its own test failed: a new stream brought the directory's newer operations before the first poll ended, which moved the place beyond the break. The second checked where each stream took over, and missed a directory that went back under an open stream (N64). Hence the whole trail.
 
 The feed never shows that a change was lost, so a model-run check still had the host of a lost move relayed. The leader now looks up each account that the feed had changed in the last hour or two and has not stated again (`sequencer/wentback.go`, `TestLookupsCorrectAChangeThatTheDirectoryHasLost`).
-An older change, or one whose lookup an election interrupts, stays in force until the host that the directory names again speaks. For a feed without seqs, see [K18](bug-K18-stale-cache.md).
+It then walks the accounts for those that were resolved since the last operation that the feed has kept (`TestAnOldChangeThatTheDirectoryHasLostIsCorrected`), and looks them up one at a time. That costs as many lookups after a replica has merely trailed for over 5 s.
+From format 5 on, a new leader begins that walk again (`TestANewLeaderCorrectsAChangeThatTheDirectoryHasLost`). For a feed without seqs, see [K18](bug-K18-stale-cache.md).
 
 ## An operation that showed late
 

@@ -25,8 +25,9 @@ type Change struct {
 type Update struct {
 	Changes []Change
 	Cursor  string // if set, it resumes after these changes
-	// WentBack says that the directory may have lost changes that came before these.
+	// WentBack says that the directory may have lost changes that came before these. It has kept those up to Kept.
 	WentBack bool
+	Kept     time.Time
 }
 
 // Status is how far the change feed has been followed.

@@ -32,7 +32,8 @@ type follower struct {
 	newest           int64
 	backlog          map[string]entry // by DID
 	taken            int
-	wentBack         bool // and no update has said so
+	wentBack         bool  // and no update has said so
+	found            int64 // the time of the operation at which the place was last found
 	status, reported Status
 
 	poll    poll
@@ -150,7 +151,7 @@ func (f *follower) flush() {
 
 	if f.wentBack {
 		f.wentBack = false
-		f.emit(Update{WentBack: true})
+		f.emit(Update{WentBack: true, Kept: time.UnixMilli(f.found)})
 	}
 	entries := slices.SortedFunc(maps.Values(f.backlog), func(a, b entry) int { return a.order - b.order })
 	for ; len(entries) > pageSize; entries = entries[pageSize:] {

@@ -158,7 +158,7 @@ func (f *follower) sought(at position, err error, now time.Time) {
 	s := f.source
 	s.resume(cursor{position: at, Floor: at.Millis}, cmp.Or(s.wentBackAt, f.newest))
 	s.unsaved, s.seekTo, s.wentBackAt, s.emitted.Seq = at != position{}, 0, 0, 0
-	f.poll.more, f.poll.next = true, at
+	f.poll.more, f.poll.next, f.found = true, at, at.Millis
 }
 
 // polled takes the answer to a poll that began when the source was at a place.
@@ -238,6 +238,7 @@ func (f *follower) seekAgain() {
 	f.poll.cancel()
 	s.wentBackAt, f.wentBack = s.anchor().Millis, true
 	s.seekTo = s.wentBackAt - rewind.Milliseconds()
+	f.found = s.seekTo // in case another source takes over before it is
 }
 
 // preferFirst goes back to the first server once it answers, since the others may be replicas that trail it.

@@ -36,6 +36,7 @@ type identities struct {
 	lookups   map[string]*lookup         // those that are running
 	foreseen  *simplelru.LRU[string, foreseen]
 	doubted   []string // their last change may have been lost
+	older     *search  // for more of them, or nil
 
 	covered time.Time // owned by the feed's goroutine
 }
@@ -59,6 +60,9 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 		cursor = directory.Before(ids.o.now())
 		ids.absorb(directory.Update{Cursor: cursor})
 	}
+	if kept := ids.o.state.Summary().DirectoryKept; kept != 0 {
+		ids.doubtSince(time.Unix(kept, 0))
+	}
 	room := semaphore.NewWeighted(changesInFlight)
 	return ids.o.Directory.Follow(ids.o.ctx, cursor, func(update directory.Update) {
 		weight := int64(min(entryWeight+len(update.Changes), changesInFlight))
@@ -71,7 +75,10 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 			defer room.Release(weight)
 			_, _ = proposed.wait(ids.o.ctx) // a failure ends the term
 			ids.applied(update)
-			ids.doubt(doubted)
+			if update.WentBack {
+				ids.doubt(doubted)
+				ids.doubtSince(update.Kept)
+			}
 		}()
 	}, func(status directory.Status) {
 		ids.covered = status.Covered
@@ -100,7 +107,11 @@ func (ids *identities) absorb(update directory.Update) proposal {
 			since = append(since, c.Since)
 		}
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, WentBack: update.WentBack && upgraded, Cursor: update.Cursor}})
+	var kept int64
+	if update.WentBack && upgraded {
+		kept = max(1, update.Kept.Unix())
+	}
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Kept: kept, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {

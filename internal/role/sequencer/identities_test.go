@@ -232,17 +232,40 @@ func TestImportRunsBesideTheFeedAndReplacesNothingNewer(t *testing.T) {
 	require.Zero(t, r.account(alice).Mark)
 }
 
-func TestLookupsCorrectAChangeThatTheDirectoryHasLost(t *testing.T) {
+// loseBobsMove has the directory go back to before a move that is of some age.
+func loseBobsMove(t *testing.T, age time.Duration, beforeAnswer func()) *rig {
 	r := newRig(t, Config{})
 	r.readFeed()
 	r.directory.moveBehindACache()
 	r.readFeed()
 	r.requireBobAt(newHost)
+	r.age(age)
 	r.directory.do(func() {
 		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
+		r.directory.beforeAnswer = beforeAnswer
 	})
 	r.directory.publish(alice, oldHost)
+	return r
+}
+
+func TestLookupsCorrectAChangeThatTheDirectoryHasLost(t *testing.T) {
+	r := loseBobsMove(t, 0, func() {})
 	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
+}
+
+func TestAnOldChangeThatTheDirectoryHasLostIsCorrected(t *testing.T) {
+	r := loseBobsMove(t, 3*time.Hour, func() {})
+	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
+}
+
+func TestANewLeaderCorrectsAChangeThatTheDirectoryHasLost(t *testing.T) {
+	var asked atomic.Bool
+	elected := make(chan struct{})
+	r := loseBobsMove(t, 0, func() { asked.Store(true); <-elected })
+	r.eventually(asked.Load)
+	r.restart()
+	close(elected)
+	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost && r.state.Summary().DirectoryKept == 0 })
 }
 
 func TestAChangeThatALookupShowsFirstIsAnnouncedOnce(t *testing.T) {

@@ -11,7 +11,14 @@ import (
 )
 
 func TestFeedsWordOnAnyDIDIsKeptForAnHourOrTwo(t *testing.T) {
-	r := newRig(t)
+	keepsTheFeedsWord(t, newRig(t), time.Hour)
+}
+
+func TestFeedsWordIsKeptForAMinuteOrTwoBeforeVersion5(t *testing.T) {
+	keepsTheFeedsWord(t, newRigAt(t, model.Version4), time.Minute)
+}
+
+func keepsTheFeedsWord(t *testing.T, r *rig, changePeriod time.Duration) {
 	feed := func(identity model.Identity) {
 		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, FromFeed: true}}}})
 	}

@@ -26,8 +26,8 @@ const (
 	node         = model.NodeID(7)
 
 	// Logs are replayed by these times, so they must not change.
-	changePeriod, reportTime, confirmTime = time.Hour, 5 * time.Second, 2 * time.Minute
-	parkTime, parkGrace                   = time.Hour, 5 * time.Second
+	reportTime, confirmTime = 5 * time.Second, 2 * time.Minute
+	parkTime, parkGrace     = time.Hour, 5 * time.Second
 )
 
 var (

@@ -15,12 +15,19 @@ import (
 func minute(n int) tid.TID { return atptest.RevAt(start.Add(time.Duration(n) * time.Minute)) }
 
 // awayForAnHour has an account with a head of minute 0 leave its host, and return.
-func awayForAnHour(t *testing.T) *rig {
+func awayForAnHour(t *testing.T) *rig { return returnsAfterAnHour(t, true) }
+
+// returnsAfterAnHour has the return come from the feed, with its time, or else from a lookup.
+func returnsAfterAnHour(t *testing.T, dated bool) *rig {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, minute(0)))
 	r.moveTo(alice, hostNames[hostB])
 	r.now = start.Add(time.Hour)
-	r.returnSince(r.now)
+	if dated {
+		r.returnSince(r.now)
+	} else {
+		r.moveTo(alice, hostNames[hostA])
+	}
 	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
 	r.feed()
 	return r
@@ -71,8 +78,7 @@ func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.
 		"the host is at the second":    {func(r *rig) []model.Claim { r.named(r.get(alice), minute(2)); return nil }, 2},
 		"the host is elsewhere":        {func(r *rig) []model.Claim { r.named(r.get(alice), minute(3)); return nil }, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := awayForAnHour(t)
+		play := func(t *testing.T, r *rig, kept int) {
 			early := []model.Claim{r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))}
 			r.submit(early...)
 			r.submit(r.status(alice, ""))
@@ -81,11 +87,18 @@ func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.
 			later := c.word(r)
 			r.submit(later...)
 			var want []string
-			for _, claim := range append(early[:c.kept], later...) {
+			for _, claim := range append(early[:kept], later...) {
 				want = append(want, label(claim))
 			}
 			r.expect(want...)
 			require.Zero(t, r.get(alice).Parked)
+		}
+		t.Run(name, func(t *testing.T) { play(t, awayForAnHour(t), c.kept) })
+		t.Run(name+", with no date", func(t *testing.T) {
+			if name == "the host is elsewhere" { // nothing then speaks against them
+				c.kept = 2
+			}
+			play(t, returnsAfterAnHour(t, false), c.kept)
 		})
 	}
 }

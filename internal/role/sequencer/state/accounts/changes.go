@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -82,4 +83,26 @@ func (q Queries) RecentlyChanged() ([]string, error) {
 	})
 	slices.Sort(dids)
 	return slices.Compact(dids), err
+}
+
+// ResolvedSince looks through some accounts after a DID for those that the directory has stated since a moment, and returns where to go on from.
+func (q Queries) ResolvedSince(moment time.Time, after string) (dids []string, next string, err error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, after, err
+	}
+	seen := 0
+	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(did, value []byte) (bool, error) {
+		var a account
+		if err := a.decode(value); err != nil {
+			return false, err
+		}
+		if a.Resolved > max(moment.Unix(), imported) && bytes.HasPrefix(did, []byte("did:plc:")) {
+			dids = append(dids, string(did))
+		}
+		if seen++; seen >= maxSkipped {
+			next = string(did)
+		}
+		return next == "", nil
+	})
+	return dids, next, err
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -19,9 +20,10 @@ type Identities struct {
 	Repeats []int `cbor:",omitempty"`
 	// Since, if set, has for each change the Unix milliseconds from which the directory has named its host, or 0. It needs Version5.
 	Since []int64 `cbor:",omitempty"`
-	// WentBack says that the directory may have lost earlier changes. It needs Version5.
-	WentBack bool `cbor:",omitempty"`
-	Cursor   string
+	// Kept is set if the directory may have lost the changes after that Unix time, and Rechecked once they have been looked up. They need Version5.
+	Kept      int64 `cbor:",omitempty"`
+	Rechecked bool  `cbor:",omitempty"`
+	Cursor    string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
 	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account. It needs Version5.
@@ -42,8 +44,12 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 	if ids.Cursor != "" {
 		m.Totals.DirectoryCursor = ids.Cursor
 	}
-	if ids.WentBack {
+	if ids.Kept != 0 {
 		m.forgetChanges()
+		m.Totals.DirectoryKept = min(ids.Kept, cmp.Or(m.Totals.DirectoryKept, ids.Kept))
+	}
+	if ids.Rechecked {
+		m.Totals.DirectoryKept = 0
 	}
 	if ids.Import != nil {
 		resolved = imported

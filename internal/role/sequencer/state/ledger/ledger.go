@@ -68,11 +68,13 @@ type Totals struct {
 	LastExtent      model.ExtentID
 	OrderExtents    []model.ExtentID // open, for sealing order records
 	DirectoryCursor string
-	Import          Import `cbor:",omitzero"`
-	ViewVersion     uint64
-	SyncCopies      int
-	Formed          bool
-	Rewritten       model.Seq `cbor:",omitempty"` // the events up to here are in segments, or trimmed
+	// DirectoryKept is the Unix time after which the directory may have lost changes, until they have been looked up. It needs Version5.
+	DirectoryKept int64  `cbor:",omitempty"`
+	Import        Import `cbor:",omitzero"`
+	ViewVersion   uint64
+	SyncCopies    int
+	Formed        bool
+	Rewritten     model.Seq `cbor:",omitempty"` // the events up to here are in segments, or trimmed
 	// GivenUp is the seqs whose lost events a segment may be written without.
 	GivenUp      model.SeqRange   `cbor:",omitzero"`
 	Drafts       []Draft          `cbor:",omitempty"` // by seq
