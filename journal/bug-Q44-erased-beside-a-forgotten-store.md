@@ -6,4 +6,7 @@
 
 **Cause.** A restore removes every member, and awaits the stores for 5 minutes. The manual did not say that a later one is a removed node, whose disk the operator must wipe.
 
-**No change of the program.** The manual says so now, and the case still shows. A restore usually follows the loss of machines, and a node that is no member cannot be removed, so a wait without end would hold up every later erasure for good.
+**Open.** The case still shows, and `TestAnErasureWaitsForAStoreThatIsSilentSinceARestore` is expected to fail. A restore usually follows the loss of machines, and a node that is no member cannot be removed, so a wait without end would hold up every later erasure for good.
+The same five minutes end the wait before events are called lost.
+
+**Left to try.** Let `cluster remove` take an awaited store, and wait for that or for its return, with no time limit.
