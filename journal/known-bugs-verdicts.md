@@ -6,7 +6,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 |---|---|
 | K1 | No fix is possible: an event on n disks is lost with those n, and the promise is for the loss of one. With three stores the third copy follows within moments. To copy sooner than `--repair-after` only shortens the time, and is a setting |
 | K2 | No fix is possible for the loss: the bucket has the only copy, so a scrub could only report it. That it stopped consumers is fixed (S8), `TestAConsumerIsLedPastARottenObject`. B2 and Google were still met only as fakes |
-| K3 | Fixed while the original runs and reaches the bucket (K3, Q31, Q36), `TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`. Otherwise no fix is possible: a copy beside a stopped original is exactly a relay that has been moved, which must expire and erase; `TestACopyOfAFolderDeletesNothingOfAStoppedOriginals` is expected to fail |
+| K3 | Fixed while the original runs and reaches the bucket (K3, Q31, Q36, Q45), `TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`; open for what the copy has expired, if the original has restarted since the bucket began to refuse writes. For the rest no fix is possible: a copy beside a stopped original is exactly a relay that has been moved, which must expire and erase; `TestACopyOfAFolderDeletesNothingOfAStoppedOriginals` is expected to fail |
 | K4 | No fix is possible: a backup cannot hold what came later, and one voter's disk cannot tell which entries of its tail the lost voters committed. The later files are kept, so a newer state can still be restored (L5), `TestARestoreFromTheWrongBackupCanBeUndone` |
 | K5 | Fixed (L12), `TestParkedCommitsThatNoStoreHasAreReadAgain` |
 | K6 | Fixed (L12), `TestAJumpDropsNoParkedCommitBeforeTheStoresHaveAnswered` |
@@ -61,9 +61,9 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K55 | Breaks no promise: whoever has the cluster secret can already join as a node and make every call, so the token adds no power. The old secret must work during a rotation, or that would stop the feed, and it ends with the second restart |
 | K56 | No fix is possible: the relay cannot reach a removed node's disk or a backup, and overwriting a file does not reach the old blocks of a flash disk or a snapshot. The DID, rev and hashes are what keeps the account taken down and its chain checkable |
 | K57 | Not shown: a model-made review, fuzzing and planted bugs found no input that differs from two libraries, `TestMixedLanesAgreeWithTwoLibraries`. No person has audited it |
-| K58 | Open: see the bad day in [the runs](last-round-runs.md). Separate machines were not available |
-| K59 | Open: see the bad day in [the runs](last-round-runs.md) |
-| K60 | Open: see `loss-at-peak` in [the runs](last-round-runs.md) |
+| K58 | Open: separate machines were not available. On one machine [the bad day](last-round-runs.md) still misses P4 |
+| K59 | Open: 13.5 s in [the bad day](last-round-runs.md), before the laggards joined, and not traced |
+| K60 | Open: 16 s for small hosts in [`loss-at-peak`](last-round-runs.md). The survivors have 4 cores for a load of 4.5 |
 | K61 | Open: the soak has not been run on this code. It costs time only |
 | K62 | No fix is possible: the feed has one order, so any drain leaves behind a link with less to spare, and pacing it by the slowest would let one stranger hold backlogs until their hosts lose them. Such a consumer misses nothing |
 | K63 | Breaks no promise: nothing is skipped, and all three recorded trials kept P4, with worst lags of 1.5 to 2.3 s. It was not run again |
@@ -76,8 +76,8 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K70 | Breaks no promise: each wait is for an answer that P2 or P3 needs, or for a limit, and nothing is lost or reordered |
 | K71 | No fix is possible: a silent edge can neither send nor close, and an overloaded one cannot know that a consumer has no other. Nothing is skipped on resuming |
 | K72 | No fix is possible: the second release's nodes cannot apply the commands for these, so they wait for the last one's upgrade. It costs time, and no event |
-| K73 | Open: see `forty-late` in [the runs](last-round-runs.md) |
-| K74 | Not shown: an hour's backlog needs separate machines. For a 36th of it, see `restart-storm` in [the runs](last-round-runs.md) |
+| K73 | Open: laggards raised the live p99 by 142 ms at afaf386. Nothing was tried |
+| K74 | Not shown: an hour's backlog needs separate machines, and `restart-storm` was not run again |
 | K75 | Open: a consumer within a large message that expires, while the memory for those is used up, is cut with no error, and its next connection gets `OutdatedCursor`. Only designs were weighed (O2); `TestAConsumerInsideALargeMessageThatExpiresGetsItsError`. For one that takes no bytes for 10 minutes no fix is possible |
 | K76 | Breaks no promise: `cursor=0` asks for the oldest event, the operator asks for `continue`, and a time inside a jump skips nothing that the relay has; what a restore lost is read again or becomes a `#sync`. What stock clients hide is not the relay's |
 | K77 | Fixed for shards (O2), `TestAQuietShardAloneOnItsEdgeIsToldItsProgress`. For Jetstream's Go client no fix is possible, since it ignores `Progress`. A cursor among forgotten jumps goes on with a notice, `TestACursorAmongJumpsThatAreNoLongerListedGoesOnWithANotice` |
@@ -91,10 +91,10 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K85 | Fixed before this round, `TestARedactedAccountsCommitsReachNoStore`, `TestAnEventThatWaitedThroughARedactionIsAskedAboutAgain` |
 | K86 | Fixed (K86), `TestSegmentsOfReplacedEntriesAreFreed`. The third seed was the audit's own race with the leader's next pass, which drops the lost node (`TestRereplicate`). The 3,900 seeds were not run again |
 | K87 | Not shown: a check with 4,799 moves at afaf386 had no such violation. The soak has not been run on this code |
-| K88 | Not shown: see `loss-at-peak` in [the runs](last-round-runs.md) |
+| K88 | Not shown: two more runs of [`loss-at-peak`](last-round-runs.md) recovered within 40 s of the kill |
 | K89 | Fixed (O1), `TestACrowdThatWantsLittleDoesNotHoldBackAHost` |
 | K90 | Not shown: the runs left no data to trace. The checker no longer excuses a commit below a `#sync` unless its script forfeits it (K107) |
-| K91 | Breaks no promise: the check lacked its directory. For a verdict, see `restart-storm` in [the runs](last-round-runs.md) |
+| K91 | Breaks no promise: the check lacked its directory. The storm was not run again |
 | K92 | Not shown: no logs were kept. A commit that is read after its account's move is K24 |
 | K93 | Not shown: the restarts of all three nodes in `TestAWrongClockThatAllNodesShareDatesNothing` use no proxy between nodes, and that whole test takes 6 s. The check with its proxy was not run again |
 | K94 | Not shown: no later run's replay read nothing, and none delivered a forged commit |
@@ -102,10 +102,10 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K96 | Not shown: neither was staged again. A failover into a hanging directory with `flow` did stop the feed, and is fixed (Q12) |
 | K97 | Not shown: it was not traced or staged again. 1.9 s is within the promise of 2 s |
 | K98 | Breaks no promise: 250 ms was a goal, and the one run over 2 s was not staged again. `faults/degraded` runs in CI |
-| K99 | Breaks no promise: 250 ms was a goal, and every figure is within 2 s. See `make strangers` in [the runs](last-round-runs.md) |
+| K99 | Breaks no promise: 250 ms was a goal, and every figure is within 2 s. Only `unfinished-messages` was run again, and passed three times on a quiet machine |
 | K100 | Breaks no promise: both are matters of speed, and were not measured again |
 | K101 | Not shown: no soak was run again. The two causes that were found for a sequencer's disk to grow are fixed (S6, K86), and `refetch` was not traced further |
-| K102 | Breaks no promise: a weakness of the tests. These scenarios stage faults during which P4 does not apply, or overlap them, and still judge every event |
+| K102 | Breaks no promise: a weakness of the tests, which is unchanged. These scenarios still judge every event for loss and order |
 | K103 | Breaks no promise: a weakness of the tests, which is unchanged. `faults/failover` and the bad day limit the worst 10 s |
 | K104 | Breaks no promise: a weakness of the tests, which is unchanged. The bad day has both checks |
 | K105 | Breaks no promise: P4 is for healthy hosts, and these commits are still judged for loss and order |
@@ -118,7 +118,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K112 | Breaks no promise: a weakness of the simulator, which is unchanged |
 | K113 | Breaks no promise: a weakness of those runs. Later checks cut the power of real processes' disks, and lost nothing |
 | K114 | Breaks no promise: this round's model-run checks had power cuts, slow disks, buckets, five voters and upgrades, though not scale |
-| K115 | Breaks no promise: it is a weakness of the tests. The rules have staged tests in `consensus/core`, and 1,050 further seeds of `test/dst` passed |
+| K115 | Breaks no promise: it is a weakness of the tests. The rules have staged tests in `consensus/core`, and 1,650 further seeds of `test/dst` passed |
 | K116 | Breaks no promise: CI plants the bugs and needs the public test sets. The vector tests can run only on a processor that runs the vector code |
 | K117 | Not shown: B2, Google's storage and a running indigo cannot be reached from the tests, so the first two are tried only against a fake with their known refusals (`TestServersThatRefuseExtras`). Python's `atproto`, and the older tests against a2066bc, were not tried |
 | K118 | Breaks no promise: such a commit is signed, and undoing its ops does give `prevData`. The protocol fixes no order for undoing |
@@ -136,6 +136,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 ## Leads that nobody has followed up
 
 - Connections between nodes that are dropped silently stall the feed for 3 to 5 s. A voter with a closed port may keep its seat beside a sound spare.
+- In the bad day the lead moved back and forth with no reason in the log. Health does not say when no reader reaches enough stores. One large batch can wedge a store of 16 MiB.
 - A failover with half of the members down waits a second for their heartbeats. Snapshots of a large state were not tried under faults.
 - Seed 3211 of `test/dst/accounts` failed, on a reset of a stream that nothing shows, with sweeps off.
 - Not tried on the program: TLS towards hosts under faults, exports of several gigabytes, `--rate` on a dropped backlog's replay, cloned node ids, and the files in `deploy/`.

@@ -2,8 +2,6 @@ package blackbox
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -55,13 +53,7 @@ func TestSurplusAccountsAreHeldUntilTheLimitIsLifted(t *testing.T) {
 	require.Contains(t, n.Do(t, "explain", minted[0].DID), "The account is held")
 	require.Contains(t, n.Do(t, "cluster", "status"), "3 are held")
 	n.AwaitOutput(t, "over its limit of accounts")
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.URL+"/admin/metrics", nil)
-	request.SetBasicAuth("admin", n.Password)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, _ := io.ReadAll(response.Body)
-	require.Contains(t, string(metrics), `driftwood_cluster_host_new_accounts{host="`+user.host.Name+`"} 4`)
+	require.Contains(t, n.Metrics(t), `driftwood_cluster_host_new_accounts{host="`+user.host.Name+`"} 4`)
 
 	n.Do(t, "hosts", "limit", user.host.Name, "--accounts=0")
 	history = w.heads(n)

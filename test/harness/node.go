@@ -3,6 +3,8 @@ package harness
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,6 +77,20 @@ func (n *Node) Do(t *testing.T, args ...string) string {
 	output, err := n.Try(t, args...)
 	require.NoError(t, err, "driftwood %v", args)
 	return output
+}
+
+// Metrics returns the text of the node's metrics.
+func (n *Node) Metrics(t *testing.T) string {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.URL+"/admin/metrics", nil)
+	require.NoError(t, err)
+	request.SetBasicAuth("admin", n.Password)
+	answer, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer answer.Body.Close()
+	text, err := io.ReadAll(answer.Body)
+	require.NoError(t, err)
+	return string(text)
 }
 
 // AwaitCursor waits until the relay's cursor at a host has reached a seq. It passes an event only once that is sequenced or refused.

@@ -56,6 +56,8 @@ type Account struct {
 	Rewound bool
 	// Refused is set from a refused event of its own host's until the next accepted commit.
 	Refused bool `cbor:",omitempty"`
+	// Unheard, while it has no head, is the lowest recent rev of a commit that was refused or parked.
+	Unheard tid.TID `cbor:",omitempty"`
 	// OwesSync and OwesIdentity are set while consumers are yet to get such an event.
 	OwesSync, OwesIdentity bool `cbor:",omitempty"`
 	// Rereading is set while its host is to bring again the parked commits that were lost. It needs Version5.

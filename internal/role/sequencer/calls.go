@@ -92,6 +92,7 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 }
 
 func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
+	f.Basis.Unheard = 0 // no rule reads it, and a voter before Version5 would refuse the command
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@
 package stores
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -58,16 +57,8 @@ func TestARemovalTakesNoStoreAwayBeforeTheOthersCopiesAreRead(t *testing.T) {
 }
 
 func (w *world) scrubbed(n *harness.Node) (bytes float64) {
-	request, err := http.NewRequestWithContext(w.Context(), http.MethodGet, n.URL+"/admin/metrics", nil)
-	require.NoError(w, err)
-	request.SetBasicAuth("admin", n.Password)
-	answer, err := http.DefaultClient.Do(request)
-	require.NoError(w, err)
-	defer answer.Body.Close()
-	text, err := io.ReadAll(answer.Body)
-	require.NoError(w, err)
-	if found := regexp.MustCompile(`(?m)^\w+scrubbed\w* (.+)$`).FindSubmatch(text); found != nil {
-		bytes, _ = strconv.ParseFloat(string(found[1]), 64)
+	if found := regexp.MustCompile(`(?m)^\w+scrubbed\w* (.+)$`).FindStringSubmatch(n.Metrics(w.T)); found != nil {
+		bytes, _ = strconv.ParseFloat(found[1], 64)
 	}
 	return bytes
 }

@@ -58,8 +58,10 @@ func told(a *model.Account) model.Status {
 }
 
 // mayBeNew reports a head whose rev tells no age, of an account that we first heard of from its host's stream.
+// A refused commit with a clock's rev cannot have been that head, or have come before it.
 func mayBeNew(a *model.Account, now Answer) bool {
-	return model.IsCounter(now.Rev) && a.Listed.Rev == 0 && (a.StatusSeq != 0 || a.Refused)
+	refusedIt := a.Refused && (a.Unheard == 0 || model.IsCounter(a.Unheard))
+	return model.IsCounter(now.Rev) && a.Listed.Rev == 0 && (a.StatusSeq != 0 || refusedIt)
 }
 
 // leftListed reports that an active account has moved on from the head that we list for it.

@@ -70,7 +70,7 @@ func (a *account) export(did string) model.Account {
 	return model.Account{
 		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
 		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, DownWith: a.DownWith, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused,
+		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, DownWith: a.DownWith, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused, Unheard: a.Unheard,
 		Moved: a.Former != 0, Unasked: a.Unasked, Returned: a.Returned != 0, Rereading: a.Mislaid.Reread > a.Head.Rev, OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
 		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
 	}
