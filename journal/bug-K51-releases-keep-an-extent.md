@@ -10,6 +10,7 @@ Counting the 5 s from the parking was not used. It would drop valid commits just
 
 **What is left.** An extent of the leader's holds only parked commits, and is not moved again. If those alone fill the stores, the feed waits until they are let go, 5 s after the last release.
 
-**Cost.** On stores that are short of room, parked commits are written twice.
+**Cost.** On stores that are short of room, parked commits are written twice. An account whose host cannot mend its gap now waits out its hour there too, where lack of room had released it.
+`TestAnAccountWithAGapCannotFillTheDisk` counted on that release, and hung in 3 of 10 runs. Its host now sends the missing commit at the end, and every other commit must come, in order.
 
 **Test.** `TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted` (test/regress/stores).

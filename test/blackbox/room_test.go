@@ -43,7 +43,7 @@ func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
 	}
 	feed := harness.Subscribe(t, n.URL, 0)
 	feed.AwaitHead(t, broken.DID, post())
-	broken.Post()
+	leftOut := broken.Post()
 
 	for round := range 24 { // 4.8 MB
 		post()
@@ -51,6 +51,18 @@ func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
 		a.flood(t, 1)
 		feed.AwaitHead(t, a.DID, a.Head.Commit.String())
 	}
-	history := feed.AwaitHead(t, broken.DID, post())
-	require.Len(t, history.Of(broken.DID), 26, "only the commit that its host left out is missing")
+	// The parked commits have been let out behind a #sync, or have been moved and wait for this one.
+	head := post()
+	broken.host.Send(t, leftOut.Frame(broken.host.Sent().Last().Seq+1), nil)
+	others := func(history harness.History) (revs []string) {
+		for _, e := range history.Of(broken.DID) {
+			if e.Rev != leftOut.Message.Rev {
+				revs = append(revs, e.Rev)
+			}
+		}
+		return revs
+	}
+	relayed := others(feed.AwaitHead(t, broken.DID, head))
+	require.Len(t, relayed, 26)
+	require.Equal(t, others(broken.host.Sent()), relayed, "only the commit that its host left out may be missing")
 }
