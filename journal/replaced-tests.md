@@ -31,6 +31,7 @@ Models that had not written the changes read the hunks that change an assertion.
 | `firstDate` in the tests of clocks | Retried a connection | It makes one try again |
 | The simulated leader of `test/dst` | Ticks after the faults while a surplus copy is left | Slightly looser. The real one always ticks, and only a tick drops that copy |
 | `TestAStoreThatIsRemovedInItsUploadBringsNothingBack` | Lost the removal during an erasure | It has both orders now |
+| `TestAnAccountWithAGapCannotFillTheDisk` | Its host sends the missing commit at the end | The old expectation was wrong since K51. It now demands the exact chain, or a `#sync` at the gap. No test now demands a release for room without the host's help |
 
 The mends in the last column were not read again, nor the test hunks of commits after 846a978.
 

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,15 +55,13 @@ func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
 	// The parked commits have been let out behind a #sync, or have been moved and wait for this one.
 	head := post()
 	broken.host.Send(t, leftOut.Frame(broken.host.Sent().Last().Seq+1), nil)
-	others := func(history harness.History) (revs []string) {
-		for _, e := range history.Of(broken.DID) {
-			if e.Rev != leftOut.Message.Rev {
-				revs = append(revs, e.Rev)
-			}
-		}
-		return revs
+	sent, relayed := broken.host.Sent().Of(broken.DID), feed.AwaitHead(t, broken.DID, head).Of(broken.DID)
+	want := slices.Concat(sent[:1], sent[26:], sent[1:26])
+	if relayed[1].Type == harness.Sync {
+		want = sent[:26]
 	}
-	relayed := others(feed.AwaitHead(t, broken.DID, head))
-	require.Len(t, relayed, 26)
-	require.Equal(t, others(broken.host.Sent()), relayed, "only the commit that its host left out may be missing")
+	require.Len(t, relayed, len(want), "only the commit that its host left out may be missing, and only before a #sync")
+	for i := range want {
+		require.Equal(t, want[i].Rev, relayed[i].Rev)
+	}
 }
