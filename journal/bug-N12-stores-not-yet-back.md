@@ -9,6 +9,6 @@
 **Fix.** The state keeps the stores that a restore forgot. Nothing is lost until each has returned or been replaced at its address, or for 5 minutes, nor while there is no store at all (`upkeep/holders.go`).
 To wait without end would need a new command, since a node that is no member cannot be drained.
 
-**Cost.** If the stores moved to new addresses, a real loss shows 5 minutes later. A store that is later than that is not waited for.
+**Cost.** If the stores moved to new addresses, a real loss shows 5 minutes later. [Q44](bug-Q44-erased-beside-a-forgotten-store.md) has since replaced the 5 minutes by `cluster remove`.
 
 **Test.** `TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn` fails at afaf386.

@@ -3,18 +3,15 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/node/datadir"
-	"driftwood.example/driftwood/internal/role/sequencer/upkeep"
 )
 
 // recordView keeps in the folder what the next start must know before it hears from the cluster.
 func (n *Node) recordView(ctx context.Context) error {
-	began, absent := time.Now(), slices.Clone(n.dir.Record().Stores)
 	return n.onChange(ctx, time.Second, func() error {
 		beatReply, led := n.control.LastReply()
 		if !led {
@@ -30,11 +27,8 @@ func (n *Node) recordView(ctx context.Context) error {
 				stores = append(stores, consensus.Member{ID: member.ID, Addr: member.Addr})
 			}
 		}
-		absent = slices.DeleteFunc(absent, func(m consensus.Member) bool {
-			return slices.ContainsFunc(view.Nodes, func(member model.Node) bool { return member.ID == m.ID || member.Addr == m.Addr })
-		})
-		if time.Since(began) < upkeep.ReturnTime { // after a restore the others may yet return, and it may be done again
-			stores = append(stores, absent...)
+		for _, store := range view.Awaited { // the restore may be done again
+			stores = append(stores, consensus.Member{ID: store.ID, Addr: store.Addr})
 		}
 		err := n.dir.Update(func(r *datadir.Record) {
 			if r.Format = max(r.Format, view.ClusterVersion); voters != nil {

@@ -101,11 +101,22 @@ func (*clusterRemove) Help() string {
 	return "To replace a node, start the new one first, so that the copies have somewhere to go. A removed node stops, and can come back only with an empty data folder."
 }
 
-func (c *clusterRemove) Run(ctx context.Context) error {
-	if err := c.setDraining(ctx, false); err != nil {
-		return err
+// empty drains the node, unless it is a store that has not returned since a restore.
+func (c *clusterRemove) empty(ctx context.Context) error {
+	name := c.Node
+	refusal := c.setDraining(ctx, false)
+	if refusal == nil {
+		return c.awaitEmpty(ctx)
 	}
-	if err := c.awaitEmpty(ctx); err != nil {
+	c.Node = name
+	if cluster, err := c.status(ctx); err == nil && slices.ContainsFunc(cluster.Awaited, func(s wire.AwaitedStore) bool { return s.ID == name || s.Addr == name }) {
+		return nil
+	}
+	return refusal
+}
+
+func (c *clusterRemove) Run(ctx context.Context) error {
+	if err := c.empty(ctx); err != nil {
 		return err
 	}
 	if err := c.post(ctx, "/admin/cluster/remove", wire.NodeChange{Node: c.Node}, new(wire.Done)); err != nil {

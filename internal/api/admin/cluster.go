@@ -71,9 +71,15 @@ func findNode(c *web.Call, name string) model.NodeID {
 		return model.NodeID(number)
 	}
 	var found []model.NodeID
-	for _, n := range web.Ask(c, control.GetStatus, control.None{}).Nodes { // this node's own view may be empty, or old
+	status := web.Ask(c, control.GetStatus, control.None{}) // this node's own view may be empty, or old
+	for _, n := range status.Nodes {
 		if n.Addr == name {
 			found = append(found, n.ID)
+		}
+	}
+	for _, store := range status.Awaited {
+		if store.Addr == name {
+			found = append(found, store.ID)
 		}
 	}
 	if len(found) == 0 {
@@ -94,6 +100,9 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 	}
 	for status, n := range s.Hosts {
 		c.Hosts[string(status)] = n
+	}
+	for _, store := range s.Awaited {
+		c.Awaited = append(c.Awaited, wire.AwaitedStore{ID: store.ID.String(), Addr: store.Addr})
 	}
 	var room []int64
 	for _, n := range s.Nodes {

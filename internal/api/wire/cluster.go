@@ -9,6 +9,8 @@ type Cluster struct {
 	SyncCopies int    `json:"syncCopies"`
 	Copies     int    `json:"copies"`
 
+	Awaited []AwaitedStore `json:"awaited,omitempty"`
+
 	Head             int64   `json:"head"`
 	Trimmed          int64   `json:"trimmed"`
 	RetentionSeconds float64 `json:"retentionSeconds"`
@@ -29,6 +31,12 @@ type Cluster struct {
 	Held             int64          `json:"held"`
 	Leaders          Leaders        `json:"leaders"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
+}
+
+// AwaitedStore has not returned since a restore.
+type AwaitedStore struct {
+	ID   string `json:"id"`
+	Addr string `json:"addr"`
 }
 
 // Draining is the condition of a node that an operator is emptying.

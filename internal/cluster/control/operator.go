@@ -164,6 +164,7 @@ type ClusterStatus struct {
 	Leader     model.NodeID
 	Term       uint64
 	Nodes      []NodeStatus
+	Awaited    model.AwaitedStores `cbor:",omitempty"`
 	SyncCopies int
 	Retention  time.Duration
 	Bounds     Bounds

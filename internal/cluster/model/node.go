@@ -100,6 +100,26 @@ type View struct {
 	// ClusterVersion is 0 until the node has heard from a sequencer that states one.
 	ClusterVersion  ClusterVersion
 	BannedConsumers []netip.Prefix `cbor:",omitempty"`
+	Awaited         AwaitedStores  `cbor:",omitempty"`
+}
+
+// AwaitedStore was forgotten by a restore, and has not returned. It is no member, and may have any file from before.
+type AwaitedStore struct {
+	ID   NodeID
+	Addr string
+}
+
+// AwaitedStores may list one at several addresses.
+type AwaitedStores []AwaitedStore
+
+// Has reports whether a node is among them.
+func (a AwaitedStores) Has(id NodeID) bool {
+	return slices.ContainsFunc(a, func(s AwaitedStore) bool { return s.ID == id })
+}
+
+// Advice says what an operator can do about the store.
+func (s AwaitedStore) Advice() string {
+	return "start it or, if it is lost for good, run driftwood cluster remove " + s.ID.String()
 }
 
 // Node finds a member.

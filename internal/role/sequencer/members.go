@@ -40,7 +40,7 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	summary := o.state.Summary()
 	status := &control.ClusterStatus{
 		Leader: o.Self.ID, Term: o.term.Number(), SyncCopies: summary.View.SyncCopies, Retention: o.retention(),
-		Bounds: o.upkeep.Offered(summary.Bounds), Hosts: map[control.HostStatus]int{},
+		Bounds: o.upkeep.Offered(summary.Bounds), Hosts: map[control.HostStatus]int{}, Awaited: summary.Awaited,
 	}
 	status.DirectoryProblem, _ = o.fence.problem()
 	if summary.Bounds.BeforeJumps(summary.Bounds.Head) > summary.Bounds.Trimmed {
@@ -88,7 +88,9 @@ func (o *leadership) drain(ctx context.Context, change *control.NodeChange) (*co
 	defer o.membership.Unlock()
 	view := o.state.Summary().View
 	n, member := view.Node(change.Node)
-	if !member {
+	if view.Awaited.Has(change.Node) {
+		return nil, fmt.Errorf("%w: %s has not returned since the restore, and has nothing to drain: if it is lost for good, run cluster remove", control.ErrUnsafe, change.Node)
+	} else if !member {
 		return nil, fmt.Errorf("node %s: %w", change.Node, control.ErrNotFound)
 	}
 	n.Draining, n.WrittenOff = !change.Undo, !change.Undo && n.Down
@@ -109,6 +111,9 @@ func (o *leadership) remove(ctx context.Context, id *model.NodeID) (*control.Non
 	switch {
 	case summary.WasRemoved(*id):
 		return &control.None{}, nil
+	case summary.Awaited.Has(*id): // if it does turn up, its files may be the last copies
+		_, err := o.commit(ctx, &state.Command{RemoveNode: &state.RemoveNode{ID: *id}})
+		return &control.None{}, err
 	case !member:
 		return nil, fmt.Errorf("node %s: %w", *id, control.ErrNotFound)
 	case !n.Draining:

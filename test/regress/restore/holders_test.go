@@ -156,3 +156,29 @@ func TestAnErasureAfterARestoreReachesAStoreThatReturnsLate(t *testing.T) {
 		require.NoFileExists(t, file)
 	}
 }
+
+func TestAStoreThatIsLostAtARestoreIsAwaitedUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
+	w, head, store := newSplit(t)
+	saved := w.with(slowRewrite).found().flow(head)
+	w.goBack(head, w.backup())
+	w.with(quickRewrite).start(head)
+	w.addStore(store)
+	w.post()
+	harness.Subscribe(t, head.URL, saved.Last().Seq).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
+	head.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes", "--no-wait")
+	w.awaitProblem(head, store.ClusterAddr+" has not returned since the restore")
+	for _, refused := range [][]string{{"cluster", "skip-lost", "--yes"}, {"cluster", "drain", store.ClusterAddr}} {
+		output, err := head.Try(t, refused...)
+		require.Error(t, err)
+		require.Contains(t, output+err.Error(), "cluster remove")
+	}
+
+	head.Do(t, "cluster", "remove", store.ClusterAddr)
+	status := w.awaitStatus(head, func(c wire.Cluster) bool { return c.Window.Lost.Last == saved.Last().Seq })
+	require.Empty(t, status.Awaited)
+
+	w.start(store) // it was given up too soon
+	w.awaitStatus(head, func(c wire.Cluster) bool { return allRewritten(c) && c.Window.Erased == 1 })
+	harness.RequireReplay(t, saved, head)
+}

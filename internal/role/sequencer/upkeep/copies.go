@@ -191,7 +191,7 @@ func (l *Leader) SpareOn(n model.Node) (spare int) {
 // StoresHaveTold reports whether the catalog shows every file that the stores which are up, or awaited after a restore, can give.
 func (l *Leader) StoresHaveTold() bool {
 	summary := l.State.Summary()
-	return absentStore(summary) == "" && l.plans.settled(summary.View, l.awaited)
+	return len(absentStores(summary)) == 0 && l.plans.settled(summary.View, l.awaited)
 }
 
 // awaited reports whether a node must say what it holds before events are called lost. A failing disk may still have orphans.

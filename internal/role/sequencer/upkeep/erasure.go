@@ -176,8 +176,8 @@ func (e *Erasure) stillInUse(s State, summary *state.Summary) string {
 }
 
 func (e *Erasure) stillOnDisk(s State, summary *state.Summary, archiving *Archiving, vitals func(model.NodeID) control.Vitals) string {
-	if addr := absentStore(summary); addr != "" {
-		return "waiting for the store " + addr + " to return after the restore"
+	if len(summary.Awaited) > 0 { // its files outlast the window
+		return "waiting for the store " + summary.Awaited[0].Addr + " to return after the restore"
 	}
 	suspect := func(id model.ExtentID) bool { return !summary.IsUnknownAfter(id, e.target.Made) }
 	for _, n := range summary.View.Nodes {

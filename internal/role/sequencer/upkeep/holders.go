@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
@@ -12,27 +11,19 @@ import (
 
 // After a jump any store may have events in files that the catalog does not list.
 
-// ReturnTime is how long after a restore the stores that it forgot are awaited. An operator cannot drain one, since it is no member.
-const ReturnTime = 5 * time.Minute
-
-// absentStore is the address of one that is still awaited, or "".
-func absentStore(summary *state.Summary) string {
-	for _, unknown := range summary.Unknown {
-		for _, former := range unknown.Stores {
-			back := slices.ContainsFunc(summary.View.Nodes, func(n model.Node) bool { return n.ID == former.ID || n.Addr == former.Addr })
-			if !back && !summary.WasRemoved(former.ID) && summary.Now-unknown.Since < ReturnTime {
-				return former.Addr
-			}
-		}
+// absentStores are those that have not returned since a restore, while the window has events from before it.
+func absentStores(summary *state.Summary) model.AwaitedStores {
+	if summary.Bounds.Trimmed >= summary.RestoredHead {
+		return nil
 	}
-	return ""
+	return summary.Awaited
 }
 
 // unheard names a store that may have such files, and has not said so.
 func (l *Leader) unheard(summary *state.Summary) error {
 	members := summary.View.Nodes
-	if addr := absentStore(summary); addr != "" {
-		return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: it is awaited for %v", addr, ReturnTime)
+	if absent := absentStores(summary); len(absent) > 0 {
+		return fmt.Errorf("some events cannot be read, and the store %s has not returned since the restore: %s", absent[0].Addr, absent[0].Advice())
 	}
 	for _, n := range members {
 		if l.hasFiles(n) && n.Down && !n.WrittenOff && summary.MayHaveUnknown() {

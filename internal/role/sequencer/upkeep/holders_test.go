@@ -1,31 +1,36 @@
 package upkeep
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
-	"driftwood.example/driftwood/test/testkit"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
 func TestAnErasureWaitsForAStoreThatIsSilentSinceARestore(t *testing.T) {
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.fill(segmentEvents, false)
 	silent := model.Node{ID: 7, Addr: "silent:2471"}
-	s := &restoredState{}
-	s.summary.View, s.summary.Unknown = &model.View{}, []ledger.UnknownIDs{{Stores: []model.Node{silent}}}
-	waitsAt := func(now time.Duration) bool {
-		s.summary.Now = now
-		swept := Erasure{sweepAfter: new(uint64)}
-		return strings.Contains(swept.stillOnDisk(s, &s.summary, &Archiving{inUse: true, lastFull: 1}, nil), silent.Addr)
+	w.apply(state.Command{Disband: true, Awaited: []model.Node{silent}})
+	for _, id := range storeIDs {
+		w.apply(state.Command{SetNodes: []model.Node{{ID: id, Roles: model.Store}}})
 	}
-	require.True(t, waitsAt(time.Minute))
-	var broken error
-	if !waitsAt(time.Hour) {
-		broken = errors.New("the erasure ends, though nobody has removed the store")
+	erasureWaitsFor := func() string { return new(Erasure).stillOnDisk(w, w.Summary(), &Archiving{}, noVitals) }
+	lossWaitsFor := func() error { return (&Leader{State: w.Machine, Vitals: noVitals}).unheard(w.Summary()) }
+
+	for _, elapsed := range []time.Duration{time.Minute, time.Hour, 70 * time.Hour} {
+		w.apply(state.Command{Tick: &state.Tick{Elapsed: elapsed, Retention: 72 * time.Hour}})
+		require.Contains(t, erasureWaitsFor(), silent.Addr)
+		require.ErrorContains(t, lossWaitsFor(), silent.Addr)
 	}
-	testkit.OpenBug(t, "Q44", broken)
+	w.apply(state.Command{Tick: &state.Tick{Elapsed: time.Hour, Retention: 72 * time.Hour, Trim: segmentEvents}})
+	require.NoError(t, lossWaitsFor(), "all that it can have has expired")
+	require.Contains(t, erasureWaitsFor(), silent.Addr, "its disk still has the bytes")
+	w.apply(state.Command{RemoveNode: &state.RemoveNode{ID: silent.ID}})
+	require.NotContains(t, erasureWaitsFor(), silent.Addr)
 }

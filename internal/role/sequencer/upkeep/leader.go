@@ -149,8 +149,8 @@ func (l *Leader) Status() (status control.WindowStatus) {
 		status.Problems = []string{warning}
 	}
 	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
-	if addr := absentStore(summary); addr != "" {
-		status.Problems = append(status.Problems, "the store "+addr+" has yet to return since the restore")
+	for _, store := range summary.Awaited {
+		status.Problems = append(status.Problems, "the store "+store.Addr+" has yet to return since the restore: "+store.Advice())
 	}
 	if damage := l.plans.damageProblem(l.State); damage != "" {
 		status.Problems = append(status.Problems, damage)

@@ -82,7 +82,9 @@ func (l *Leader) GiveUp(context.Context, *control.None) (*model.SeqRange, error)
 	l.mu.Lock()
 	lost := l.losses.stoppedAt(l.State, l.Now())
 	l.mu.Unlock()
-	if lost.Last == 0 {
+	if absent := absentStores(l.State.Summary()); lost.Last == 0 && len(absent) > 0 {
+		return nil, fmt.Errorf("%w: no event counts as lost while the store %s has yet to return since the restore: %s", control.ErrUnsafe, absent[0].Addr, absent[0].Advice())
+	} else if lost.Last == 0 {
 		return nil, fmt.Errorf("%w: no store reports events that are lost from every store; if one that has them is down for good, run cluster drain on it first", control.ErrUnsafe)
 	}
 	if l.State.Summary().View.Reached(model.Version5) {

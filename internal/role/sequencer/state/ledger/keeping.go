@@ -17,8 +17,6 @@ type UnknownIDs struct {
 	// Redactions were made before those files were begun, so they hold nothing that those cover.
 	// The erasure of any later one ends their keeping, also on a store that turns up after it.
 	Redactions uint64 `cbor:",omitempty"`
-	// Stores are those that a restore forgot, which may have any file.
-	Stores []model.Node `cbor:",omitempty"`
 }
 
 // Has reports whether an id is one of them.

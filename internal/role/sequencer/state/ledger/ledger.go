@@ -92,6 +92,8 @@ type Totals struct {
 	Strides         *int64               `cbor:",omitempty"` // how far jumps land above the clock; nil before the first of Version5
 	ClusterVersion  model.ClusterVersion `cbor:",omitempty"`
 	Unknown         []UnknownIDs         `cbor:",omitempty"` // by Since
+	Awaited         model.AwaitedStores  `cbor:",omitempty"`
+	RestoredHead    model.Seq            `cbor:",omitempty"` // Head at the last restore
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	Rivalled        bool                 `cbor:",omitempty"` // another history has shared the archive since the last erasure
 	ShortenedUntil  time.Duration        `cbor:",omitempty"` // the log time until which a longer retention, that was in force, would keep expired events

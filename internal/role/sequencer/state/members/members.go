@@ -34,7 +34,7 @@ type Row struct {
 	Replaced bool `cbor:",omitempty"`
 }
 
-// RemoveNode drops a member. Unless ForGood is set, it may join again.
+// RemoveNode drops a member, or an awaited store. Only a member that is dropped ForGood may not join again.
 type RemoveNode struct {
 	ID      model.NodeID
 	ForGood bool
@@ -83,6 +83,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 		if n == nil {
 			n = &Row{Voted: m.Reached(model.Version5) && m.succeedsVoter(&node)}
 			m.nodes[node.ID], joined = n, append(joined, node)
+			m.welcome(&node)
 		}
 		if !node.Down && (n.Down || n.Addr != node.Addr) { // it has returned
 			n.Replaced = false
@@ -126,6 +127,7 @@ func (m *Machine) possibleSyncCopies() int {
 func (m *Machine) Remove(r *RemoveNode) {
 	n := m.nodes[r.ID]
 	if n == nil {
+		m.stopAwaiting(func(s model.AwaitedStore) bool { return s.ID == r.ID })
 		return
 	}
 	m.endSession(n)
@@ -152,7 +154,8 @@ func (m *Machine) Disband(stores []model.Node) {
 		}
 		m.Remove(&RemoveNode{ID: id})
 	}
-	m.storage.DisownAtRestore(stores, open)
+	m.await(stores)
+	m.storage.DisownAtRestore(open)
 	m.Totals.SyncCopies = m.possibleSyncCopies()
 }
 

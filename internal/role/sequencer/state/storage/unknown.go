@@ -30,12 +30,12 @@ func (m *Machine) disown(ids ledger.UnknownIDs) {
 	m.Totals.Unknown = unknown
 }
 
-// DisownAtRestore notes the stores that are forgotten, and the extents to which the history that is lost may have gone on writing.
-func (m *Machine) DisownAtRestore(stores []model.Node, open []model.ExtentID) {
+// DisownAtRestore notes the extents to which the history that is lost may have gone on writing.
+func (m *Machine) DisownAtRestore(open []model.ExtentID) {
 	for _, id := range open {
 		m.disown(ledger.UnknownIDs{After: id - 1, Last: id})
 	}
-	m.disown(ledger.UnknownIDs{After: m.Totals.LastExtent, Last: m.Totals.LastExtent, Stores: stores})
+	m.disown(ledger.UnknownIDs{After: m.Totals.LastExtent, Last: m.Totals.LastExtent})
 }
 
 // expireUnknown lets go of the files whose events would have expired in any history.
