@@ -297,7 +297,7 @@ func (n *nemesis) changeVoters(*server) bool {
 func (n *nemesis) handOver(s *server) bool {
 	leads := s.sequencer.Core.Leading() != 0
 	if leads {
-		s.process.after(0, func() { _, _ = s.sequencer.Core.HandOver() })
+		s.process.after(0, func() { _, _ = s.sequencer.Core.HandOver("a test") })
 	}
 	return leads
 }

@@ -107,7 +107,7 @@ func (p *planner) watchNodes(view *model.View, contacts map[model.NodeID]plan.Co
 		w.tracef("%d sets nodes: %+v", p.node, changed)
 		p.commit("nodes", state.Command{SetNodes: changed}, func() { w.oracle.noteVerdicts(changed) })
 	} else if self, _ := view.Node(p.node); self.Relieved.Has(model.Sequencer) {
-		_, _ = p.Core.HandOver()
+		_, _ = p.Core.HandOver("a test")
 	}
 }
 

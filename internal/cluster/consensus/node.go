@@ -36,6 +36,9 @@ var (
 	ErrStopped = errors.New("the sequencer has stopped")
 )
 
+// heldUpAfter is a pause after which the other voters are about to elect another leader.
+const heldUpAfter = 200 * time.Millisecond
+
 // Config describes a node.
 type Config struct {
 	core.Config
@@ -133,7 +136,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) loop(ctx context.Context) {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	for {
+	for ran := time.Now(); ; {
 		n.dispatch(n.core.Output())
 		ticked := false
 		select {
@@ -144,6 +147,10 @@ func (n *Node) loop(ctx context.Context) {
 		case <-n.events.Ready:
 		case <-n.proposals.Ready:
 		}
+		if held := time.Since(ran); held >= heldUpAfter && n.term != nil && len(n.status.Load().Voters) > 1 {
+			n.log.Warn("the leader's process was held up, which can cost it the lead", "for", held.Round(time.Millisecond))
+		}
+		ran = time.Now()
 		for _, event := range n.events.Take() {
 			event()
 		}

@@ -31,7 +31,7 @@ func TestProposalsApplyInOrderAndOutliveAPowerCut(t *testing.T) {
 	}
 	require.NoError(t, last.Wait(t.Context()))
 	require.NoError(t, term.Barrier(t.Context()))
-	require.NoError(t, term.HandOver(t.Context()))
+	require.NoError(t, term.HandOver(t.Context(), "a test"))
 	require.IsIncreasing(t, indexes)
 
 	g[0].stop()
@@ -105,7 +105,7 @@ func TestHandOver(t *testing.T) {
 	g.commit("a")
 	g.hold("a")
 	leader, term := g.leader()
-	require.Eventually(t, func() bool { return term.HandOver(t.Context()) == nil }, patience, poll)
+	require.Eventually(t, func() bool { return term.HandOver(t.Context(), "a test") == nil }, patience, poll)
 	<-term.Context().Done()
 	g.except(leader).commit("b")
 	g.hold("a", "b")
@@ -201,7 +201,7 @@ func TestASnapshotOutlastsItsSendersLead(t *testing.T) {
 			require.Eventually(t, func() bool {
 				leader, term := others.leader()
 				if leader == sender.Load() {
-					_ = term.HandOverTo(t.Context(), others.except(leader)[0].ID) // the next try repeats it
+					_ = term.HandOverTo(t.Context(), others.except(leader)[0].ID, "a test") // the next try repeats it
 					return false
 				}
 				return sender.Load() != nil && behind.node.Status().Term == term.Number() && (!stalls || sent.Load() > 1)

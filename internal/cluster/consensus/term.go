@@ -108,13 +108,13 @@ func (t *Term) Reconfigure(ctx context.Context, want []Member) (done bool, err e
 }
 
 // HandOver returns once leadership has gone to another voter, or fails at once
-// if none is fit to take it. For the only voter it does nothing.
-func (t *Term) HandOver(ctx context.Context) error { return t.HandOverTo(ctx, 0) }
+// if none is fit to take it. For the only voter it does nothing. The reason is logged.
+func (t *Term) HandOver(ctx context.Context, why string) error { return t.HandOverTo(ctx, 0, why) }
 
 // HandOverTo is HandOver to one voter or, with 0, to any.
-func (t *Term) HandOverTo(ctx context.Context, successor model.NodeID) error {
+func (t *Term) HandOverTo(ctx context.Context, successor model.NodeID, why string) error {
 	for {
-		if done, err := ask(ctx, t.node, func() (bool, error) { return t.node.core.HandOverTo(successor) }); done || err != nil {
+		if done, err := ask(ctx, t.node, func() (bool, error) { return t.node.core.HandOverTo(successor, why) }); done || err != nil {
 			return err
 		}
 		time.Sleep(core.TickInterval / 4)

@@ -154,7 +154,6 @@ func (g *gate) handOverIfReachedBy(voter string) {
 	defer cancel()
 	_, err := probeDirectory.Call(ctx, g.o.Net, voter, &control.None{})
 	if err == nil && wait.Sleep(ctx, lastChance) && read(g, (*fence.Fence).CutOff) {
-		g.o.Log.Warn("handing over: another voter reaches the directory", "voter", voter)
-		_ = g.o.term.HandOver(ctx) // if it fails, the next probe asks again
+		_ = g.o.term.HandOver(ctx, "another voter reaches the directory") // if it fails, the next probe asks again
 	}
 }

@@ -140,7 +140,7 @@ func (s *Service) Run(ctx context.Context) error {
 // HandOver passes leadership to another voter, if this node has it.
 func (s *Service) HandOver(ctx context.Context) error {
 	if o := s.leadership.Load(); o != nil {
-		return o.term.HandOver(ctx)
+		return o.term.HandOver(ctx, "this node is stopping")
 	}
 	return nil
 }

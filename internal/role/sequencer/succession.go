@@ -24,10 +24,9 @@ const (
 )
 
 func (o *leadership) giveWay(to model.NodeID, why string) {
-	o.Log.Warn("handing over: another voter "+why, "voter", to)
 	ctx, cancel := context.WithTimeout(o.ctx, plan.DownAfter)
 	defer cancel()
-	_ = o.term.HandOverTo(ctx, to) // the next look tries again
+	_ = o.term.HandOverTo(ctx, to, "another voter "+why) // the next look tries again
 }
 
 // compareHearing looks at what the nodes hear, of hosts and of each other.

@@ -22,6 +22,8 @@ const (
 	heartbeatTicks = 2
 	leaseTicks     = 10 // a follower backs no other candidate for this long after it hears its leader
 	electionTicks  = 12 // the least silence before a campaign
+	hiccupTicks    = 6  // a leader's silence that shows a longer one may be mere load
+	waryTicks      = 25 // the least silence before a campaign, for forgetTicks after a hiccup
 	turnTicks      = 4  // between one voter's campaign and the next one's
 	quorumTicks    = 15 // a leader steps down after a span this long without a quorum
 	stallTicks     = 50 // a write that takes this long is a stalled disk

@@ -216,7 +216,7 @@ func TestADroppedProposalEndsTheTerm(t *testing.T) {
 	propose := func() {
 		b.Propose(3, &Proposal{Data: []byte("x"), Done: func(err error) { outcomes = append(outcomes, err) }})
 	}
-	_, err := b.HandOver()
+	_, err := b.HandOver("a test")
 	require.NoError(t, err)
 	propose()
 	for range quorumTicks + 1 { // the hand-over comes to nothing

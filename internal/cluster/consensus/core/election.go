@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,8 @@ type election struct {
 	failures   int // candidacies since the last leader; each doubles the next one's time
 	writing    int // ticks that this candidacy has spent on its own vote
 	restUntil  int // the node gave its leadership away, and does not want it back
+	waryUntil  int
+	complained int // leaseEnds at the last silence that was logged
 }
 
 // restartTimer gives each voter but the last leader a turn of its own, since two
@@ -33,6 +36,17 @@ func (c *Core) restartTimer(least int) {
 	c.election.campaignAt = c.now + least + turn*turnTicks + c.rand.IntN(2)
 }
 
+// silence is how long ago this node last heard another lead.
+func (c *Core) silence() int { return c.now - (c.election.leaseEnds - leaseTicks) }
+
+// patience is longer once a leader has fallen silent, whoever led next. Load that holds up one would hold up its successor too.
+func (c *Core) patience() int {
+	if c.now < c.election.waryUntil {
+		return waryTicks
+	}
+	return electionTicks
+}
+
 // noteActivity restarts the timer if m came from the leader or won this node's vote.
 func (c *Core) noteActivity(m *pb.Message) {
 	status := c.raft.BasicStatus()
@@ -41,9 +55,12 @@ func (c *Core) noteActivity(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
+		if c.election.lastLeader != 0 && c.silence() >= hiccupTicks {
+			c.election.waryUntil = c.now + forgetTicks
+		}
 		c.election.lastLeader, c.election.leaseEnds = model.NodeID(m.GetFrom()), c.now+leaseTicks
 		c.election.failures, c.election.writing = 0, 0
-		c.restartTimer(electionTicks)
+		c.restartTimer(c.patience())
 	case pb.MsgVote:
 		if status.GetVote() == m.GetFrom() {
 			c.restartTimer(electionTicks)
@@ -58,7 +75,9 @@ func (c *Core) noteActivity(m *pb.Message) {
 func (c *Core) tickElection() {
 	status := c.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
-		c.raft.Tick()
+		if c.raft.Tick(); c.raft.BasicStatus().RaftState != raft.StateLeader {
+			c.Log.Warn("giving up the lead: most voters do not answer")
+		}
 		c.election.lastLeader, c.election.failures = c.Self.ID, 0
 		c.restartTimer(electionTicks)
 		return
@@ -79,6 +98,10 @@ func (c *Core) tickElection() {
 	if c.now >= c.election.campaignAt && c.able() {
 		if status.RaftState == raft.StateCandidate { // the others' disks may be slow
 			c.election.failures = min(c.election.failures+1, maxDoublings)
+		}
+		if o := &c.election; o.lastLeader != c.Self.ID && o.complained != o.leaseEnds {
+			o.complained = o.leaseEnds
+			c.Log.Info("standing for election: the leader is silent", "leader", o.lastLeader, "for", time.Duration(c.silence())*TickInterval)
 		}
 		c.election.writing = 0
 		c.restartTimer(electionTicks)

@@ -162,15 +162,15 @@ func (c *Core) tickLeadership() {
 	case c.raft.BasicStatus().LeadTransferee != raft.None:
 		c.hurrySuccessor()
 	case c.stalled() && isQuorum(c.membership.Voters, c.healthy):
-		c.Log.Warn("the log's disk has stalled; handing over leadership")
-		c.transfer(c.membership.Voters)
+		c.transfer(c.membership.Voters, "the log's disk has stalled")
 	// An entry that is slow to apply is so everywhere, and by now the others have said that they are unfit.
-	case c.applyStall() >= 2*stallTicks && c.transfer(c.membership.Voters):
-		c.Log.Warn("the state takes no more entries; handing over leadership")
+	case c.applyStall() >= 2*stallTicks && c.transfer(c.membership.Voters, "the state takes no more entries"):
 	case o.closed && c.now < c.election.restUntil:
 		// The hand-over has failed, perhaps on a bad link. Standing again would only repeat it.
+		c.Log.Warn("giving up the lead: the hand-over has failed")
 		c.raiseTerm(o.term + 1)
 	case o.closed && c.state.Commit == c.last.Index:
+		c.Log.Info("starting a new term: an entry was dropped")
 		c.renewTerm()
 	}
 }
@@ -193,15 +193,15 @@ var ErrNoSuccessor = errors.New("no other voter is fit to take over as leader")
 
 // HandOver moves leadership to another voter, and has the node stand last
 // for a while. Call it until it is done. The only voter is done at once.
-func (c *Core) HandOver() (done bool, err error) { return c.HandOverTo(0) }
+func (c *Core) HandOver(why string) (done bool, err error) { return c.HandOverTo(0, why) }
 
 // HandOverTo is HandOver to one voter or, with 0, to any.
-func (c *Core) HandOverTo(successor model.NodeID) (done bool, err error) {
+func (c *Core) HandOverTo(successor model.NodeID, why string) (done bool, err error) {
 	c.followLeadership()
 	if c.leadership.term == 0 || c.membership.soleVoter(c.Self.ID) {
 		return true, nil
 	}
-	if !c.transfer(slices.DeleteFunc(slices.Clone(c.membership.Voters), func(m Member) bool { return successor != 0 && m.ID != successor })) {
+	if !c.transfer(slices.DeleteFunc(slices.Clone(c.membership.Voters), func(m Member) bool { return successor != 0 && m.ID != successor }), why) {
 		return false, ErrNoSuccessor
 	}
 	c.election.restUntil = c.now + restTicks
@@ -209,7 +209,7 @@ func (c *Core) HandOverTo(successor model.NodeID) (done bool, err error) {
 }
 
 // transfer starts to hand over to the healthy candidate with the longest log.
-func (c *Core) transfer(candidates []Member) bool {
+func (c *Core) transfer(candidates []Member, why string) bool {
 	if c.raft.BasicStatus().LeadTransferee != raft.None {
 		return true
 	}
@@ -221,6 +221,7 @@ func (c *Core) transfer(candidates []Member) bool {
 		}
 	}
 	if best != 0 {
+		c.Log.Warn("handing over the lead", "to", best, "cause", why)
 		c.raft.TransferLeader(uint64(best))
 	}
 	return best != 0

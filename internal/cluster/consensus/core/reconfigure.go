@@ -32,7 +32,7 @@ func (c *Core) Reconfigure(term uint64, want []Member) (done bool, err error) {
 		return false, nil
 	}
 	if len(m.Learners) == 0 && len(m.Voters) == len(want)+1 && !has(want, c.Self.ID) && isQuorum(want, c.healthy) {
-		c.transfer(want)
+		c.transfer(want, "this node is to vote no more")
 	}
 	return len(m.Learners) == 0 && len(m.Voters) == len(want) && c.settled(), nil
 }

@@ -1,0 +1,74 @@
+package core
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// follow plays a leader that is heard at every tick.
+func (b *bench) follow(leader model.NodeID, term uint64, ticks int) {
+	for range ticks {
+		b.wait(1)
+		b.hear(leader, message(pb.MsgHeartbeat, leader, term, Position{}))
+	}
+}
+
+// V1.
+func TestALeaderThatLoadHoldsUpIsNotReplacedAgainAndAgain(t *testing.T) {
+	const heldUp = 20 // ticks
+	follower := func() *bench {
+		three := voters(1, 2, 3)
+		b := start(t, three)
+		b.answer(2, 2, Position{2, 2}, three)
+		b.answer(3, 2, Position{2, 2}, three)
+		b.follow(2, 3, 5)
+		return b
+	}
+	b := follower()
+	require.True(t, includes(b.wait(heldUp), pb.MsgPreVote), "the first silence may be a death")
+	for range 10 {
+		b.follow(3, 4, 600)
+		require.False(t, includes(b.wait(heldUp), pb.MsgPreVote), "the successor has the same load")
+	}
+	b.follow(3, 4, 1)
+	require.True(t, includes(b.wait(30), pb.MsgPreVote), "a death is noticed as soon as any node's is")
+	b.follow(3, 4, forgetTicks+2)
+	require.True(t, includes(b.wait(heldUp), pb.MsgPreVote), "after a calm minute")
+
+	b = follower()
+	b.wait(electionTicks - 2)
+	b.follow(2, 3, 600)
+	require.False(t, includes(b.wait(heldUp), pb.MsgPreVote), "a shorter silence has given warning")
+
+	b = elect(t, voters(1, 2, 3))
+	b.wait(1)
+	b.follow(2, 4, 600)
+	require.False(t, includes(b.wait(heldUp), pb.MsgPreVote), "a leader that was replaced has not noticed its own silence")
+}
+
+// V1.
+func TestEachChangeOfLeaderLogsItsCause(t *testing.T) {
+	var log strings.Builder
+	b := elect(t, voters(1, 2, 3))
+	b.Log = slog.New(slog.NewTextHandler(&log, nil))
+	b.acknowledge(2, 3, Testimony{})
+	for range 2 {
+		_, err := b.HandOver("it is tired")
+		require.NoError(t, err)
+	}
+	require.Equal(t, 1, strings.Count(log.String(), "it is tired"))
+	b.follow(2, 4, 1)
+	b.wait(restTicks)
+	require.Equal(t, 1, strings.Count(log.String(), "the leader is silent"))
+
+	b = elect(t, voters(1, 2, 3))
+	b.Log = slog.New(slog.NewTextHandler(&log, nil))
+	b.wait(2 * quorumTicks)
+	require.Contains(t, log.String(), "most voters do not answer")
+}
