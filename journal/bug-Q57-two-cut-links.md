@@ -9,6 +9,6 @@
 **Fix.** It also gives way to a voter that hears more nodes if late links leave every reader too few stores.
 That alone failed the case: the third node stayed demoted for its link to the former leader. Only a link to a store or the present leader now keeps a node demoted, and none does while every reader is stranded.
 
-**Cost.** The feed stood for 7 s in the case, most of it the demoted node's rest. If no voter hears more, the feed stands until a link is mended, and health does not name that cause.
+**Cost.** The feed stood for 7 s in the case, most of it the demoted node's rest. If no voter hears more, the feed stands until a link is mended, and [health says why](bug-V2-health-of-stranded-readers.md).
 
 **Test.** `TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther` (plan).

@@ -38,6 +38,10 @@ func (n *Node) Health() (warning string, err error) {
 		return "", n.whyNoVote()
 	case self.Relieved != 0 && (n.edge == nil || self.Relieved.Has(model.Edge)):
 		return "", fmt.Errorf("the node is degraded, so others do its work until it keeps up again: %s", self.Degraded)
+	case slices.Contains(beatReply.Unstored, self.ID):
+		return "", errors.New("this node's hosts are not relayed, because too few stores take its events: mend its links to them, or their disks")
+	case len(beatReply.Unstored) > 0:
+		warning = fmt.Sprintf("the hosts of %d of the nodes are not relayed, because too few stores take their events: mend the links to the stores, or their disks", len(beatReply.Unstored))
 	case beatReply.RetentionWarning != "" && !beatReply.Halted && !view.LacksStores():
 		warning = beatReply.RetentionWarning
 	case beatReply.Halted:

@@ -79,6 +79,9 @@ func (e Evidence) judgeHost() verdict {
 	case e.View.LacksStores():
 		return verdict{stopped, "The whole feed has stopped, because too few stores are up and have room on their disks.",
 			"Events flow again, with none lost, once there is room: see `driftwood cluster status`."}
+	case slices.Contains(e.HeartbeatReply.Unstored, h.Node):
+		return verdict{stopped, name + " is not relayed, because too few stores take the events of the node that reads it.",
+			"Events flow again, with none lost, once its links to the stores or their disks are mended."}
 	case h.Node == 0:
 		return verdict{stopped, "No node reads " + name + " yet.", "The leader gives it to an ingest node as soon as one can take it: see `driftwood cluster status`."}
 	case !h.Report.Connected:

@@ -53,6 +53,8 @@ type Vitals struct {
 	// IngestCleared is how many redactions cover nothing that an ingest node has yet to store.
 	IngestCleared uint64 `cbor:",omitempty"`
 	Progress      Progress
+	// Unstored is set while an ingest node's events have long been waiting for the stores.
+	Unstored bool `cbor:",omitempty"`
 	// Throttle is set while an ingest node holds hosts back because of load.
 	Throttle model.Throttle `cbor:",omitempty"`
 }
@@ -90,6 +92,8 @@ type HeartbeatReply struct {
 	// NoHosts is set while no host is connected, and OfflineHosts with it if some should be.
 	NoHosts      bool
 	OfflineHosts bool `cbor:",omitempty"`
+	// Unstored are the nodes that keep their hosts, though too few stores take their events.
+	Unstored []model.NodeID `cbor:",omitempty"`
 	// Witnesses are a few hosts that nodes hear just now.
 	Witnesses []string `cbor:",omitempty"`
 	// DiskShare is what each host may write.

@@ -17,6 +17,8 @@ import (
 
 const (
 	intakeLooks = 10
+	// unstoredAfter outlasts the demotion of a node whose hosts another could carry.
+	unstoredAfter = 5 * time.Second
 	// leastPause between two looks shows that this process has not been running.
 	leastPause = 5 * time.Second
 	// A host counts as heard just now for heardLooks after a frame.
@@ -31,6 +33,8 @@ const (
 type gauges struct {
 	frames, bytes atomic.Int64           // from all hosts, since the last look
 	heard         atomic.Pointer[string] // a host that sent a frame lately
+
+	storing atomic.Pointer[time.Time] // since when the next batch has waited for the stores
 
 	mu     sync.Mutex
 	reach  stream.Reach
@@ -69,6 +73,12 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	if host := g.heard.Load(); host != nil && g.lively > 0 {
 		progress.Heard = *host
 	}
+}
+
+// Unstored reports that this node's events have long been waiting for the stores.
+func (in *Ingest) Unstored() bool {
+	since := in.gauges.storing.Load()
+	return since != nil && time.Since(*since) >= unstoredAfter
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {

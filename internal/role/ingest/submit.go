@@ -170,7 +170,9 @@ func (s *submitter) transmit(ctx context.Context, pipe *rpc.Pipe[model.Batch, mo
 			continue
 		}
 		var err error
-		if sub.message.Location, err = sub.pending.Wait(ctx); err != nil {
+		s.gauges.storing.Store(new(time.Now()))
+		sub.message.Location, err = sub.pending.Wait(ctx)
+		if s.gauges.storing.Store(nil); err != nil {
 			return
 		}
 		if pipe.Send(sub.aged()) != nil {

@@ -38,6 +38,7 @@ type leadership struct {
 	noHosts       atomic.Bool
 	offlineHosts  atomic.Bool
 	witnesses     atomic.Pointer[[]string]
+	unstored      atomic.Pointer[[]model.NodeID]
 	lookupProblem atomic.Pointer[string]
 	recentStatus  recentStatus
 	archive       atomic.Pointer[model.ArchiveStatus]
@@ -67,6 +68,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 	_ = o.measurePressure() // it never fails, and no heartbeat reply may go out without it
 	_ = o.watchArchive()    // likewise
 	o.witnesses.Store(new([]string))
+	o.unstored.Store(new([]model.NodeID))
 	s.Log.Info("leading", "term", term.Number())
 	s.leadership.Store(o)
 

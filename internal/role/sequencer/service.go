@@ -183,7 +183,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Time = o.now()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
-		beatReply.Witnesses = *o.witnesses.Load()
+		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()
 		beatReply.RetentionWarning, beatReply.Shortened = retentionWarning(summary), summary.Now < summary.ShortenedUntil
 		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()

@@ -35,6 +35,7 @@ func (o *leadership) compareHearing() func() error {
 	return func() error {
 		contacts, _ := o.contacts.All(time.Now())
 		o.witnesses.Store(new(plan.Witnesses(contacts)))
+		o.unstored.Store(new(plan.Unstored(o.state.Summary().View, contacts)))
 		if better := plan.BetterPlaced(o.state.Summary().View, contacts, o.Self.ID, o.judge.Stranded()); better == 0 {
 			content = time.Now()
 		} else if time.Since(content) > betterFor {

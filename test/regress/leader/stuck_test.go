@@ -106,6 +106,31 @@ func TestHostsLeaveANodeThatCannotReachTheStores(t *testing.T) {
 	w.requireFlow(other)
 }
 
+// V2.
+func TestHealthSaysThatNoReaderReachesEnoughStores(t *testing.T) {
+	w := newWorld(t, []string{"sequencer", "ingest,store,edge", "store"})
+	reader := w.nodes[1]
+	w.addAuthors(2)
+	w.keepPosting()
+	w.requireFlow(reader)
+	w.cut(reader.addr, w.nodes[2].addr)
+	awaitMessage := func(n *node, status string) {
+		harness.Await(t, func() error {
+			var health struct{ Status, Message string }
+			err := harness.Call(t, n.URL, "", "_health", nil, &health)
+			if said := fmt.Sprint(health, err); !strings.Contains(said, status) || !strings.Contains(said, "too few stores take") {
+				return fmt.Errorf("its health is %s", said)
+			}
+			return nil
+		})
+	}
+	awaitMessage(reader, "503")
+	awaitMessage(w.nodes[0], "warning")
+	w.mend()
+	w.awaitHealth(w.nodes...)
+	w.requireFlow(reader)
+}
+
 // S4.
 func TestAHostThatOneNodeCannotReachGoesToAnother(t *testing.T) {
 	w := newWorld(t, alike(3))

@@ -123,6 +123,16 @@ func Ailing(contacts map[model.NodeID]Contact, patience time.Duration) (ailing [
 	return ailing
 }
 
+// Unstored returns the readers of hosts whose events wait for stores that are up and have room.
+func Unstored(view *model.View, contacts map[model.NodeID]Contact) (readers []model.NodeID) {
+	for _, n := range view.Nodes {
+		if n.Takes(model.Ingest) && contacts[n.ID].Vitals.Unstored && !view.LacksStores() {
+			readers = append(readers, n.ID)
+		}
+	}
+	return readers
+}
+
 // PassedOver is the spares that did not answer when they were to be seated. The zero value is ready.
 type PassedOver struct{ ids, deaf []model.NodeID }
 
