@@ -19,9 +19,7 @@ The first fix took that cursor on the second version, always. A model-run review
 
 **What stays open.** After a commit of several ops, or a batch, the two consumers send the same request, and one must be refused or the other skipped. The relay refuses, as afaf386 did. Only other times for ops could end that, and those of stored events must not change. `TestAConsumerResumesAtTheLastOfSeveralOpsThatHaveExpired` (regress/edge) is expected to fail.
 
-**K75** stays open. An error cannot be put into a connection that takes no bytes, so one that stalls for 10 minutes is cut. Nor can it go into the middle of a frame, whose rest is gone if it expires while the memory for such rests is used up. Such a consumer's next connection gets every event after its cursor, or `OutdatedCursor`. `TestAConsumerInsideALargeMessageThatExpiresGetsItsError` (role/edge) is expected to fail.
-
-No code was tried for that. Keeping the rests on disk only raises a bound that strangers can fill. Waiting for the memory before a large message lets those who stall hold up everybody. Sending it in fragments would allow the close frame, though not the error's message, and is left to try.
+A consumer within a large message that expires is [K75](bug-K75-cut-within-a-large-message.md).
 
 Jetstream's Go client ignores `Progress`, which the relay cannot change.
 

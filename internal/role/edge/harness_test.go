@@ -129,7 +129,21 @@ func (e *testEdge) connect(tb testing.TB, query string, cursor model.Seq) *clien
 	return &client{tb: tb, log: e.log, conn: conn, input: buffered, cursor: cursor}
 }
 
+// frame joins the fragments of a message, but returns a control frame that comes among them.
 func (c *client) frame() ws.Frame {
+	frame := c.fragment()
+	for !frame.Header.Fin {
+		next := c.fragment()
+		if next.Header.OpCode.IsControl() {
+			return next
+		}
+		require.Equal(c.tb, ws.Header{Fin: next.Header.Fin, OpCode: ws.OpContinuation, Length: next.Header.Length}, next.Header)
+		frame.Header.Fin, frame.Payload = next.Header.Fin, append(frame.Payload, next.Payload...)
+	}
+	return frame
+}
+
+func (c *client) fragment() ws.Frame {
 	require.NoError(c.tb, c.conn.SetReadDeadline(time.Now().Add(deadline)))
 	header, err := ws.ReadHeader(c.input)
 	require.NoError(c.tb, err, "after seq %d", c.cursor)

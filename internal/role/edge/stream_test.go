@@ -2,8 +2,6 @@ package edge
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -14,7 +12,6 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestLiveAndReplayGiveTheSameBytes(t *testing.T) {
@@ -182,25 +179,24 @@ func TestLargeMessagesArriveWholeWhenNoBlockMayBePinned(t *testing.T) {
 	})
 }
 
+// K75.
 func TestAConsumerInsideALargeMessageThatExpiresGetsItsError(t *testing.T) {
-	t.Parallel()
-	e := startLone(t, smallCache, func(s *setup) { s.PinnedBytes = 1 })
-	e.log.add(30, 2, 1_000_000)
-	c := e.connect(t, "cursor=0", 0)
-	e.awaitStall(t, 1, 200*time.Millisecond)
-	e.log.trim(56)
-	require.Eventually(t, func() bool { return e.streams.Trimmed.Load() == 56 }, deadline, poll)
-	e.cache.Tend(time.Now().Add(time.Hour), 1, 56) // its block has long left the memory
-	require.NoError(t, c.conn.SetReadDeadline(time.Now().Add(deadline)))
-	var cut error
-	for header := (ws.Header{}); cut == nil && header.OpCode != ws.OpClose; {
-		if header, cut = ws.ReadHeader(c.input); cut == nil {
-			_, cut = io.CopyN(io.Discard, c.input, header.Length)
+	eachTransport(t, func(t *testing.T, transport func(*setup)) {
+		e := startLone(t, transport, smallCache, func(s *setup) { s.PinnedBytes = 1 })
+		e.log.add(30, 2, 1_000_000)
+		c := e.connect(t, "cursor=0", 0)
+		e.awaitStall(t, 1, 200*time.Millisecond)
+		e.log.trim(56)
+		require.Eventually(t, func() bool { return e.streams.Trimmed.Load() == 56 }, deadline, poll)
+		e.cache.Tend(time.Now().Add(time.Hour), 1, 56) // its block has long left the memory
+		last := c.frame()
+		for last.Header.OpCode != ws.OpClose {
+			last = c.frame()
 		}
-	}
-	require.NotErrorIs(t, cut, os.ErrDeadlineExceeded)
-	e.connect(t, "cursor=1", 60).expectError("OutdatedCursor")
-	testkit.OpenBug(t, "K75", cut)
+		code, reason := ws.ParseCloseFrameData(last.Payload)
+		require.Equal(t, "1008 ConsumerTooSlow", fmt.Sprint(code, " ", reason))
+		e.connect(t, "cursor=1", 60).expectError("OutdatedCursor")
+	})
 }
 
 func TestPingsAreAnsweredDuringAReplay(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 // maxRuns is the most buffers that one writev takes.
 const maxRuns = 1024
 
+// LargeMessage is the size above which a waiting connection has no room for a copy of its own.
+const LargeMessage = 64 << 10
+
 // Batch is the messages of one write to one consumer. It refers to blocks and
 // copies nothing. It is reused, and is not safe for concurrent use.
 type Batch struct {
@@ -22,6 +25,10 @@ type Batch struct {
 	Full bool
 	// Wanted is its bytes, and Passed those of the frames that it covers, as if they were compressed alike.
 	Wanted, Passed float64
+
+	// Pins is the most memory that any of its large messages keeps alive, and Small the bytes before the first of those.
+	Pins  int64
+	Small int
 
 	whole   Progress
 	runs    []run
@@ -103,6 +110,11 @@ func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
 			b.Full = true
 			return false
 		}
+		if size > LargeMessage {
+			b.Pins = max(b.Pins, block.Size())
+		} else if b.Pins == 0 {
+			b.Small += size
+		}
 		b.take(block, i)
 		p.Events++
 		p.Bytes += size
@@ -152,6 +164,19 @@ func (b *Batch) Buffers() [][]byte {
 	return b.buffers
 }
 
+// SmallBuffers is Buffers up to the first large message.
+func (b *Batch) SmallBuffers() [][]byte {
+	buffers, left := b.Buffers(), b.Small
+	for i, buffer := range buffers {
+		if left == 0 {
+			return buffers[:i]
+		}
+		buffers[i] = buffer[:min(left, len(buffer))]
+		left -= len(buffers[i])
+	}
+	return buffers
+}
+
 // Cut ends the batch with the message in which a write of n bytes stopped. The
 // progress holds once the tail has been written too.
 func (b *Batch) Cut(n int) (Progress, Tail) {
@@ -176,32 +201,33 @@ func (b *Batch) Cut(n int) (Progress, Tail) {
 // Tail is the part of a message that a write did not take.
 type Tail struct {
 	Data []byte
-	Pins int64 // how much memory a reference to Data keeps alive
 
 	// These find the message again, once Data has been let go of.
 	Start    Position
 	Length   int // of the whole message
 	Deflated bool
+	BlockID  uint64
 }
 
 func (b *Block) tail(i, size int) Tail {
 	const deflatedBit = 0x40
 	message := b.Data[b.offset(i):b.offset(i+1)]
 	return Tail{
-		Data: message[len(message)-size:], Pins: b.Size(),
+		Data: message[len(message)-size:], BlockID: b.ID,
 		Start: b.positionOf(i), Length: len(message), Deflated: message[0]&deflatedBit != 0,
 	}
 }
 
-var errChanged = errors.New("the message has changed since it was begun")
+// ErrChanged means that a message cannot be ended as it was begun.
+var ErrChanged = errors.New("the message has changed since it was begun")
 
-// Tail returns the last bytes of a message of which another block gave a tail.
-func (b *Block) Tail(lost Tail, size int) (Tail, error) {
+// Tail returns all of a message of which another block gave a tail.
+func (b *Block) Tail(lost Tail) (Tail, error) {
 	i := b.indexOf(lost.Start)
 	if i >= len(b.Events) || b.offset(i+1)-b.offset(i) != lost.Length {
-		return Tail{}, errChanged
+		return Tail{}, ErrChanged
 	}
-	return b.tail(i, size), nil
+	return b.tail(i, lost.Length), nil
 }
 
 // positionOf is the position just before message i.

@@ -150,8 +150,8 @@ func (s *Stream) recordTest(r *block.Block) func(int) bool {
 
 var errNotFound = errors.New("the leader that answered lacks the message that was begun")
 
-// Reread returns the rest of a large message.
-func (s *Stream) Reread(blocks Blocks, lost block.Tail, size int) (block.Tail, error) {
+// Reread returns a large message again.
+func (s *Stream) Reread(blocks Blocks, lost block.Tail) (block.Tail, error) {
 	form := s.Current()
 	if !lost.Deflated && form.Compression != Zstd {
 		form.Compression = Uncompressed
@@ -160,5 +160,5 @@ func (s *Stream) Reread(blocks Blocks, lost block.Tail, size int) (block.Tail, e
 	if b == nil || err != nil {
 		return block.Tail{}, cmp.Or(err, errNotFound)
 	}
-	return b.Tail(lost, size)
+	return b.Tail(lost)
 }

@@ -15,6 +15,8 @@ import (
 // ErrPeerClosed means that the peer sent a close frame.
 var ErrPeerClosed = errors.New("the peer closed the connection")
 
+var errUnended = errors.New("only a control frame can follow part of a message")
+
 // Send writes one frame between two messages.
 func (s *Socket) Send(frame ws.Frame) error {
 	data, err := ws.CompileFrame(frame)
@@ -23,6 +25,9 @@ func (s *Socket) Send(frame ws.Frame) error {
 	}
 	s.Lock()
 	defer s.Unlock()
+	if s.unended && frame.Header.OpCode.IsData() {
+		return errUnended
+	}
 	err = s.Write(data)
 	s.closing = s.closing || frame.Header.OpCode == ws.OpClose
 	return err

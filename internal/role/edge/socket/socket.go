@@ -5,6 +5,7 @@ package socket
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
 	"driftwood.example/driftwood/internal/system/congestion"
@@ -46,6 +48,7 @@ type Socket struct {
 	waits     Waits
 	wrote     time.Time // when it last sent anything
 	closing   bool      // a close frame has been sent
+	unended   bool      // so has the first fragment of a message, and not its last
 	meter     meter
 }
 
@@ -124,6 +127,20 @@ func (s *Socket) Stage(p []byte) int {
 	s.stage = stages.Get().(*[stageBytes]byte)
 	s.staged = copy(s.stage[:], p)
 	return s.staged
+}
+
+// StageFragment is Stage for the next frame of a message, whose payload p is or goes on with. Header is that of the whole.
+func (s *Socket) StageFragment(header ws.Header, p []byte) int {
+	n := min(len(p), stageBytes-ws.MaxHeaderSize)
+	if s.unended {
+		header = ws.Header{OpCode: ws.OpContinuation}
+	}
+	header.Length, header.Fin = int64(n), n == len(p)
+	s.stage = stages.Get().(*[stageBytes]byte)
+	frame := bytes.NewBuffer(s.stage[:0])
+	_ = ws.WriteFrame(frame, ws.Frame{Header: header, Payload: p[:n]}) // a buffer takes all
+	s.staged, s.unended = frame.Len(), !header.Fin
+	return n
 }
 
 // Flush waits until the staged bytes are written.

@@ -1,11 +1,16 @@
 package stream
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"time"
 
+	"github.com/gobwas/ws"
+
+	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/socket"
 )
@@ -18,7 +23,18 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 		c.timing.Wrote(time.Now(), time.Time{}, 0)
 		return false, nil
 	}
-	n, err := c.socket.Offer(c.batch.Buffers(), c.batch.Seen.IsZero())
+	buffers, pins := c.batch.Buffers(), c.batch.Pins
+	if pins > 0 && !c.hub.pinned.TryAcquire(pins) { // a frame that is begun must be ended, so its bytes are secured first
+		buffers, pins = c.batch.SmallBuffers(), 0
+	}
+	unpin := func() {
+		if pins > 0 {
+			c.hub.pinned.Release(pins)
+		}
+		pins = 0
+	}
+	defer unpin()
+	n, err := c.socket.Offer(buffers, c.batch.Seen.IsZero())
 	if err != nil {
 		c.socket.Unlock()
 		return false, err
@@ -26,15 +42,20 @@ func (c *Consumer) write(ctx context.Context) (whole bool, err error) {
 	seen := c.batch.Seen
 	c.timing.Took(c.batch.Wanted, c.batch.Passed)
 	progress, tail := c.batch.Cut(n)
-	whole, seq := len(tail.Data) == 0, tail.Start.Through+1
+	whole = len(tail.Data) == 0
 	c.batch.Reset(progress.Place)
-	if err = c.finish(ctx, tail); err != nil {
-		c.socket.Abort() // nothing can follow half a message
+	if len(tail.Data) <= block.LargeMessage {
+		unpin()
+	}
+	if pins == 0 && len(tail.Data) > block.LargeMessage {
+		err = c.sendFragments(ctx, tail)
+	} else {
+		err = c.finish(tail.Data)
 	}
 	waits := c.socket.TakeWaits()
 	c.socket.Unlock()
 	if err != nil {
-		return false, fmt.Errorf("within the message of seq %d: %s", seq, err.Error())
+		return false, err
 	}
 	c.timing.Wrote(time.Now(), seen, c.pause())
 	if seen.IsZero() {
@@ -80,24 +101,35 @@ func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
 	return nil
 }
 
-// finish waits for the socket to take the rest of a message. A small tail is
-// copied. A large one keeps its block while few do; otherwise it is read again,
-// a part at a time.
-func (c *Consumer) finish(ctx context.Context, tail block.Tail) error {
-	for {
-		rest := tail.Data[c.socket.Stage(tail.Data):]
-		left, pins := len(rest), tail.Pins
-		if left > 0 && c.hub.pinned.TryAcquire(pins) {
-			defer c.hub.pinned.Release(pins)
-			return errors.Join(c.socket.Flush(), c.socket.Write(rest))
-		}
-		tail.Data = nil
+// finish waits for the socket to take the rest of a frame. A small one is copied, so that its block can go.
+func (c *Consumer) finish(rest []byte) error {
+	rest = rest[c.socket.Stage(rest):]
+	if len(rest) == 0 {
+		return c.socket.Flush()
+	}
+	return errors.Join(c.socket.Flush(), c.socket.Write(rest))
+}
+
+// sendFragments sends a whole message while keeping no block, and reads it again for each frame.
+// If it is gone meanwhile, a close frame can still say so.
+func (c *Consumer) sendFragments(ctx context.Context, message block.Tail) error {
+	header, _ := ws.ReadHeader(bytes.NewReader(message.Data)) // it is the edge's own
+	sum, seq := crc32.ChecksumIEEE(message.Data), message.Start.Through+1
+	for left := int(header.Length); ; {
+		left -= c.socket.StageFragment(header, message.Data[message.Length-left:])
+		message.Data = nil
 		if err := c.socket.Flush(); err != nil || left == 0 {
 			return err
 		}
-		var err error
-		if tail, err = c.messages.Reread(c.reader.Get, tail, left); err != nil {
-			return unreadable(ctx, err)
+		again, err := c.messages.Reread(c.reader.Get, message)
+		if err == nil && again.BlockID != message.BlockID && crc32.ChecksumIEEE(again.Data) != sum {
+			err = block.ErrChanged
 		}
+		if errors.Is(err, assemble.ErrTrimmed) {
+			return tooSlow("seq %d expired while it was being read", seq)
+		} else if err != nil { // not wrapped, since the stream cannot go on past it
+			return unreadable(ctx, fmt.Errorf("within the message of seq %d: %s", seq, err.Error()))
+		}
+		message = again
 	}
 }
