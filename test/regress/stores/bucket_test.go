@@ -345,9 +345,12 @@ func TestNothingIsUploadedWhileANodeHasACopyOfThePrefix(t *testing.T) {
 	status := w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("different copies of the archive")(c) })
 	require.Equal(t, before, status.Window.Archived)
 
+	live := harness.Subscribe(t, w.first.URL, saved.Last().Seq) // the oldest events are only in the bucket
 	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
 	w.await(func(c wire.Cluster) bool { return archived(c) || hasProblem("SlowDown")(c) })
-	w.save(1, 500)
+	w.send(1, 500)
+	live.AwaitHead(t, w.author.DID, w.author.Head.Commit.String())
+	w.awaitSegments()
 	require.Equal(t, before, w.status().Window.Archived, "the others have not come to agree")
 	server.SetFault(nil)
 

@@ -104,11 +104,15 @@ func (w *world) relayed() harness.History {
 func (w *world) save(count, size int) harness.History {
 	w.send(count, size)
 	history := w.relayed()
+	w.awaitSegments()
+	return history
+}
+
+func (w *world) awaitSegments() {
 	w.await(func(c wire.Cluster) bool {
 		segments := (c.Window.Bytes - c.Window.ArchivedBytes) * 11 / 10
 		return c.Window.Rewritten == c.Head && c.UnderReplicated == 0 && !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Stored > segments })
 	})
-	return history
 }
 
 func (w *world) await(met func(wire.Cluster) bool) (status wire.Cluster) {
