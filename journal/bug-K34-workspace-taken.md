@@ -6,7 +6,7 @@
 
 **Fix.** Stores report what is left for rewriting, and a segment takes at most a quarter of that. With a bucket, room for twice the largest batch is then enough: a store with 3 MB of extents and 200 KB to spare frees itself.
 
-A model-run check then wedged a store of `--max-disk 16MiB` with no fault: one batch of 2 MB cannot be split, and a segment had to leave as much room as it took. Such a segment now leaves only a third of the workspace (`TestASegmentOfOneLargeBatchFitsMostOfTheWorkspace`). That does not cure 16 MiB, whose whole workspace is one batch. A batch has at most 2 MiB and one frame of 5 MB, so by arithmetic it fits from about 90 MB on, and the manual asks for 200.
+A model-run check then wedged a store of `--max-disk 16MiB` with no fault: one batch of 2 MB cannot be split, and a segment had to leave as much room as it took. Such a segment now leaves only a third of the workspace (`TestASegmentOfOneLargeBatchFitsMostOfTheWorkspace`). That did not cure 16 MiB, whose whole workspace is one batch: see [J1](bug-J1-large-batch.md).
 
 **What stays open.** With less than that, or without a bucket and too little for the segments of one extent, the store waits for expiry or for an operator. No event can be dropped before its new form is durable. Writing a draft straight to the bucket was not built: sweeps and erasures would have to know of objects that no segment names yet, and a mistake there loses events or brings erased ones back.
 

@@ -61,7 +61,7 @@ type Disk struct {
 // Open counts the copies in dir, which it creates if need be. They may take up
 // maxBytes, or the whole disk but a reserve if that is 0.
 func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
-	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, space: space{limit: maxBytes}}
+	d := &Disk{fs: files, dir: dir, entries: map[model.ExtentID]*entry{}, space: space{limit: maxBytes, large: map[model.ExtentID]int64{}}}
 	if err := files.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,11 @@ func Open(files vfs.FS, dir string, maxBytes int64) (*Disk, error) {
 		d.resize(e, size)
 		e.Damaged = err != nil // one bad file must not keep the others from being served
 	}
-	return d, d.Measure()
+	if err := d.Measure(); err != nil {
+		return d, err
+	}
+	d.findLarge()
+	return d, nil
 }
 
 // list names the copies in the folder. It gives them even with the error for a file of a newer format.
@@ -165,6 +169,7 @@ func (d *Disk) Remove(id model.ExtentID) error {
 		d.resize(e, 0)
 		e.removed = true
 		delete(d.entries, id)
+		delete(d.space.large, id)
 	}
 	return nil
 }

@@ -418,3 +418,35 @@ func TestASegmentOfOneLargeBatchFitsMostOfTheWorkspace(t *testing.T) {
 	require.True(t, d.Fits(2000, true))
 	require.False(t, d.Fits(2001, true))
 }
+
+func TestASmallStoreKeepsRoomToRewriteItsLargestRecord(t *testing.T) {
+	const capacity, workspace, large = 24_000, 3000, 5000
+	for _, restart := range []bool{false, true} {
+		for before := 0; before < capacity; before += 1500 {
+			files := vfs.NewMem()
+			put(t, files, dir+"/000000000001.v1", make([]byte, before))
+			d, s := open(t, files, capacity), newSample(100, large)
+			a := create(t, d)
+			if err := errors.Join(s.append(a, 0), s.append(a, 1)); err != nil {
+				require.ErrorIs(t, err, extent.ErrFull)
+				require.Greater(t, before, capacity/3)
+				require.Zero(t, d.Usage().Lacks, "it fits once the others are gone")
+				continue
+			}
+			if restart {
+				d = open(t, files, capacity)
+			}
+			put(t, files, dir+"/000000000002.v1", make([]byte, d.Usage().Room))
+			d.Recount()
+			require.True(t, d.Fits(workspace/4+large, true), "after %d bytes", before)
+			require.NoError(t, d.Remove(id))
+			require.Equal(t, capacity-workspace-d.Usage().Stored, d.Usage().Room)
+		}
+	}
+}
+
+func TestARecordThatAStoreCouldNeverRewriteIsRefused(t *testing.T) {
+	d := open(t, vfs.NewMem(), 24_000)
+	require.ErrorIs(t, newSample(13_000).append(create(t, d), 0), extent.ErrFull)
+	require.True(t, d.Usage().Lacks > 0 && d.Usage().Limited)
+}

@@ -30,8 +30,10 @@ type Usage struct {
 type space struct {
 	Usage
 	limit       int64 // on Stored; 0 for none
-	refused     int64 // the size of the record that did not fit
-	refusedCopy int64 // the same for a further copy
+	refused     int64 // the cost of the record that did not fit
+	refusedCopy int64 // the size of a further copy that did not
+
+	large map[model.ExtentID]int64 // the excess of each copy that has one
 }
 
 func (s *space) add(n int64) {
@@ -50,7 +52,7 @@ func (s *space) capacity() int64 {
 func (s *space) unused(left int64) int64 { return min(s.capacity()-s.Stored, s.DiskFree-left) }
 
 func (s *space) room() int64 {
-	return s.unused(volume.Reserve(s.DiskTotal)) - model.Workspace(s.capacity())
+	return s.unused(volume.Reserve(s.DiskTotal)) - model.Workspace(s.capacity()) - s.grown()
 }
 
 func (s *space) spare() int64 { return s.unused(volume.Reserve(s.DiskTotal) / 2) }
@@ -61,13 +63,14 @@ func (s *space) margin() int64 { return min(maxMargin, s.capacity()/16) }
 func (s *space) needed() int64 { return max(s.margin(), s.refused) }
 
 // admit makes the store full if a new record does not fit.
-func (s *space) admit(n int64) error {
-	if !s.Full && n > s.room() {
-		s.Full, s.refused = true, n
+func (s *space) admit(id model.ExtentID, n int64) error {
+	if cost := s.cost(n); !s.Full && cost > s.room() {
+		s.Full, s.refused = true, cost
 	}
 	if s.Full {
 		return extent.ErrFull
 	}
+	s.noteRecord(id, n)
 	return nil
 }
 
@@ -132,6 +135,7 @@ func (d *Disk) Usage() Usage {
 	usage.Room, usage.Spare = max(d.space.room(), 0), max(d.space.spare(), 1)
 	empty := d.space
 	empty.add(-empty.Stored)
+	empty.large = nil
 	usage.Lacks = max(empty.needed()-empty.room(), 0)
 	usage.Limited = empty.limit > 0 && empty.unused(volume.Reserve(empty.DiskTotal)) == empty.limit
 	if limit := d.space.limit; limit > 0 {

@@ -146,7 +146,7 @@ func (a *Appender) Extent() model.ExtentID { return a.out.entry.id }
 
 // Append writes the next record. It returns extent.ErrFull if there is no room.
 func (a *Appender) Append(at model.Location, payload []byte) error {
-	if err := a.out.disk.admit(at.Length); err != nil {
+	if err := a.out.disk.admit(a.out.entry, at.Length); err != nil {
 		return err
 	}
 	return a.append(at, payload)
@@ -172,10 +172,13 @@ func (a *Appender) append(at model.Location, payload []byte) error {
 	return nil
 }
 
-func (d *Disk) admit(n uint32) error {
+func (d *Disk) admit(e *entry, n uint32) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.space.admit(int64(n))
+	if e.removed { // nothing would give its excess back
+		return errRemoved
+	}
+	return d.space.admit(e.id, int64(n))
 }
 
 // Sync makes all the records so far durable, and returns where they end.
