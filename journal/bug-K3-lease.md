@@ -16,7 +16,7 @@
 | A name for each leader or process | Each election would stop deletions, and fellow stores would be rivals |
 | The folder's inode | A disk's snapshot keeps it, and an honest move does not |
 
-Looks are counted, and not seconds, so an outage of the bucket or a pause does not pass for silence. A bucket that is over its quota refuses the lease, and a lower `--retention` needs a restart, which would have left it full for good. So a store that cannot write the lease deletes it, which a rival answers just the same, and after 150 looks deletes [what has expired for all](bug-Q36-unwritable-lease.md).
+Looks are counted, and not seconds, so an outage of the bucket or a pause does not pass for silence. A store that cannot write the lease deletes it, which a rival must answer just the same, and [deletes no segment](bug-G32-no-lease-no-deletion.md).
 
 The check of uploads stays, because an earlier release knows of no lease.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Such a sweep now reports that error, so health warns and the status shows it. If the keys are denied, a redaction fails with the reason. The upgrade steps name the lease.
 
-Deleting anyway after five minutes, as with a lease that cannot be written, was not used. A store that can read the lease still sees its rival, and one that cannot sees nothing.
+Deleting anyway after five minutes was not used: a store that cannot read the lease sees no rival.
 
 **Cost.** None.
 

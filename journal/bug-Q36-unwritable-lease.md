@@ -18,3 +18,5 @@
 **Cost.** If the seq jumps while the bucket refuses writes, erasures there wait until it takes one. A lower retention then frees nothing in it: the operator raises the quota, or deletes the oldest segments.
 
 **Tests.** `TestTwoHistoriesThatCannotWriteTheLeaseDeleteOnlyWhatHasExpired` (outside/archive) fails without the rule. `TestALowerRetentionIsRememberedForAsLongAsTheOldOne` (sequencer/state).
+
+This fix and its tests have been replaced by [a stricter rule](bug-G32-no-lease-no-deletion.md).

@@ -13,3 +13,5 @@
 **Cost.** A full bucket that a copy has used, or whose lease was deleted by hand, gets no room back by itself.
 
 **Test.** `TestHistoriesFindEachOtherOnABucketThatHasBecomeFull` (outside/archive).
+
+This fix and its tests have been replaced by [a stricter rule](bug-G32-no-lease-no-deletion.md).

@@ -23,14 +23,6 @@ func (n *Node) history() model.Seq {
 	return history
 }
 
-func (n *Node) expiredForAll() model.Seq {
-	reply, _ := n.control.LastReply()
-	if reply.Shortened {
-		return 0
-	}
-	return reply.Bounds.Trimmed
-}
-
 func (n *Node) isAway(id model.NodeID) bool {
 	member, found := n.control.View().Node(id)
 	return found && member.Down

@@ -27,7 +27,7 @@ func (n *Node) openArchive() error {
 	}
 	n.archive = &archive.Archive{Bucket: b, Cluster: n.cluster, State: archiveState{n}}
 	if n.Roles.Has(model.Store) {
-		n.archive.Lease = &archive.Lease{History: n.history, Met: n.noteJump, Expired: n.expiredForAll, Away: n.isAway}
+		n.archive.Lease = &archive.Lease{History: n.history, Met: n.noteJump, Away: n.isAway}
 	}
 	return nil
 }

@@ -103,8 +103,6 @@ type HeartbeatReply struct {
 	Archive     model.ArchiveStatus `cbor:",omitzero"`
 	// RetentionWarning is set while a lower retention has yet to take effect.
 	RetentionWarning string `cbor:",omitempty"`
-	// Shortened is set while a copy of this state that has kept an earlier retention may need events that have expired here.
-	Shortened bool `cbor:",omitempty"`
 	// DirectoryProblem says why the directory's change feed is not being followed, or else why lookups fail.
 	DirectoryProblem string
 	// Halted is set while the feed is stopped for that reason.

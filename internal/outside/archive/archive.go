@@ -43,7 +43,6 @@ type Archive struct {
 
 	access        atomic.Pointer[model.ArchiveAccess]
 	refusesDamage atomic.Bool
-	restamp       atomic.Bool // this store has deleted the stamp
 	conditional   atomic.Bool // the server refuses to create an object that it has
 }
 
@@ -110,7 +109,7 @@ var ErrNotAlone = errors.New("another relay may use the archive")
 
 // Delete removes a segment's object, if it has one, or gives ErrNotAlone.
 func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
-	if !a.Lease.allows(s) {
+	if !a.Lease.allows() {
 		return ErrNotAlone
 	}
 	return a.Bucket.Delete(ctx, a.name(s))

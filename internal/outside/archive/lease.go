@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,9 +23,6 @@ const (
 	lookInterval = 2 * time.Second
 	// restLooks that find no change give every other history the time to answer.
 	restLooks = 8
-	// unheldLooks is for a lease that cannot be written. A bucket that is full must get room back, but only by what has expired for all:
-	// a rival that never held it gives no sign.
-	unheldLooks = 150
 	// rivalChanges without a rest are more than the stores of one history make when they take the lease.
 	rivalChanges = 6
 	// RivalTime is how long after its last sign another history counts as running.
@@ -61,7 +59,6 @@ type tenure struct {
 	last            claim // that could be parsed
 	held            bool
 	rest, changes   int
-	stampless       int // looks in a row
 	looked, rivalAt time.Time
 }
 
@@ -86,23 +83,11 @@ func (t *tenure) see(c claim, byMember bool, history model.Seq, now time.Time) (
 	return !held
 }
 
-func (t *tenure) robbed(time.Time) bool {
-	return t.last.History == t.history && t.last.Asker == 0 && !t.held && t.rest >= restLooks
-}
-
-func (t *tenure) seeStamp(missing bool, now time.Time) {
-	if t.stampless++; !missing {
-		t.stampless = 0
-	} else if t.stampless >= restLooks {
-		t.rivalAt = now
-	}
-}
-
 func (t *tenure) hasRival(now time.Time) bool { return now.Sub(t.rivalAt) < RivalTime }
 
-func (t *tenure) alone(expired bool, now time.Time) bool {
+func (t *tenure) alone(now time.Time) bool {
 	fresh := now.Sub(t.looked) < lookInterval+watchTimeout
-	return fresh && !t.hasRival(now) && (t.held && t.rest >= restLooks || expired && t.rest >= unheldLooks)
+	return fresh && !t.hasRival(now) && t.held && t.rest >= restLooks
 }
 
 // Lease says whether a store may delete in the archive. It is safe for concurrent use.
@@ -111,8 +96,6 @@ type Lease struct {
 	History func() model.Seq
 	// Met is given each history that the lease names, or is about to.
 	Met func(model.Seq)
-	// Expired is the last seq that has left the window, or 0 if a copy with an earlier retention may still need that.
-	Expired func() model.Seq
 	// Away reports whether a node is a member that is down. One that has missed a jump, and reaches only the bucket, asks too.
 	Away func(model.NodeID) bool
 
@@ -123,7 +106,7 @@ type Lease struct {
 
 // Fault says why the lease cannot be read or written, if that keeps the store from deleting. The lease may be nil.
 func (l *Lease) Fault() error {
-	if l == nil || l.is(func(t *tenure, now time.Time) bool { return t.alone(false, now) }) {
+	if l.allows() {
 		return nil
 	}
 	l.mu.Lock()
@@ -131,14 +114,9 @@ func (l *Lease) Fault() error {
 	return l.fault
 }
 
-// allows reports whether no other history is thought to need a segment. Without a lease none is looked for.
-func (l *Lease) allows(s *model.Segment) bool {
-	if l == nil {
-		return true
-	}
-	expired := cmp.Or(s.FileLast, s.Last) <= l.Expired()
-	return l.is(func(t *tenure, now time.Time) bool { return t.alone(expired, now) })
-}
+// allows reports whether the store holds the lease. Silence proves nothing without it, since a rival may be just as unable to write.
+// A node that keeps no lease looks for no rival.
+func (l *Lease) allows() bool { return l == nil || l.is((*tenure).alone) }
 
 // HasRival reports whether another history has lately been seen to run. The lease may be nil.
 func (l *Lease) HasRival() bool { return l != nil && l.is((*tenure).hasRival) }
@@ -178,25 +156,11 @@ func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) error {
 	if !write {
 		return nil
 	}
-	if err = a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0 && !byMember}); err != nil && c.History != 0 {
-		_ = a.Bucket.Delete(ctx, leaseName) // the history that held it answers that too
-	} else if err != nil {
-		a.signalByStamp(ctx)
+	if err = a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0 && !byMember}); err == nil {
+		return nil
 	}
-	return err
-}
-
-// signalByStamp is for a lease that is missing and cannot be written, as on a full bucket.
-// The history that has been robbed of it deletes the stamp, and a missing stamp tells of a rival.
-func (a *Archive) signalByStamp(ctx context.Context) {
-	if a.Lease.is((*tenure).robbed) && a.Bucket.Delete(ctx, stampName) == nil {
-		a.restamp.Store(true)
+	if c.History != 0 {
+		_ = a.Bucket.Delete(ctx, leaseName) // so the history that held it must write it again, or stop deleting too
 	}
-	if a.State.Level() == 0 { // there may never have been one
-		return
-	}
-	_, err := a.Bucket.Get(ctx, stampName, 0, maxMarker)
-	a.Lease.mu.Lock()
-	defer a.Lease.mu.Unlock()
-	a.Lease.seeStamp(errors.Is(err, bucket.ErrNotFound), time.Now())
+	return fmt.Errorf("%w; if the bucket is full, raise its quota or delete some expired segments", err)
 }

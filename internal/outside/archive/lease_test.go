@@ -17,13 +17,12 @@ import (
 	"driftwood.example/driftwood/internal/outside/bucket"
 )
 
-const trimmed, absentMember = 100, 7
+const absentMember = 7
 
 // shelf is a bucket that takes a while to answer.
 type shelf struct {
 	Bucket
 	objects *sync.Map
-	full    bool
 	quota   *atomic.Bool // makes it full for all
 }
 
@@ -38,7 +37,7 @@ func (s shelf) Get(_ context.Context, name string, _, _ int64) ([]byte, error) {
 }
 
 func (s shelf) Put(_ context.Context, name string, data []byte) error {
-	if s.full || s.quota.Load() {
+	if s.quota.Load() {
 		return io.ErrShortWrite
 	}
 	s.objects.Store(name, data)
@@ -47,22 +46,12 @@ func (s shelf) Put(_ context.Context, name string, data []byte) error {
 
 func (s shelf) Delete(_ context.Context, name string) error { s.objects.Delete(name); return nil }
 
-type leveled struct{ State }
-
-func (leveled) Level() uint64 { return 5 }
-
-// newShelf has a stamp, as any archive has after an upload.
-func newShelf() shelf {
-	s := shelf{objects: new(sync.Map), quota: new(atomic.Bool)}
-	s.objects.Store(stampName, []byte("5"))
-	return s
-}
+func newShelf() shelf { return shelf{objects: new(sync.Map), quota: new(atomic.Bool)} }
 
 func (s shelf) open(history model.Seq) *Archive {
 	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {},
-		Expired: func() model.Seq { return trimmed }, Away: func(id model.NodeID) bool { return id == absentMember }}}
+		Away: func(id model.NodeID) bool { return id == absentMember }}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
-	a.State = leveled{}
 	s.objects.Store(markerName, a.marker(1, 0))
 	return a
 }
@@ -82,16 +71,12 @@ func (s shelf) run(t *testing.T, history model.Seq, count int, random *rand.Rand
 }
 
 func mayDelete(a *Archive) bool {
-	return a.Delete(context.Background(), &model.Segment{Last: trimmed}) == nil
-}
-
-func mayErase(a *Archive) bool {
-	return a.Delete(context.Background(), &model.Segment{Last: trimmed + 1}) == nil
+	return a.Delete(context.Background(), &model.Segment{Last: 100}) == nil
 }
 
 func requireNoneDeletes(t *testing.T, span time.Duration, stores ...*Archive) {
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
-		require.Zero(t, model.Count(stores, mayDelete)+model.Count(stores, mayErase))
+		require.Zero(t, model.Count(stores, mayDelete))
 	}
 }
 
@@ -105,7 +90,6 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 			original, _ := s.run(t, 10, count, random)
 			time.Sleep(25 * time.Second)
 			require.Equal(t, count, model.Count(original, mayDelete), "a restart makes no rival")
-			require.Equal(t, count, model.Count(original, mayErase))
 
 			copies, stop := s.run(t, 20, count, random)
 			requireNoneDeletes(t, time.Minute, copies...)
@@ -114,40 +98,27 @@ func TestOnlyAHistoryThatRunsAloneDeletes(t *testing.T) {
 			if seed == 0 {
 				requireNoneDeletes(t, RivalTime-time.Minute, original...)
 				time.Sleep(2 * time.Minute)
-				require.True(t, mayDelete(original[0]) && mayErase(original[0]))
+				require.True(t, mayDelete(original[0]))
 			}
 		})
 	}
 }
 
-func TestAFullBucketGetsRoomBackUnlessAnotherHistoryAnswers(t *testing.T) {
+func TestAHistoryThatCannotWriteTheLeaseDeletesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
-		_, stopOriginal := s.run(t, 10, 1, random)
+		_, stop := s.run(t, 5, 1, random)
 		time.Sleep(time.Minute)
-		s.full = true
-		copies, stop := s.run(t, 20, 1, random)
-		requireNoneDeletes(t, 10*time.Minute, copies...)
+		s.quota.Store(true)
 		stop()
-		stopOriginal()
-		restarted, _ := s.run(t, 30, 1, random)
-		requireNoneDeletes(t, 5*time.Minute, restarted...)
-		time.Sleep(time.Minute)
+		restarted, _ := s.run(t, 10, 1, random)
+		copies, stop := s.run(t, 20, 1, random)
+		requireNoneDeletes(t, 10*time.Minute, restarted[0], copies[0])
+		require.ErrorContains(t, restarted[0].Lease.Fault(), "raise its quota")
+		stop()
+		s.quota.Store(false)
+		time.Sleep(25 * time.Second)
 		require.True(t, mayDelete(restarted[0]))
-	})
-}
-
-func TestTwoHistoriesThatCannotWriteTheLeaseDeleteOnlyWhatHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
-		s.full = true
-		original, _ := s.run(t, 10, 1, random)
-		copies, _ := s.run(t, 20, 1, random)
-		time.Sleep(10 * time.Minute)
-		for _, a := range append(original, copies...) {
-			require.ErrorIs(t, a.Delete(t.Context(), &model.Segment{Last: trimmed + 1}), ErrNotAlone)
-			require.True(t, mayDelete(a))
-		}
 	})
 }
 
@@ -168,7 +139,7 @@ func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
 	}
 }
 
-func TestHistoriesFindEachOtherOnABucketThatHasBecomeFull(t *testing.T) {
+func TestAFullBucketGetsRoomBackUntilAnotherHistoryStarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, random := newShelf(), rand.New(rand.NewPCG(1, 0))
 		original, _ := s.run(t, 10, 3, random)
@@ -178,8 +149,10 @@ func TestHistoriesFindEachOtherOnABucketThatHasBecomeFull(t *testing.T) {
 		require.Equal(t, 3, model.Count(original, mayDelete))
 		for _, history := range []model.Seq{20, 30} { // the copy is restarted
 			copies, stop := s.run(t, history, 1, random)
-			requireNoneDeletes(t, 6*time.Minute, copies...)
-			require.True(t, copies[0].Access().Rival && original[0].Access().Rival)
+			requireNoneDeletes(t, 5*time.Second, copies...)
+			requireNoneDeletes(t, 6*time.Minute, append(copies, original...)...)
+			require.Error(t, copies[0].Lease.Fault())
+			require.Error(t, original[0].Lease.Fault())
 			stop()
 		}
 	})

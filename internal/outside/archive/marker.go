@@ -97,7 +97,6 @@ func (a *Archive) look(ctx context.Context, writes bool, own *stamper) (found mo
 		return found, err
 	}
 	if writes {
-		own.written = !a.restamp.Swap(false) && own.written
 		if err := a.stamp(ctx, own); err != nil {
 			found.Unstamped = err.Error()
 		}

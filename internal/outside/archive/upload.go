@@ -72,7 +72,7 @@ func (a *Archive) compare(ctx context.Context, s *model.Segment, file []byte, of
 func (a *Archive) Plug(ctx context.Context, s *model.Segment) error {
 	if !a.conditional.Load() {
 		return nil
-	} else if !a.Lease.allows(s) {
+	} else if !a.Lease.allows() {
 		return ErrNotAlone
 	}
 	_, err := a.Bucket.Create(ctx, a.name(s), nil)

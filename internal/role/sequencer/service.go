@@ -184,7 +184,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()
-		beatReply.RetentionWarning, beatReply.Shortened = retentionWarning(summary), summary.Now < summary.ShortenedUntil
+		beatReply.RetentionWarning = retentionWarning(summary)
 		beatReply.Archive = *o.archive.Load()
 		beatReply.Unfollowed = !o.fence.current()
 	}

@@ -74,20 +74,6 @@ func TestAnUpgradeBringsTheRetentionFromBeforeIt(t *testing.T) {
 	require.Equal(t, ledger.Retention{Kept: time.Hour, Lower: time.Second}, r.Summary().Retention)
 }
 
-func TestALowerRetentionIsRememberedForAsLongAsTheOldOne(t *testing.T) {
-	r := newRig(t)
-	shortenedAfter := func(elapsed time.Duration) bool {
-		r.must(Command{Tick: &Tick{Elapsed: elapsed}})
-		return r.Summary().Now < r.Summary().ShortenedUntil
-	}
-	for i, retention := range []time.Duration{100 * time.Hour, time.Hour} {
-		r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles, Retention: retention, Voter: true}}})
-		require.Equal(t, i > 0, shortenedAfter(ledger.RetentionDelay))
-	}
-	require.True(t, shortenedAfter(99*time.Hour))
-	require.False(t, shortenedAfter(2*time.Hour))
-}
-
 func TestTheLongestRetentionOutlastsItsVotersRow(t *testing.T) {
 	for name, forget := range map[string]Command{"a restore": {Disband: true}, "a new disk": {Tick: &Tick{}}} {
 		r := newRig(t)

@@ -70,7 +70,7 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	sweep.Unfinished = len(keep) > 0 && !r.Control.View().Reached(model.Version5) // from then on the leader knows why it keeps them
 	deletes, deleting := errgroup.WithContext(ctx)
 	deletes.SetLimit(bucket.Parallel)
-	var held atomic.Bool // the lease may allow some and not others
+	var held atomic.Bool
 	for _, object := range garbage {
 		if _, kept := slices.BinarySearch(keep, object.ID); !kept {
 			deletes.Go(func() error {

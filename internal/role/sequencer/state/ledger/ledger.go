@@ -96,7 +96,6 @@ type Totals struct {
 	RestoredHead    model.Seq            `cbor:",omitempty"` // Head at the last restore
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	Rivalled        bool                 `cbor:",omitempty"` // another history has shared the archive since the last erasure
-	ShortenedUntil  time.Duration        `cbor:",omitempty"` // the log time until which a longer retention, that was in force, would keep expired events
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }

@@ -40,9 +40,6 @@ func (m *Machine) succeedsVoter(joining *model.Node) bool {
 
 func (m *Machine) reviewRetention(elapsed time.Duration) {
 	wanted, r := m.wantedRetention(), &m.Totals.Retention
-	if wanted != 0 && wanted < r.Kept {
-		m.Totals.ShortenedUntil = max(m.Totals.ShortenedUntil, m.Totals.Now+r.Kept)
-	}
 	switch {
 	case wanted == 0: // nobody is left after a restore
 		*r = ledger.Retention{Kept: r.Kept}
