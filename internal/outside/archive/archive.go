@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,9 @@ func (a *Archive) Delete(ctx context.Context, s *model.Segment) error {
 // Purge removes what a bucket with versioning keeps of the deleted segments up to a seq, if unused picks them.
 func (a *Archive) Purge(ctx context.Context, through model.Seq, unused func([]model.Segment) ([]model.Segment, error)) error {
 	end := fmt.Sprintf(nameFormat, a.Cluster(), uint64(through)+1, 0)
+	if through == math.MaxInt64 {
+		end = a.folder() + "~" // which takes in the last level
+	}
 	return a.Bucket.Purge(ctx, a.folder(), end, func(names []string) (retired []string, err error) {
 		var deleted []model.Segment
 		for _, name := range names {

@@ -1,11 +1,14 @@
 package archive_test
 
 import (
+	"fmt"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/test/fakebucket"
 )
@@ -21,14 +24,31 @@ func TestAPrefixIsOldOnlyWithoutBothTheLevelAndTheNewestSegment(t *testing.T) {
 	a, segment, _ := inUse(t, fakebucket.Start(t))
 	a.State = raised{a.State, 20}
 	put := func(name, text string) { require.NoError(t, a.Bucket.Put(t.Context(), name, []byte(text))) }
-	put("0000000000000001/.level", "19\n")
+	putLevels := func(first, last string) { put("0000000000000001/.level", first); put("0000000000000001/level", last) }
+	putLevels("19\n", "19\n")
 	require.NoError(t, a.Answers(t.Context()))
 	require.NoError(t, a.Delete(t.Context(), segment))
-	put("0000000000000001/.level", "20\n")
+	putLevels("20\n", "20\n")
 	require.NoError(t, a.Answers(t.Context()))
-	put("0000000000000001/.level", "19\n")
+	putLevels("20\n", "19\n")
+	require.ErrorContains(t, a.Answers(t.Context()), "an old copy", "the copying was cut short")
+	putLevels("19\n", "20\n")
+	require.ErrorContains(t, a.Answers(t.Context()), "an old copy", "the relay ran during the copying")
+	putLevels("19\n", "19\n")
 	err := a.Answers(t.Context())
 	require.ErrorContains(t, err, "an old copy")
 	put("driftwood.json", regexp.MustCompile(`{.*}`).FindString(err.Error()))
 	require.NoError(t, a.Answers(t.Context()), "the way out that the error gives")
+}
+
+func TestOldVersionsOfTheLevelArePurged(t *testing.T) {
+	server := fakebucket.Start(t)
+	server.KeepVersions(t)
+	a, _, _ := inUse(t, server)
+	old := a.Raise(t.Context())
+	a.State = raised{a.State, old}
+	current := a.Raise(t.Context())
+	require.NoError(t, a.Purge(t.Context(), control.NoEnd, func([]model.Segment) ([]model.Segment, error) { return nil, nil }))
+	require.False(t, server.Holds(t, fmt.Append(nil, old)))
+	require.True(t, server.Holds(t, fmt.Append(nil, current)))
 }
