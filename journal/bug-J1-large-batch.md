@@ -6,10 +6,10 @@
 
 **Cause.** A batch is one record, of up to 2 MiB and one frame, and is rewritten whole. The workspace is an eighth of the room, whatever the store has taken.
 
-**Fix.** While a store has a record that is too large for its workspace, that grows by what it lacks (`store/disk/large.go`). A record is admitted only with that room. If even an empty store lacks it, health says that `--max-disk` is too low. At a start the store finds such records by their headers.
+**Fix.** While a store has a record that is too large for its workspace, that grows by what it lacks (`store/disk/large.go`). A record is admitted only with that room. If even an empty store lacks it, the record is taken all the same, and health says that the store is too small until it has been rewritten or has expired. At a start the store finds such records by their headers.
 
-A fixed floor for the workspace would have made every store under 8 MB useless, whatever its traffic. Smaller batches do not help with one large frame.
+Refusing such a record was tried. It stops the feed for good where expiry or compression would have freed the store. A fixed floor for the workspace would have made every store under 8 MB useless, whatever its traffic. Smaller batches do not help with one large frame.
 
-**Cost.** A store under about 170 MB can be full sooner, by up to one batch. One under 16 MiB can refuse a batch for good that would have compressed well enough.
+**Cost.** A store under about 170 MB can be full sooner, by up to one batch.
 
-**Tests.** `TestASmallStoreKeepsRoomToRewriteItsLargestRecord` (store/disk) fails without the fix. `TestARecordThatAStoreCouldNeverRewriteIsRefused`.
+**Tests.** `TestASmallStoreKeepsRoomToRewriteItsLargestRecord` (store/disk) fails without the fix. `TestAStoreThatIsTooSmallToRewriteARecordSaysSo`.

@@ -10,6 +10,8 @@ import (
 // WhyFull says what takes a full store's room, and what would give it back.
 func (s *Store) WhyFull() error {
 	switch usage := s.disk.Usage(); {
+	case usage.Lacks == 0 && usage.Outgrown:
+		return errors.New("the disk is full, and too small to rewrite a batch of events that it has: add room or raise --max-disk, or wait for that to expire")
 	case usage.Lacks == 0:
 		return errors.New("the disk is full: add room or stores, or wait for old events to expire")
 	case usage.Limited:

@@ -445,8 +445,9 @@ func TestASmallStoreKeepsRoomToRewriteItsLargestRecord(t *testing.T) {
 	}
 }
 
-func TestARecordThatAStoreCouldNeverRewriteIsRefused(t *testing.T) {
+func TestAStoreThatIsTooSmallToRewriteARecordSaysSo(t *testing.T) {
 	d := open(t, vfs.NewMem(), 24_000)
-	require.ErrorIs(t, newSample(13_000).append(create(t, d), 0), extent.ErrFull)
-	require.True(t, d.Usage().Lacks > 0 && d.Usage().Limited)
+	require.NoError(t, newSample(13_000).append(create(t, d), 0))
+	require.NoError(t, d.Measure())
+	require.True(t, d.Usage().Full && d.Usage().Outgrown)
 }

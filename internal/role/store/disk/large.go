@@ -19,8 +19,19 @@ func (s *space) grown() (most int64) {
 	return most
 }
 
-// cost is the room that a new record takes.
-func (s *space) cost(n int64) int64 { return n + max(s.excess(n)-s.grown(), 0) }
+// outgrows reports that not even an empty store has room for a record and its excess.
+func (s *space) outgrows(excess int64) bool {
+	empty := s.empty()
+	return excess > 0 && 2*excess+model.Workspace(s.capacity())/3 > empty.room()
+}
+
+// cost is the room that a new record takes. One that outgrows the store is let in without its excess, as it may compress or expire.
+func (s *space) cost(n int64) int64 {
+	if s.outgrows(s.excess(n)) {
+		return n
+	}
+	return n + max(s.excess(n)-s.grown(), 0)
+}
 
 func (s *space) noteRecord(id model.ExtentID, n int64) {
 	if excess := s.excess(n); excess > s.large[id] {

@@ -24,6 +24,8 @@ type Usage struct {
 	// Lacks is how much more room it would need even if it stored nothing. Limited is set if the limit, not the disk, denies it that.
 	Lacks   int64
 	Limited bool
+	// Outgrown is set while it has a record that it may never have the room to rewrite.
+	Outgrown bool
 }
 
 // space accounts for room. DiskFree is an estimate between measurements.
@@ -53,6 +55,14 @@ func (s *space) unused(left int64) int64 { return min(s.capacity()-s.Stored, s.D
 
 func (s *space) room() int64 {
 	return s.unused(volume.Reserve(s.DiskTotal)) - model.Workspace(s.capacity()) - s.grown()
+}
+
+// empty is the same store with no files.
+func (s *space) empty() space {
+	empty := *s
+	empty.add(-empty.Stored)
+	empty.large = nil
+	return empty
 }
 
 func (s *space) spare() int64 { return s.unused(volume.Reserve(s.DiskTotal) / 2) }
@@ -133,10 +143,9 @@ func (d *Disk) Usage() Usage {
 	defer d.mu.Unlock()
 	usage := d.space.Usage
 	usage.Room, usage.Spare = max(d.space.room(), 0), max(d.space.spare(), 1)
-	empty := d.space
-	empty.add(-empty.Stored)
-	empty.large = nil
+	empty := d.space.empty()
 	usage.Lacks = max(empty.needed()-empty.room(), 0)
+	usage.Outgrown = d.space.outgrows(d.space.grown())
 	usage.Limited = empty.limit > 0 && empty.unused(volume.Reserve(empty.DiskTotal)) == empty.limit
 	if limit := d.space.limit; limit > 0 {
 		usage.DiskTotal, usage.DiskFree = d.space.capacity(), min(usage.DiskFree, max(limit-usage.Stored, 0))
