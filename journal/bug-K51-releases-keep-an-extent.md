@@ -13,4 +13,4 @@ Counting the 5 s from the parking was not used. It would drop valid commits just
 **Cost.** On stores that are short of room, parked commits are written twice. An account whose host cannot mend its gap now waits out its hour there too, where lack of room had released it.
 `TestAnAccountWithAGapCannotFillTheDisk` counted on that release, and hung in 3 of 10 runs. Its host now sends the missing commit at the end, and every other commit must come, in order.
 
-**Test.** `TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted` (test/regress/stores).
+**Tests.** `TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted` (test/regress/stores). `TestParkedCommitsThatFillTheDiskAreReleasedWithoutTheirHost` (test/blackbox) demands the release.

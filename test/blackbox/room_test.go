@@ -29,15 +29,21 @@ func streamOnly(t *testing.T, host *harness.Host) string {
 	return strings.Replace(server.URL, "http://127.0.0.1", "localhost", 1)
 }
 
+// withUnmendableHost starts a node with a disk of 4 MB and a bucket, and adds an account whose host only streams.
+func (w *world) withUnmendableHost(t *testing.T) (n *harness.Node, broken *author, name string) {
+	n = w.startRelayWith(1, append(archiveEnv(fakebucket.Start(t).URL), "DRIFTWOOD_MAX_DISK=4MB")...)[0]
+	w.flow(n)
+	broken = &author{atptest.NewAccount("broken"), harness.NewHost(t)}
+	name = streamOnly(t, broken.host)
+	w.directory.Publish(broken.DID, broken.Document("http://"+name))
+	require.NoError(t, n.RequestCrawl(t.Context(), name))
+	return n, broken, name
+}
+
 func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	n := w.startRelayWith(1, append(archiveEnv(fakebucket.Start(t).URL), "DRIFTWOOD_MAX_DISK=4MB")...)[0]
-	w.flow(n)
-	broken := &author{atptest.NewAccount("broken"), harness.NewHost(t)}
-	name := streamOnly(t, broken.host)
-	w.directory.Publish(broken.DID, broken.Document("http://"+name))
-	require.NoError(t, n.RequestCrawl(t.Context(), name))
+	n, broken, _ := w.withUnmendableHost(t)
 	post := func() string {
 		broken.host.Send(t, broken.Post().Frame(broken.host.Sent().Last().Seq+1), nil)
 		return broken.Head.Commit.String()
@@ -64,4 +70,27 @@ func TestAnAccountWithAGapCannotFillTheDisk(t *testing.T) {
 	for i := range want {
 		require.Equal(t, want[i].Rev, relayed[i].Rev)
 	}
+}
+
+func TestParkedCommitsThatFillTheDiskAreReleasedWithoutTheirHost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n, broken, name := w.withUnmendableHost(t)
+	feed := harness.Subscribe(t, n.URL, 0)
+	broken.send(t, broken.Post(), nil)
+	feed.AwaitHead(t, broken.DID, broken.Head.Commit.String())
+	broken.Post() // never sent
+
+	neighbour := &author{atptest.NewAccount("neighbour"), broken.host}
+	w.directory.Publish(neighbour.DID, neighbour.Document("http://"+name))
+	broken.flood(t, 24) // 4.8 MB, all of it before the neighbour's commit in their stream
+	for _, a := range append([]*author{neighbour}, w.authors...) {
+		a.send(t, a.Post(), nil)
+		feed.AwaitHead(t, a.DID, a.Head.Commit.String())
+	}
+	sent, relayed := broken.host.Sent().Of(broken.DID), feed.AwaitHead(t, broken.DID, broken.Head.Commit.String()).Of(broken.DID)
+	require.Len(t, relayed, len(sent))
+	require.Equal(t, harness.Sync, relayed[1].Type)
+	require.Equal(t, sent[1].Rev, relayed[1].Rev)
+	require.Equal(t, sent[2:].Contents(), relayed[2:].Contents())
 }
