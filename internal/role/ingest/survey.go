@@ -22,6 +22,8 @@ const (
 	surveyPrecedence = 2 * time.Minute
 	// nextPatience is how long a host has to say what follows a survey's last event.
 	nextPatience = 2 * model.StreamLag
+	// probePatience is how long a live event waits for a host that has gone away to show whether it replays.
+	probePatience = 5 * time.Minute
 )
 
 var errUnsurveyed = errors.New("the host's old events cannot be read to their end")
@@ -62,33 +64,58 @@ func (r *reader) stopSurvey() {
 func (r *reader) replays(seq int64) bool {
 	r.stopSurvey()
 	r.status.begin(working, time.Now())
-	due := r.status.replayDue()
+	last := r.status.lastSurvey()
+	due, takesTwo := last.ReplayDue(), last.Worked
 	if due == 0 || r.pipeline.surveys.Acquire(r.reading, 1) != nil {
 		return true
 	}
 	defer r.pipeline.surveys.Release(1)
-	ctx, cancel := context.WithTimeout(r.reading, due)
+	ctx, cancel := context.WithTimeout(r.reading, probePatience)
 	defer cancel()
-	frames, err := r.surveyFrames(ctx, 0)
-	for err == nil {
-		switch f, _ := wait.Receive(ctx, frames); {
-		case ctx.Err() != nil:
+	conn := r.conn
+	r.pipeline.readers.Go(func() { // nothing else pings it meanwhile, and a proxy would close it
+		for wait.Sleep(ctx, model.StreamPatience) && conn.Ping(nil) == nil {
+		}
+	})
+	// A connection that is cut, as by a proxy's idle limit or a restart, shows nothing either way.
+	for {
+		answer, silence := r.probeReplay(ctx, due)
+		due, takesTwo = due-silence, takesTwo || silence >= model.StreamLag
+		switch {
+		case answer != nil:
+			return answer.Kind == event.Error || answer.Seq <= seq // the tracker has an answer to each error
+		case !takesTwo:
+			return true // it may take one subscription at a time
+		case due <= 0 || !wait.Sleep(ctx, model.StreamLag):
 			return r.reading.Err() != nil
-		case f.ev != nil && f.ev.Seq > 0:
-			return f.ev.Seq <= seq
-		case f.ev != nil && f.ev.Kind == event.Error:
-			return true // the tracker has an answer to each
-		default:
-			err = f.err
 		}
 	}
-	return true // it may take one subscription at a time
 }
 
-func (s *status) replayDue() time.Duration {
+// probeReplay returns the first event or error of a replay, or else for how long its connection was open.
+func (h *host) probeReplay(ctx context.Context, patience time.Duration) (_ *event.Event, silence time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	frames, err := h.surveyFrames(ctx, 0)
+	if err != nil {
+		return nil, 0
+	}
+	opened := time.Now()
+	defer time.AfterFunc(patience, cancel).Stop()
+	for {
+		switch f, err := wait.Receive(ctx, frames); {
+		case f.ev != nil && (f.ev.Seq > 0 || f.ev.Kind == event.Error):
+			return f.ev, 0
+		case err != nil || f.err != nil:
+			return nil, time.Since(opened)
+		}
+	}
+}
+
+func (s *status) lastSurvey() stream.Survey {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.survey.ReplayDue()
+	return s.survey.Survey
 }
 
 func (s *status) surveying(opened time.Time, survey surveyStatus) {

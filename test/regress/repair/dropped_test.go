@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
 )
 
 // dropFlood returns an account of which 20 commits have been dropped, and how often the host had been dialled by then.
@@ -67,7 +69,8 @@ func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
 	a.require(commits(4))
 }
 
-func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
+// dropAndRestart leaves a quiet host that ignores cursors with a live connection and a survey. It returns the dials so far.
+func dropAndRestart(t *testing.T) (a account, dials int) {
 	w := newRelay(t)
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		r.URL.RawQuery = ""
@@ -75,14 +78,29 @@ func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
 	})
 	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
 	w.host.awaitDials(t, 1)
-	a := w.known("quiet")
+	a = w.known("quiet")
 	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
 	w.host.awaitDials(t, 3) // the survey begins well after the position is saved
-	var dials int
 	w.restart(func() { w.host.change(func() { dials = w.host.dials }) })
 	w.host.awaitDials(t, dials+2)
+	return a, dials + 2
+}
+
+func TestAProbeThatIsCutLosesNoLiveCommitAfterADrop(t *testing.T) {
+	a, dials := dropAndRestart(t)
 	a.post(3)
-	w.host.awaitDials(t, dials+3)
+	a.host.awaitDials(t, dials+1)
+	time.Sleep(2 * model.StreamLag) // a connection that is cut sooner may be one too many for its host
+	a.host.change(func() { a.host.cutOnly = dials + 1 })
+	a.host.awaitDials(t, dials+2)
+	a.post(1)
+	a.require(commits(5))
+}
+
+func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
+	a, dials := dropAndRestart(t)
+	a.post(3)
+	a.host.awaitDials(t, dials+1)
 	a.post(1)
 	a.require(commits(5))
 }

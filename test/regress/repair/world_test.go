@@ -37,6 +37,7 @@ type host struct {
 	open    int
 	stalled int // so many of the first connections bring nothing more
 	cut     int // so many of the first connections are ended
+	cutOnly int // and so is this one
 	// Nothing from this seq on is replayed, but for what is logged while a connection is open.
 	pausesAt int
 	expired  int // so many of the first events are not replayed
@@ -101,7 +102,7 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 	stream.Fill = func(batch *socket.Batch) socket.Step {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if dial <= h.cut {
+		if dial <= h.cut || dial == h.cutOnly {
 			return socket.End
 		}
 		paused := func() bool { return h.pausesAt > 0 && next+1 >= h.pausesAt && next < opened }
