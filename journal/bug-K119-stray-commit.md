@@ -14,7 +14,7 @@ The clock only decides who waits, so a slow one loses nothing, and waits once.
 
 **Cost.** A few bytes in the row of an account that has moved, from format 5 on. A valid commit from before a return waits for one check.
 
-**What remains.** The relay cannot know of a stray commit that a fast clock dates after the return, or of a stay elsewhere that began and ended while it was down, since it then applies only the last change. A stray `#sync` goes out too.
+**What remains.** The relay cannot know of a stray commit that a fast clock dates after the return. A stray `#sync` goes out too. For two moves that are read at once, see [G25](bug-G25-both-moves-at-once.md).
 
 **A case that does not hold.** In `Caveat8` the stray commit no longer goes out, but the case also forbids the `#identity` that consumers are promised for a move. `TestAStrayCommitThatIsReadAfterTheMoveBackNeverGoesOut` replaces it, on the program.
 

@@ -17,6 +17,8 @@ type Change struct {
 	MayRepeat bool
 	// Several is set if it stands for more than one operation.
 	Several bool
+	// WasAway is set if one of those named another host.
+	WasAway bool
 	// Since is the Unix milliseconds of the first of those from which on its host has been named, or 0.
 	Since int64
 }

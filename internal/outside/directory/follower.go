@@ -53,6 +53,10 @@ func newFollower(c *Client, feed *Feed, saved cursor, emit func(Update), report 
 		} else if saved.Millis != 0 {
 			s.seekTo = saved.Millis - rewind.Milliseconds()
 		}
+		// A poll that begins at it shows it anyway. A cursor that no directory gave, or that is at its floor, is at no operation.
+		if (s.at.Seq == 0 || s.at != saved.position) && saved.Directory != 0 && saved.Millis > saved.Floor {
+			s.owed = saved.Millis
+		}
 		f.sources = append(f.sources, s)
 	}
 	f.source, f.reported = cmp.Or(f.source, f.sources[0]), f.status
@@ -129,6 +133,7 @@ func (f *follower) take(e entry) {
 		if e.Since, e.Several = e.millis, several; several && earlier.Identity.Host == e.Identity.Host {
 			e.Since = earlier.Since
 		}
+		e.WasAway = several && (earlier.WasAway || earlier.Identity.Host != e.Identity.Host)
 		f.backlog[e.DID] = e
 	}
 	if len(f.backlog) >= maxBacklog && !f.trailing() {
@@ -183,6 +188,9 @@ func (f *follower) use(next *source) {
 	clear(f.backlog)
 	if next.at == (position{}) && f.newest != 0 {
 		next.seekTo = f.newest - rewind.Milliseconds()
+	}
+	if next.newest < f.newest && !f.wentBack {
+		next.owed = f.newest
 	}
 	f.source, f.poll, f.redial, f.redials = next, poll{}, time.Time{}, 0
 }

@@ -194,6 +194,9 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		f.failed(errPlaceLost, now)
 	case f.trailing():
 		f.failed(errTrailing, now)
+	case s.owed != 0 && s.owed != s.newest:
+		f.seekAgainFrom(s.owed)
+		f.failed(errPlaceLost, now)
 	default:
 		if s.failures > 0 && !s.lacksStream.Load() {
 			f.redial = now // the stream is probably back too
@@ -231,12 +234,14 @@ func (f *follower) failed(err error, now time.Time) {
 }
 
 // seekAgain finds our place by time. The source counts as trailing until it has an operation as late as any that was emitted.
-func (f *follower) seekAgain() {
+func (f *follower) seekAgain() { f.seekAgainFrom(f.source.anchor().Millis) }
+
+func (f *follower) seekAgainFrom(millis int64) {
 	s := f.source
 	f.client.log.Warn("the directory's feed has gone back; finding our place in it by time", "seq", s.anchor().Seq)
 	f.closeLink()
 	f.poll.cancel()
-	s.wentBackAt, f.wentBack = s.anchor().Millis, true
+	s.wentBackAt, s.owed, f.wentBack = millis, 0, true
 	s.seekTo = s.wentBackAt - rewind.Milliseconds()
 	f.found = s.seekTo // in case another source takes over before it is
 }

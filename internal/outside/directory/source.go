@@ -52,6 +52,9 @@ type source struct {
 	emitted position
 	// wentBackAt is the time of the last operation that was confirmed before the feed went back, until the place is found again.
 	wentBackAt int64
+	// owed is the time of the last operation that was emitted before it took over, until it has shown that one.
+	// A directory that has lost operations has lost the last.
+	owed int64
 
 	failures int
 	retryAt  time.Time
@@ -83,6 +86,9 @@ func (s *source) advance(e *entry) bool {
 		return false
 	}
 	s.newest = max(s.newest, e.millis)
+	if e.millis == s.owed {
+		s.owed = 0
+	}
 	e.MayRepeat = s.mayHaveEmitted(e)
 	return true
 }

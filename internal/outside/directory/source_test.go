@@ -294,3 +294,50 @@ func TestAFeedWithoutSeqsIsSeenToGoBack(t *testing.T) {
 		require.Equal(t, 1, r.wentBack)
 	})
 }
+
+func TestALostOperationIsMissedHoweverThePlaceIsFound(t *testing.T) {
+	// Each case has a first reader emit 100 operations, and returns one that goes on after change.
+	restart := func(feed *fakeFeed, next func(*testing.T, *Client) *Client, edit func(*cursor)) func(*testing.T, func(*fakeFeed)) *reader {
+		return func(t *testing.T, change func(*fakeFeed)) *reader {
+			client := start(t, feed)
+			first := follow(t, client, "")
+			_, saved := first.sync(t)
+			first.stop()
+			feed.change(func() { change(feed) })
+			c := decodeCursor(saved)
+			edit(&c)
+			return follow(t, next(t, client), c.encode())
+		}
+	}
+	same, asSaved := func(_ *testing.T, c *Client) *Client { return c }, func(*cursor) {}
+	for _, lost := range []int{0, 1} {
+		change := func(f *fakeFeed) { f.ops, f.hidden = 101, int64(100*lost) }
+		elsewhere := func(t *testing.T, _ *Client) *Client {
+			feed := &fakeFeed{}
+			change(feed)
+			return startAs(t, "other", feed)
+		}
+		polledEarlier := func(c *cursor) { c.Polled = position{Seq: c.Seq - 1, Millis: c.Millis - time.Minute.Milliseconds()} }
+		for name, goOn := range map[string]func(*testing.T, func(*fakeFeed)) *reader{
+			"at a new address":         restart(&fakeFeed{ops: 100}, elsewhere, asSaved),
+			"with no seqs":             restart(&fakeFeed{ops: 100, perMilli: 1, stretch: 60_000}, same, asSaved),
+			"shown only by the stream": restart(&fakeFeed{ops: 100}, same, polledEarlier),
+			"at a stand-in": func(t *testing.T, change func(*fakeFeed)) *reader {
+				first, second := &fakeFeed{ops: 100}, &fakeFeed{}
+				change(second)
+				r := follow(t, start(t, first, second), "")
+				r.sync(t)
+				first.change(func() { first.status = http.StatusBadGateway })
+				return r
+			},
+		} {
+			bubble(t, fmt.Sprint(name, ", lost ", lost), func(t *testing.T) {
+				r := goOn(t, change)
+				r.keepWanting(time.Minute)
+				seen, _ := r.sync(t)
+				require.EqualValues(t, 101, seen[len(seen)-1])
+				require.Equal(t, lost, r.wentBack)
+			})
+		}
+	}
+}

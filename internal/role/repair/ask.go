@@ -40,8 +40,8 @@ func (h *host) call(ctx context.Context, try attempt, request func(context.Conte
 	})
 }
 
-// askAssuming gets an account's status and head. Any of the three methods is enough. Assumed is the status if the host names only a head.
-func (h *host) askAssuming(ctx context.Context, did string, assumed model.Status) (policy.Answer, error) {
+// askAssuming gets an account's status and head. Any of the three methods is enough. Assumed gives the status if the host names only a head.
+func (h *host) askAssuming(ctx context.Context, did string, assumed func(context.Context) model.Status) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 	repo.Status = policy.Plain(repo.Status)
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
@@ -56,26 +56,37 @@ func (h *host) askAssuming(ctx context.Context, did string, assumed model.Status
 	switch {
 	case inactive && !statusKnown:
 		return policy.Answer{Status: status}, nil
-	case err == nil && !statusKnown && assumed.Inactive:
-		return policy.Answer{Status: assumed}, nil
+	case err == nil && !statusKnown:
+		if status := assumed(ctx); status.Inactive {
+			return policy.Answer{Status: status}, nil
+		}
+		return policy.Answer{Rev: rev, Commit: commit}, nil
 	case inactive || !isRefused(err):
 		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
 	case repo.Rev != 0:
 		return policy.Answer{Status: repo.Status, Rev: repo.Rev}, nil
 	}
-	// Hosts that lack the other methods are small.
+	switch listed, err := h.askList(ctx, did); {
+	case listed.Rev != 0:
+		return listed, nil
+	case err != nil:
+		return policy.Answer{Status: repo.Status}, err
+	case statusKnown:
+		return policy.Answer{Status: repo.Status}, errNoHead
+	}
+	return policy.Answer{Status: repo.Status}, errNoAnswer
+}
+
+// askList reads only the first page, since hosts that lack the other methods are small. A refusal is an empty answer.
+func (h *host) askList(ctx context.Context, did string) (policy.Answer, error) {
 	repos, _, err := h.config.Outbound.ListRepos(ctx, h.name, "")
-	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == did && r.Rev != 0 }); i >= 0 {
+	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == did }); i >= 0 {
 		return answerOf(repos[i]), nil
 	}
-	switch {
-	case err != nil && !isRefused(err):
-	case statusKnown:
-		err = errNoHead
-	default:
-		err = errNoAnswer
+	if isRefused(err) {
+		err = nil
 	}
-	return policy.Answer{Status: repo.Status}, err
+	return policy.Answer{}, err
 }
 
 func answerOf(repo outbound.Repo) policy.Answer {

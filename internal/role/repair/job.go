@@ -97,7 +97,7 @@ func (j *job) question(ctx context.Context) (err error) {
 		return err
 	}
 	j.facts.Basis = j.facts.Current
-	j.facts.Answer, err = j.askAssuming(ctx, j.did, j.assumedStatus())
+	j.facts.Answer, err = j.askAssuming(ctx, j.did, j.assumedStatus)
 	// Parked commits stand in for a head, and never for a status.
 	if basis := &j.facts.Basis; basis.Parked > 0 && (errors.Is(err, errNoHead) || errors.Is(err, errNoAnswer) && !basis.HostStatus.Inactive) {
 		j.facts.Answer.Rev, err = basis.ParkedRev, nil
@@ -106,9 +106,14 @@ func (j *job) question(ctx context.Context) (err error) {
 }
 
 // assumedStatus is the host's last word, which a head alone takes back only if something else speaks against it.
-func (j *job) assumedStatus() model.Status {
+func (j *job) assumedStatus(ctx context.Context) model.Status {
 	a := &j.facts.Basis
-	if a.HostStatus == model.Absent || a.Parked > 0 || a.Trouble == listDiffers || strings.HasPrefix(a.Trouble, model.MovedTo) {
+	if a.Trouble == listDiffers {
+		if listed, err := j.askList(ctx, j.did); err == nil {
+			return listed.Status
+		}
+	}
+	if a.HostStatus == model.Absent || a.Parked > 0 || strings.HasPrefix(a.Trouble, model.MovedTo) {
 		return model.Status{}
 	}
 	return a.HostStatus
@@ -140,7 +145,7 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 		case policy.AskAgain:
 			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
 			err = j.call(ctx, firstTry, func(ctx context.Context) error {
-				again, err := j.askAssuming(ctx, j.did, j.assumedStatus())
+				again, err := j.askAssuming(ctx, j.did, j.assumedStatus)
 				if facts.Again = &again; errors.Is(err, errNoHead) {
 					return nil
 				}

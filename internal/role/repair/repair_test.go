@@ -457,3 +457,15 @@ func TestAHeadAloneTakesBackNoStatusInACheck(t *testing.T) {
 	w.requireEnd(repo, model.InStep)
 	w.await(func() bool { return !listed.HostStatus.Inactive })
 }
+
+func TestAHeadAloneDoesNotOverruleItsHostsList(t *testing.T) {
+	w := newWorld(t)
+	repo, account := w.add("down", 0)
+	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "takendown"}, listDiffers
+	w.methods["getRepoStatus"] = http.NotFound
+	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":"takendown"}]}`, repo.DID)
+	}
+	w.repairer.Watch(w.host)
+	w.requireEnd(repo, model.InStep)
+}

@@ -37,6 +37,7 @@ type identities struct {
 	foreseen  *simplelru.LRU[string, foreseen]
 	doubted   []string // their last change may have been lost
 	older     *search  // for more of them, or nil
+	overruled []string // a lookup has replaced the feed's word on them
 
 	covered time.Time // owned by the feed's goroutine
 }
@@ -90,7 +91,7 @@ func (ids *identities) absorb(update directory.Update) proposal {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()
 	changes := make([]state.IdentityChange, len(update.Changes))
-	var repeats []int
+	var repeats, wasAway []int
 	var since []int64
 	upgraded := ids.o.state.Summary().View.Reached(model.Version5)
 	for i := range update.Changes {
@@ -106,12 +107,15 @@ func (ids *identities) absorb(update directory.Update) proposal {
 		if upgraded {
 			since = append(since, c.Since)
 		}
+		if upgraded && c.WasAway {
+			wasAway = append(wasAway, i)
+		}
 	}
 	var kept int64
 	if update.WentBack && upgraded {
 		kept = max(1, update.Kept.Unix())
 	}
-	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, Kept: kept, Cursor: update.Cursor}})
+	return ids.o.propose(&state.Command{Identities: &state.Identities{Changes: changes, Repeats: repeats, Since: since, WasAway: wasAway, Kept: kept, Cursor: update.Cursor}})
 }
 
 func (ids *identities) wasForeseen(c *directory.Change) bool {

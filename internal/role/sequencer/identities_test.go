@@ -304,9 +304,35 @@ func TestUnderFlowALookupShowsAMoveWhileTheFeedIsAway(t *testing.T) {
 	_, err := try(r, control.Lookup, bob.DID)
 	require.ErrorIs(t, err, control.ErrDirectoryUnavailable, "a cache may still have an older answer")
 
-	earlier := &state.Command{At: time.Now().Add(-2 * usualCaching), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: bob.DID, Identity: r.account(bob).Identity}}}}
-	require.NoError(t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(t.Context()))
+	r.backdate(bob.DID, 2*usualCaching)
 	for range 2 {
 		require.Equal(t, newHost, call(r, control.Lookup, bob.DID).Host)
 	}
+}
+
+func TestTheFeedsReturnUndoesAStaleAnswerThatFlowed(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){"under the same leader": func(*rig) {}, "under the next": (*rig).restart} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{FlowInOutage: true})
+			r.readFeed()
+			r.directory.moveBehindACache()
+			r.readFeed()
+			r.requireBobAt(newHost)
+			r.directory.do(func() { r.directory.feedDown = true })
+			r.eventually(func() bool { return read(r.leadership.Load().fence, (*fence.Fence).InOutage) })
+			r.backdate(bob.DID, 2*usualCaching)
+			require.Equal(t, oldHost, call(r, control.Lookup, bob.DID).Host)
+			meanwhile(r)
+			r.directory.do(func() { r.directory.feedDown = false })
+			r.eventually(func() bool { return r.account(bob).Identity.Host == newHost })
+		})
+	}
+}
+
+// backdate has an account's identity resolved so long ago.
+func (r *rig) backdate(did string, age time.Duration) {
+	stored, err := r.state.Accounts([]string{did})
+	require.NoError(r.t, err)
+	earlier := &state.Command{At: time.Now().Add(-age), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: stored[0].Identity}}}}
+	require.NoError(r.t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(r.t.Context()))
 }

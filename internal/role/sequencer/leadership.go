@@ -96,6 +96,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{time.Second, o.watchConnected()},
 		{awaitInterval, o.watchAwaited},
 		{awaitInterval, o.lookUpDoubted},
+		{awaitInterval, o.lookUpOverruled()},
 		{importInterval, o.importDirectory},
 		{tickInterval, o.keepTime()},
 		{tickInterval, o.watchRetention()},

@@ -63,8 +63,10 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		identity, fromFeed, err = *l.changed, true, nil
 	}
 	var proposed *proposal
+	var replaces bool
 	if err == nil && readErr == nil && worthStoring(&stored[0], identity, ids.o.now()) {
-		if was := stored[0].Identity; !fromFeed && was.Exists() && was != identity {
+		was := stored[0].Identity
+		if replaces = !fromFeed && was.Exists() && was != identity; replaces {
 			ids.foreseen.Add(did, foreseen{identity, time.Now()})
 		}
 		changes := []state.IdentityChange{{DID: did, Identity: identity, Create: true}}
@@ -80,6 +82,9 @@ func (ids *identities) resolve(did string, l *lookup) (model.Identity, error) {
 		return identity, readErr
 	}
 	_, err = proposed.wait(ids.o.ctx)
+	if replaces && ids.o.FlowInOutage {
+		ids.noteOverruled(did)
+	}
 	return identity, err
 }
 

@@ -86,6 +86,20 @@ func TestAStrayCommitThatIsReadAfterTheMoveBackNeverGoesOut(t *testing.T) {
 	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
 }
 
+func TestAStrayCommitNeverGoesOutIfBothMovesAreReadAtOnce(t *testing.T) {
+	f := newFollowed(t)
+	a := f.settled("returns")
+	f.restart(func() {
+		f.move(a, f.other)
+		f.host.stream(a.Fork().Post().Frame)
+		time.Sleep(2 * time.Millisecond) // the directory's times are in milliseconds
+		f.move(a, f.host)
+		a.post(1)
+	})
+	a.require("commit identity commit")
+	require.Equal(t, a.Head.Rev.String(), f.feed.History().Of(a.DID).Last().Rev)
+}
+
 func TestCommitsFromAfterAReturnOutlastAnOutageAndADeactivation(t *testing.T) {
 	f := newFollowed(t)
 	a := f.settled("returns")

@@ -130,3 +130,12 @@ func TestAFastClockHidesNoCommitFromWhileTheAccountWasAway(t *testing.T) {
 	feed := r.feed()
 	testkit.OpenBug(t, "K119", unless(len(feed) == 0, feed))
 }
+
+func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
+	r := returnsAfterAnHour(t, false)
+	behindGap := r.commit(alice, minute(1), minute(2))
+	r.submit(behindGap)
+	r.named(r.get(alice), minute(3))
+	r.resync(r.get(alice), minute(3))
+	r.expect(label(behindGap) + " as sync")
+}

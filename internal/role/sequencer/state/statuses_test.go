@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -91,4 +93,17 @@ func TestARestoreWaitsForAHostThatAnswersSlowly(t *testing.T) {
 
 func (r *rig) tickFor(d time.Duration) {
 	r.must(Command{Tick: &Tick{Elapsed: d, Retention: time.Hour}})
+}
+
+func TestANewMarkDoesNotHideThatAHostHasGoneBack(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2))
+	r.feed()
+	suspect := Command{Suspect: &control.Suspicion{Host: hostA, DIDs: []string{alice}}}
+	r.must(suspect)
+	basis := r.get(alice)
+	r.must(suspect)
+	r.must(Command{Conclude: &model.Finding{Kind: model.HostRewound, Basis: basis}})
+	r.expect(ownDesynchronized)
+	require.NotZero(t, r.get(alice).Mark)
 }

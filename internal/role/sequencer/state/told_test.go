@@ -197,3 +197,14 @@ func TestAHeadThatIsSignedAgainGoesOutAfterItsCheck(t *testing.T) {
 	r.expect("alice 0>1", "alice own sync 1")
 	require.Empty(t, r.markedOn(hostA))
 }
+
+func TestASyncOfItsListedHeadMakesNoAccountActive(t *testing.T) {
+	takenDown := model.Status{Inactive: true, Reason: "takendown"}
+	r := newRig(t)
+	r.list(takenDown)
+	sync := r.claim(model.ClaimSync, alice)
+	sync.Head = head(5)
+	r.submit(sync)
+	r.expect()
+	require.Equal(t, takenDown, new(r.get(alice)).Status())
+}

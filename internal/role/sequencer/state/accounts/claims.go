@@ -123,7 +123,7 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 		m.change(a).Missed = true
 		return model.TakenDown
 	}
-	if c.Head.Rev > a.Listed.Rev { // it was made since its host listed the account
+	if c.Head.Rev > a.Listed.Rev || c.Kind == model.ClaimSync && c.Head.Rev == a.Listed.Rev { // it is no backlog from before its host listed the account
 		m.adoptListed(a)
 	}
 	switch stray := m.mayBeStray(a, c); {

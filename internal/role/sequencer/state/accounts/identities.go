@@ -20,6 +20,8 @@ type Identities struct {
 	Repeats []int `cbor:",omitempty"`
 	// Since, if set, has for each change the Unix milliseconds from which the directory has named its host, or 0. It needs Version5.
 	Since []int64 `cbor:",omitempty"`
+	// WasAway has the indexes, in rising order, of changes that stand for operations of which one named another host. It needs Version5.
+	WasAway []int `cbor:",omitempty"`
 	// Kept is set if the directory may have lost the changes after that Unix time, and Rechecked once they have been looked up. They need Version5.
 	Kept      int64 `cbor:",omitempty"`
 	Rechecked bool  `cbor:",omitempty"`
@@ -71,6 +73,9 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 		// An operation that leaves host and key alone has changed something else, such as the handle.
 		_, repeats := slices.BinarySearch(ids.Repeats, i)
 		changed := change.FromFeed && !repeats || change.Identity != a.Identity
+		if _, wasAway := slices.BinarySearch(ids.WasAway, i); wasAway && !repeats && a.Home != 0 && a.Parked == 0 && change.Identity.Host == a.Identity.Host {
+			m.noteReturn(a)
+		}
 		m.setIdentity(a, change.Identity, resolved, changed)
 		if i < len(ids.Since) {
 			m.dateReturn(a, ids.Since[i])

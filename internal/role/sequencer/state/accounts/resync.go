@@ -55,6 +55,8 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 		m.unmark(a)
 		m.dropParked(a)
 		m.setRewound(a, true)
+	case f.Kind == model.HostRewound && a.Head == basis.Head && m.Reached(model.Version5): // a check's own dial can bring a new mark each time
+		m.setRewound(a, true)
 	case f.Kind == model.Resynced && a.Head == basis.Head && f.Head.Rev > a.Head.Rev && !a.HostStatus.Inactive:
 		m.storage.SequenceOwn(f.Frame)
 		m.setHead(a, f.Head)

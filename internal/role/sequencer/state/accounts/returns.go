@@ -20,12 +20,14 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	}
 	m.change(a).Returned = 0
 	if to != nil && (to.ID == a.Former || to.ID == a.LastCommit.Host) {
-		a.Returned = tid.TID(m.At.UnixMicro()) << 10
+		m.noteReturn(a)
 	}
 	if a.Home != 0 && !a.Held {
 		a.Former = a.Home
 	}
 }
+
+func (m *Machine) noteReturn(a open) { m.change(a).Returned = tid.TID(m.At.UnixMicro()) << 10 }
 
 // dateReturn takes the Unix milliseconds from which the directory has named the account's host.
 func (m *Machine) dateReturn(a open, millis int64) {
@@ -60,7 +62,8 @@ func (m *Machine) concludeNamed(a open, f *model.Finding) {
 	case f.Basis.ParkedRev <= named && named <= a.ParkedRev: // the stream has come as far as the host's present head
 		m.bearOut(a, a.ParkedRev, false)
 	case a.ParkedRev == f.Basis.ParkedRev:
-		m.bearOut(a, named, true)
+		// With no date, a rev beyond them all drops none. Any that do not chain are then behind a plain gap.
+		m.bearOut(a, named, named < a.ParkedRev || a.Returned&dated != 0)
 	}
 }
 
