@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/admin"
@@ -103,6 +104,18 @@ func (n *Node) AwaitCursor(t *testing.T, hostURL string, seq int64) {
 			err = fmt.Errorf("the cursor of %s is at %d, not %d", hostURL, status.Seq, seq)
 		}
 		return err
+	})
+}
+
+// AwaitEdge waits until the node takes consumers. Health does not show that while it fails for some events' sake.
+func (n *Node) AwaitEdge(t *testing.T) {
+	t.Helper()
+	Await(t, func() error {
+		conn, _, _, err := ws.Dial(t.Context(), "ws://"+n.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
+		if err != nil {
+			return err
+		}
+		return conn.Close()
 	})
 }
 

@@ -164,6 +164,7 @@ func TestAStoreThatIsLostAtARestoreIsAwaitedUntilItIsRemoved(t *testing.T) {
 	w.goBack(head, w.backup())
 	w.with(quickRewrite).start(head)
 	w.addStore(store)
+	head.AwaitEdge(t)
 	w.post()
 	harness.Subscribe(t, head.URL, saved.Last().Seq).AwaitHead(t, w.account.DID, w.account.Head.Commit.String())
 	head.Do(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes", "--no-wait")

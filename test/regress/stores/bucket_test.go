@@ -327,6 +327,7 @@ func TestARelayOnAnOldCopyOfItsBucketUploadsNothingAndCallsNothingLost(t *testin
 
 	w.restart(n, fakebucket.Env(current.URL)...)
 	w.await(archived)
+	n.AwaitEdge(t)
 	harness.RequireReplay(t, saved, n)
 }
 

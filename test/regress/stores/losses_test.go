@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
@@ -25,13 +24,7 @@ import (
 // requireNotCalledLost replays until the relay gives up, which it must do without a cursor to go on from.
 func (w *world) requireNotCalledLost(after int64) {
 	w.Helper()
-	harness.Await(w.T, func() error { // health may fail for the events' sake, so it does not show when the edge is ready
-		conn, _, _, err := ws.Dial(w.Context(), "ws://"+w.first.Listen+"/xrpc/com.atproto.sync.subscribeRepos")
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
+	w.first.AwaitEdge(w.T)
 	harness.Subscribe(w.T, w.first.URL, after).AwaitRefusal(w.T, "1011")
 }
 
