@@ -61,6 +61,31 @@ func TestAnErasureFromBeforeAJumpReachesARivalsFiles(t *testing.T) {
 	}
 }
 
+func TestARivalCostsNoFileOfTheFutureThatAStateWentBackFrom(t *testing.T) {
+	rival, redact := Command{Tick: &Tick{Retention: time.Hour, Rival: true}}, Command{Redact: &model.Redaction{DIDs: []string{alice}}}
+	for name, steps := range map[string][]Command{
+		"a restore":                 {rival, redact, {Disband: true}, {FirstSeq: 2000}},
+		"a restore, then the rival": {redact, {Disband: true}, {FirstSeq: 2000}, rival},
+		"a snapshot":                {rival, {FirstSeq: 1000}, redact, {FirstSeq: 2000}},
+	} {
+		r := newRig(t)
+		for _, step := range append(steps, Command{Erased: 1}) {
+			r.must(step)
+		}
+		require.True(t, r.Summary().IsUnknown(1500), name)
+	}
+}
+
+func TestAnErasureReachesTheFilesOfARivalThatStartedFirst(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+	r.must(Command{FirstSeq: 500})
+	r.must(Command{FirstSeq: 1000})
+	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
+	r.must(Command{Erased: 1})
+	require.False(t, r.Summary().IsUnknown(400) || r.Summary().IsUnknown(900))
+}
+
 func TestARestoreDisownsTheExtentsThatWereOpen(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{Disband: true})

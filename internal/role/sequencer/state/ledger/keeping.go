@@ -17,6 +17,8 @@ type UnknownIDs struct {
 	// Redactions were made before those files were begun, so they hold nothing that those cover.
 	// The erasure of any later one ends their keeping, also on a store that turns up after it.
 	Redactions uint64 `cbor:",omitempty"`
+	// Restored is set if a restore went back from them.
+	Restored bool `cbor:",omitempty"`
 }
 
 // Has reports whether an id is one of them.

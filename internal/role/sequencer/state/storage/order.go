@@ -154,7 +154,9 @@ func (m *Machine) Trim(t *Tick) {
 		m.Totals.Trimmed, m.Totals.TrimmedMicros = t.Trim, max(m.Totals.TrimmedMicros, t.TrimMicros)
 		m.trimSegments()
 	}
-	m.Totals.Rivalled = m.Totals.Rivalled || t.Rival
+	if t.Rival {
+		m.noteRival()
+	}
 	m.tendDrafts()
 	m.trimJumps()
 	m.expireUnknown(max(t.Retention, m.Totals.Retention.Kept))
@@ -181,6 +183,7 @@ func (m *Machine) Jump(next model.Seq) (jumped bool) {
 	// Stores may have extents that a state from a backup has yet to issue.
 	if m.Reached(model.Version5) && model.ExtentID(next) > t.LastExtent {
 		m.disown(ledger.UnknownIDs{After: t.LastExtent, Last: model.ExtentID(next), At: m.At.UTC()})
+		t.Rivalled = false
 	}
 	t.LastExtent = max(t.LastExtent, model.ExtentID(next))
 	if next <= t.Head+1 {

@@ -17,7 +17,8 @@ const keptExpired = 16
 // disown makes ids unknown from now on.
 func (m *Machine) disown(ids ledger.UnknownIDs) {
 	ids.Since, ids.Redactions = m.Totals.Now, m.Totals.Redactions.Made
-	if ids.After < m.Totals.RedactedExtents || m.Totals.Rivalled { // it was open at the last redaction, or may be a copy's, which was never given that
+	ids.Restored = m.Totals.Head == m.Totals.RestoredHead
+	if ids.After < m.Totals.RedactedExtents || m.Totals.Rivalled && !ids.Restored { // it was open at the last redaction, or may be a copy's, which was never given that
 		ids.Redactions = m.Totals.Redactions.Erased
 	}
 	unknown := append(slices.Clone(m.Totals.Unknown), ids)
@@ -28,6 +29,18 @@ func (m *Machine) disown(ids ledger.UnknownIDs) {
 		unknown = unknown[1:]
 	}
 	m.Totals.Unknown = unknown
+}
+
+// noteRival leaves to the erasure that is under way the ids which a copy may have used: those that were skipped already,
+// if it started first, and those of the next jump. What a restore went back from stays, since a newer backup needs it.
+func (m *Machine) noteRival() {
+	t := &m.Totals
+	t.Rivalled, t.Unknown = true, slices.Clone(t.Unknown)
+	for i := range t.Unknown {
+		if u := &t.Unknown[i]; !u.Restored {
+			u.Redactions = min(u.Redactions, t.Redactions.Erased)
+		}
+	}
 }
 
 // DisownAtRestore notes the extents to which the history that is lost may have gone on writing.
