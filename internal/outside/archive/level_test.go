@@ -24,7 +24,7 @@ func TestAPrefixIsOldOnlyWithoutBothTheLevelAndTheNewestSegment(t *testing.T) {
 	a, segment, _ := inUse(t, fakebucket.Start(t))
 	a.State = raised{a.State, 20}
 	put := func(name, text string) { require.NoError(t, a.Bucket.Put(t.Context(), name, []byte(text))) }
-	putLevels := func(first, last string) { put("0000000000000001/.level", first); put("0000000000000001/level", last) }
+	putLevels := func(first, last string) { put("0000000000000001/.level", first); put("0000000000000001/_level", last) }
 	putLevels("19\n", "19\n")
 	require.NoError(t, a.Answers(t.Context()))
 	require.NoError(t, a.Delete(t.Context(), segment))
