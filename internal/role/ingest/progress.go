@@ -51,10 +51,11 @@ func (g *gauges) awakeFor(waited time.Duration, now time.Time) time.Duration {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.looked.IsZero() && now.Sub(g.looked) >= leastPause {
+	// What came during a pause is read at about the time of the next look, before or after it.
+	if !g.looked.IsZero() && now.Sub(g.looked) >= leastPause || now.Sub(g.woke) < leastPause {
 		return 0
 	}
-	return min(waited, max(0, now.Sub(g.woke)))
+	return min(waited, now.Sub(g.woke))
 }
 
 func (g *gauges) hear(host string, bytes int) {

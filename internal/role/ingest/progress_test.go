@@ -44,7 +44,11 @@ func TestAPauseOfTheProcessIsNoWaitForAHost(t *testing.T) {
 		require.Equal(t, time.Minute, g.awakeFor(time.Minute, time.Now()))
 		time.Sleep(time.Minute)
 		require.Zero(t, g.awakeFor(time.Minute, time.Now()), "a reader may wake first")
-		run(11)
+		run(1)
+		time.Sleep(10 * time.Millisecond)
+		require.Zero(t, g.awakeFor(time.Minute, time.Now()), "or just after the first look")
+		time.Sleep(990 * time.Millisecond)
+		run(9)
 		require.Equal(t, 10*time.Second, g.awakeFor(time.Minute, time.Now()))
 	})
 }

@@ -336,6 +336,7 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	case action == stream.Redial:
 		return errStreamChanged
 	case action == stream.Skip || ev.Kind == event.Unknown:
+		it.Bygone = ev.Seq > 0 && r.tracker.Position().Cursor == model.Live
 	case ev.DID == "":
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:

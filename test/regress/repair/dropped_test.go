@@ -49,7 +49,8 @@ func TestASlowClockLosesNoCommitWithoutASurvey(t *testing.T) {
 	flood.require("commit sync")
 }
 
-func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
+// newRelayWithOneSubscription has a host that refuses a second connection, so that no survey works.
+func newRelayWithOneSubscription(t *testing.T) *world {
 	w := newRelay(t)
 	var open atomic.Int32
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
@@ -61,6 +62,28 @@ func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
 		w.host.honest(out, r)
 	})
 	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	return w
+}
+
+func TestADroppedBacklogDoesNotCountAgainstTheRate(t *testing.T) {
+	w := newRelayWithOneSubscription(t)
+	flood, a := w.known("flood"), w.known("quiet")
+	w.relay.Do(t, "hosts", "ban", w.host.Name)
+	w.host.awaitHangUp(t)
+	flood.post(300)
+	w.relay.Do(t, "hosts", "limit", w.host.Name, "--rate", "1")
+	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
+	var dials int
+	w.host.change(func() { dials = w.host.dials })
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.host.awaitDials(t, dials+1)
+	time.Sleep(2 * time.Second) // nothing shows when the position is saved
+	w.restart(func() { a.post(1) })
+	a.require(commits(2))
+}
+
+func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
+	w := newRelayWithOneSubscription(t)
 	a := w.known("quiet")
 	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
 	w.host.awaitDials(t, 2)
