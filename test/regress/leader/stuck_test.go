@@ -106,6 +106,18 @@ func TestHostsLeaveANodeThatCannotReachTheStores(t *testing.T) {
 	w.requireFlow(other)
 }
 
+func TestHostsLeaveAWorkerThatIsCutOffFromTheOthers(t *testing.T) {
+	const worker = "ingest,store,edge"
+	w := newWorld(t, []string{"sequencer", "sequencer", "sequencer", worker, worker, worker})
+	w.addAuthors(6)
+	w.keepPosting()
+	w.requireFlow(w.nodes[3])
+	cutOff, others := w.nodes[5], w.nodes[3:5]
+	w.cut(cutOff.addr, addrs(others...)...)
+	w.awaitCondition(others[0], cutOff, "degraded")
+	w.requireFlow(others[0])
+}
+
 // V2.
 func TestHealthSaysThatNoReaderReachesEnoughStores(t *testing.T) {
 	w := newWorld(t, []string{"sequencer", "ingest,store,edge", "store"})
