@@ -111,7 +111,7 @@ func dropAndRestart(t *testing.T) (a account, dials int) {
 
 func TestAProbeThatIsCutLosesNoLiveCommitAfterADrop(t *testing.T) {
 	a, dials := dropAndRestart(t)
-	a.post(3)
+	a.host.stream(a.write().Frame, a.write().Frame, a.write().Frame) // one that came after the probe's dial would end the probe
 	a.host.awaitDials(t, dials+1)
 	time.Sleep(2 * model.StreamLag) // a connection that is cut sooner may be one too many for its host
 	a.host.change(func() { a.host.cutOnly = dials + 1 })
@@ -122,7 +122,7 @@ func TestAProbeThatIsCutLosesNoLiveCommitAfterADrop(t *testing.T) {
 
 func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
 	a, dials := dropAndRestart(t)
-	a.post(3)
+	a.host.stream(a.write().Frame, a.write().Frame, a.write().Frame)
 	a.host.awaitDials(t, dials+1)
 	a.post(1)
 	a.require(commits(5))

@@ -114,9 +114,12 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 	stream.Serve(w, r)
 }
 
-func (h *host) stream(frame func(seq int64) []byte) {
+// stream logs its frames at once: no connection opens between them.
+func (h *host) stream(frames ...func(seq int64) []byte) {
 	h.change(func() {
-		h.log = append(h.log, logged{frame(int64(len(h.log) + 1)), time.Now().Add(h.late)})
+		for _, frame := range frames {
+			h.log = append(h.log, logged{frame(int64(len(h.log) + 1)), time.Now().Add(h.late)})
+		}
 		time.AfterFunc(h.late, func() { h.change(func() {}) })
 	})
 }
