@@ -12,4 +12,8 @@
 
 **Cost.** Those lookups, at a mirror that gives operations other times than their directory does.
 
-**Test.** `TestALostOperationIsMissedHoweverThePlaceIsFound`, which also demands no alarm when nothing is lost.
+**Behind a cache.** The one lookup could get the lost document. The accounts that the feed had changed lately, and has not stated again, are now looked up 12 more times, at doubling pauses over 68 minutes. A new leader does not take that over.
+
+**Left as it is.** If the lost operation created the DID, its only host goes on being relayed. A missing document never replaces a stored one, since that may pass.
+
+**Tests.** `TestALostOperationIsMissedHoweverThePlaceIsFound`, which also demands no alarm when nothing is lost, and `TestACacheHidesALostChangeOnlyUntilItExpires`.

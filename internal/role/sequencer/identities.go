@@ -79,6 +79,7 @@ func (ids *identities) follow(report func(directory.Status)) *directory.Feed {
 			if update.WentBack {
 				ids.doubt(doubted)
 				ids.doubtSince(update.Kept)
+				go ids.doubtWhileCached(ids.resolvedAfter(update.Kept, doubted))
 			}
 		}()
 	}, func(status directory.Status) {

@@ -336,3 +336,20 @@ func (r *rig) backdate(did string, age time.Duration) {
 	earlier := &state.Command{At: time.Now().Add(-age), Identities: &state.Identities{Changes: []state.IdentityChange{{DID: did, Identity: stored[0].Identity}}}}
 	require.NoError(r.t, r.leadership.Load().term.Propose(earlier.Encode(), earlier).Wait(r.t.Context()))
 }
+
+func TestACacheHidesALostChangeOnlyUntilItExpires(t *testing.T) {
+	r := newRig(t, Config{})
+	r.readFeed()
+	r.directory.publish(bob, newHost)
+	r.readFeed()
+	r.requireBobAt(newHost)
+	var asked atomic.Bool
+	r.directory.do(func() {
+		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
+		r.directory.beforeAnswer = func() { asked.Store(true) }
+	})
+	r.directory.publish(alice, oldHost)
+	r.eventually(func() bool { return asked.Load() && r.state.Summary().DirectoryKept == 0 })
+	r.directory.cache(bob, oldHost)
+	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
+}

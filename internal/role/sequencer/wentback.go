@@ -48,6 +48,29 @@ func (ids *identities) doubt(dids []string) {
 	ids.doubted = append(ids.doubted, dids...)
 }
 
+// resolvedAfter leaves out the accounts whose last change is surely one that the directory has kept.
+func (ids *identities) resolvedAfter(kept time.Time, dids []string) (later []string) {
+	for page := range slices.Chunk(dids, maxDoubted) {
+		accounts, err := ids.o.state.Accounts(page)
+		if err != nil {
+			return dids
+		}
+		for i := range accounts {
+			if accounts[i].Resolved.After(kept.Add(-time.Minute)) {
+				later = append(later, accounts[i].DID)
+			}
+		}
+	}
+	return later
+}
+
+// doubtWhileCached has accounts looked up again and again, since a cache may give the lost document for an hour.
+func (ids *identities) doubtWhileCached(dids []string) {
+	for pause := time.Second; pause < time.Hour && len(dids) > 0 && wait.Sleep(ids.o.ctx, pause); pause *= 2 {
+		ids.doubt(dids)
+	}
+}
+
 func (ids *identities) doubtSince(kept time.Time) {
 	ids.mu.Lock()
 	defer ids.mu.Unlock()

@@ -134,3 +134,12 @@ func TestALeaderThatTakesOverWaitsNoLongerForAHangingDirectory(t *testing.T) {
 		require.Equal(t, []bool{takesOver, !takesOver}, []bool{r.Admits(r.now), halted})
 	}
 }
+
+func TestOnlyARestartedRelayStopsFlowingForTheDirectorysBacklog(t *testing.T) {
+	for _, takesOver := range []bool{true, false} {
+		r := newRig(Policy{Flow: true, TakesOver: takesOver})
+		r.fail(OutageAfter)
+		r.Observe(directory.Status{CatchingUp: true}, r.now)
+		require.Equal(t, takesOver, r.Admits(r.now))
+	}
+}
