@@ -8,6 +8,8 @@
 
 **Fix.** Seeing a rival leaves the ranges that are unknown already to the erasure under way, and the next jump's. That jump uses the note up. A range that a restore went back from is never touched (`state/storage/unknown.go`).
 
+That alone failed the case of G36, which restarts the original as soon as it warns: the note came up to a second later. It now comes before the warning.
+
 Telling the files apart by their ids was not built: two histories that start seconds apart can issue the same ones, and nobody sees a copy's last upload.
 
 **What is left.** After a restore, a copy's object in the range that it skipped outlasts an erasure from the backup, for a retention or until the next redaction. A snapshot from within an erasure, with a rival since its last jump, still gives up the later files when it is put back.

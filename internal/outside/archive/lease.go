@@ -101,8 +101,12 @@ type Lease struct {
 
 	mu sync.Mutex
 	tenure
-	fault error // why the last look failed
+	fault    error // why the last look failed
+	failures int   // looks in a row
 }
+
+// ErrNoLease is a Fault that will not pass by itself.
+var ErrNoLease = errors.New("nothing is deleted from the bucket until the stores can get and put their lease")
 
 // Fault says why the lease cannot be read or written, if that keeps the store from deleting. The lease may be nil.
 func (l *Lease) Fault() error {
@@ -111,6 +115,9 @@ func (l *Lease) Fault() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.failures >= restLooks || errors.Is(l.fault, bucket.ErrDenied) {
+		return fmt.Errorf("%w: %w", ErrNoLease, l.fault)
+	}
 	return l.fault
 }
 
@@ -134,7 +141,9 @@ func (a *Archive) KeepLease(ctx context.Context) {
 		if history := a.Lease.History(); history != 0 && a.Access().ID != 0 {
 			err := a.lookAtLease(ctx, history)
 			a.Lease.mu.Lock()
-			a.Lease.fault = err
+			if a.Lease.fault, a.Lease.failures = err, a.Lease.failures+1; err == nil {
+				a.Lease.failures = 0
+			}
 			a.Lease.mu.Unlock()
 			pause = lookInterval
 		}

@@ -115,6 +115,7 @@ func TestAHistoryThatCannotWriteTheLeaseDeletesNothing(t *testing.T) {
 		copies, stop := s.run(t, 20, 1, random)
 		requireNoneDeletes(t, 10*time.Minute, restarted[0], copies[0])
 		require.ErrorContains(t, restarted[0].Lease.Fault(), "raise its quota")
+		require.ErrorIs(t, restarted[0].Lease.Fault(), ErrNoLease)
 		stop()
 		s.quota.Store(false)
 		time.Sleep(25 * time.Second)

@@ -265,7 +265,7 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 	case status.InUse != 0 && !status.Readable:
 		status.Warning = "old events cannot be replayed, because " + lacking
 	}
-	if status.History = history(summary); l.hasRival() {
+	if status.History = history(summary); l.hasRival() && !l.hasNewRival() {
 		status.Warning = cmp.Or(status.Warning, rivalWarning)
 	}
 	_, split := l.comparePlaces()

@@ -108,6 +108,11 @@ func (l *Leader) FinishTask(_ context.Context, outcome *control.Outcome) (*contr
 		_, err := l.Commit(&state.Command{Segment: change})
 		return &control.None{}, err
 	}
+	if l.hasNewRival() {
+		if _, err := l.Commit(&state.Command{Tick: &state.Tick{Retention: l.Retention(), Rival: true}}); err != nil {
+			return nil, err
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.erasure.Searched(outcome.Redactions, outcome.Searched)

@@ -42,6 +42,12 @@ func (l *Leader) hasRival() bool {
 	return l.orphans.Rival() || slices.ContainsFunc(l.State.Summary().View.Nodes, func(n model.Node) bool { return !n.Down && l.Vitals(n.ID).Archive.Rival })
 }
 
+// hasNewRival reports one that the state has yet to note. No warning comes before that, since a restart may follow it at once.
+func (l *Leader) hasNewRival() bool {
+	summary := l.State.Summary()
+	return summary.View.Reached(model.Version5) && !summary.Rivalled && l.hasRival()
+}
+
 // history is model.ArchiveStatus.History. The list of jumps forgets those that have left the window, and this one does not.
 func history(summary *state.Summary) model.Seq {
 	if len(summary.Unknown) == 0 {

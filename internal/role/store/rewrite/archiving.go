@@ -101,8 +101,8 @@ func (r *Rewriter) sweep(ctx context.Context, sweep *control.Sweep) error {
 	if err = r.plug(ctx, sweep.Doubted, slices.Concat(plugs, keep)); errors.Is(err, archive.ErrNotAlone) || errors.Is(err, bucket.ErrExists) {
 		sweep.Unfinished, err = true, nil
 	}
-	if fault := r.Archive.Lease.Fault(); sweep.Unfinished && errors.Is(fault, bucket.ErrDenied) {
-		sweep.Kept = "nothing is deleted from the bucket until the stores may get and put their lease: " + fault.Error()
+	if fault := r.Archive.Lease.Fault(); sweep.Unfinished && errors.Is(fault, archive.ErrNoLease) {
+		sweep.Kept = fault.Error()
 	} else if sweep.Unfinished && err == nil {
 		err = fault
 	}
