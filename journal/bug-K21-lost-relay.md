@@ -12,7 +12,7 @@
 - To go on when the answers end would hand the feed to the lost node at the restored one's next reboot.
 - A node that has run beside a rival notes that one's jump as seen. Otherwise a stray copy would stop the original at its next restart.
 - A peer of an earlier release counts as current, or the second node of a rolling upgrade could wait for its own cluster.
-- The node goes on asking while it waits, so the other relay warns and deletes nothing. The one that waits may be the original.
+- The node goes on asking while it waits, so the other relay warns and deletes nothing. The one that waits may be the original. A member [stops asking](bug-G38-member-that-asks.md).
 
 **Left open.** With no bucket, a bucket that is down, or a restored relay that is stopped, nothing tells the lost node from one that was only switched off, and that must start by itself. No fix is possible. The case `K21` has no bucket, and still shows.
 

@@ -24,8 +24,9 @@ func (n *Node) history() model.Seq {
 }
 
 func (n *Node) isAway(id model.NodeID) bool {
-	member, found := n.control.View().Node(id)
-	return found && member.Down
+	view := n.control.View()
+	member, found := view.Node(id)
+	return found && member.Down || slices.Contains(view.Removed, id)
 }
 
 // noteJump takes a rival's too: a node that has run beside one was not lost, and need not give way to it.

@@ -100,6 +100,7 @@ type View struct {
 	// ClusterVersion is 0 until the node has heard from a sequencer that states one.
 	ClusterVersion  ClusterVersion
 	BannedConsumers []netip.Prefix `cbor:",omitempty"`
+	Removed         []NodeID       `cbor:",omitempty"` // for good, by an operator
 	Awaited         AwaitedStores  `cbor:",omitempty"`
 }
 

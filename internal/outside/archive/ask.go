@@ -49,7 +49,7 @@ func (a *Archive) HighestSeq(ctx context.Context) (model.Seq, error) {
 }
 
 // AskLater yields an answer every few seconds, for as long as a history that began after a jump may run.
-// Only a caller that goes on asks it, and that history then deletes nothing.
+// Only a caller that goes on asks it, and that history then deletes nothing, until it has told the caller that it is a member.
 func (a *Archive) AskLater(ctx context.Context, self model.NodeID, jumped model.Seq) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
 		look, cancel := context.WithTimeout(ctx, lookInterval) // a bucket that is down must not keep a node from starting
@@ -58,8 +58,13 @@ func (a *Archive) AskLater(ctx context.Context, self model.NodeID, jumped model.
 			return
 		}
 		var last claim
+		told := false
 		for rest, changes, answer := 0, -1, Awaited; (rest < restLooks || answer == Runs) && yield(answer); {
-			switch c, err := a.ask(ctx, self); {
+			due := func(c claim) bool {
+				told = told || answer == Runs && c.Member == self
+				return !told && (c.Member == 0 || c.Member == self || c == last) // another member needs one look to see its answer
+			}
+			switch c, err := a.ask(ctx, self, due); {
 			case err != nil:
 			case c == last || c.History == 0:
 				rest++
@@ -75,11 +80,11 @@ func (a *Archive) AskLater(ctx context.Context, self model.NodeID, jumped model.
 	}
 }
 
-func (a *Archive) ask(ctx context.Context, self model.NodeID) (claim, error) {
+func (a *Archive) ask(ctx context.Context, self model.NodeID, due func(claim) bool) (claim, error) {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	c, err := a.readClaim(ctx)
-	if err == nil && c.History != 0 && c.Asker == 0 {
+	if err == nil && c.History != 0 && c.Asker == 0 && due(c) {
 		_ = a.writeClaim(ctx, claim{History: c.History, Asker: self}) // the next look tries again
 	}
 	return c, err

@@ -34,6 +34,8 @@ type claim struct {
 	History model.Seq `json:"history,string"`
 	// Asker is a node that wants to know whether that history runs.
 	Asker model.NodeID `json:"asker,string,omitempty"`
+	// Member answers an asker that belongs to this history, which then need ask no more.
+	Member model.NodeID `json:"member,string,omitempty"`
 	// Retaken tells the writer's fellow stores of the claim that it replaced, which they may not have seen.
 	Retaken bool   `json:"retaken,omitempty"`
 	Draw    uint64 `json:"draw,string"`
@@ -96,7 +98,7 @@ type Lease struct {
 	History func() model.Seq
 	// Met is given each history that the lease names, or is about to.
 	Met func(model.Seq)
-	// Away reports whether a node is a member that is down. One that has missed a jump, and reaches only the bucket, asks too.
+	// Away reports whether a node is a member that is down, or has been removed. One that has missed a jump, and reaches only the bucket, asks too.
 	Away func(model.NodeID) bool
 
 	mu sync.Mutex
@@ -165,7 +167,11 @@ func (a *Archive) lookAtLease(ctx context.Context, history model.Seq) error {
 	if !write {
 		return nil
 	}
-	if err = a.writeClaim(ctx, claim{History: history, Retaken: c.History != 0 && !byMember}); err == nil {
+	own := claim{History: history, Retaken: c.History != 0 && !byMember}
+	if byMember {
+		own.Member = c.Asker
+	}
+	if err = a.writeClaim(ctx, own); err == nil {
 		return nil
 	}
 	if c.History != 0 {

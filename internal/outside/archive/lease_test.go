@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -50,7 +51,7 @@ func newShelf() shelf { return shelf{objects: new(sync.Map), quota: new(atomic.B
 
 func (s shelf) open(history model.Seq) *Archive {
 	a := &Archive{Bucket: s, Cluster: func() uint64 { return 1 }, Lease: &Lease{History: func() model.Seq { return history }, Met: func(model.Seq) {},
-		Away: func(id model.NodeID) bool { return id == absentMember }}}
+		Away: func(id model.NodeID) bool { return id <= absentMember }}}
 	a.access.Store(&model.ArchiveAccess{ID: 1})
 	s.objects.Store(markerName, a.marker(1, 0))
 	return a
@@ -131,11 +132,38 @@ func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			for range s.open(0).AskLater(ctx, asker, 10) {
-				require.Zero(t, model.Count(stores, mayDelete))
+				if rivals > 0 {
+					require.Zero(t, model.Count(stores, mayDelete))
+				}
 			}
 			time.Sleep(25 * time.Second)
 			require.Equal(t, rivals, model.Count(stores, func(a *Archive) bool { return a.Access().Rival }))
 			require.Equal(t, len(stores)-rivals, model.Count(stores, mayDelete))
+		})
+	}
+}
+
+func TestMembersThatAreCutOffWaitWithoutStoppingExpiry(t *testing.T) {
+	for seed := range uint64(24) {
+		synctest.Test(t, func(t *testing.T) {
+			s, random := newShelf(), rand.New(rand.NewPCG(seed, 0))
+			stores, _ := s.run(t, 20, 1+int(seed%3), random)
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithCancel(t.Context())
+			var askers sync.WaitGroup
+			defer askers.Wait()
+			defer cancel()
+			for i := range 1 + seed%4 {
+				askers.Go(func() {
+					for range s.open(0).AskLater(ctx, model.NodeID(1+i), 10) {
+						continue
+					}
+					assert.Error(t, ctx.Err(), "it must not start")
+				})
+				time.Sleep(time.Duration(random.IntN(2)*random.IntN(2000)) * time.Millisecond)
+			}
+			time.Sleep(time.Minute)
+			require.Equal(t, len(stores), model.Count(stores, mayDelete), "seed %d", seed)
 		})
 	}
 }
@@ -169,7 +197,7 @@ func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 			var nodes sync.WaitGroup
 			for i := range last {
 				nodes.Go(func() {
-					for answer := range s.open(0).AskLater(ctx, model.NodeID(1+i), jumped) {
+					for answer := range s.open(0).AskLater(ctx, model.NodeID(absentMember+1+i), jumped) {
 						last[i] = answer
 					}
 					waiting[i] = ctx.Err() != nil
