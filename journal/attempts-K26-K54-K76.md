@@ -25,7 +25,7 @@ Twelve wrong passwords came from loopback at once, and the operator's 0.1 s late
 | 5 s after a wrong try | **Not in after 10 s** | One in 5 s |
 | The same, but a right password skips the line | In after 3 ms | **No limit**: no answer within 2 ms means wrong |
 
-The two send the same requests, so whatever slows one slows the other. The manual of afaf386 promises that loopback is never locked out.
+The two send the same requests, so whatever slows one slows the other.
 
 ## K76: a notice in place of the error
 

@@ -214,7 +214,7 @@ func (n *Node) SkipRecovery() error {
 }
 
 func (n *Node) heartbeat() control.Heartbeat {
-	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Node: n.self}
+	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Run: n.run, Node: n.self}
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
@@ -253,6 +253,12 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 	}
 	if err := n.admit(beat.Vitals.Version); err != nil {
 		return nil, err
+	}
+	if beat.Node.ID == n.self.ID && beat.Node.Addr != n.self.Addr {
+		return nil, errors.New("a heartbeat from a copy of this node")
+	}
+	if at := n.hearRun(beat.Node.ID, beat.Run, beat.Node.Addr); at != "" {
+		return &control.HeartbeatReply{ReplacedAt: at}, nil
 	}
 	beatReply, view := control.HeartbeatReply{}, n.control.View()
 	if service := n.sequencer.Load(); service != nil {

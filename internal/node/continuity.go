@@ -9,7 +9,7 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// watchLog stops a node that was removed, or whose leader it cannot follow: one that is too old,
+// watchLog stops a node that was removed or replaced, or whose leader it cannot follow: one that is too old,
 // or one that lacks a part of the log from which this node's memory holds events and sessions.
 func (n *Node) watchLog(ctx context.Context) error {
 	var seen model.Seq
@@ -19,6 +19,8 @@ func (n *Node) watchLog(ctx context.Context) error {
 		}
 		beatReply, led := n.control.LastReply()
 		switch {
+		case n.control.ReplacedAt() != "":
+			return n.leaveToTwin(n.control.ReplacedAt())
 		case n.control.Removed():
 			wait.Sleep(ctx, time.Second) // in case the operator's command came through this node
 			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")

@@ -60,13 +60,15 @@ type Node struct {
 
 	dir      *datadir.Dir
 	entrance entrance
+	run      uint64 // names this process
+	runs     control.Runs
 	resting  atomic.Bool
 	founded  atomic.Bool // this process began the log, so there is no older copy of it
 }
 
 // Open claims the node's folder and ports. Run must follow.
 func Open(config Config) (n *Node, err error) {
-	n = &Node{Config: config, metrics: prometheus.NewRegistry()}
+	n = &Node{Config: config, metrics: prometheus.NewRegistry(), run: datadir.NewID()}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
@@ -166,6 +168,7 @@ func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 	n.founded.Store(record.Founders != nil)
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
+		RunID: n.run, HearRun: n.hearRun,
 		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq),
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate, DateOfHost: n.directory.DateAt,

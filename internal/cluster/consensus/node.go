@@ -45,6 +45,9 @@ type Config struct {
 	Dir     string
 	Net     *rpc.Network
 	Machine Machine
+	// Run names this process. HearRun, if set, is told of each sender's, and has those ignored that it knows to be replaced.
+	Run     uint64
+	HearRun func(from model.NodeID, run uint64, addr string) (replacedAt string)
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -67,6 +70,8 @@ type Node struct {
 	log     *slog.Logger
 	net     *rpc.Network
 	links   *links
+	run     uint64
+	hearRun func(model.NodeID, uint64, string) string
 	stopped chan struct{}
 	status  atomic.Pointer[Status]
 	// cramped is when a snapshot last found no room, unless one has since.
@@ -97,7 +102,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}),
+		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}), run: config.Run, hearRun: config.HearRun,
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}

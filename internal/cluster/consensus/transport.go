@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ const (
 type packet struct {
 	Envelope core.Envelope
 	Raft     []byte `cbor:",omitempty"`
+	Run      uint64 `cbor:",omitempty"`
 }
 
 func messageStream(lane rpc.Lane) rpc.Stream[[]packet, struct{}] {
@@ -55,6 +57,7 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 		if err != nil {
 			return err
 		}
+		*packets = slices.DeleteFunc(*packets, n.fromReplaced)
 		envelopes := make([]core.Envelope, len(*packets))
 		for i, p := range *packets {
 			envelopes[i] = p.Envelope
@@ -74,6 +77,12 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 			return err
 		}
 	}
+}
+
+// fromReplaced leaves the nodes of another group to the core, since a restored copy is no successor.
+func (n *Node) fromReplaced(p packet) bool {
+	e := p.Envelope
+	return n.hearRun != nil && e.From.ID != 0 && (e.Group == 0 || e.Group == n.status.Load().Group) && n.hearRun(e.From.ID, p.Run, e.From.Addr) != ""
 }
 
 // Abstain has a node that is no sequencer say so, to sequencers that have it
@@ -113,6 +122,7 @@ type route struct {
 type peerStream struct {
 	route
 	net    *rpc.Network
+	run    uint64
 	queue  *wait.Queue[core.Envelope]
 	queued atomic.Int64
 	used   time.Time
@@ -152,7 +162,7 @@ func (ls *links) start(r route) *peerStream {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &peerStream{route: r, net: ls.node.net, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, run: ls.node.run, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
@@ -171,7 +181,7 @@ func (ls *links) start(r route) *peerStream {
 func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {
 	packets := make([]packet, len(envelopes))
 	for i, e := range envelopes {
-		packets[i].Envelope = e
+		packets[i].Envelope, packets[i].Run = e, l.run
 		if e.Raft != nil {
 			if packets[i].Raft, err = proto.Marshal(e.Raft); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -77,6 +78,7 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 	defer c.mu.Unlock()
 	changed := beatReply.Removed && !c.removed
 	c.removed = c.removed || beatReply.Removed
+	c.replacedAt = cmp.Or(c.replacedAt, beatReply.ReplacedAt)
 	c.outlived = c.outlived || c.contradicts(&beatReply)
 	newest := beatReply.Leading && (c.leader == nil || beatReply.Term > c.leader.term || beatReply.Term == c.leader.term && !asked.Before(c.asked))
 	if view := beatReply.View; view != nil && c.takes(view, addr, newest) {

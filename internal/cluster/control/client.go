@@ -24,15 +24,16 @@ type Client struct {
 	heartbeat func() Heartbeat
 	seeds     []string
 
-	mu        sync.Mutex
-	view      *model.View
-	beatReply HeartbeatReply
-	asked     time.Time // for beatReply, which no answer to an earlier call replaces
-	heard     time.Time // from the leader
-	leader    *leader
-	removed   bool
-	outlived  bool
-	changed   chan struct{}
+	mu         sync.Mutex
+	view       *model.View
+	beatReply  HeartbeatReply
+	asked      time.Time // for beatReply, which no answer to an earlier call replaces
+	heard      time.Time // from the leader
+	leader     *leader
+	removed    bool
+	replacedAt string
+	outlived   bool
+	changed    chan struct{}
 	// outside is the directory's time at toldAt.
 	outside, toldAt time.Time
 }
@@ -117,6 +118,13 @@ func (c *Client) Removed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.removed
+}
+
+// ReplacedAt is where another process has taken this node's place, or "".
+func (c *Client) ReplacedAt() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.replacedAt
 }
 
 // Changed returns a channel that is closed when the view or the leader next changes.

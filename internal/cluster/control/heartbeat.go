@@ -19,6 +19,8 @@ type Heartbeat struct {
 	Cluster uint64
 	// Group names the history of the node's log, if it has one. A restore begins another.
 	Group uint64 `cbor:",omitempty"`
+	// Run names the process.
+	Run uint64 `cbor:",omitempty"`
 	// Node's ID, Addr, Roles, Retention, Resting, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
@@ -77,6 +79,8 @@ type HeartbeatReply struct {
 	Leading bool
 	View    *model.View // only if it is newer than the node's, or is the leader's and differs
 	Removed bool        // the node is no longer a member
+	// ReplacedAt is where a later process runs as the same node. Nothing else is then set.
+	ReplacedAt string `cbor:",omitempty"`
 
 	// The rest is set only by the leader.
 	Bounds Bounds

@@ -49,6 +49,8 @@ type Record struct {
 	Voters []consensus.Member `json:"voters,omitempty"`
 	// Stores are the members that it last knew to have files. A backup may be from before they joined.
 	Stores []consensus.Member `json:"stores,omitempty"`
+	// ReplacedAt is where a process on a copy of this folder has taken this node's place.
+	ReplacedAt string `json:"replacedAt,omitempty"`
 	// Used is the last Stamp.Used that this node has stored.
 	Used time.Time `json:"used,omitzero"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.

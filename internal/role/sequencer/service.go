@@ -43,6 +43,10 @@ type Config struct {
 	// LastVoters is as in core.Config.
 	LastVoters func() []consensus.Member
 
+	// RunID and HearRun are as in consensus.Config.
+	RunID   uint64
+	HearRun func(from model.NodeID, run uint64, addr string) (replacedAt string)
+
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
 	// ForceAlone makes this node the only member.
@@ -102,7 +106,7 @@ func Open(cfg Config) (*Service, error) {
 			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log,
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
-		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS,
+		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Run: cfg.RunID, HearRun: cfg.HearRun,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(),
 	})
 	if err != nil {
