@@ -15,4 +15,4 @@ Reading that code showed a third fault, which no run has. With five voters, an a
 
 **Cost.** None.
 
-**Tests.** `TestASoundSpareIsSeatedBeforeADemotedOne` and `TestSparesThatDoNotAnswerAreTriedInTurn` (plan), `TestALeaderNamesALearnerThatDoesNotAnswer`, `TestAVoterThatStaysAMomentBehindRecovers` and `TestAnAnswerFromBeforeTheFenceDoesNotLowerTheFloor` (core).
+**Tests.** `TestASoundSpareIsSeatedBeforeADemotedOne` and `TestSparesThatDoNotAnswerAreTriedInTurn` (plan), `TestALeaderNamesTheMembersThatDoNotAnswer`, `TestAVoterThatStaysAMomentBehindRecovers` and `TestAnAnswerFromBeforeTheFenceDoesNotLowerTheFloor` (core).

@@ -131,6 +131,9 @@ type conn struct {
 	left     atomic.Bool // it is no longer a request
 	slot     atomic.Pointer[files.Slots]
 
+	timing   sync.Mutex
+	deadline time.Time // for reading
+
 	// The listener's lock guards these.
 	place    *list.Element
 	since    time.Time
@@ -224,6 +227,23 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *conn) SetReadDeadline(deadline time.Time) error {
+	c.timing.Lock()
+	defer c.timing.Unlock()
+	c.deadline = deadline
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+// excuse gives back the time spent in line. Otherwise each in a long line would reach its front too late to end.
+func (c *conn) excuse(waited time.Duration) {
+	c.timing.Lock()
+	defer c.timing.Unlock()
+	if !c.deadline.IsZero() {
+		c.deadline = c.deadline.Add(waited)
+		_ = c.TCPConn.SetReadDeadline(c.deadline) // fails only once closed
+	}
+}
+
 // charge waits for room once a request has proved to be large.
 func (c *conn) charge(bytes int) error {
 	l := c.listener
@@ -245,11 +265,15 @@ func (c *conn) charge(bytes int) error {
 	defer giveUp()
 	c.giveUp = giveUp
 	l.mu.Unlock()
+	began := time.Now()
 	room, err := l.large.Take(ctx, func() { c.TCPConn.Close() })
 	l.mu.Lock()
 	if c.room = room; c.left.Load() {
 		c.endRequest()
 		return nil // it has been closed, or spared
+	}
+	if c.excuse(time.Since(began)); err != nil {
+		c.TCPConn.Close() // or the server would call the part that it has read a bad request
 	}
 	return err
 }

@@ -133,3 +133,25 @@ func TestACrowdOfLargeRequestsAllGetIn(t *testing.T) {
 		requireLine(t, conn, "200")
 	}
 }
+
+// G12.
+func TestTheWaitInLineIsNotTakenFromARequestsTime(t *testing.T) {
+	const allowed = 2 * time.Second
+	t.Parallel()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer inner.Close()
+	_, port := New(inner, Config{Requests: 4, Log: slog.New(slog.DiscardHandler)})
+	others, err := port.(*listener).large.TakeMany(t.Context(), 100, func() {})
+	require.NoError(t, err)
+	send(t, inner.Addr().String(), strings.Repeat("x", 4*smallBytes))
+	served, err := port.Accept()
+	require.NoError(t, err)
+	defer served.Close()
+
+	require.NoError(t, served.SetReadDeadline(time.Now().Add(allowed)))
+	time.AfterFunc(allowed+100*time.Millisecond, others.Leave)
+	read, err := io.Copy(io.Discard, served)
+	require.Greater(t, read, int64(4*smallBytes))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "its own time still runs out")
+}

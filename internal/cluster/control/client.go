@@ -68,6 +68,13 @@ func (c *Client) LastReply() (beatReply HeartbeatReply, recent bool) {
 	return c.beatReply, time.Since(c.heard) < cutOffAfter
 }
 
+// LastHeard is when a leader last answered, or zero.
+func (c *Client) LastHeard() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.heard
+}
+
 // Now is the cluster's time, which this node's clock may be far from.
 func (c *Client) Now() time.Time {
 	c.mu.Lock()

@@ -18,6 +18,7 @@ func (s *Service) handleCalls() {
 	})
 	probeDirectory.Handle(s.Net, s.probeDirectory)
 	probeLookups.Handle(s.Net, s.probeLookups)
+	probeDate.Handle(s.Net, s.probeDate)
 
 	serve(s, control.BeginSession, (*leadership).beginSession)
 	serve(s, control.Assignments, (*leadership).assignments)

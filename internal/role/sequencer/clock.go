@@ -55,6 +55,7 @@ func (o *leadership) keepClock(tasks *sync.WaitGroup, vouched bool) {
 		o.clock.Inherit(time.Now())
 	}
 	tasks.Go(func() { o.every(watchInterval, o.compareClocks) })
+	tasks.Go(func() { o.every(lookupCheckInterval, o.compareDates) })
 	var began time.Time
 	tasks.Go(func() {
 		o.every(watchInterval, func() error {

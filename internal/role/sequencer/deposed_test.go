@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +25,20 @@ func TestALeaderThatHasYetToLearnOfItsEndVouchesForNoLoss(t *testing.T) {
 
 	_, err := control.FilesKnown.Call(t.Context(), r.Net, rpc.LoneAddr, &control.None{})
 	require.ErrorIs(t, err, control.ErrNotLeader)
+}
+
+// V3.
+func TestTheStateIsNotClosedUnderALookupWhoseCallerHasGone(t *testing.T) {
+	r := newRig(t, Config{})
+	o := r.leadership.Load()
+	ctx, leave := context.WithCancel(t.Context())
+	o.identities.mu.Lock()
+	time.AfterFunc(100*time.Millisecond, leave)
+	_, err := o.lookup(ctx, &bob.DID)
+	require.ErrorIs(t, err, context.Canceled)
+	held := !o.calls.TryLock()
+	if o.identities.mu.Unlock(); !held {
+		o.calls.Unlock()
+	}
+	require.True(t, held)
 }

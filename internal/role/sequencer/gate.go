@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -31,13 +32,17 @@ type gate struct {
 
 func newGate(o *leadership) *gate {
 	last, _ := o.Control.LastReply()
-	keptUp := !last.Halted && (!last.Unfollowed || last.DirectoryProblem != "")
-	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage, TakesOver: keptUp && model.ClocksAgree(last.Time, o.now())}
+	policy := fence.Policy{Lag: o.DirectoryLag, Flow: o.FlowInOutage, TakesOver: takesOver(last, o.Control.LastHeard(), o.now())}
 	g := &gate{o: o, fence: fence.New(policy), changed: make(chan struct{})}
 	g.feed = o.identities.follow(func(status directory.Status) {
 		g.update(func() { g.fence.Observe(status, time.Now()) })
 	})
 	return g
+}
+
+// takesOver reports whether the last leader kept up with the directory until a moment ago. One of Version4 gives no time.
+func takesOver(last control.HeartbeatReply, heard, now time.Time) bool {
+	return !last.Halted && (!last.Unfollowed || last.DirectoryProblem != "") && model.ClocksAgree(cmp.Or(last.Time, heard), now)
 }
 
 // read answers a question under the lock.

@@ -105,3 +105,11 @@ func TestCachedLookupDoesNotUndoAMoveUnderAnyLeader(t *testing.T) {
 		r.restart()
 	}
 }
+
+// G37.
+func TestALeaderTakesOverFromOneThatGaveNoTime(t *testing.T) {
+	now, flowing := time.Now(), control.HeartbeatReply{Unfollowed: true, DirectoryProblem: "it hangs"}
+	require.True(t, takesOver(flowing, now.Add(-time.Second), now))
+	require.False(t, takesOver(flowing, now.Add(-time.Hour), now))
+	require.False(t, takesOver(control.HeartbeatReply{}, time.Time{}, now), "it has heard no leader")
+}

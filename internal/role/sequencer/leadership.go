@@ -28,6 +28,7 @@ type leadership struct {
 	upkeep     *upkeep.Leader
 	clock      timekeeping
 	passedOver plan.PassedOver // for seatVoters
+	deafness   plan.Deafness   // likewise
 
 	// calls is held for reading by each call, so that the state is not closed under one.
 	calls sync.RWMutex

@@ -77,7 +77,9 @@ func (o *leadership) changedNodes(view *model.View) []model.Node {
 	for _, v := range o.raft.Status().Voters {
 		voters = append(voters, v.ID)
 	}
-	contacts, unheard := o.contacts.All(time.Now())
+	now := time.Now()
+	contacts, unheard := o.contacts.All(now)
+	o.clock.MarkPunctual(contacts, now)
 	return plan.Nodes(view, contacts, unheard, voters, &o.judge)
 }
 

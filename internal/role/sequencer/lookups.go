@@ -33,7 +33,14 @@ func (o *leadership) lookup(ctx context.Context, did *string) (*model.Identity, 
 	for asked := time.Now(); ; {
 		answer, err := wait.Receive(ctx, o.identities.requests.DoChan(*did, func() (_ any, err error) {
 			l := &lookup{began: time.Now()}
-			l.identity, err = o.identities.resolve(*did, l)
+			// It may outlast its callers, and the state must not be closed under it.
+			if !o.calls.TryRLock() {
+				return l, control.ErrNotLeader
+			}
+			defer o.calls.RUnlock()
+			if err = o.ctx.Err(); err == nil {
+				l.identity, err = o.identities.resolve(*did, l)
+			}
 			return l, err
 		}))
 		if err != nil {

@@ -49,8 +49,10 @@ func (o *leadership) seatVoters() error {
 	}
 	var want []consensus.Member
 	contacts, _ := o.contacts.All(time.Now())
-	view := o.passedOver.Mark(summary.View, o.raft.Status().Deaf)
-	for _, n := range plan.Voters(view, o.stores().Lost, plan.Ailing(contacts, o.RepairAfter)...) {
+	deaf := o.raft.Status().Deaf
+	view := o.passedOver.Mark(summary.View, deaf)
+	ailing := append(plan.Ailing(contacts, o.RepairAfter), o.deafness.Lasting(view, deaf, time.Now(), o.RepairAfter)...)
+	for _, n := range plan.Voters(view, o.stores().Lost, ailing...) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {

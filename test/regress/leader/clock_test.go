@@ -4,6 +4,7 @@ package leader
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -147,6 +148,44 @@ func TestADirectoryWithAWrongClockIsOutvoted(t *testing.T) {
 		history := harness.Subscribe(t, relay.URL, 0).AwaitHead(t, alice.DID, sent.Head.CID)
 		require.Less(t, history.Last().Seq, time.Since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds())
 	}
+}
+
+// G13. The directory's time goes back, so that the log's is ahead of any that the nodes can believe.
+func TestALeaderThatWaitsForTheTimeGivesWayToOneThatIsToldIt(t *testing.T) {
+	w := newWorld(t, alike(3))
+	var shift atomic.Int64
+	truth := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
+	var hostUp atomic.Bool
+	hostUp.Store(true)
+	host := strings.Replace(shifted(t, harness.NewHost(t).URL, truth, &hostUp), "http://127.0.0.1", "localhost", 1)
+	require.NoError(t, w.nodes[0].RequestCrawl(t.Context(), host))
+	up := make([]atomic.Bool, len(w.nodes))
+	restartAll := func(ahead time.Duration, told bool) {
+		for i, n := range w.nodes {
+			n.Kill()
+			up[i].Store(told)
+			n.Directory = shifted(t, w.directory.URL, truth, &up[i])
+		}
+		shift.Store(int64(ahead))
+		hostUp.Store(told)
+		w.start(w.nodes...)
+	}
+	for _, ahead := range []time.Duration{24 * time.Hour, 12 * time.Hour} {
+		restartAll(ahead, true)
+		w.awaitHealth(w.nodes...)
+	}
+	restartAll(12*time.Hour, false)
+	var elected int
+	harness.Await(t, func() error {
+		if elected = slices.IndexFunc(w.nodes, func(n *node) bool { return strings.Contains(fmt.Sprint(n.Health(t.Context())), "is elected") }); elected < 0 {
+			return errors.New("no node waits for the time")
+		}
+		return nil
+	})
+	for i := range up {
+		up[i].Store(i != elected)
+	}
+	w.awaitHealth(w.nodes[(elected+1)%3])
 }
 
 // shifted serves a directory or a host with another clock, and cuts every connection until it is up.

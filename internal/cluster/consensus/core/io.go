@@ -133,7 +133,7 @@ type Status struct {
 	Waiting string
 	// Stuck says why the node does none of its work.
 	Stuck string
-	// Deaf are the learners that have long not answered this node as their leader.
+	// Deaf are the members that have long not answered this node as their leader.
 	Deaf []model.NodeID
 }
 

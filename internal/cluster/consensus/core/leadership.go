@@ -33,8 +33,9 @@ type leadership struct {
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
 	snapshots   map[model.NodeID]*delivery
-	answered    map[model.NodeID]int // when each learner last did
-	settledAt   uint64               // the last index at the call of Settle; 0 before
+	answered    map[model.NodeID]int // when each member last did
+	deaf        []model.NodeID
+	settledAt   uint64 // the last index at the call of Settle; 0 before
 }
 
 type barrier struct {
@@ -154,7 +155,7 @@ func (c *Core) tickLeadership() {
 	if o.term == 0 {
 		return
 	}
-	c.watchLearners()
+	c.watchAnswers()
 	if c.now%leaseTicks == 0 {
 		o.recentCommits = [2]uint64{o.recentCommits[1], c.state.Commit}
 	}

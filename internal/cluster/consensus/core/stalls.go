@@ -36,29 +36,20 @@ func (c *Core) noteHanded(last uint64) {
 	c.applying.handed = last
 }
 
-// watchLearners goes by answers, since a learner that this leader cannot call may well call it.
-func (c *Core) watchLearners() {
+// watchAnswers goes by answers, since a member that this leader cannot call may well call it.
+func (c *Core) watchAnswers() {
 	o, known := &c.leadership, c.leadership.answered
-	o.answered = nil
-	for _, learner := range c.membership.Learners {
-		at, seen := known[learner.ID]
-		if !seen || c.progress()[learner.ID].RecentActive {
+	o.answered, o.deaf = make(map[model.NodeID]int, len(known)), nil
+	progress := c.progress()
+	for _, m := range without(c.membership.all(), c.Self.ID) {
+		at, seen := known[m.ID]
+		if !seen || progress[m.ID].RecentActive {
 			at = c.now
 		}
-		if o.answered == nil {
-			o.answered = map[model.NodeID]int{}
-		}
-		o.answered[learner.ID] = at
-	}
-}
-
-func (c *Core) deafLearners() (deaf []model.NodeID) {
-	for _, learner := range c.membership.Learners {
-		if at, seen := c.leadership.answered[learner.ID]; seen && c.now-at >= stuckTicks {
-			deaf = append(deaf, learner.ID)
+		if o.answered[m.ID] = at; c.now-at >= stuckTicks {
+			o.deaf = append(o.deaf, m.ID)
 		}
 	}
-	return deaf
 }
 
 // stuckAt says why the node does none of its work, or "". One that is being sent the log is at work.

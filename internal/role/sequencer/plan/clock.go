@@ -94,6 +94,17 @@ func (c *Clock) mostBearOut(now time.Time) bool {
 	return c.proved.known() && c.seen.most.agrees(c.proved.on(now), now)
 }
 
+// MarkPunctual notes whose clocks show the time that is proved, since no number of others can make those wrong.
+func (c *Clock) MarkPunctual(contacts map[model.NodeID]Contact, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	proved := c.isProved(now)
+	for id, contact := range contacts {
+		contact.Punctual = proved && c.proved.agrees(now.Round(0).Add(contact.Skew), now)
+		contacts[id] = contact
+	}
+}
+
 // Tied reports whether the proof is a choice between the directory and the nodes, made with no host to ask.
 func (c *Clock) Tied() bool {
 	c.mu.Lock()

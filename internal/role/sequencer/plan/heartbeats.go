@@ -23,7 +23,9 @@ type Contact struct {
 	Silence time.Duration
 	Gone    bool          // its port has since refused a connection
 	Skew    time.Duration // its clock less the leader's
-	Vitals  control.Vitals
+	// Punctual is set, by the leader, if that clock shows the time that is proved.
+	Punctual bool
+	Vitals   control.Vitals
 	// Ailing is how long its sequencer has been stuck, or short of room.
 	Ailing time.Duration
 }

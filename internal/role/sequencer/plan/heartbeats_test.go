@@ -147,3 +147,20 @@ func TestSparesThatDoNotAnswerAreTriedInTurn(t *testing.T) {
 	chosen := func(deaf ...model.NodeID) model.NodeID { return Voters(passed.Mark(view, deaf), lost)[4].ID }
 	require.Equal(t, ids{6, 7, 7, 7, 6, 7}, ids{chosen(), chosen(6), chosen(6), chosen(), chosen(7), chosen(6)})
 }
+
+// G14.
+func TestASpareTakesTheSeatOfAVoterThatDoesNotAnswerItsLeader(t *testing.T) {
+	view, now := cluster(4, 3), time.Now()
+	var deafness Deafness
+	after := func(wait time.Duration, deaf ...model.NodeID) ids {
+		now = now.Add(wait)
+		return idsOf(Voters(view, nil, deafness.Lasting(view, deaf, now, time.Minute)...))
+	}
+	view.Nodes[1].Down = true
+	after(0, 2)
+	view.Nodes[1].Down = false
+	require.ElementsMatch(t, ids{1, 2, 3}, after(time.Hour, 2), "it was away")
+	require.ElementsMatch(t, ids{1, 2, 3}, after(time.Minute, 2))
+	require.ElementsMatch(t, ids{1, 3, 4}, after(time.Second, 2))
+	require.ElementsMatch(t, ids{1, 2, 3}, after(time.Second))
+}

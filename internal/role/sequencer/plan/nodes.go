@@ -28,7 +28,7 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, skews.wrong(c.Skew, old.BadClock, jury)
+			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, !c.Punctual && skews.wrong(c.Skew, old.BadClock, jury)
 			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0 && view.Reached(model.Version5)
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
@@ -133,12 +133,30 @@ func Unstored(view *model.View, contacts map[model.NodeID]Contact) (readers []mo
 	return readers
 }
 
+// Deafness is since when each voter has been up without answering its leader. The zero value is ready.
+type Deafness struct{ since map[model.NodeID]time.Time }
+
+// Lasting takes the members that do not answer, and returns the voters that have not for longer than patience.
+func (d *Deafness) Lasting(view *model.View, deaf []model.NodeID, now time.Time, patience time.Duration) (lasting []model.NodeID) {
+	known := d.since
+	d.since = map[model.NodeID]time.Time{}
+	for _, n := range view.Nodes {
+		if n.Voter && !n.Down && slices.Contains(deaf, n.ID) {
+			if d.since[n.ID] = cmp.Or(known[n.ID], now); now.Sub(d.since[n.ID]) > patience {
+				lasting = append(lasting, n.ID)
+			}
+		}
+	}
+	return lasting
+}
+
 // PassedOver is the spares that did not answer when they were to be seated. The zero value is ready.
 type PassedOver struct{ ids, deaf []model.NodeID }
 
-// Mark takes the learners that do not answer, and returns a view for Voters, in which such spares count as demoted.
+// Mark takes the members that do not answer, and returns a view for Voters, in which such spares count as demoted.
 // If one of those has been chosen and fails again, no better was left, and the others get another chance.
 func (p *PassedOver) Mark(view *model.View, deaf []model.NodeID) *model.View {
+	deaf = slices.DeleteFunc(slices.Clone(deaf), func(id model.NodeID) bool { n, _ := view.Node(id); return n.Voter })
 	for _, id := range deaf {
 		switch {
 		case slices.Contains(p.deaf, id): // it is still the same try
@@ -190,7 +208,11 @@ func Voters(view *model.View, lost map[model.NodeID]bool, ailing ...model.NodeID
 	}
 	// Five candidates of which one is lost are a cluster of three with a new spare,
 	// or a cluster of five that waits for one.
-	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && rank(candidates[4]) >= unwell {
+	unfit := unwell
+	if slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Voter && n.Draining }) {
+		unfit = slow // it could leave only once the fifth has caught up
+	}
+	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && rank(candidates[4]) >= unfit {
 		seats = 3
 	}
 	return candidates[:seats]

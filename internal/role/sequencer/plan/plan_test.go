@@ -185,3 +185,34 @@ func TestADrainSlowsForAQueueInABusyEdgesLink(t *testing.T) {
 	edge.Output = 2 * heavyOutput
 	require.Equal(t, 200*time.Millisecond, Audience([]control.Vitals{edge}).Delay)
 }
+
+// G16.
+func TestAVotersRemovalDoesNotWaitForAnOnlySpareThatDoesNotAnswer(t *testing.T) {
+	view := cluster(6, 5)
+	view.Nodes[0].Draining = true
+	var passed PassedOver
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, idsOf(Voters(passed.Mark(view, nil), nil)))
+	require.ElementsMatch(t, ids{2, 3, 4}, idsOf(Voters(passed.Mark(view, ids{6}), nil)))
+	view.Nodes[0].Voter = false
+	require.Len(t, Voters(passed.Mark(view, nil), nil), 5, "it is tried again afterwards")
+}
+
+// G17.
+func TestAClockThatShowsTheProvedTimeIsNotOutvoted(t *testing.T) {
+	view, now := cluster(5, 3), time.Now()
+	contacts, faces := map[model.NodeID]Contact{}, []Face(nil)
+	truth := now.Round(0).Add(-2 * time.Minute)
+	for i, n := range view.Nodes {
+		wall := []time.Time{now.Round(0), truth}[i/3]
+		contacts[n.ID], faces = Contact{Node: n, Skew: wall.Sub(now.Round(0))}, append(faces, Face{Node: n.ID, Wall: wall, Believed: wall})
+	}
+	var clock Clock
+	marked := func() ids {
+		clock.MarkPunctual(contacts, now)
+		return idsOf(slices.DeleteFunc(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)), func(n model.Node) bool { return !n.BadClock }))
+	}
+	clock.Observe(faces[0], faces, model.ClockRecord{}, now)
+	require.Equal(t, ids{4, 5}, marked())
+	clock.Consult(truth, []time.Time{truth}, now)
+	require.Empty(t, marked())
+}
