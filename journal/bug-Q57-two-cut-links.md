@@ -11,4 +11,4 @@ That alone failed the case: the third node stayed demoted for its link to the fo
 
 **Cost.** The feed stood for 7 s in the case, most of it the demoted node's rest. If no voter hears more, the feed stands until a link is mended, and [health says why](bug-V2-health-of-stranded-readers.md).
 
-**Test.** `TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther` (plan).
+**Tests.** `TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther` and `TestALinkToAFormerLeaderKeepsNoNodeDemoted` (plan). The second was added because the first passed without the rule for a former leader.

@@ -151,7 +151,7 @@ func TestTheWaitInLineIsNotTakenFromARequestsTime(t *testing.T) {
 
 	require.NoError(t, served.SetReadDeadline(time.Now().Add(allowed)))
 	time.AfterFunc(allowed+100*time.Millisecond, others.Leave)
-	read, err := io.Copy(io.Discard, served)
+	read, err := io.Copy(io.Discard, struct{ io.Reader }{served})
 	require.Greater(t, read, int64(4*smallBytes))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "its own time still runs out")
 }

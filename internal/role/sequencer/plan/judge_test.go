@@ -445,3 +445,25 @@ func TestALeaderGivesWayIfTheWorkersThatItHearsCannotReachEachOther(t *testing.T
 	c.run(time.Minute)
 	require.Empty(t, c.demoted(), "its link to the former leader holds nothing up")
 }
+
+// Q57.
+func TestALinkToAFormerLeaderKeepsNoNodeDemoted(t *testing.T) {
+	c := newCourt(6, 1)
+	c.view.SyncCopies = 2
+	for i := range 3 {
+		c.view.Nodes[i].Roles, c.view.Nodes[3+i].Roles = model.Sequencer, model.AllRoles&^model.Sequencer
+	}
+	c.partition(map[model.NodeID]int{1: 1, 5: -1})
+	c.until(t, 2*time.Second, 5)
+	c.report = func(_ model.NodeID, contact *Contact) { contact.Vitals.Progress.Leader = 2 }
+	c.run(time.Minute)
+	require.Empty(t, c.demoted())
+
+	late := map[[2]model.NodeID]time.Duration{{1, 5}: time.Minute}
+	c.heal()
+	c.link = func(from, to model.NodeID) time.Duration { return late[[2]model.NodeID{from, to}] }
+	c.until(t, 2*time.Second, 5)
+	late = map[[2]model.NodeID]time.Duration{{4, 5}: time.Minute, {4, 6}: time.Minute}
+	c.run(time.Minute)
+	require.NotContains(t, c.demoted(), model.NodeID(5), "it is the store that another reaches")
+}
