@@ -216,7 +216,7 @@ func TestAQuietHostWhoseLastEventHasExpiredCostsOneMoreDialAndIsNotTakenForDead(
 	p.expired = 3
 	p.mu.Unlock()
 	p.assign()
-	c.await("the relay notes it", func() bool { return c.hosts[0].Position.Digest == 0 && len(p.dials()) == 3 })
+	c.await("the relay notes it", func() bool { return c.hosts[0].Position.Digest == stream.ExpiredDigest && len(p.dials()) == 3 })
 	p.assign()
 	c.await("the next reader dials", func() bool { return len(p.dials()) == 4 })
 	require.Equal(t, []int{0, 2, 3, 3}, p.dials())

@@ -328,6 +328,10 @@ func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	if r.tracker.NeedsReplay(ev) && !r.replays(ev.Seq) {
 		r.tracker.NoReplay()
 	}
+	if r.tracker.MayBeReplaced(ev) && r.bringsBack(r.tracker.Position().Cursor) {
+		r.tracker.Replaced()
+		return errStreamChanged
+	}
 	switch action := r.tracker.Frame(ev, it.Read); {
 	case ev.Kind == event.Error:
 		return fmt.Errorf("the host sent the error %q: %q", ev.Name, ev.Message)

@@ -178,20 +178,39 @@ func (h *host) survey(ctx context.Context, s *surveyStatus, tell func()) error {
 }
 
 func (h *host) askNext(ctx context.Context, cursor int64) stream.Next {
+	switch ev := h.firstAfter(ctx, cursor); {
+	case ev == nil:
+	case ev.Kind == event.Error && ev.Name == "FutureCursor":
+		return stream.End
+	case ev.Seq > 0:
+		return stream.More
+	}
+	return stream.Nothing
+}
+
+// bringsBack reports that the host has an event at or before a seq. The present connection stays open.
+func (r *reader) bringsBack(seq int64) bool {
+	r.status.begin(working, time.Now())
+	ctx, cancel := context.WithTimeout(r.reading, nextPatience) // surveys can hold every place for minutes
+	defer cancel()
+	if r.pipeline.surveys.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer r.pipeline.surveys.Release(1)
+	ev := r.firstAfter(r.reading, seq-1)
+	return ev != nil && 0 < ev.Seq && ev.Seq <= seq
+}
+
+// firstAfter returns the first frame of a new connection, or nil if none comes soon.
+func (h *host) firstAfter(ctx context.Context, cursor int64) *event.Event {
 	ctx, cancel := context.WithTimeout(ctx, nextPatience)
 	defer cancel()
 	frames, err := h.surveyFrames(ctx, cursor)
 	if err != nil {
-		return stream.Nothing
+		return nil
 	}
-	switch f, _ := wait.Receive(ctx, frames); {
-	case f.ev == nil:
-	case f.ev.Kind == event.Error && f.ev.Name == "FutureCursor":
-		return stream.End
-	case f.ev.Seq > 0:
-		return stream.More
-	}
-	return stream.Nothing
+	f, _ := wait.Receive(ctx, frames)
+	return f.ev
 }
 
 // surveyed has no event for a frame that cannot be read.

@@ -139,6 +139,29 @@ func TestStories(t *testing.T) {
 	}
 }
 
+// The relay is shown just what a quiet host shows whose last event has expired.
+func TestASweepFindsAResetThatNoStreamShows(t *testing.T) {
+	for _, interval := range []time.Duration{0, 45 * time.Second} {
+		_, err := play(*first, sabotage{}, output(t), func(w *world) {
+			w.sweepInterval = interval
+			w.build()
+			w.runUntil(faultTime)
+			a := w.accounts[0]
+			w.postAndWait(a)
+			w.runUntil(w.now + time.Minute) // past the first sweep
+			a.faulty = true
+			a.home.reset()
+			w.post(a, 3) // as many as before
+			a.home.expired = a.home.seq
+		})
+		if interval == 0 {
+			require.ErrorContains(t, err, "incomplete")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
 func (w *world) postAndWait(a *account) {
 	w.post(a, 3)
 	w.runUntil(w.now + time.Second)

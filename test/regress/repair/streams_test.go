@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/atproto/event"
 )
 
 func TestALateHostLosesNoCommit(t *testing.T) {
@@ -167,4 +170,32 @@ func TestAQuietHostsLagOutlastsARestart(t *testing.T) {
 	time.Sleep(6 * time.Second) // nothing shows when the lag is stored
 	w.restart(func() { a.post(1) })
 	a.require(commits(3))
+}
+
+func TestAResetIsSeenAtAHostWhoseLastEventHadExpired(t *testing.T) {
+	w := newRelay(t)
+	var reset atomic.Bool
+	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("cursor") != "1" || reset.Load() {
+			w.host.honest(out, r)
+		} else if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
+			defer conn.Close()
+			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(event.InfoFrame("OutdatedCursor", "")))
+		}
+	})
+	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
+	a := w.known("quiet")
+	a.post(1)
+	a.require(commits(2))
+	w.relay.AwaitCursor(t, w.host.URL, 2)
+	var dials int
+	w.restart(func() { w.host.change(func() { dials = w.host.dials }) })
+	w.host.awaitDials(t, dials+1)
+
+	// The new stream has overtaken the cursor by the time that the relay connects.
+	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, nil })
+	a.post(3)
+	reset.Store(true)
+	w.host.change(func() { w.host.cut = w.host.stalled })
+	a.require(commits(5))
 }

@@ -5,6 +5,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,6 +22,8 @@ const (
 	missedGap = time.Second
 	// newFor is how long after a host is added it cannot have lost an event that we should have read.
 	newFor = 10 * time.Second
+	// ExpiredDigest stands for an event that its host has called outdated.
+	ExpiredDigest = math.MaxUint64
 )
 
 // Action is what to do with a frame.
@@ -54,6 +57,7 @@ type Tracker struct {
 	skipping bool // it replays from before the position's Start
 	resumed  bool // it is live, and an earlier one gave the position its Start
 	joined   bool // the stream is known to continue ours
+	opened   time.Time
 	fallen   time.Time
 	// unwatched: we have no event of the host's yet, and it is not new.
 	unwatched bool
@@ -71,12 +75,25 @@ func (t *Tracker) Position() model.StreamPosition { return t.position }
 // again, if it can, to see that the stream is still the same one.
 func (t *Tracker) Dial() int64 {
 	t.dialled, t.joined, t.fallen = t.position.Cursor, t.position.Cursor <= 0, time.Time{}
-	if !t.joined && t.position.Digest != 0 {
+	if !t.joined && t.knowsLast() {
 		t.dialled--
 	}
 	t.dialSeam()
 	return t.dialled
 }
+
+func (t *Tracker) knowsLast() bool {
+	return t.position.Digest != 0 && t.position.Digest != ExpiredDigest
+}
+
+// MayBeReplaced reports a backlog that nothing ties to our stream, since the event at the cursor had expired.
+// If the host now has an event up to the cursor again, call Replaced.
+func (t *Tracker) MayBeReplaced(ev *event.Event) bool {
+	return !t.joined && t.position.Digest == ExpiredDigest && ev.Seq > t.position.Cursor && madeBefore(ev, t.opened)
+}
+
+// Replaced has the next connection begin at the host's oldest event.
+func (t *Tracker) Replaced() { t.restart() }
 
 // Echoes reports whether the connection has asked for an event that we have.
 func (t *Tracker) Echoes() bool { return t.dialled < t.position.Cursor }
@@ -84,6 +101,7 @@ func (t *Tracker) Echoes() bool { return t.dialled < t.position.Cursor }
 // Opened says that the connection is open, and how long ago the host was added.
 // With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
 func (t *Tracker) Opened(known time.Duration, now time.Time) {
+	t.opened = now
 	t.openSeam(now)
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
 	if t.unwatched && t.position.Cursor == model.Live {
@@ -160,7 +178,7 @@ func (t *Tracker) outdated(now time.Time) Action {
 		return Skip
 	case t.dialled < t.position.Cursor:
 		// Perhaps only the event that we already have is gone, as on any quiet host. No later reader asks for it either.
-		t.position.Digest = 0
+		t.position.Digest = ExpiredDigest
 		return Redial
 	}
 	t.restart()
@@ -170,7 +188,7 @@ func (t *Tracker) outdated(now time.Time) Action {
 
 func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 	switch {
-	case t.position.Digest == 0 || t.position.Digest == digest(ev):
+	case !t.knowsLast() || t.position.Digest == digest(ev):
 		t.joined = true
 		return Skip
 	case t.joined:
