@@ -45,9 +45,10 @@ func (n *Node) leaveToTwin(addr string) error {
 	return twinError(addr)
 }
 
-// hearRun returns where a sender's twin is, if that has replaced it. Only others judge between this node and its own.
+// hearRun returns where a sender's twin is, if that has replaced it. Only others judge between this node and its own,
+// and only those with a log, since a twin of another history is no successor.
 func (n *Node) hearRun(from model.NodeID, run uint64, addr string) (replacedAt string) {
-	if from == n.self.ID {
+	if from == n.self.ID || n.group() == 0 {
 		return ""
 	}
 	return n.runs.Hear(from, run, addr)
