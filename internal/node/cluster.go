@@ -202,7 +202,7 @@ func (n *Node) InitCluster(ctx context.Context) error {
 
 // SkipRecovery lets this node's voter vote without hearing from the others.
 func (n *Node) SkipRecovery() error {
-	if waits, err := n.skipSilentPeers(); waits {
+	if waits, err := n.entrance.skip(); waits {
 		return err
 	}
 	service := n.sequencer.Load()

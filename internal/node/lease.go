@@ -45,33 +45,25 @@ var laterHistoryReasons = map[archive.Answer]string{
 // awaitLaterHistory keeps a lost node, or a copy of a folder, from leading a feed beside a relay that it can reach only through the archive.
 func (n *Node) awaitLaterHistory(ctx context.Context) {
 	e := &n.entrance
-	if own, _ := n.standing(""); own.Kind != founding.Follower || n.archive == nil || n.store == nil {
+	if own, _ := n.standing(""); own.Kind != founding.Follower || n.archive == nil {
 		return
 	}
-	defer e.hold("")
+	if e.later = n.archive.HistoryAfter(ctx, n.dir.Record().Jumped); e.later == 0 || n.store == nil {
+		return
+	}
+	defer e.hold(founding.Start, "")
 	current := func(p founding.Peer) bool {
 		return p.Kind == founding.Current || p.Kind == founding.Unstated && p.ID != 0
 	}
-	for answer := range n.archive.AskLater(ctx, n.self.ID, n.dir.Record().Jumped) {
+	for answer := range n.archive.AskLater(ctx, n.self.ID) {
 		if peers, _, _ := n.askPeers(ctx, false); slices.ContainsFunc(peers, current) { // the voters then judge its state
 			return
 		}
-		changed, skip := e.hold(laterHistoryReasons[answer])
-		if skip {
+		if e.skips(founding.WaitForHistory) {
 			return
-		} else if changed {
+		}
+		if e.hold(founding.WaitForHistory, laterHistoryReasons[answer]) {
 			n.Log.Warn(laterHistoryReasons[answer])
 		}
 	}
-}
-
-// hold gives a reason to wait that an operator may overrule, and reports whether one has.
-func (e *entrance) hold(reason string) (changed, skip bool) {
-	e.Lock()
-	defer e.Unlock()
-	changed, e.reason = e.reason != reason, reason
-	if e.step = founding.WaitForSilent; reason == "" {
-		e.step = founding.Start
-	}
-	return changed, e.skip
 }

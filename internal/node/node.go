@@ -169,7 +169,7 @@ func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
 		RunID: n.run, HearRun: n.hearRun,
-		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq),
+		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq), LaterHistory: n.entrance.later,
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate, DateOfHost: n.directory.DateAt,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,

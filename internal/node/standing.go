@@ -31,8 +31,9 @@ type entrance struct {
 	archives map[string]bool // the addresses of nodes that have an --archive
 	archived bool            // the state names an archive
 	step     founding.Step
-	reason   string // why it waits, if it does
-	skip     bool   // an operator says that the silent nodes are lost
+	reason   string          // why it waits, if it does
+	skipped  []founding.Step // the waits that an operator was shown, and has ended
+	later    model.Seq       // the history in the archive, if that is later than the folder's
 }
 
 // lookAtState compares the sequencer's folder with the rest of the data folder.
@@ -113,24 +114,19 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 		return false, nil
 	}
 	complaints := rate.Sometimes{Interval: remindAfter}
-	for logged := ""; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
 		peers, seen, stores := n.askPeers(ctx, own.Kind == founding.Restored)
 		step, reason := founding.Decide(self, peers)
-		e.Lock()
-		skip := e.skip
-		e.Unlock()
-		if step == founding.Found || step == founding.WaitForSilent && skip {
+		if step == founding.Found || e.skips(step) {
 			archived, err := n.highestArchived(ctx)
-			if step, reason, seen = founding.Found, "", max(seen, archived); err != nil && !skip {
-				step, reason = founding.WaitForSilent, unlistedReason
+			if step, reason, seen = founding.Found, "", max(seen, archived); err != nil && !e.skips(founding.WaitForArchive) {
+				step, reason = founding.WaitForArchive, unlistedReason
 			}
 			if err != nil {
 				complaints.Do(func() { n.Log.Warn("cannot look for the highest seq in the archive", "problem", err) })
 			}
 		}
-		e.Lock()
-		e.step, e.reason = step, reason
-		e.Unlock()
+		changed := e.hold(step, reason)
 		switch {
 		case ctx.Err() != nil:
 		case step == founding.Start:
@@ -139,8 +135,7 @@ func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
 			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
 		case step == founding.Yield:
 			return false, n.yield(reason)
-		case reason != logged:
-			logged = reason
+		case changed:
 			n.Log.Warn(reason)
 		}
 	}
@@ -233,15 +228,33 @@ func (n *Node) whyNotStarted() error {
 	return nil
 }
 
-// skipSilentPeers reports whether the node waits at its entrance, and why it must go on doing so.
-func (n *Node) skipSilentPeers() (waits bool, err error) {
-	e := &n.entrance
+// hold shows a step and its reason, and reports whether that is news.
+func (e *entrance) hold(step founding.Step, reason string) (changed bool) {
 	e.Lock()
 	defer e.Unlock()
-	if e.skip = e.step == founding.WaitForSilent; !e.skip && e.reason != "" {
+	if !step.Skippable() { // the operator did not know of this
+		e.skipped = nil
+	}
+	changed, e.step, e.reason = e.reason != reason, step, reason
+	return changed
+}
+
+// skip ends the wait that is shown, and no other. It reports whether there is one, and why it must go on.
+func (e *entrance) skip() (waits bool, err error) {
+	e.Lock()
+	defer e.Unlock()
+	if e.step.Skippable() {
+		e.skipped = append(e.skipped, e.step)
+	} else if e.reason != "" {
 		err = errors.New(e.reason)
 	}
 	return e.reason != "", err
+}
+
+func (e *entrance) skips(step founding.Step) bool {
+	e.Lock()
+	defer e.Unlock()
+	return slices.Contains(e.skipped, step)
 }
 
 // stampState notes that the state is in use: once it has followed a leader, then at intervals, and as the node stops.

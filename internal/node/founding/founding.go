@@ -52,6 +52,9 @@ const (
 	Wait Step = iota
 	// WaitForSilent is Wait, but an operator who knows those nodes to be lost may go on.
 	WaitForSilent
+	// WaitForArchive and WaitForHistory are like it, for a bucket that cannot be read, and a later history in one. The node decides these.
+	WaitForArchive
+	WaitForHistory
 	// Start opens the state as it is.
 	Start
 	// Found makes the state the only member of a new group.
@@ -59,6 +62,11 @@ const (
 	// Yield sets the state aside, and starts empty.
 	Yield
 )
+
+// Skippable reports whether an operator may end the wait.
+func (s Step) Skippable() bool {
+	return s == WaitForSilent || s == WaitForArchive || s == WaitForHistory
+}
 
 // Decide returns the next step of a node, and its reason, given all peers that it should have heard.
 func Decide(self Peer, peers []Peer) (Step, string) {

@@ -48,15 +48,20 @@ func (a *Archive) HighestSeq(ctx context.Context) (model.Seq, error) {
 	return seen, unread
 }
 
-// AskLater yields an answer every few seconds, for as long as a history that began after a jump may run.
+// HistoryAfter returns the history that the lease names if that began after a jump, and else 0.
+func (a *Archive) HistoryAfter(ctx context.Context, jumped model.Seq) model.Seq {
+	ctx, cancel := context.WithTimeout(ctx, lookInterval) // a bucket that is down must not keep a node from starting
+	defer cancel()
+	if history, _ := a.lastHistory(ctx); history > jumped {
+		return history
+	}
+	return 0
+}
+
+// AskLater yields an answer every few seconds, for as long as the history that HistoryAfter found may run.
 // Only a caller that goes on asks it, and that history then deletes nothing, until it has told the caller that it is a member.
-func (a *Archive) AskLater(ctx context.Context, self model.NodeID, jumped model.Seq) iter.Seq[Answer] {
+func (a *Archive) AskLater(ctx context.Context, self model.NodeID) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
-		look, cancel := context.WithTimeout(ctx, lookInterval) // a bucket that is down must not keep a node from starting
-		defer cancel()
-		if history, _ := a.lastHistory(look); history <= jumped {
-			return
-		}
 		var last claim
 		told := false
 		for rest, changes, answer := 0, -1, Awaited; (rest < restLooks || answer == Runs) && yield(answer); {

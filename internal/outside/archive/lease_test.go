@@ -131,7 +131,7 @@ func TestAMemberThatMissedAJumpAndReachesOnlyTheBucketIsNoRival(t *testing.T) {
 			stores, _ := s.run(t, 20, 3, rand.New(rand.NewPCG(1, 0)))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			for range s.open(0).AskLater(ctx, asker, 10) {
+			for range s.open(0).AskLater(ctx, asker) {
 				if rivals > 0 {
 					require.Zero(t, model.Count(stores, mayDelete))
 				}
@@ -155,7 +155,7 @@ func TestMembersThatAreCutOffWaitWithoutStoppingExpiry(t *testing.T) {
 			defer cancel()
 			for i := range 1 + seed%4 {
 				askers.Go(func() {
-					for range s.open(0).AskLater(ctx, model.NodeID(1+i), 10) {
+					for range s.open(0).AskLater(ctx, model.NodeID(1+i)) {
 						continue
 					}
 					assert.Error(t, ctx.Err(), "it must not start")
@@ -191,13 +191,13 @@ func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newShelf()
 		// Each of three nodes asks for a minute.
-		lastAnswers := func(jumped model.Seq) (last [3]Answer, waiting [3]bool) {
+		lastAnswers := func() (last [3]Answer, waiting [3]bool) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			var nodes sync.WaitGroup
 			for i := range last {
 				nodes.Go(func() {
-					for answer := range s.open(0).AskLater(ctx, model.NodeID(absentMember+1+i), jumped) {
+					for answer := range s.open(0).AskLater(ctx, model.NodeID(absentMember+1+i)) {
 						last[i] = answer
 					}
 					waiting[i] = ctx.Err() != nil
@@ -208,15 +208,15 @@ func TestOnlyALaterHistoryThatAnswersIsWaitedFor(t *testing.T) {
 		}
 		_, stop := s.run(t, 20, 1, rand.New(rand.NewPCG(1, 0)))
 		time.Sleep(time.Second)
-		_, waiting := lastAnswers(20)
-		require.Zero(t, waiting)
+		require.Zero(t, s.open(0).HistoryAfter(t.Context(), 20))
+		require.EqualValues(t, 20, s.open(0).HistoryAfter(t.Context(), 10))
 
 		time.AfterFunc(20*time.Second, stop)
-		last, waiting := lastAnswers(10)
+		last, waiting := lastAnswers()
 		require.Equal(t, [3]Answer{Runs, Runs, Runs}, last)
 		require.Equal(t, [3]bool{true, true, true}, waiting, "it may only be restarting")
 
-		_, waiting = lastAnswers(10)
+		_, waiting = lastAnswers()
 		require.Zero(t, waiting, "a snapshot of the folder has been put back")
 	})
 }

@@ -119,7 +119,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 func (o *leadership) prepare(tasks *sync.WaitGroup) error {
 	current := o.rollCall()
 	o.keepClock(tasks, current)
-	if plan.Resume(o.state.Summary(), o.FirstSeq, current, o.now()) != nil {
+	if plan.Resume(o.state.Summary(), o.leastSeq(current), current, o.now()) != nil {
 		if err := o.proveClock(); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ const (
 // part of the log can have used unless most voters vouch for this one.
 func (o *leadership) resumeSeq(vouched bool) error {
 	summary := o.state.Summary()
-	if jump := plan.Resume(summary, o.FirstSeq, vouched, o.now()); jump != nil {
+	if jump := plan.Resume(summary, o.leastSeq(vouched), vouched, o.now()); jump != nil {
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
 		}
@@ -29,6 +29,14 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	}
 	o.term.Settle()
 	return nil
+}
+
+// leastSeq leaves out LaterHistory if the log is whole, since it is then a part of that, or a copy's.
+func (o *leadership) leastSeq(vouched bool) model.Seq {
+	if vouched {
+		return o.FirstSeq
+	}
+	return max(o.FirstSeq, o.LaterHistory+1)
 }
 
 // rollCall reports whether most voters vouch for this leader's log. If not, it waits to hear the clocks of most members, for the jump.

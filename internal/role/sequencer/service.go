@@ -55,6 +55,8 @@ type Config struct {
 	LastStores []consensus.Member
 	// FirstSeq is the least that the next seq may be.
 	FirstSeq model.Seq
+	// LaterHistory is a seq that a lost part of the log may have jumped to.
+	LaterHistory model.Seq
 
 	// DirectoryLag is how old a round trip to the directory may be and still fence a batch.
 	DirectoryLag time.Duration

@@ -78,6 +78,39 @@ func TestARestoreWaitsForABucketThatIsDown(t *testing.T) {
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Head > next })
 }
 
+func TestSkippingALostVoterDoesNotSkipTheBucket(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...)
+	lost, next := w.goBackInANewFolder(allArchived, func(nodes ...*harness.Node) {
+		n, silent := nodes[0], harness.NewNode(t, w.directory.URL)
+		harness.Link(n, silent)
+		server.SetFault(fakebucket.Refuse(http.StatusForbidden, "InvalidAccessKeyId"))
+		w.start(n)
+		w.awaitWaiting(n, "waits to hear from")
+		n.Do(t, "cluster", "skip-recovery", "--yes")
+		w.awaitWaiting(n, "waits to read the highest seq")
+		server.SetFault(nil)
+	})
+	require.Greater(t, next, lost)
+}
+
+func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
+	n := w.nodes[0]
+	w.flow(n)
+	w.stop(n)
+	older := w.copyOf(n.Data)
+	n.Start(t, "--first-seq", "1700000000000000")
+	lost := w.flow(n).Last().Seq
+	w.awaitStatus(n, allArchived)
+	w.stop(n)
+	n.Data = older
+	w.start(n)
+	require.GreaterOrEqual(t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head, lost)
+}
+
 // Neither a folder nor a bucket has a trace of the first seq.
 func TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq(t *testing.T) {
 	t.Parallel()

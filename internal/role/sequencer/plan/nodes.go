@@ -108,9 +108,10 @@ func (s skews) wrong(skew time.Duration, was bool, jury int) bool {
 	return !agrees(skew)
 }
 
-// Superseded reports whether a node is down and another now runs at its address.
+// Superseded reports whether a node is down and a new one runs at its address. From Version5 on, the state tells that from a member that has moved there.
 func Superseded(view *model.View, n model.Node) bool {
-	return n.Down && slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
+	return n.Down && (n.WrittenOff || !view.Reached(model.Version5)) &&
+		slices.ContainsFunc(view.Nodes, func(other model.Node) bool { return other.Addr == n.Addr && !other.Down })
 }
 
 // Ailing returns the nodes whose sequencers have been unable to work for longer than patience.

@@ -159,6 +159,23 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 	require.Equal(t, []model.Node{old, successor}, Nodes(view, map[model.NodeID]Contact{2: {Node: successor}}, 0, nil, new(Judge)))
 }
 
+func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
+	view := cluster(4, 3)
+	view.Nodes[0].Addr, view.Nodes[3].Down = view.Nodes[3].Addr, true
+	forget, _ := Stores{View: view}.Copies(nil)
+	require.Empty(t, forget)
+	view.Nodes[3].WrittenOff = true
+	forget, _ = Stores{View: view}.Copies(nil)
+	require.Equal(t, ids{4}, forget, "a new node replaces it")
+	view.Nodes[3].WrittenOff, view.ClusterVersion = false, model.Version4
+	forget, _ = Stores{View: view}.Copies(nil)
+	require.Equal(t, ids{4}, forget, "or the version could not rise")
+
+	view = cluster(3, 3)
+	view.Nodes[0].Addr, view.Nodes[2].Down = view.Nodes[2].Addr, true
+	require.Len(t, Voters(view, nil), 3)
+}
+
 func TestTheAudiencesDelayIsThatOfItsMedianConsumer(t *testing.T) {
 	quick, slow := control.Audience{Consumers: 12, Reading: 10, Delay: 1}, control.Audience{Consumers: 10, Reading: 10, Delay: 9}
 	require.Equal(t, control.Audience{Consumers: 22, FanOut: 22, Reading: 20, Delay: 1}, audienceOf(slow, control.Audience{}, quick))

@@ -11,7 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/catalog"
 )
 
-// NewStores describes the stores. A node is lost once it has been down for patience, or another has its address.
+// NewStores describes the stores. A node is lost once it has been down for patience, or a new one has its address.
 func NewStores(view *model.View, contacts map[model.NodeID]Contact, unheard, patience time.Duration) Stores {
 	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
 	var spares []int64
