@@ -11,6 +11,8 @@ A follower stands after 240 ms of silence, as at afaf386. Turns go by id and ski
 
 Every hand-over now logs its cause, in the one place where it begins. So do a voter that stands, a leader that most voters do not answer, and a leader whose process was held up for 200 ms.
 
+With five idle processes whose leader was paused ten times for 350 ms, the lead moved ten times before the fix and once with it (one run each).
+
 **Options left.** Waiting 500 ms always would slow every failover. Counting only silences after which the leader proves alive needs a new message, since a deposed leader speaks only to its successor.
 
 **Cost.** A leader that dies within a minute of such a silence is replaced 260 ms later. Load that holds a leader up for over 500 ms still moves the lead.
