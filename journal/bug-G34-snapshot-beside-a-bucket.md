@@ -14,4 +14,4 @@ To record it as the folder's first seq, as a restore does, would make a sound cl
 
 **Cost.** A sequencer with `--archive` that is no store now reads the lease as it starts too, for up to 2 s.
 
-**Test.** `TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket` (regress/restore) fails without the fix.
+**Tests.** `TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket` (regress/restore) fails without the fix. `TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInABucketThatIsDown` is expected to fail.

@@ -95,20 +95,38 @@ func TestSkippingALostVoterDoesNotSkipTheBucket(t *testing.T) {
 	require.Greater(t, next, lost)
 }
 
-func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
+// goBackToASnapshot is goBackInANewFolder for a folder that is put back whole, while the bucket has a fault.
+func goBackToASnapshot(t *testing.T, fault fakebucket.Fault) (lost, next int64) {
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
 	w.flow(n)
 	w.stop(n)
 	older := w.copyOf(n.Data)
 	n.Start(t, "--first-seq", "1700000000000000")
-	lost := w.flow(n).Last().Seq
+	lost = w.flow(n).Last().Seq
 	w.awaitStatus(n, allArchived)
 	w.stop(n)
 	n.Data = older
+	server.SetFault(fault)
 	w.start(n)
-	require.GreaterOrEqual(t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head, lost)
+	return lost, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head + 1
+}
+
+func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket(t *testing.T) {
+	t.Parallel()
+	lost, next := goBackToASnapshot(t, nil)
+	require.Greater(t, next, lost)
+}
+
+// The start cannot be told from any other while the bucket is down.
+func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInABucketThatIsDown(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if lost, next := goBackToASnapshot(t, fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown")); next <= lost {
+		broken = fmt.Errorf("seq %d follows %d", next, lost)
+	}
+	testkit.OpenBug(t, "K22", broken)
 }
 
 // Neither a folder nor a bucket has a trace of the first seq.
