@@ -6,7 +6,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 |---|---|
 | K1 | No fix is possible: an event on n disks is lost with those n, and the promise is for the loss of one. With three stores the third copy follows within moments. To copy sooner than `--repair-after` only shortens the time, and is a setting |
 | K2 | No fix is possible for the loss: the bucket has the only copy, so a scrub could only report it. That it stopped consumers is fixed (S8), `TestAConsumerIsLedPastARottenObject`. B2 and Google were still met only as fakes |
-| K3 | Fixed while the original runs and reaches the bucket (K3, Q31, Q36, Q45), `TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`; open for what the copy has expired, if the original has restarted since the bucket began to refuse writes. For the rest no fix is possible: a copy beside a stopped original is exactly a relay that has been moved, which must expire and erase; `TestACopyOfAFolderDeletesNothingOfAStoppedOriginals` is expected to fail |
+| K3 | Fixed while the original runs and reaches the bucket (K3, Q31, G32), `TestACopyOfAFolderDeletesNothingOfAnIdleOriginals`, `TestAHistoryThatCannotWriteTheLeaseDeletesNothing`. For the rest no fix is possible: a copy beside a stopped original is exactly a relay that has been moved, which must expire and erase; `TestACopyOfAFolderDeletesNothingOfAStoppedOriginals` is expected to fail |
 | K4 | No fix is possible: a backup cannot hold what came later, and one voter's disk cannot tell which entries of its tail the lost voters committed. The later files are kept, so a newer state can still be restored (L5), `TestARestoreFromTheWrongBackupCanBeUndone` |
 | K5 | Fixed (L12), `TestParkedCommitsThatNoStoreHasAreReadAgain` |
 | K6 | Fixed (L12), `TestAJumpDropsNoParkedCommitBeforeTheStoresHaveAnswered` |
@@ -15,7 +15,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K9 | Fixed (L9), `TestTheRecordsBehindABadOneAreMovedToo` |
 | K10 | Fixed (L9), `TestASurplusCopyStaysUntilTheOthersAreReadAndSound` |
 | K11 | Fixed while the host still has the commit (L12), `TestCommitsBeyondTheBoundAreReadAgain`. Otherwise no fix is possible: a host can send without end for an inactive account, so what is parked needs a bound; a `#sync` tells of the break (`TestAParkedCommitOutlastsItsHostsWindow`) |
-| K12 | No fix is possible, by argument: what a host writes beyond its limit grows without bound, and spooling it spends the link and disk that the limit protects. A `#sync` tells of the break (`TestAThrottledHostDoesNotOverrunItsWindow`) |
+| K12 | Open: reading a limited host ahead needs room without bound and lost 299 of 301 commits at a restart, and letting old events pass the limit let 183 through where 60 are allowed ([K12](bug-K12-throttled-host.md)). A `#sync` tells of the break; `TestAThrottledHostDoesNotOverrunItsWindow` |
 | K13 | Fixed (L12), `TestAnOldDoubtIsShortUnderANewReader` |
 | K14 | No fix is possible: what was on only one disk, or on disks that drop what they have synced, exists nowhere else. Three nodes are the remedy |
 | K15 | Fixed (W6, D1), `TestALoneNodeWithAWrongClockGoesByTheDirectorys`, `TestAWrongClockThatAllNodesShareDatesNothing`. A jump while nothing outside answers is open (N92): only waiting could check that clock, and no history would be served meanwhile; `TestABackupFromBeforeAJumpByAWrongClockJumpsHigher` |
@@ -25,11 +25,11 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K19 | No fix is possible: with no directory nothing shows a move, so events either wait, as by default, or may be an old host's. Consumers are told afterwards (`TestConsumersHearThatAnOldHostWasRelayedInAnOutage`) |
 | K20 | Breaks no promise: every event of such an account is looked up, so no old host is relayed, and a host's own `#identity` is passed on. Seeing more would mean polling every document |
 | K21 | Fixed where the lost node reaches the restored relay or, as a store, its bucket (L5, K21), `TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed`. Otherwise no fix is possible: its folder is that of a power cut, after which it must start, and a resumed snapshot of memory is the same to the process as a pause; `TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed` is expected to fail |
-| K22 | Fixed where a folder or the bucket has a trace (W3, B3, Q42), `TestARestoreJumpsAboveEverySeqInTheBucket`. Otherwise no fix is possible: the restore has the same inputs whether or not a later `--first-seq` was given, and this program cannot change what an earlier release does; `TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq` is expected to fail |
+| K22 | Fixed where a restore finds a trace in a folder or the bucket (W3, B3, Q42, G35), `TestARestoreJumpsAboveEverySeqInTheBucket`, and where a folder that is put back whole can read its bucket (G34). With no trace no fix is possible: the inputs are the same whether or not a later `--first-seq` was given; `TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq` is expected to fail. Open: a whole folder that is put back while the bucket is down, or whose sequencer has no `--archive`; to wait would stop every restart during an outage, and no fix was tried; `TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInABucketThatIsDown` |
 | K23 | Fixed (L10), `TestCommitsOutOfOrderOutlastAStall`. For a host that is silent for over 30 s no fix is possible, since it looks just like one that has lost the commit (`TestAHostThatPausesForMinutesLosesNoCommit`) |
-| K24 | No fix is possible: a commit that is read after a move or a new key cannot be told from one that the old host, or a holder of the old key, made after it, and P3 and P2 demand that those be refused. A `#sync` tells of the break (`TestACommitFromJustBeforeAnAccountReturnsGoesOut`) |
+| K24 | Open: judging by the rev's date relayed an old host in 15 of 600 seeds, and releasing a commit that the new host's chain names let through one that the old key signed after the change ([K24](bug-K24-commit-in-flight.md)). A `#sync` tells of the break; `TestACommitFromJustBeforeAnAccountReturnsGoesOut` |
 | K25 | Fixed for a path that is named twice (K25), `TestOnePathTwice`; all three recorded cases stay commits. For an op with no `prev` no fix is possible, since no block has the old CID (`TestACommitWhoseOpLacksPrevStaysACommit`) |
-| K26 | No fix is possible: a record with no JSON form can only be given as an object that is not it, or left out, which stock clients take as a silent skip; it has a `note`, and every record that the reference PDS takes comes whole (H1b). `maxMessageSizeBytes` is a filter that the consumer asks for |
+| K26 | No fix is possible: [tried](attempts-K26-K54-K76.md) with four clients. With `record` null or left out, two stock clients drop the event silently, and any object is not the record. It has a `note`, and every record that the reference PDS takes comes whole (H1b). `maxMessageSizeBytes` is a filter that the consumer asks for |
 | K27 | Breaks no promise: the relay gives the record's JSON and CID, and a float or a string that is not UTF-8 is outside the data model. The error and the rebuilt CBOR are the client's, and subscribeRepos has the exact bytes |
 | K28 | No fix is possible: the first release recorded no wall-clock times. Its events leave the window one retention after the upgrade |
 | K29 | Fixed for handles and the retention that fits (K29, O6), `TestExplainTakesAHandleForItsAccount`. A host whose last five events were all refused, even of one account, is truly described, and was promised not to be called well |
@@ -57,7 +57,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K51 | Fixed (K51): parked commits are moved out, whatever is being released, `TestParkedCommitsAreMovedOutOfExtentsWhoseRoomIsWanted`. If parked commits alone fill the stores, the feed still waits 5 s for them, since the only other way is to drop valid commits sooner |
 | K52 | Breaks no promise: the brief makes the directory the authority, and the protocol signs neither `#identity` nor `#account` |
 | K53 | Breaks no promise: it is what the operator asks for with `--allow-private-hosts`, which is off by default, and link-local and metadata addresses stay refused |
-| K54 | Fixed where the proxy sets any forwarding header (N17), `TestGuessesThroughAnUndeclaredProxyAreLimited`. Otherwise no fix is possible beyond the limit of 40 guesses a second: its requests equal the operator's, so a lower rate lets a stranger lock the operator out |
+| K54 | Fixed where the proxy sets any forwarding header (N17), `TestGuessesThroughAnUndeclaredProxyAreLimited`. Otherwise no fix is possible beyond 40 guesses a second: of [three rules that were tried](attempts-K26-K54-K76.md), two let twelve guesses keep the operator out, and the third gave a guesser no limit |
 | K55 | Breaks no promise: whoever has the cluster secret can already join as a node and make every call, so the token adds no power. The old secret must work during a rotation, or that would stop the feed, and it ends with the second restart |
 | K56 | No fix is possible: the relay cannot reach a removed node's disk or a backup, and overwriting a file does not reach the old blocks of a flash disk or a snapshot. The DID, rev and hashes are what keeps the account taken down and its chain checkable |
 | K57 | Not shown: a model-made review, fuzzing and planted bugs found no input that differs from two libraries, `TestMixedLanesAgreeWithTwoLibraries`. No person has audited it |
@@ -78,8 +78,8 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K72 | No fix is possible: the second release's nodes cannot apply the commands for these, so they wait for the last one's upgrade. It costs time, and no event |
 | K73 | Open: laggards raised the live p99 by 142 ms at afaf386. Nothing was tried |
 | K74 | Not shown: an hour's backlog needs separate machines, and `restart-storm` was not run again |
-| K75 | Open: a consumer within a large message that expires, while the memory for those is used up, is cut with no error, and its next connection gets `OutdatedCursor`. Only designs were weighed (O2); `TestAConsumerInsideALargeMessageThatExpiresGetsItsError`. For one that takes no bytes for 10 minutes no fix is possible |
-| K76 | Breaks no promise: `cursor=0` asks for the oldest event, the operator asks for `continue`, and a time inside a jump skips nothing that the relay has; what a restore lost is read again or becomes a `#sync`. What stock clients hide is not the relay's |
+| K75 | Fixed (K75), `TestAConsumerInsideALargeMessageThatExpiresGetsItsError`. For a consumer that takes no bytes for 10 minutes no fix is possible: nothing can be sent to it |
+| K76 | Breaks no promise: `cursor=0` asks for the oldest event, the operator asks for `continue`, and a time inside a jump skips nothing that the relay has. [Errors in their place were tried](attempts-K26-K54-K76.md): they leave no way to ask for the oldest event, and refuse consumers that missed nothing |
 | K77 | Fixed for shards (O2), `TestAQuietShardAloneOnItsEdgeIsToldItsProgress`. For Jetstream's Go client no fix is possible, since it ignores `Progress`. A cursor among forgotten jumps goes on with a notice, `TestACursorAmongJumpsThatAreNoLongerListedGoesOnWithANotice` |
 | K78 | Breaks no promise: the commit is found by the next sweep, and the time after that is the wait that keeps a late host's commits from being lost (L10) |
 | K79 | Fixed (K79, Q27, W8), `TestAHostThatCannotListIsAskedAboutEachAccount`. After a rewind no fix is possible, since revs never go back; consumers are told (K120) |
@@ -135,8 +135,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 
 ## Leads that nobody has followed up
 
-- Connections between nodes that are dropped silently stall the feed for 3 to 5 s. A voter with a closed port may keep its seat beside a sound spare.
-- In the bad day the lead moved back and forth with no reason in the log. Health does not say when no reader reaches enough stores. One large batch can wedge a store of 16 MiB.
-- A failover with half of the members down waits a second for their heartbeats. Snapshots of a large state were not tried under faults.
-- Seed 3211 of `test/dst/accounts` failed, on a reset of a stream that nothing shows, with sweeps off.
-- Not tried on the program: TLS towards hosts under faults, exports of several gigabytes, `--rate` on a dropped backlog's replay, cloned node ids, and the files in `deploy/`.
+- Connections between nodes that are dropped silently stall the feed for 3 to 7 s. A leader that cannot call two edges has those edges demoted.
+- A failover with half of the members down waits a second for their heartbeats.
+- Extents that are opened between a redaction and its reaching the readers may outlive a restored erasure as unknown files.
+- Not tried on the program: exports of several gigabytes, copies of a store's or an edge's folder, one `--advertise` on two nodes, a restore without `--archive`, a change feed that trails lookups by over 30 s, and the files in `deploy/` under systemd or Docker.
