@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 type raised struct {
@@ -51,4 +53,24 @@ func TestOldVersionsOfTheLevelArePurged(t *testing.T) {
 	require.NoError(t, a.Purge(t.Context(), control.NoEnd, func([]model.Segment) ([]model.Segment, error) { return nil, nil }))
 	require.False(t, server.Holds(t, fmt.Append(nil, old)))
 	require.True(t, server.Holds(t, fmt.Append(nil, current)))
+}
+
+// This copy looks like a bucket that has lost an object, so a fix must also tell the two prefixes apart.
+func TestACopyThatHasBothLevelsBeforeItsSegmentsIsRefused(t *testing.T) {
+	a, _, _ := inUse(t, fakebucket.Start(t))
+	a.State = raised{a.State, a.Raise(t.Context())}
+	partial := open(t, fakebucket.Start(t), 1)
+	partial.State = a.State
+	for _, name := range []string{"driftwood.json", "0000000000000001/.level", "0000000000000001/_level"} {
+		data, err := a.Bucket.Get(t.Context(), name, 0, 1024)
+		require.NoError(t, err)
+		require.NoError(t, partial.Bucket.Put(t.Context(), name, data))
+	}
+	var accepted error
+	if err := partial.Answers(t.Context()); err == nil {
+		accepted = errors.New("a copy with no segment is accepted")
+	} else {
+		require.ErrorContains(t, err, "copy")
+	}
+	testkit.OpenBug(t, "G31", accepted)
 }

@@ -469,3 +469,26 @@ func TestAHeadAloneDoesNotOverruleItsHostsList(t *testing.T) {
 	w.repairer.Watch(w.host)
 	w.requireEnd(repo, model.InStep)
 }
+
+func TestAHeadAloneDoesNotOverruleALaterPageOfItsHostsList(t *testing.T) {
+	w := newWorld(t)
+	repo, account := w.add("down", 0)
+	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "takendown"}, listDiffers
+	w.methods["getRepoStatus"] = http.NotFound
+	w.methods["listRepos"] = func(out http.ResponseWriter, r *http.Request) {
+		if r.FormValue("cursor") == "" {
+			fmt.Fprintf(out, `{"cursor":"2","repos":[{"did":%q,"active":false}]}`, atptest.NewAccount("other").DID)
+			return
+		}
+		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":"takendown"}]}`, repo.DID)
+	}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return len(w.findings) > 0 })
+	var wrong error
+	w.do(func() {
+		if !account.HostStatus.Inactive {
+			wrong = errors.New("the account is called active")
+		}
+	})
+	testkit.OpenBug(t, "G24", wrong)
+}

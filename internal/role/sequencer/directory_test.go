@@ -33,6 +33,7 @@ type fakeDirectory struct {
 	held      chan struct{}
 	// beforeAnswer runs once a lookup has read its document.
 	beforeAnswer func()
+	unknown      []string // what was asked for in vain
 }
 
 func newFakeDirectory(t *testing.T) *fakeDirectory {
@@ -93,6 +94,7 @@ func (d *fakeDirectory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			}
 		case document == nil:
 			status = http.StatusNotFound
+			d.unknown = append(d.unknown, r.URL.Path[1:])
 		default:
 			body, wait = document, d.beforeAnswer
 		}

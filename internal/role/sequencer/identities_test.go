@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/fence"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 var bob = atptest.NewAccount("bob")
@@ -352,4 +355,51 @@ func TestACacheHidesALostChangeOnlyUntilItExpires(t *testing.T) {
 	r.eventually(func() bool { return asked.Load() && r.state.Summary().DirectoryKept == 0 })
 	r.directory.cache(bob, oldHost)
 	r.eventually(func() bool { return r.account(bob).Identity.Host == oldHost })
+}
+
+// loseBobsOperation has the directory lose its only operation on bob, and returns once the lookups that follow are over.
+func loseBobsOperation(t *testing.T, cached bool) *rig {
+	r := newRig(t, Config{})
+	r.readFeed()
+	r.directory.publish(bob, newHost)
+	r.readFeed()
+	r.requireBobAt(newHost)
+	var asked atomic.Bool
+	r.directory.do(func() {
+		r.directory.feed, r.directory.age = r.directory.feed[:len(r.directory.feed)-1], -time.Second
+		r.directory.beforeAnswer = func() { asked.Store(true) }
+		if !cached {
+			delete(r.directory.documents, bob.DID)
+		}
+	})
+	r.directory.publish(alice, oldHost)
+	r.eventually(func() (missed bool) {
+		r.directory.do(func() { missed = slices.Contains(r.directory.unknown, bob.DID) })
+		return (missed || asked.Load()) && r.state.Summary().DirectoryKept == 0
+	})
+	return r
+}
+
+// keepsLostHost gives the first repeated lookups their time, and returns an error if bob is still at the lost host.
+func (r *rig) keepsLostHost() error {
+	for range 30 {
+		if r.account(bob).Identity.Host != newHost {
+			return nil
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return errors.New("the account keeps the host of the lost operation")
+}
+
+func TestADIDWhoseCreationIsLostKeepsNoHost(t *testing.T) {
+	testkit.OpenBug(t, "G23", loseBobsOperation(t, false).keepsLostHost())
+}
+
+func TestANewLeaderLooksUpALostChangeThatACacheHid(t *testing.T) {
+	r := loseBobsOperation(t, true)
+	r.stop()
+	r.directory.cache(bob, oldHost)
+	r.start()
+	r.readFeed()
+	testkit.OpenBug(t, "G23", r.keepsLostHost())
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestTheIDsThatAJumpSkipsAreUnknownForOneRetention(t *testing.T) {
@@ -151,4 +153,35 @@ func TestTheRetentionFallsOnlyOnceItHasStood(t *testing.T) {
 		set(2, time.Minute, true)
 		require.Equal(t, time.Minute, r.Summary().Retention.Kept)
 	}
+}
+
+func TestASnapshotFromWithinAnErasureKeepsTheLaterFilesAfterARival(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{FirstSeq: 1000})
+	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
+	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+	r.must(Command{FirstSeq: 2000}) // the snapshot is put back
+	require.True(t, r.Summary().IsUnknown(1500))
+	r.must(Command{Erased: 1})
+	var lost error
+	if !r.Summary().IsUnknown(1500) {
+		lost = errors.New("the files from after the snapshot are given up")
+	}
+	testkit.OpenBug(t, "G33", lost)
+}
+
+// The state cannot tell this object from one that a newer backup needs, so a fix must also tell it whose the object is.
+func TestAnErasureFromABackupReachesARivalsFilesInTheRangeThatTheRestoreSkipped(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Tick: &Tick{Retention: time.Hour, Rival: true}})
+	r.must(Command{Redact: &model.Redaction{DIDs: []string{alice}}})
+	r.must(Command{Disband: true})
+	r.must(Command{FirstSeq: 2000})
+	r.must(Command{Erased: 1})
+	const rivals = 1500
+	var kept error
+	if r.Summary().IsUnknown(rivals) {
+		kept = errors.New("the rival's object is kept after the erasure")
+	}
+	testkit.OpenBug(t, "G36", kept)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -138,4 +139,26 @@ func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
 	r.named(r.get(alice), minute(3))
 	r.resync(r.get(alice), minute(3))
 	r.expect(label(behindGap) + " as sync")
+}
+
+func TestAParkedCommitHidesNoReturnIfBothMovesAreReadAtOnce(t *testing.T) {
+	relaysStray := func(parked bool) error {
+		r := newRig(t)
+		r.submit(r.commit(alice, 0, minute(0)), r.status(alice, "deactivated"))
+		last := minute(0)
+		if parked {
+			r.submit(r.commit(alice, last, minute(1)))
+			require.NotZero(t, r.get(alice).Parked)
+			last = minute(1)
+		}
+		r.now = start.Add(time.Hour)
+		back := IdentityChange{DID: alice, Identity: r.get(alice).Identity, FromFeed: true}
+		r.must(Command{Identities: &Identities{Changes: []IdentityChange{back}, Since: []int64{r.now.UnixMilli()}, WasAway: []int{0}}})
+		stray := r.commit(alice, last, minute(30))
+		r.submit(r.status(alice, ""), stray)
+		feed := r.feed()
+		return unless(!slices.Contains(feed, label(stray)), feed)
+	}
+	require.NoError(t, relaysStray(false))
+	testkit.OpenBug(t, "G25", relaysStray(true))
 }

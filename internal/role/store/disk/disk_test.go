@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/store/disk"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 const (
@@ -450,4 +451,16 @@ func TestAStoreThatIsTooSmallToRewriteARecordSaysSo(t *testing.T) {
 	require.NoError(t, newSample(13_000).append(create(t, d), 0))
 	require.NoError(t, d.Measure())
 	require.True(t, d.Usage().Full && d.Usage().Outgrown)
+}
+
+func TestAStoreOfAFewMegabytesTakesNoRecordThatItCannotRewrite(t *testing.T) {
+	const capacity, batch = 7_500_000, 3_800_000 // two commits of 1.9 MB
+	d := open(t, vfs.NewMem(), capacity)
+	var wedged error
+	if err := newSample(batch).append(create(t, d), 0); err != nil {
+		require.ErrorIs(t, err, extent.ErrFull)
+	} else if !d.Fits(batch, true) {
+		wedged = errors.New("the store has no room to rewrite its only record")
+	}
+	testkit.OpenBug(t, "J1", wedged)
 }
