@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,12 +31,14 @@ func TestTheStateIsNotClosedUnderALookupWhoseCallerHasGone(t *testing.T) {
 	r := newRig(t, Config{})
 	o := r.leadership.Load()
 	ctx, leave := context.WithCancel(t.Context())
-	o.identities.mu.Lock()
-	time.AfterFunc(100*time.Millisecond, leave)
+	answer := make(chan struct{})
+	defer close(answer)
+	r.directory.cache(bob, oldHost)
+	r.directory.do(func() { r.directory.beforeAnswer = func() { leave(); <-answer } })
 	_, err := o.lookup(ctx, &bob.DID)
 	require.ErrorIs(t, err, context.Canceled)
 	held := !o.calls.TryLock()
-	if o.identities.mu.Unlock(); !held {
+	if !held {
 		o.calls.Unlock()
 	}
 	require.True(t, held)

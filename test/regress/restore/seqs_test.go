@@ -100,12 +100,19 @@ func goBackToASnapshot(t *testing.T, fault fakebucket.Fault) (lost, next int64) 
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
-	w.flow(n)
+	saved := w.flow(n)
 	w.stop(n)
 	older := w.copyOf(n.Data)
 	n.Start(t, "--first-seq", "1700000000000000")
-	lost = w.flow(n).Last().Seq
+	later := w.flow(n)
+	lost = later.Last().Seq
 	w.awaitStatus(n, allArchived)
+	harness.Await(t, func() error { // no upload waits for the lease
+		if !server.Holds(t, fmt.Appendf(nil, `"history":"%d"`, later[len(saved)].Seq)) {
+			return errors.New("the lease does not name the jump")
+		}
+		return nil
+	})
 	w.stop(n)
 	n.Data = older
 	server.SetFault(fault)
