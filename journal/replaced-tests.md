@@ -24,16 +24,31 @@ Models that had not written the changes read the hunks that change an assertion.
 | Those of a path that is named twice | The commit must come with its net op, where a `#sync` would do | Stricter (K25) |
 | `TestAHostsLargeExportsHaveATotal` | Beyond the total it demands a wait, not a signed head | As strict (K47) |
 | Those of the feed's word on a DID | An hour in place of a minute | The old period was K18. The minute before version 5 had lost its test, which is back |
-| `awayForAnHour` | The return has a date | Undated returns had lost their rows, which are back |
-| `mayDelete` in the lease's tests | Named an expired segment | An unexpired one is tried too now |
+| `awayForAnHour` | The return has a date | Undated returns had lost their rows. Six of seven are back. The seventh is reversed: with the host elsewhere it demanded that neither commit goes out, and now that both do |
+| `mayDelete` in the lease's tests | Named an expired segment | An unexpired one was then tried too. The two cases are one now, since nothing is deleted without the lease |
 | `TestOneOfFiveVotersLeavesNoParting` | Five voters leave a parting | Reversed on purpose (Q14), and as strict |
 | `TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers` | Its directory sends no date | Weaker on purpose: peers no longer outvote a directory that agrees with the leader (D1) |
 | `firstDate` in the tests of clocks | Retried a connection | It makes one try again |
 | The simulated leader of `test/dst` | Ticks after the faults while a surplus copy is left | Slightly looser. The real one always ticks, and only a tick drops that copy |
 | `TestAStoreThatIsRemovedInItsUploadBringsNothingBack` | Lost the removal during an erasure | It has both orders now |
-| `TestAnAccountWithAGapCannotFillTheDisk` | Its host sends the missing commit at the end | The old expectation was wrong since K51. It now demands the exact chain, or a `#sync` at the gap. No test now demands a release for room without the host's help |
-
-The mends in the last column were not read again, nor the test hunks of commits after 846a978.
+| `TestAnAccountWithAGapCannotFillTheDisk` | Its host sends the missing commit at the end | The old expectation was wrong since K51. It now demands the exact chain, or a `#sync` at the gap. `TestParkedCommitsThatFillTheDiskAreReleasedWithoutTheirHost` demands the release for room without the host's help |
 
 Two cases of the checks ask for something wrong. `Caveat8` forbids the `#identity` that a move is promised, and `flow-no-sync` wants a `#sync` that takes a rev back. Their first replacements were weaker: one ran only the state, and the other had no outage.
 `TestAStrayCommitThatIsReadAfterTheMoveBackNeverGoesOut` and `TestConsumersHearThatAnOldHostWasRelayedInAnOutage` run the program, and demand the exact story.
+
+## Since 846a978
+
+Models that had not written the changes read the mends above, and the hunks up to 9061f2ea that change an assertion, a workload or a timing. Those that are not listed are as strict, or stricter.
+
+| Test | What changed | Finding |
+|---|---|---|
+| `TestHostsLeaveANodeThatCannotReachTheStores` | Another cluster | It had lost a worker that is cut off from both others. That is back, as `TestHostsLeaveAWorkerThatIsCutOffFromTheOthers` |
+| `TestAStoreFreesItselfWithWhatIsLeftOfItsWorkspace` | 50 records, not 100, and 6.7% of spare room, not 5% | A lighter workload, with the same assertions. The old form passed its one run, in 64 s of the 90 allowed, so it was not put back |
+| `TestNothingIsUploadedWhileANodeHasACopyOfThePrefix` | Reads live while the bucket refuses requests | As strict: the whole replay is still checked at the end |
+| `TestAProbeThatIsCut...`, `TestAHostThatReplaysNothing...` | Three commits are logged at once | As strict. One that reached the probe had rightly ended it, which failed 4 of 16 runs. The second test still sends a commit to an open probe |
+| Two of the lease's tests on a full bucket, and `TestALowerRetentionIsRemembered...` | Removed | They demanded deletion without the lease, which lost events. `TestAHistoryThatCannotWriteTheLeaseDeletesNothing` allows none. A bucket that is too full for the lease now needs an operator |
+| `TestHistoriesFindEachOtherOnABucketThatHasBecomeFull` | Renamed. Both report a fault, not a rival | Stricter about deletion: the original must stop too |
+| `TestAMemberThatMissedAJump...` | Allows deletion while a member asks | Reversed on purpose (G38), and the same for a stranger. `TestMembersThatAreCutOffWaitWithoutStoppingExpiry` demands the new rule |
+| The edge's test client | Joins fragments | As strict about the bytes. No test demands that a message comes in one frame, and none did |
+
+Two new tests could have failed by a race, though no run showed it. `TestTheStateIsNotClosedUnderALookup...` gave its lookup 100 ms to begin, and now waits until the directory is asked; without its fix it fails 10 of 10 runs. `goBackToASnapshot` could stop the relay before the lease named its jump, and now waits for that. Only their author has read these two mends.
