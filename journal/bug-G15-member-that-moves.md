@@ -8,6 +8,8 @@
 
 **Fix.** From version 5 on, `Superseded` holds only for a member that the state has written off. Before that the state does not say, and a replaced member that stayed would keep the version from rising, so the old rule holds during an upgrade.
 
+**Not mended.** A down voter still loses its seat ([Y12](bug-Y12-seat-of-a-down-voter.md)), and a store can still be forgotten in this way after a restore ([Y31](bug-Y31-edge-at-an-awaited-address.md)).
+
 **Cost.** A lost node whose address goes to another member needs `cluster remove`, like any other that is not replaced.
 
-**Test.** `TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone` (sequencer/plan) fails without the fix.
+**Test.** `TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone` (sequencer/plan) fails without the fix. Its check of the seat gives `Voters` the whole view, which the leader does not.

@@ -6,11 +6,11 @@
 
 **Cause.** Only the event at the cursor shows that a stream is the same, and the relay [stops asking](quiet-hosts-in-the-soak.md) for one that has expired.
 
-**Fix.** If such a host's first event was made before the connection opened, a second connection asks for the event at the cursor. Expired events do not come back, so any event up to there shows a new stream, which is read from its oldest.
+**Fix.** If such a host's first event was made before the connection opened, a second connection asks for the event at the cursor. Any event up to there is taken for a new stream, which is read from its oldest.
 
 **Rejected.** Asking on every connection, which doubles the dials of all quiet hosts at each failover.
 
-**Cost.** One more dial when a quiet host has written while it was not connected, for which its first event waits up to 8 s. A host with a fast clock, or one that takes a single subscription, is left to the sweep as before.
+**Cost.** One more dial when a quiet host has written while it was not connected, for which its first event waits up to 8 s. A host with a fast clock, or one that takes a single subscription, is left to the sweep as before. So is one that replays from the cursor, and a host that brings expired events back has a dropped backlog relayed: both are [Y23](bug-Y23-expired-events-come-back.md), which is open.
 
 **Test.** `TestAResetIsSeenAtAHostWhoseLastEventHadExpired` (regress/repair).
 

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
@@ -43,4 +45,22 @@ func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 		}
 		require.Equal(t, c.awaited, awaited, name)
 	}
+}
+
+func TestAStoreIsStillAwaitedAfterARestoreWhenAnEdgeMovesToItsAddress(t *testing.T) {
+	awaited := func(edgeReturnsAt string) bool {
+		store, edge := model.Node{ID: 11, Addr: "a", Roles: model.Store}, model.Node{ID: 12, Addr: "b", Roles: model.Edge}
+		r := newRig(t)
+		r.must(Command{SetNodes: []model.Node{store, edge}})
+		r.must(Command{Disband: true, Awaited: []model.Node{store}})
+		edge.Addr = edgeReturnsAt
+		r.must(Command{SetNodes: []model.Node{edge}})
+		return r.Summary().View.Awaited.Has(store.ID)
+	}
+	require.True(t, awaited("b"))
+	var forgotten error
+	if !awaited("a") {
+		forgotten = errors.New("the store is forgotten, so no erasure waits for it")
+	}
+	testkit.OpenBug(t, "Y31", forgotten)
 }
