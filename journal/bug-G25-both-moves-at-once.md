@@ -8,6 +8,6 @@
 
 **Fix.** A folded change says whether one of its operations named another host. That counts as a return, at the time of the operation that named the host again.
 
-**Cost.** As after any return, valid commits from before the departure wait for the host's word, and a rev beyond them all drops them (K24). So that no commit from after the return is dropped with them, an account that already has parked commits is left as it was. The log has a new field from format 5 on.
+**Cost.** As after any return, valid commits from before the departure wait for the host's word, and a rev beyond them all drops them (K24). An inactive account gets no such word ([Y24](bug-Y24-three-side-effects.md)). So that no commit from after the return is dropped with them, an account that already has parked commits is left as it was. The log has a new field from format 5 on.
 
 **Test.** `TestAStrayCommitNeverGoesOutIfBothMovesAreReadAtOnce` (regress/repair).

@@ -6,7 +6,7 @@
 
 **Cause.** A store that could not write the lease took 5 minutes of silence for leave to delete what it had expired. Two fixes narrowed that, by remembering a lowered retention and by signalling with the stamp. Each had a gap, since a rival that cannot write is silent too.
 
-**Fix.** No lease, no deletion. Both earlier exceptions are gone, with their state. A relay that holds the lease keeps it by reading, so a bucket that becomes full still gets room back until the next jump. A store that cannot take the lease deletes it, so its holder stops too. Health names the way out. At first that warning came and went with each sweep, so a fault of 16 s now counts as lasting, like a denial.
+**Fix.** No lease, no deletion. Both earlier exceptions are gone, with their state. A relay that holds the lease keeps it by reading, so a bucket that becomes full still gets room back until the next jump. A store that cannot take the lease deletes it, so its holder stops too. Health names the way out, unless uploads fail too ([Y32](bug-Y32-hidden-lease-warning.md)). At first that warning came and went with each sweep, so a fault of 16 s now counts as lasting, like a denial.
 
 | Option | Why not |
 |---|---|

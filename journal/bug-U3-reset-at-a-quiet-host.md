@@ -10,7 +10,7 @@
 
 **Rejected.** Asking on every connection, which doubles the dials of all quiet hosts at each failover.
 
-**Cost.** One more dial when a quiet host has written while it was not connected, for which its first event waits up to 8 s. A host with a fast clock, or one that takes a single subscription, is left to the sweep as before. So is one that replays from the cursor, and a host that brings expired events back has a dropped backlog relayed: both are [Y23](bug-Y23-expired-events-come-back.md), which is open.
+**Cost.** One more dial when a quiet host has written while it was not connected, for which its first event waits up to 8 s. A host with a fast clock, or one that takes a single subscription, is left to the sweep as before. So is one that replays from the cursor, and a host that brings expired events back has a dropped backlog relayed: both are [Y23](bug-Y23-expired-events-come-back.md), which is open. A half-upgraded cluster can dial a host more often ([Y24](bug-Y24-three-side-effects.md)).
 
 **Test.** `TestAResetIsSeenAtAHostWhoseLastEventHadExpired` (regress/repair).
 

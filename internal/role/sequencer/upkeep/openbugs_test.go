@@ -1,0 +1,33 @@
+package upkeep
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/test/testkit"
+)
+
+func TestAFailingUploadHidesNoWarningAboutTheLease(t *testing.T) {
+	const noLease = "nothing is deleted without the lease"
+	w := &window{tb: t, dir: t.TempDir()}
+	w.open()
+	defer w.Close()
+	w.apply(state.Command{SetNodes: []model.Node{{ID: 1, Roles: model.Store}}})
+	l := &Leader{State: w.Machine, Vitals: noVitals, Now: time.Now}
+	l.archiving.Swept(&control.Sweep{Unfinished: true, Kept: noLease})
+	require.Contains(t, l.ArchiveStatus().Warning, noLease)
+
+	l.admit(&control.TaskRequest{Node: 1, Problem: "QuotaExceeded"}, archiving)
+	var hidden error
+	if warning := l.ArchiveStatus().Warning; !strings.Contains(warning, noLease) {
+		hidden = fmt.Errorf("the warning is only %q", warning)
+	}
+	testkit.OpenBug(t, "Y32", hidden)
+}
