@@ -6,7 +6,7 @@
 
 **Cause.** A loss was seen only against what one reader remembered of one server.
 
-**Fix.** A directory that has lost operations has lost the last. So a server that takes over owes the operation that was emitted last, which the cursor names by its time. If it reaches its end without that one, it has gone back.
+**Fix.** A directory that has lost operations has lost the last. So a server that takes over owes the operation that was emitted last, which the cursor names by its time. If it [passes that time](bug-Y21-late-replica.md) without that one, it has gone back.
 
 **Rejected.** Assuming a loss whenever the place is found by time: each failed poll beside a stand-in would cost a lookup for every account resolved in the last hour, and a stand-in's second turn would still go unchecked.
 

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | An account was listed as taken down, and its host sent a `#sync` of that head | Only a later rev made the listed status count | So does a `#sync` at the listed rev |
-| A host with no `getRepoStatus` listed an account as taken down, and the check announced it as active | A list that differed was assumed to say "active" | The check reads the list |
+| A host with no `getRepoStatus` listed an account as taken down, and the check announced it as active | A list that differed was assumed to say "active" | The check of an inactive account [reads the list](bug-Y22-list-call-in-a-check.md) |
 
 **Cost.** One more call in such a check. Only the list's first page is read, so an account beyond it is judged as before.
 

@@ -194,7 +194,7 @@ func (f *follower) polled(at, after position, page []entry, err error, now time.
 		f.failed(errPlaceLost, now)
 	case f.trailing():
 		f.failed(errTrailing, now)
-	case s.owed != 0 && s.owed != s.newest:
+	case s.owed != 0 && s.newest > s.owed: // one that has not reached it may only be late
 		f.seekAgainFrom(s.owed)
 		f.failed(errPlaceLost, now)
 	default:

@@ -341,3 +341,24 @@ func TestALostOperationIsMissedHoweverThePlaceIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatIsOnlyLateHasNotGoneBack(t *testing.T) {
+	for _, lost := range []int{0, 1} {
+		bubble(t, fmt.Sprint("lost ", lost), func(t *testing.T) {
+			first := follow(t, start(t, &fakeFeed{ops: 100}), "")
+			_, saved := first.sync(t)
+			first.stop()
+			late := &fakeFeed{ops: 98}
+			r := follow(t, startAs(t, "other", late), saved)
+			r.keepWanting(5 * time.Second)
+			r.sync(t)
+			require.Zero(t, r.wentBack)
+
+			late.change(func() { late.ops, late.hidden = 101, int64(100*lost) })
+			r.keepWanting(time.Minute)
+			seen, _ := r.sync(t)
+			require.EqualValues(t, 101, seen[len(seen)-1])
+			require.Equal(t, lost, r.wentBack)
+		})
+	}
+}

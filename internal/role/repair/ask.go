@@ -41,7 +41,7 @@ func (h *host) call(ctx context.Context, try attempt, request func(context.Conte
 }
 
 // askAssuming gets an account's status and head. Any of the three methods is enough. Assumed gives the status if the host names only a head.
-func (h *host) askAssuming(ctx context.Context, did string, assumed func(context.Context) model.Status) (policy.Answer, error) {
+func (h *host) askAssuming(ctx context.Context, did string, assumed func(context.Context) (model.Status, error)) (policy.Answer, error) {
 	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 	repo.Status = policy.Plain(repo.Status)
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
@@ -57,8 +57,8 @@ func (h *host) askAssuming(ctx context.Context, did string, assumed func(context
 	case inactive && !statusKnown:
 		return policy.Answer{Status: status}, nil
 	case err == nil && !statusKnown:
-		if status := assumed(ctx); status.Inactive {
-			return policy.Answer{Status: status}, nil
+		if status, err := assumed(ctx); err != nil || status.Inactive {
+			return policy.Answer{Status: status}, err
 		}
 		return policy.Answer{Rev: rev, Commit: commit}, nil
 	case inactive || !isRefused(err):

@@ -106,17 +106,16 @@ func (j *job) question(ctx context.Context) (err error) {
 }
 
 // assumedStatus is the host's last word, which a head alone takes back only if something else speaks against it.
-func (j *job) assumedStatus(ctx context.Context) model.Status {
+func (j *job) assumedStatus(ctx context.Context) (model.Status, error) {
 	a := &j.facts.Basis
-	if a.Trouble == listDiffers {
-		if listed, err := j.askList(ctx, j.did); err == nil {
-			return listed.Status
-		}
+	if a.Trouble == listDiffers && a.HostStatus.Inactive { // a list may be cached, so it alone deactivates no account
+		listed, err := j.askList(ctx, j.did)
+		return listed.Status, err
 	}
 	if a.HostStatus == model.Absent || a.Parked > 0 || strings.HasPrefix(a.Trouble, model.MovedTo) {
-		return model.Status{}
+		return model.Status{}, nil
 	}
-	return a.HostStatus
+	return a.HostStatus, nil
 }
 
 func (j *job) attempt() attempt { return j.past.Problem != "" }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -490,5 +491,50 @@ func TestAHeadAloneDoesNotOverruleALaterPageOfItsHostsList(t *testing.T) {
 			wrong = errors.New("the account is called active")
 		}
 	})
+	testkit.OpenBug(t, "G24", wrong)
+}
+
+func TestAListThatFailsInACheckIsAskedAgain(t *testing.T) {
+	w := newWorld(t)
+	_, account := w.add("back", 0)
+	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "deactivated"}, listDiffers
+	w.methods["getRepoStatus"] = http.NotFound
+	var failed atomic.Bool
+	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
+		if !failed.Swap(true) {
+			out.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":true}]}`, account.DID)
+	}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return account.Mark == 0 })
+	w.do(func() { require.False(t, account.HostStatus.Inactive) })
+}
+
+// staleOrLost checks an active account, for which a host with no getRepoStatus names a head and lists a status.
+func staleOrLost(t *testing.T, status string) (found model.Status) {
+	w := newWorld(t)
+	repo, account := w.add("active", 0)
+	account.Trouble = listDiffers
+	w.methods["getRepoStatus"] = http.NotFound
+	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":%q}]}`, repo.DID, status)
+	}
+	w.repairer.Watch(w.host)
+	w.await(func() bool { return account.Mark == 0 })
+	w.do(func() { found = account.HostStatus })
+	return found
+}
+
+func TestAListAloneDeactivatesNoAccountThatHasAHead(t *testing.T) {
+	require.False(t, staleOrLost(t, "deactivated").Inactive)
+}
+
+func TestALostTakedownIsFoundInTheListAlone(t *testing.T) {
+	var wrong error
+	if !staleOrLost(t, "takendown").Inactive {
+		wrong = errors.New("the account stays active")
+	}
 	testkit.OpenBug(t, "G24", wrong)
 }

@@ -101,7 +101,7 @@ func (c *comparison) askAbout(accounts []model.Account, note func(error)) (answe
 		}
 		var answer policy.Answer
 		err := c.call(c.ctx, firstTry, func(ctx context.Context) (err error) {
-			answer, err = c.askAssuming(ctx, a.DID, func(context.Context) model.Status { return assumed })
+			answer, err = c.askAssuming(ctx, a.DID, func(context.Context) (model.Status, error) { return assumed, nil })
 			return err
 		})
 		if note(err); err == nil {
