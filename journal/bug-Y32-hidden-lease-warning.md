@@ -1,4 +1,4 @@
-# Y32: a full bucket that no longer frees itself seldom says so (open)
+# Y32: a full bucket that no longer frees itself seldom says so
 
 **Found by** a model-run check of the fixes for full buckets.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix for [G32](bug-G32-no-lease-no-deletion.md) made that warning matter. On a full bucket the stamp and uploads fail too, and `ArchiveStatus` and `Status` (sequencer/upkeep) show the lease's warning only if there is no other problem. The store reports it in `Sweep.Kept`, not as an error, so it is not logged.
 
-**No fix was tried.** Both might show that warning first, or beside the other.
+**Fix.** Both show that warning beside the others. It is still not logged.
 
-**Test,** expected to fail: `TestAFailingUploadHidesNoWarningAboutTheLease` (sequencer/upkeep).
+**Test.** `TestAFailingUploadHidesNoWarningAboutTheLease` (sequencer/upkeep).

@@ -277,7 +277,10 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 			status.Warning = cmp.Or(status.Warning, "archiving fails, so the stores fill: "+problem)
 		}
 	}
-	status.Warning = cmp.Or(status.Warning, l.archiving.kept)
+	if status.Warning != "" && l.archiving.kept != "" { // the second can be why the first never ends
+		status.Warning += "; "
+	}
+	status.Warning += l.archiving.kept
 	return status
 }
 

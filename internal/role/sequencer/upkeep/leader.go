@@ -152,6 +152,8 @@ func (l *Leader) Status() (status control.WindowStatus) {
 	}
 	if warning != "" && len(status.Problems) == 0 {
 		status.Problems = []string{warning}
+	} else if l.archiving.kept != "" {
+		status.Problems = append(status.Problems, l.archiving.kept)
 	}
 	status.Problems, status.Unknown = append(status.Problems, l.orphans.Unread(summary.View)...), l.orphans.Unknown(summary.View)
 	for _, store := range summary.Awaited {

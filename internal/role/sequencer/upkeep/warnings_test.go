@@ -1,8 +1,6 @@
 package upkeep
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAFailingUploadHidesNoWarningAboutTheLease(t *testing.T) {
@@ -25,9 +22,7 @@ func TestAFailingUploadHidesNoWarningAboutTheLease(t *testing.T) {
 	require.Contains(t, l.ArchiveStatus().Warning, noLease)
 
 	l.admit(&control.TaskRequest{Node: 1, Problem: "QuotaExceeded"}, archiving)
-	var hidden error
-	if warning := l.ArchiveStatus().Warning; !strings.Contains(warning, noLease) {
-		hidden = fmt.Errorf("the warning is only %q", warning)
-	}
-	testkit.OpenBug(t, "Y32", hidden)
+	require.Contains(t, l.ArchiveStatus().Warning, "QuotaExceeded")
+	require.Contains(t, l.ArchiveStatus().Warning, noLease)
+	require.Contains(t, l.Status().Problems, noLease)
 }
