@@ -62,9 +62,9 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K56 | No fix is possible: the relay cannot reach a removed node's disk or a backup, and overwriting a file does not reach the old blocks of a flash disk or a snapshot. The DID, rev and hashes are what keeps the account taken down and its chain checkable |
 | K57 | Not shown: a model-made review, fuzzing and planted bugs found no input that differs from two libraries, `TestMixedLanesAgreeWithTwoLibraries`. No person has audited it |
 | K58 | Open: separate machines were not available. On one machine [the bad day](last-round-runs.md) still misses P4 |
-| K59 | Open: 13.5 s in [the bad day](last-round-runs.md), before the laggards joined, and not traced |
+| K59 | Open: 20 s in [the bad day](last-round-runs.md), with a lossy link and the cores nearly used up, and not fully traced |
 | K60 | Open: 16 s for small hosts in [`loss-at-peak`](last-round-runs.md). The survivors have 4 cores for a load of 4.5 |
-| K61 | Open: the soak has not been run on this code. It costs time only |
+| K61 | Open: [the soak](last-round-runs.md) did not fit on the machine's disk. It costs time only |
 | K62 | No fix is possible: the feed has one order, so any drain leaves behind a link with less to spare, and pacing it by the slowest would let one stranger hold backlogs until their hosts lose them. Such a consumer misses nothing |
 | K63 | Breaks no promise: nothing is skipped, and all three recorded trials kept P4, with worst lags of 1.5 to 2.3 s. It was not run again |
 | K64 | Not shown: `drain-crowd` was not run again |
@@ -90,7 +90,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K84 | Breaks no promise: until the stores have said what they hold after a restore, the relay cannot tell lost events from late ones, and 1011 asks the consumer to reconnect with its cursor. Nothing is skipped, `TestNothingIsLostBeforeTheStoresOfARestoredClusterReturn` |
 | K85 | Fixed before this round, `TestARedactedAccountsCommitsReachNoStore`, `TestAnEventThatWaitedThroughARedactionIsAskedAboutAgain` |
 | K86 | Fixed (K86), `TestSegmentsOfReplacedEntriesAreFreed`. The third seed was the audit's own race with the leader's next pass, which drops the lost node (`TestRereplicate`). The 3,900 seeds were not run again |
-| K87 | Not shown: a check with 4,799 moves at afaf386 had no such violation. The soak has not been run on this code |
+| K87 | Not shown: a check with 4,799 moves at afaf386 had no such violation. The soak did not fit on the machine's disk |
 | K88 | Not shown: two more runs of [`loss-at-peak`](last-round-runs.md) recovered within 40 s of the kill |
 | K89 | Fixed (O1), `TestACrowdThatWantsLittleDoesNotHoldBackAHost` |
 | K90 | Not shown: the runs left no data to trace. The checker no longer excuses a commit below a `#sync` unless its script forfeits it (K107) |
@@ -104,7 +104,7 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 | K98 | Breaks no promise: 250 ms was a goal, and the one run over 2 s was not staged again. `faults/degraded` runs in CI |
 | K99 | Breaks no promise: 250 ms was a goal, and every figure is within 2 s. Only `unfinished-messages` was run again, and passed three times on a quiet machine |
 | K100 | Breaks no promise: both are matters of speed, and were not measured again |
-| K101 | Not shown: no soak was run again. The two causes that were found for a sequencer's disk to grow are fixed (S6, K86), and `refetch` was not traced further |
+| K101 | Not shown: no soak was run to its end. The two causes that were found for a sequencer's disk to grow are fixed (S6, K86), and `refetch` was not traced further |
 | K102 | Breaks no promise: a weakness of the tests, which is unchanged. These scenarios still judge every event for loss and order |
 | K103 | Breaks no promise: a weakness of the tests, which is unchanged. `faults/failover` and the bad day limit the worst 10 s |
 | K104 | Breaks no promise: a weakness of the tests, which is unchanged. The bad day has both checks |
@@ -136,6 +136,8 @@ A model-compiled list had 128 entries, and models gave these verdicts. "No fix i
 ## Leads that nobody has followed up
 
 - Connections between nodes that are dropped silently stall the feed for 3 to 7 s. A leader that cannot call two edges has those edges demoted.
+- In the bad day a node with a lossy link was demoted only after 90 s.
+- A stale folder that restarts at its old address may displace the live node that had moved. Uploads may take the room that an operator frees in a full bucket before the lease is written. `resolvedAfter` may read the state while it is being closed.
 - A failover with half of the members down waits a second for their heartbeats.
 - Extents that are opened between a redaction and its reaching the readers may outlive a restored erasure as unknown files.
 - Not tried on the program: exports of several gigabytes, copies of a store's or an edge's folder, one `--advertise` on two nodes, a restore without `--archive`, a change feed that trails lookups by over 30 s, and the files in `deploy/` under systemd or Docker.
