@@ -43,6 +43,10 @@ It began with a rolling upgrade from afaf386, on half of the machine and beside 
 
 Latency was the only violation. 6,000 commits/s at that cost take 4.5 cores, and the two survivors have 4, with 9,000 handshakes to make as well. One pair does not tell whether the difference is noise.
 
+## `overload`, at 146b67f: clean
+
+No node was demoted, and the lead did not move. Small hosts' worst p99 was 0.98 s.
+
 ## `make bench`, alternately
 
 | | afaf386 | fc2aa6c |
@@ -62,4 +66,4 @@ A model-run record of 129,198 events through 78 faults, and one of 47,745 throug
 
 ## Not run on this code
 
-`forty-late`, `overload`, `restart-storm` and `make strangers`.
+`forty-late`, `restart-storm` and `make strangers`.
