@@ -15,8 +15,10 @@ const (
 	Version4 ClusterVersion = 4
 	// Version5 is the fifth release.
 	Version5 ClusterVersion = 5
+	// Version6 is the sixth release.
+	Version6 ClusterVersion = 6
 	// NewestVersion is the highest that this program can apply.
-	NewestVersion = Version5
+	NewestVersion = Version6
 )
 
 // Reached reports whether the cluster is known to be at a version or later, so that every member runs a program that knows it.
