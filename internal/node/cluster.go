@@ -51,7 +51,7 @@ func (g greeting) failed() bool { return g.err != nil }
 // settleMode makes a lone node its own cluster, and refuses to run a member of a cluster alone.
 func (n *Node) settleMode() error {
 	record, clustered := n.dir.Record(), n.ClusterListen != ""
-	n.self = model.Node{ID: record.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention}
+	n.self = model.Node{ID: record.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention, Zone: n.Zone}
 	if !clustered && record.Clustered && record.Cluster != 0 && n.entrance.own.Kind != founding.Restored {
 		return fmt.Errorf("%s belongs to a member of a cluster: start it with --cluster-listen and --join, as before", n.Data)
 	}

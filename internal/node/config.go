@@ -48,6 +48,7 @@ type Config struct {
 	ClusterListen string        `group:"Cluster" placeholder:"ADDR" help:"Address for other nodes. Without it the node runs alone."`
 	Advertise     string        `group:"Cluster" placeholder:"ADDR" help:"Where other nodes reach this one, if not at --cluster-listen."`
 	Join          []string      `group:"Cluster" placeholder:"ADDR" help:"Cluster addresses of the first sequencers. Give every node the same list."`
+	Zone          model.Zone    `group:"Cluster" placeholder:"NAME" help:"The zone that this machine is in. Copies and votes are spread over the zones, so that any one of three can be lost."`
 	RepairAfter   time.Duration `group:"Cluster" default:"30s" help:"How long a node may be down before others take over its copies and its vote."`
 
 	Version         string         `kong:"-"`

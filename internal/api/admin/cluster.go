@@ -125,7 +125,7 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 
 func describeNode(n control.NodeStatus) wire.Node {
 	node := wire.Node{
-		ID: n.ID.String(), Addr: n.Addr, Roles: strings.Split(n.Roles.String(), ","), Up: !n.Down, Voter: n.Voter,
+		ID: n.ID.String(), Addr: n.Addr, Zone: string(n.Zone), Roles: strings.Split(n.Roles.String(), ","), Up: !n.Down, Voter: n.Voter,
 		Conditions: []string{}, Hosts: n.Hosts, Extents: n.Extents, Consumers: n.Vitals.Consumers,
 		Stored: n.Vitals.Stored, DiskFree: n.Vitals.DiskFree, DiskTotal: n.Vitals.DiskTotal,
 	}

@@ -50,7 +50,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_retention_fit_seconds", "How much of the feed the disks would hold; 0 if unknown.", c.FitSeconds, nil)
 	gauge("cluster_extents", "Extents in the log.", float64(c.Extents), nil)
 	gauge("cluster_extents_under_replicated", "Sealed extents with too few whole copies on live stores.", float64(c.UnderReplicated), nil)
-	gauge("cluster_extents_unavailable", "Extents with no copy on a live store.", float64(c.Unavailable), nil)
+	gauge("cluster_extents_unavailable", "Extents with no whole copy on a live store.", float64(c.Unavailable), nil)
 	gauge("cluster_segments", "Segments in the window.", float64(c.Window.Segments), nil)
 	gauge("cluster_segments_archived", "Segments that are in the archive.", float64(c.Window.Archived), nil)
 	gauge("cluster_unrewritten_seconds", "The age of the oldest event that is in no segment.", c.Window.WaitingSeconds, nil)

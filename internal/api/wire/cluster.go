@@ -46,6 +46,7 @@ const Draining = "draining"
 type Node struct {
 	ID    string   `json:"id"`
 	Addr  string   `json:"addr"`
+	Zone  string   `json:"zone,omitempty"`
 	Roles []string `json:"roles"`
 	Up    bool     `json:"up"`
 	Voter bool     `json:"voter"`

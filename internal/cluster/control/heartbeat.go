@@ -21,7 +21,7 @@ type Heartbeat struct {
 	Group uint64 `cbor:",omitempty"`
 	// Run names the process.
 	Run uint64 `cbor:",omitempty"`
-	// Node's ID, Addr, Roles, Retention, Resting, Full and Failing
+	// Node's ID, Addr, Roles, Zone, Retention, Resting, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
 	Clock       time.Time

@@ -171,7 +171,7 @@ type ClusterStatus struct {
 	Kept       time.Duration // the age of the oldest event
 	// Extents counts all extents, and Bytes one copy of them. UnderReplicated
 	// counts sealed extents with fewer whole copies on live stores than the
-	// cluster can hold, and Unavailable those with no live store at all.
+	// cluster can hold, and Unavailable those with none.
 	Extents, UnderReplicated, Unavailable int
 	Bytes                                 int64
 	Hosts                                 map[HostStatus]int

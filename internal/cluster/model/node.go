@@ -76,6 +76,8 @@ type Node struct {
 	Relieved Roles  `cbor:",omitempty"`
 	// FormerStore is set, from Version5 on, while a node without the role has files of events.
 	FormerStore bool `cbor:",omitempty"`
+	// Zone is in the view from Version6 on.
+	Zone Zone `cbor:",omitempty"`
 }
 
 // HasFiles reports whether the node is a store, or a former one that has not handed everything over.

@@ -34,14 +34,14 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 		for _, id := range holders {
 			census.PerNode[id]++
 		}
-		copies := e.Whole
-		if now < e.ReportsDue {
+		copies := e.Whole // a store that is only to get a copy has none
+		if !e.Sealed || now < e.ReportsDue {
 			copies = holders
 		}
 		if e.Sealed && len(holders) > 0 && model.Count(copies, isUp) < min(stores, model.Copies) {
 			census.UnderReplicated++
 		}
-		if e.Length > 0 && model.Count(holders, isUp) == 0 {
+		if e.Length > 0 && model.Count(copies, isUp) == 0 {
 			census.Unavailable++
 		}
 	}

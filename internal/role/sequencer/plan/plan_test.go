@@ -233,3 +233,25 @@ func TestAClockThatShowsTheProvedTimeIsNotOutvoted(t *testing.T) {
 	clock.Consult(truth, []time.Time{truth}, now)
 	require.Empty(t, marked())
 }
+
+func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
+	s := Stores{View: cluster(6, 0), Lost: map[model.NodeID]bool{1: true, 2: true, 3: true}}
+	for i := range 3 {
+		s.View.Nodes[i].Down = true
+	}
+	e := model.Extent{ID: 1, Sealed: true, Length: 1, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}
+	e.Stores = s.Rereplicate([]model.Extent{e})[0].Stores
+	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
+	s.View.Nodes[0].Down = false
+	require.Zero(t, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
+}
+
+func TestAZoneEntersTheViewOnlyOnceEveryVoterCanDecodeIt(t *testing.T) {
+	view := cluster(1, 0)
+	labelled := view.Nodes[0]
+	labelled.Zone = "a"
+	contacts := map[model.NodeID]Contact{1: {Node: labelled}}
+	require.Equal(t, []model.Node{labelled}, Nodes(view, contacts, 0, nil, new(Judge)))
+	view.ClusterVersion = model.Version5
+	require.Empty(t, Nodes(view, contacts, 0, nil, new(Judge)))
+}
