@@ -32,6 +32,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer"
 	"driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/files"
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
@@ -48,6 +49,8 @@ type Node struct {
 	metrics   *prometheus.Registry
 	api       *api.Server
 	probes    *probe.Probes
+
+	hostSlots, consumerSlots *files.Slots
 
 	// Each role is nil unless the node has it. The sequencer opens once the node is in a cluster.
 	store     *store.Store
@@ -69,6 +72,7 @@ type Node struct {
 // Open claims the node's folder and ports. Run must follow.
 func Open(config Config) (n *Node, err error) {
 	n = &Node{Config: config, metrics: prometheus.NewRegistry(), run: datadir.NewID()}
+	n.hostSlots, n.consumerSlots = files.Shares().NewSlots()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
@@ -144,7 +148,7 @@ func (n *Node) openRoles() (err error) {
 			Streams:       func() repair.Streams { return n.ingest },
 		})
 		n.ingest = ingest.New(ingest.Config{
-			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier,
+			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier, Sockets: n.hostSlots,
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, DirectoryDate: n.directory.Date, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}

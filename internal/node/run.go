@@ -137,8 +137,7 @@ func (n *Node) handOver() {
 }
 
 func (n *Node) serveHTTP(ctx context.Context) error {
-	_, consumers := files.Sockets()
-	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.TLS, Requests: files.Shares().Requests, Consumers: consumers, Log: n.Log})
+	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.TLS, Requests: files.Shares().Requests, Consumers: n.consumerSlots, Log: n.Log})
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -27,11 +27,13 @@ import (
 
 const maxAnswer = 64 << 20
 
-// httpClient follows no redirect, which would turn a change into a GET.
-var httpClient = &http.Client{
-	Timeout:       30 * time.Second,
-	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dialPatiently},
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+// newHTTPClient follows no redirect, which would turn a change into a GET.
+func newHTTPClient() *http.Client {
+	return &http.Client{
+		Timeout:       30 * time.Second,
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dialPatiently},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // dialPatiently gives a node that was started a moment ago the time to open its port.
@@ -51,11 +53,12 @@ type target struct {
 
 	out   io.Writer
 	meter *meter
+	http  *http.Client
 }
 
 // AfterApply is called by kong once the flags are read.
 func (t *target) AfterApply(app *kong.Context) error {
-	t.out, t.meter = app.Stdout, newMeter(app.Stderr)
+	t.out, t.meter, t.http = app.Stdout, newMeter(app.Stderr), newHTTPClient()
 	given := strings.TrimSpace(t.URL)
 	if !strings.Contains(given, "://") {
 		given = "http://" + given
@@ -123,7 +126,7 @@ func (c *connection) call(ctx context.Context, method, path string, body, answer
 }
 
 func (t *target) send(request *http.Request, answer any) error {
-	client := *httpClient
+	client := *t.http
 	read, long := answer.(download)
 	if long {
 		client.Timeout = 0

@@ -160,7 +160,7 @@ func (c *hostsImport) read(ctx context.Context) (found wire.Import, withSettings
 }
 
 func (c *hostsImport) readRelay(ctx context.Context) (found wire.Import, withSettings bool, err error) {
-	relay := oldRelay{meter: c.meter}
+	relay := oldRelay{http: c.http, meter: c.meter}
 	if relay.url, err = relayURL(c.Source); err != nil {
 		return found, false, err
 	}

@@ -21,6 +21,7 @@ const maxImported = 1_000_000
 
 // oldRelay reads what an indigo or driftwood relay knows.
 type oldRelay struct {
+	http          *http.Client
 	url, password string
 	meter         *meter
 }
@@ -93,7 +94,7 @@ func (r oldRelay) get(ctx context.Context, path string, query url.Values, answer
 	if isAdmin {
 		request.SetBasicAuth("admin", r.password)
 	}
-	response, err := httpClient.Do(request)
+	response, err := r.http.Do(request)
 	if err != nil {
 		return errors.New(outbound.Printable(err.Error()))
 	}

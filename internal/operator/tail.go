@@ -59,7 +59,7 @@ func (c *tailCommand) subscribe(ctx context.Context) (net.Conn, io.ReadWriter, e
 	}
 	var refused error
 	conn, early, _, err := ws.Dialer{
-		Timeout: httpClient.Timeout,
+		Timeout: c.http.Timeout,
 		NetDial: dialPatiently,
 		Header:  ws.HandshakeHeaderHTTP{"User-Agent": {"driftwood tail"}},
 		OnStatusError: func(_ int, _ []byte, answer io.Reader) {

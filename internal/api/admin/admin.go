@@ -50,11 +50,12 @@ type api struct {
 	Config
 	survey  *survey.Survey
 	guesses *web.Buckets[netip.Prefix]
+	turns   turns
 }
 
 // Mount adds the routes, all behind authentication.
 func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
-	a := &api{config, nodes, web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses)}
+	a := &api{config, nodes, web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses), newTurns()}
 	routes := http.NewServeMux()
 	for pattern, route := range map[string]func(*web.Call) any{
 		"GET /admin/cluster":                cluster,

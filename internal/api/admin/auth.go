@@ -28,7 +28,9 @@ const (
 )
 
 // Tries take turns, those from loopback and all others, so that many at once get no more than one after another.
-var loopbackTurn, othersTurn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+type turns struct{ loopback, others *semaphore.Weighted }
+
+func newTurns() turns { return turns{semaphore.NewWeighted(1), semaphore.NewWeighted(1)} }
 
 var errLockedOut = web.Errorf(http.StatusTooManyRequests, "RateLimitExceeded", "too many wrong passwords from this address: wait %s", guessEvery)
 
@@ -39,10 +41,10 @@ func forwarded(r *http.Request) bool {
 
 // charge counts a try if it is a wrong guess. An error refuses it even if it is right, or the answer would tell.
 func (a *api) charge(r *http.Request, wrong bool) error {
-	client, turn := admit.ClientAddress(r, a.TrustedProxies), othersTurn
+	client, turn := admit.ClientAddress(r, a.TrustedProxies), a.turns.others
 	local := client.IsLoopback() && (!forwarded(r) || slices.ContainsFunc(a.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(client) }))
 	if local {
-		turn = loopbackTurn
+		turn = a.turns.loopback
 	}
 	if turn.Acquire(r.Context(), 1) != nil {
 		return errLockedOut

@@ -14,8 +14,11 @@ import (
 	"net/url"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"driftwood.example/driftwood/internal/outside/hostname"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/idle"
 	"driftwood.example/driftwood/internal/system/places"
 )
 
@@ -54,6 +57,9 @@ type Client struct {
 	tls        *tls.Config
 	http       *http.Client
 	large      *places.Places
+	dials      *semaphore.Weighted
+	readAheads *semaphore.Weighted
+	idle       idle.Watcher
 }
 
 // New returns a client. It never uses a proxy, which would hide the real
@@ -65,6 +71,8 @@ func New(config Config) *Client {
 		dial:       guard{allowPrivate: config.AllowPrivate}.dialer(config.Dial),
 		tls:        cmp.Or(config.TLS, &tls.Config{}),
 		large:      newLargeAnswers(),
+		dials:      semaphore.NewWeighted(newDials),
+		readAheads: semaphore.NewWeighted(maxReadAheads),
 	}
 	calls := files.Shares().Calls
 	c.http = &http.Client{

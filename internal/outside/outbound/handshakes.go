@@ -5,21 +5,19 @@ import (
 	"crypto/tls"
 	"net"
 
-	"golang.org/x/sync/semaphore"
-
 	"driftwood.example/driftwood/internal/system/work"
 )
 
 // newDials lets a few at a time queue for the cores. On a busy node a turn comes only every few milliseconds.
-var newDials = semaphore.NewWeighted(16)
+const newDials = 16
 
 // admitDial waits behind the handshakes that are ready to go on. So those begun first end
 // first, and a lost node's thousands of hosts are dialled as fast as the cores allow.
-func admitDial(ctx context.Context) error {
-	if err := newDials.Acquire(ctx, 1); err != nil {
+func (c *Client) admitDial(ctx context.Context) error {
+	if err := c.dials.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer newDials.Release(1)
+	defer c.dials.Release(1)
 	work.Enter(work.Dial).Leave()
 	return nil
 }

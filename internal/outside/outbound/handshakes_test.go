@@ -28,7 +28,7 @@ func TestServersThatAreDeafOrSilentHoldUpNoOtherDial(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, server) }()
 		}
 	}
-	require.NoError(t, admitDial(t.Context()))
+	require.NoError(t, New(Config{}).admitDial(t.Context()))
 	for _, server := range servers {
 		server.Close()
 		require.Error(t, <-ended)

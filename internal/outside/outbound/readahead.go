@@ -25,15 +25,14 @@ const (
 // ErrIdle says that no message has begun. TLS survives it, since it is a temporary net.Error.
 var ErrIdle error = syscall.EAGAIN
 
-var (
-	readAheads     = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
-	readAheadSlots = semaphore.NewWeighted(maxReadAheads)
-)
+var readAheads = sync.Pool{New: func() any { return new([readAheadSize]byte) }}
 
 // readAheadConn takes many frames from the kernel with one system call, but
 // holds a buffer only while that has unread bytes, and none while it waits.
 type readAheadConn struct {
 	net.Conn
+	slots *semaphore.Weighted
+	idle  *idle.Watcher
 	raw   syscall.RawConn // nil if Conn is not a socket
 	heard atomic.Int64    // as time since born, which keeps it monotonic
 	born  time.Time
@@ -45,8 +44,8 @@ type readAheadConn struct {
 	unread []byte
 }
 
-func newReadAheadConn(conn net.Conn) *readAheadConn {
-	c := &readAheadConn{Conn: conn, born: time.Now()}
+func (client *Client) readAhead(conn net.Conn) *readAheadConn {
+	c := &readAheadConn{Conn: conn, slots: client.readAheads, idle: &client.idle, born: time.Now()}
 	if socket, ok := conn.(syscall.Conn); ok {
 		c.raw, _ = socket.SyscallConn() // fails only if closed, which Read then reports
 	}
@@ -96,7 +95,7 @@ func (c *readAheadConn) await(p []byte) (int, error) {
 
 // poll reads without waiting.
 func (c *readAheadConn) poll(fd int, p []byte) (int, error) {
-	if len(p) >= readAheadSize || !readAheadSlots.TryAcquire(1) {
+	if len(p) >= readAheadSize || !c.slots.TryAcquire(1) {
 		return syscall.Read(fd, p)
 	}
 	c.buffer = readAheads.Get().(*[readAheadSize]byte)
@@ -117,7 +116,7 @@ func (c *readAheadConn) take(p []byte) int {
 func (c *readAheadConn) release() {
 	if c.buffer != nil {
 		readAheads.Put(c.buffer)
-		readAheadSlots.Release(1)
+		c.slots.Release(1)
 		c.buffer, c.unread = nil, nil
 	}
 }
@@ -125,7 +124,7 @@ func (c *readAheadConn) release() {
 // notify calls wake once there may be something to read, or the connection is closed.
 func (c *readAheadConn) notify(wake func()) {
 	c.wake.Store(&wake)
-	if idle.Notify(c.raw, c.woken) != nil {
+	if c.idle.Notify(c.raw, c.woken) != nil {
 		c.Close()
 	}
 }

@@ -78,7 +78,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if err != nil {
 		return nil, err
 	}
-	if err := admitDial(ctx); err != nil {
+	if err := c.admitDial(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
@@ -87,7 +87,7 @@ func (c *Client) OpenSocket(ctx context.Context, address string) (*Socket, error
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{wire: newReadAheadConn(conn), waste: rate.NewLimiter(wasteRate, wasteBurst)}
+	s := &Socket{wire: c.readAhead(conn), waste: rate.NewLimiter(wasteRate, wasteBurst)}
 	s.open, s.close = context.WithCancel(context.Background())
 	s.conn = s.wire
 	stop := context.AfterFunc(ctx, func() { s.wire.Close() })

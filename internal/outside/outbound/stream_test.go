@@ -131,16 +131,17 @@ func TestIdleStreamHoldsNoBufferAndHearsPongs(t *testing.T) {
 	before := stream.LastHeard()
 	require.NoError(t, stream.Ping(nil))
 	require.Eventually(t, func() bool { return stream.LastHeard().After(before) }, 10*time.Second, time.Millisecond)
-	require.Eventually(t, func() bool { return readAheadSlots.TryAcquire(maxReadAheads) }, 10*time.Second, time.Millisecond)
-	readAheadSlots.Release(maxReadAheads)
+	require.Eventually(t, func() bool { return stream.wire.slots.TryAcquire(maxReadAheads) }, 10*time.Second, time.Millisecond)
 	stream.Close()
 	require.ErrorIs(t, <-ended, net.ErrClosed)
 }
 
 func TestStreamsGoOnWithoutReadAhead(t *testing.T) {
-	require.NoError(t, readAheadSlots.Acquire(t.Context(), maxReadAheads))
-	defer readAheadSlots.Release(maxReadAheads)
-	requireNext(t, subscribe(t, func(conn net.Conn) { send(conn, ws.NewBinaryFrame([]byte("one"))) }), []byte("one"))
+	taken := make(chan struct{})
+	stream := subscribe(t, func(conn net.Conn) { <-taken; send(conn, ws.NewBinaryFrame([]byte("one"))) })
+	require.NoError(t, stream.wire.slots.Acquire(t.Context(), maxReadAheads))
+	close(taken)
+	requireNext(t, stream, []byte("one"))
 }
 
 func TestPublicHostIsReadOverTLS(t *testing.T) {

@@ -83,7 +83,7 @@ type Ingest struct {
 
 // New returns the role, not yet running.
 func New(config Config) *Ingest {
-	hosts, _ := files.Sockets()
+	hosts, _ := files.Shares().NewSlots()
 	config.Memory, config.Sockets = cmp.Or(config.Memory, memory.Shares().Intake), cmp.Or(config.Sockets, hosts)
 	in := &Ingest{
 		config: config, metrics: newMetrics(config.Metrics), newcomers: newcomers{first: semaphore.NewWeighted(1)},

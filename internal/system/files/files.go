@@ -47,9 +47,6 @@ var Shares = sync.OnceValue(func() Budget {
 	return Divide(int(min(limit.Cur, 1<<30)), memory.Shares().Sockets)
 })
 
-// Sockets returns the process's slots for hosts and for consumers.
-var Sockets = sync.OnceValues(func() (hosts, consumers *Slots) { return Shares().NewSlots() })
-
 // Slots counts the long-lived connections of one kind. It is safe for concurrent use.
 type Slots struct {
 	size     int

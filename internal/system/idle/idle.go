@@ -11,36 +11,38 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-type watcher struct {
-	epoll int
+// Watcher is ready as it is, and safe for concurrent use. Once used, it lasts as long as the process.
+type Watcher struct {
+	opened sync.Once
+	err    error
+	epoll  int
 
 	mu sync.Mutex
 	// A closed socket's entry stays until its descriptor is used again.
 	wake map[int32]func()
 }
 
-var process = sync.OnceValues(func() (*watcher, error) {
+func (w *Watcher) open() error {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err == nil {
 		err = unix.SetNonblock(epoll, true) // so that the runtime polls it, and it takes no thread
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	raw, err := os.NewFile(uintptr(epoll), "epoll").SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	w := &watcher{epoll: epoll, wake: map[int32]func(){}}
-	go func() { _ = raw.Read(w.dispatch) }() // for as long as the process lives
-	return w, nil
-})
+	w.epoll, w.wake = epoll, map[int32]func(){}
+	go func() { _ = raw.Read(w.dispatch) }()
+	return nil
+}
 
 // Notify calls wake, which must not block, once the socket is readable. It may do so too early.
-func Notify(socket syscall.RawConn, wake func()) error {
-	w, err := process()
-	if err != nil {
-		return err
+func (w *Watcher) Notify(socket syscall.RawConn, wake func()) (err error) {
+	if w.opened.Do(func() { w.err = w.open() }); w.err != nil {
+		return w.err
 	}
 	closed := socket.Control(func(fd uintptr) {
 		w.mu.Lock()
@@ -55,7 +57,7 @@ func Notify(socket syscall.RawConn, wake func()) error {
 }
 
 // dispatch empties the queue of ready sockets, and has the runtime wait for more.
-func (w *watcher) dispatch(uintptr) (done bool) {
+func (w *Watcher) dispatch(uintptr) (done bool) {
 	var ready [128]unix.EpollEvent
 	for {
 		n, err := unix.EpollWait(w.epoll, ready[:], 0)

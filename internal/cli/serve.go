@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -37,8 +37,8 @@ type serveCommand struct {
 	LogFormat string     `group:"Logs" enum:"text,json" default:"text" help:"text or json."`
 }
 
-func (c *serveCommand) Run(ctx context.Context) error {
-	config, err := c.config()
+func (c *serveCommand) Run(ctx context.Context, version Version) error {
+	config, err := c.config(version)
 	if err != nil {
 		return err
 	}
@@ -52,9 +52,9 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	return n.Run(ctx)
 }
 
-func (c *serveCommand) config() (config node.Config, err error) {
+func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	config = c.Config
-	config.Version, config.Log, config.MaxDisk = version, c.logger(), int64(c.MaxDisk)
+	config.Version, config.Log, config.MaxDisk = string(version), c.logger(), int64(c.MaxDisk)
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
 	}

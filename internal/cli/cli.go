@@ -1,0 +1,54 @@
+// Package cli is the program's command line.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/operator"
+)
+
+// Version names the build.
+type Version string
+
+type commandLine struct {
+	Serve serveCommand `cmd:"" help:"Run a node."`
+	operator.Commands
+	Restore restoreCommand `cmd:"" help:"Prepare a stopped node to go on from a backup, or as the last voter left."`
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(version Version) error {
+	_, err := fmt.Printf("driftwood %s (%s, %s/%s, signatures by %s)\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH, sig.Backend())
+	return err
+}
+
+// Run carries out a command line. If that fails, it prints why and ends the process.
+func Run(ctx context.Context, version Version, args []string) {
+	switch {
+	case len(args) == 0:
+		args = []string{"--help"}
+	case args[0] == "help":
+		args = slices.Concat(args[1:], []string{"--help"})
+	case args[0] == "--version":
+		args = slices.Concat([]string{"version"}, args[1:])
+	}
+	parser := kong.Must(new(commandLine),
+		kong.Name("driftwood"),
+		kong.Description("A relay for the AT Protocol: it reads hosts, verifies every commit, and serves one sequenced feed."),
+		kong.DefaultEnvars("DRIFTWOOD"),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(version),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+	)
+	command, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+	command.FatalIfErrorf(command.Run())
+}
