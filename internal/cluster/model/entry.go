@@ -1,0 +1,40 @@
+package model
+
+import "driftwood.example/driftwood/internal/atproto/event"
+
+// Standing is an account as consumers know it, and the host that speaks for it.
+type Standing struct {
+	Home   HostID
+	Head   Head
+	Active bool
+}
+
+// Told describes a #sync, an #identity or an #account that has just got its seq.
+type Told struct {
+	DID           string
+	Kind          event.Kind // a commit that goes out as a #sync is one
+	Before, After Standing
+	// Lacking is set for a #sync that is sent because consumers may lack something, even if the tree is the same.
+	Lacking bool
+}
+
+// Piece asks for a seq for one part of a repository entry. Index 0 is the entry's sync, and the others have its records.
+type Piece struct {
+	DID   string
+	Entry uint64 // drawn at random by the sender, and never 0
+	Index uint32
+	// Basis is the head of which every row is true.
+	Basis Head
+	Rows  uint8 `cbor:",omitempty"`
+	Last  bool  `cbor:",omitempty"`
+}
+
+// Debt says how far consumers have been sent the records that an account owes them. It is zero if none are owed.
+type Debt struct {
+	Owed bool
+	// Entry is the one under way, or 0, and Next is the index of its next piece.
+	Entry uint64
+	Next  uint32
+	// Head is the account's in the feed.
+	Head Head
+}
