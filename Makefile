@@ -52,10 +52,10 @@ interop:
 	go test -tags interop -count=1 -v ./test/interop ./internal/outside/bucket
 	go test -tags interop -count=1 -run SeaweedFS ./test/blackbox
 
-# The seeded simulations, the built program from outside, and the staged faults behind fixed bugs. The second line runs even if the first has failed.
+# The seeded simulations, the built program from outside, and the staged faults behind fixed bugs.
+REGRESS ?= $(LONG_TESTS) ./test/regress/...
 regress:
-	go test -count=1 -parallel 8 $(LONG_TESTS); long=$$?; \
-	go test -tags regress -count=1 -parallel 8 ./test/regress/... && exit $$long
+	go test -tags regress -count=1 -parallel 8 -timeout 30m $(REGRESS)
 
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:

@@ -40,10 +40,13 @@ var (
 	second = &release{commit: "a2066bc", version: 2}
 	third  = &release{commit: "fc6871e", version: 3}
 	fourth = &release{commit: "afaf386", version: 4}
+	fifth  = &release{commit: "83d8e9e", version: 5}
+
+	releases = []*release{first, second, third, fourth, fifth}
 )
 
 func TestMain(m *testing.M) {
-	for _, r := range []*release{first, second, third, fourth} {
+	for _, r := range releases {
 		folder, err := os.MkdirTemp("", "driftwood-release-")
 		if err != nil {
 			panic(err)
@@ -135,7 +138,7 @@ func requireUpgraded(t *testing.T, n *harness.Node) {
 		return nil
 	})
 	n.Stop(t)
-	for _, r := range []*release{first, second, third, fourth} {
+	for _, r := range releases {
 		_, err := harness.RunProgram(t, r.program, n.Env, n.ServeArgs()...)
 		require.ErrorContains(t, err, fmt.Sprint("has format ", model.NewestVersion))
 	}

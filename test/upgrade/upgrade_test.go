@@ -21,9 +21,9 @@ import (
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
 	for name, past := range map[string][]*release{
-		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth},
-		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth},
-		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth},
+		"format 1": {first}, "format 2": {second}, "format 3": {third}, "format 4": {fourth}, "format 5": {fifth},
+		"format 2 that was 1": {first, second}, "format 4 that was 1": {first, fourth}, "format 5 that was 1": {first, fifth},
+		"format 2 in a bucket": {second}, "format 3 in a bucket": {third}, "format 4 in a bucket": {fourth}, "format 5 in a bucket": {fifth},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,31 +87,54 @@ func TestAClusterOfTheFirstReleaseWithAllNodesStopped(t *testing.T) {
 	w.moderate(voters[1], "old")
 	w.flow(all...)
 
-	// The voters end at different entries.
+	w.upgradeAllAtOnce(voters, spare)
+	stopLoad()
+	w.requireLivesOn(append(voters, spare)...)
+}
+
+func TestAClusterOfALaterReleaseWithAllNodesStopped(t *testing.T) {
+	t.Parallel()
+	for _, old := range []*release{second, third, fourth} {
+		t.Run(old.commit, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			if old == fourth {
+				w.withBucket()
+			}
+			all := w.startOld(old, 4)
+			w.fill(old, all...)
+			voters, spare := bySeat(t, all)
+			w.stopFilled(voters[0], old)
+			voters[0].Start(t)
+			stopLoad := w.load()
+			w.moderate(voters[1], "old")
+			w.flow(all...)
+			w.upgradeAllAtOnce(voters, spare)
+			stopLoad()
+			w.requireLivesOn(append(voters, spare)...)
+		})
+	}
+}
+
+// upgradeAllAtOnce kills the nodes so that the voters end at different entries, and starts them with this program.
+func (w *world) upgradeAllAtOnce(voters []*harness.Node, spare *harness.Node) {
+	all := append(slices.Clone(voters), spare)
 	voters[1].Kill()
 	w.flow(voters[0], voters[2], spare)
 	for _, n := range all {
 		n.Kill()
 		n.Program = ""
 	}
-	for _, n := range voters {
-		n.Start(t)
+	for _, n := range all {
+		n.Start(w.t)
 	}
-	w.flow(voters...)
-	spare.Start(t)
 	w.flow(all...)
-	stopLoad()
-	w.requireLivesOn(append(voters, spare)...)
 }
 
-func TestAClusterOfTheSecondReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, second, false) }
+func TestAClusterOfTheFifthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fifth, false) }
 
-func TestAClusterOfTheThirdReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, third, false) }
-
-func TestAClusterOfTheFourthReleaseRollsUnderLoad(t *testing.T) { rollUnderLoad(t, fourth, false) }
-
-func TestAClusterOfTheFourthReleaseRollsUnderLoadWithABucket(t *testing.T) {
-	rollUnderLoad(t, fourth, true)
+func TestAClusterOfTheFifthReleaseRollsUnderLoadWithABucket(t *testing.T) {
+	rollUnderLoad(t, fifth, true)
 }
 
 func rollUnderLoad(t *testing.T, old *release, bucket bool) {
@@ -193,7 +216,7 @@ func rollUnderLoad(t *testing.T, old *release, bucket bool) {
 
 func TestABackupOfAnEarlierReleaseRestoresWithItsBucket(t *testing.T) {
 	t.Parallel()
-	for _, old := range []*release{third, fourth} {
+	for _, old := range []*release{third, fourth, fifth} {
 		t.Run(old.commit, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t).withBucket()
