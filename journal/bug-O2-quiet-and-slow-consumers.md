@@ -17,7 +17,9 @@ The first fix took that cursor on the second version, always. A model-run review
 
 `test/dst/window` demanded that this very cursor is always refused, which the case forbids. It now demands that unless the op is alone, and also that the microsecond before is always refused.
 
-**What stays open.** After a commit of several ops, or a batch, the two consumers send the same request, and one must be refused or the other skipped. The relay refuses, as afaf386 did. Only other times for ops could end that, and those of stored events must not change. `TestAConsumerResumesAtTheLastOfSeveralOpsThatHaveExpired` (regress/edge) is expected to fail.
+**What stayed open at 83d8e9e.** After a commit of several ops, or a batch, the two consumers send the same request, and one must be refused or the other skipped. Only other times for ops could end that, and those of stored events must not change.
+
+**From format 6 ops are 2 µs apart**, so "an op's time plus one" is never an op's time. The state records the first such seq (`Dating.SpacedFrom`), and blocks carry it, so older events keep their times and the old rule. `TestOnlyAConsumerThatHasTheLastExpiredOpGoesOn` (regress/edge) replaces the test that was expected to fail, and the one that demanded the refusal. Two other ways lost on paper. A gap before only a commit's last op would do for expiry, but not for a filter whose last wanted op is in the middle. A flag in each order record and segment would change two stored formats to say what one number says. The cost: at most 500,000 ops a second can be dated without passing the clock.
 
 A consumer within a large message that expires is [K75](bug-K75-cut-within-a-large-message.md).
 

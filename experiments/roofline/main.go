@@ -92,15 +92,15 @@ func main() {
 	frames, records := atptest.SplitFrames(must(os.ReadFile(os.Args[1]))), [][]byte{}
 	var event jetstream.Event
 	for _, frame := range frames {
-		for part := range must(event.Load(frame, nil, 1, 1)) {
-			records = append(records, event.Append(nil, part))
+		for part := range must(event.Load(frame, nil, 1)) {
+			records = append(records, event.Append(nil, part, 1))
 		}
 	}
 	data, out := make([]byte, 64<<20), make([]byte, 32<<10)
 	clear(data)
 	measure("JSON", 20*len(frames), func(i int) (n int) {
-		for part := range must(event.Load(frames[i%len(frames)], nil, 1, 1)) {
-			n += len(event.Append(out[:0], part))
+		for part := range must(event.Load(frames[i%len(frames)], nil, 1)) {
+			n += len(event.Append(out[:0], part, 1))
 		}
 		return n
 	})

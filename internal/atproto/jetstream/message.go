@@ -22,18 +22,17 @@ var (
 
 // Event writes the messages of one frame. It can be loaded again to reuse its memory.
 type Event struct {
-	frame       []byte
-	view        event.View
-	seq, micros int64
-	blocks      []car.Section
-	repeated    int
-	spare       int
+	frame    []byte
+	view     event.View
+	seq      int64
+	blocks   []car.Section
+	repeated int
+	spare    int
 }
 
-// Load takes a canonical frame, with or without proofs, and any aside, and returns how many
-// messages it has. Micros is the time of the first.
-func (e *Event) Load(frame, aside []byte, seq, micros int64) (messages int, err error) {
-	e.frame, e.seq, e.micros, e.repeated, e.spare = frame, seq, micros, 0, event.SpareJSONBytes
+// Load takes a canonical frame, with or without proofs, and any aside, and returns how many messages it has.
+func (e *Event) Load(frame, aside []byte, seq int64) (messages int, err error) {
+	e.frame, e.seq, e.repeated, e.spare = frame, seq, 0, event.SpareJSONBytes
 	if err := cmp.Or(e.view.Load(frame), e.view.AddAside(aside)); err != nil {
 		return 0, err
 	}
@@ -69,11 +68,11 @@ func (e *Event) Topic(i int) []byte {
 	return collection
 }
 
-// Append appends message i. Call it for each message once, in order.
-func (e *Event) Append(dst []byte, i int) []byte {
+// Append appends message i, with its time. Call it for each message once, in order.
+func (e *Event) Append(dst []byte, i int, micros int64) []byte {
 	kind := e.Kind(i).String()
 	dst = appendName(dst, `{"did":"`, e.view.DID)
-	dst = strconv.AppendInt(append(dst, `,"time_us":`...), e.micros+int64(i), 10)
+	dst = strconv.AppendInt(append(dst, `,"time_us":`...), micros, 10)
 	dst = strconv.AppendInt(append(dst, `,"cursor":`...), e.seq, 10)
 	dst = appendName(appendName(dst, `,"kind":"`, kind), `,"`, kind)
 	return append(e.appendFields(append(dst, ":{"...), i), "}}"...)
@@ -150,13 +149,10 @@ func Progress(seq, micros int64) []byte {
 	return append(strconv.AppendInt(append(dst, `,"cursor":`...), seq, 10), `,"kind":"progress"}`...)
 }
 
-// Notice is a message of kind event.Info or event.Error. It repeats the stream's
-// time, unless that is 0, for clients that save the time of every message.
+// Notice is a message of kind event.Info or event.Error. Its time must be
+// safe to resume at, since stock clients save that of every message.
 func Notice(kind event.Kind, name, message string, micros int64) []byte {
-	dst := []byte(`{"did":""`)
-	if micros > 0 {
-		dst = strconv.AppendInt(append(dst, `,"time_us":`...), micros, 10)
-	}
+	dst := strconv.AppendInt([]byte(`{"did":"","time_us":`), micros, 10)
 	dst = appendName(appendName(dst, `,"kind":"`, kind.String()), `,"`, kind.String())
 	return append(appendText(appendText(dst, `:{"name":`, name), `,"message":`, message), "}}"...)
 }

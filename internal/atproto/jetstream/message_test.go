@@ -29,13 +29,13 @@ func canonical(tb testing.TB, frame []byte) (whole, stripped []byte) {
 func messages(t *testing.T, frame []byte) (texts []string) {
 	whole, stripped := canonical(t, frame)
 	var with, without Event
-	count, err := with.Load(whole, nil, 7, 1000)
+	count, err := with.Load(whole, nil, 7)
 	require.NoError(t, err)
-	_, err = without.Load(stripped, nil, 7, 1000)
+	_, err = without.Load(stripped, nil, 7)
 	require.NoError(t, err)
 	for i := range count {
-		texts = append(texts, string(with.Append(nil, i)))
-		require.Equal(t, texts[i], string(without.Append(nil, i)))
+		texts = append(texts, string(with.Append(nil, i, 1000+int64(i))))
+		require.Equal(t, texts[i], string(without.Append(nil, i, 1000+int64(i))))
 	}
 	return texts
 }
@@ -107,9 +107,9 @@ func sampleWriter(tb testing.TB) func() {
 	var out []byte
 	return func() {
 		for _, frame := range frames {
-			count, _ := e.Load(frame, nil, 7, 1000)
+			count, _ := e.Load(frame, nil, 7)
 			for i := range count {
-				out = e.Append(out[:0], i)
+				out = e.Append(out[:0], i, 1000+int64(i))
 			}
 		}
 	}
@@ -133,13 +133,13 @@ func TestTheSyncThatStandsForACommitGivesItsRecordsFirst(t *testing.T) {
 	sync := slices.Concat(before[:slot], event.AppendSeq(nil, 7), before[slot:])
 
 	var e Event
-	count, err := e.Load(sync, nil, 7, 1000)
+	count, err := e.Load(sync, nil, 7)
 	require.NoError(t, err)
 	require.Equal(t, 3, count)
 	for i, want := range messages(t, frame) {
-		require.Equal(t, want, string(e.Append(nil, i)))
+		require.Equal(t, want, string(e.Append(nil, i, 1000+int64(i))))
 	}
-	require.Contains(t, string(e.Append(nil, 2)), `"time_us":1002,"cursor":7,"kind":"sync"`)
+	require.Contains(t, string(e.Append(nil, 2, 1002)), `"time_us":1002,"cursor":7,"kind":"sync"`)
 	require.Equal(t, "#sync", string(e.Topic(2)))
 }
 

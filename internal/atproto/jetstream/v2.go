@@ -19,11 +19,12 @@ const opening = `{"$type":"message","payload":{"$type":"` + Method + "#"
 
 // AppendV2 is Append for the second version. Its clients drop a message whose seq is not above
 // the last one, so the seq is the message's time in microseconds, which is also a valid cursor.
-func (e *Event) AppendV2(dst []byte, i int) []byte {
-	kind, micros := e.Kind(i), e.micros+int64(i)
+func (e *Event) AppendV2(dst []byte, i int, micros int64) []byte {
+	kind := e.Kind(i)
 	dst = strconv.AppendInt(append(appendName(dst, opening, kind.String()), `,"seq":`...), micros, 10)
-	dst = append(appendName(dst, `,"did":"`, e.view.DID), `,"time":"`...)
-	dst = append(time.UnixMicro(micros).UTC().AppendFormat(dst, "2006-01-02T15:04:05.000000Z"), `",`...)
+	const layout = "2006-01-02T15:04:05.000000Z"
+	date := time.UnixMicro(micros).UTC().AppendFormat(make([]byte, 0, len(layout)), layout)
+	dst = append(appendName(appendName(appendName(dst, `,"did":"`, e.view.DID), `,"time":"`, date), `,"witnessedAt":"`, date), ',')
 	if kind == event.Commit {
 		return append(e.appendFields(dst, i), "}}"...)
 	}

@@ -12,7 +12,7 @@ func (b *Bounds) Spent() model.Seq { return max(b.Trimmed, b.Rewritten) }
 
 // Stranding returns the jump that a cursor lies in, if it does. Of one that Version1 made, only the middle may be known.
 func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
-	for _, jumps := range [][]model.Jump{b.Jumps, b.Untimed.Gaps} {
+	for _, jumps := range [][]model.Jump{b.Jumps, b.Dating.Gaps} {
 		if i := slices.IndexFunc(jumps, func(j model.Jump) bool { return j.Strands(cursor) && j.Next > b.Trimmed }); i >= 0 {
 			return jumps[i], true
 		}
@@ -22,7 +22,7 @@ func (b *Bounds) Stranding(cursor model.Seq) (model.Jump, bool) {
 
 // Onward is the cursor from which a consumer that a jump has stranded misses nothing.
 func (b *Bounds) Onward(j model.Jump) model.Seq {
-	if slices.Contains(b.Untimed.Gaps, j) { // which may be two jumps, with events between them
+	if slices.Contains(b.Dating.Gaps, j) { // which may be two jumps, with events between them
 		return j.After
 	}
 	return j.Next - 1

@@ -53,7 +53,7 @@ func TestAClientNoticesThatItHasOutlivedTheLog(t *testing.T) {
 }
 
 func TestACursorInAJumpOfTheFirstReleaseIsStranded(t *testing.T) {
-	b := Bounds{Head: 2000, Unrecorded: 1500, Untimed: model.Untimed{Last: 1500, Gaps: []model.Jump{{After: 40, Next: 1000}}}}
+	b := Bounds{Head: 2000, Unrecorded: 1500, Dating: model.Dating{Last: 1500, Gaps: []model.Jump{{After: 40, Next: 1000}}}}
 	for cursor, want := range map[model.Seq]bool{40: false, 41: true, 998: true, 999: false, 1200: false} {
 		jump, stranded := b.Stranding(cursor)
 		require.Equal(t, want, stranded, "cursor %d", cursor)

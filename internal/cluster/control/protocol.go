@@ -191,7 +191,9 @@ type Bounds struct {
 	Rewritten  model.Seq        `cbor:",omitempty"`
 	Redactions model.Redactions `cbor:",omitzero"`
 	// Jumps lists, in order, every hole in the seqs above Unrecorded. Older ones date from version 1, or were too many.
-	Jumps      []model.Jump  `cbor:",omitempty"`
-	Unrecorded model.Seq     `cbor:",omitempty"`
-	Untimed    model.Untimed `cbor:",omitzero"`
+	Jumps      []model.Jump `cbor:",omitempty"`
+	Unrecorded model.Seq    `cbor:",omitempty"`
+	Dating     model.Dating `cbor:"Untimed,omitzero"`
+	// NextMicros is above the time of every op, and no later op has a lower one. A leader before Version6 gives none.
+	NextMicros int64 `cbor:",omitempty"`
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 )
@@ -26,7 +25,7 @@ type OrderRecord struct {
 	Inline   Payload
 	// Micros is the first event's time in Unix microseconds, or 0 in a record of Version1.
 	Micros int64
-	// Widths are the microseconds that the events take, one for each op. Those past its end take one.
+	// Widths count the events' ops, each of which has a time of its own. Events past its end have one.
 	Widths []byte
 	// Since is set for a single commit that was stored without one, or goes out as a #sync. Pass it to StoredEvent.WithSince.
 	Since tid.TID
@@ -36,36 +35,41 @@ type OrderRecord struct {
 func (r OrderRecord) Last() Seq { return r.First + Seq(r.Count) - 1 }
 
 // Times yields the seq of each of the record's events, and its time in Unix microseconds.
-func (r *OrderRecord) Times(untimed Untimed) iter.Seq2[Seq, int64] {
+func (r *OrderRecord) Times(dating Dating) iter.Seq2[Seq, int64] {
 	return func(yield func(Seq, int64) bool) {
-		micros := r.Micros
+		micros, step := r.Micros, dating.SpacedFrom.Step(r.First)
 		for i := range int(r.Count) {
 			seq := r.First + Seq(i)
 			if r.Micros == 0 {
-				micros = untimed.Micros(seq)
+				micros = dating.Micros(seq)
 			}
 			if !yield(seq, micros) {
 				return
 			}
 			if i < len(r.Widths) {
-				micros += int64(r.Widths[i])
+				micros += step * int64(r.Widths[i])
 			} else {
-				micros++
+				micros += step
 			}
 		}
 	}
 }
 
 // EndMicros is just above the time of the record's last op.
-func (r *OrderRecord) EndMicros(untimed Untimed) int64 {
+func (r *OrderRecord) EndMicros(dating Dating) int64 {
 	if r.Micros == 0 {
-		return untimed.EndMicros(r.Last())
+		return dating.EndMicros(r.Last())
 	}
-	end := r.Micros + int64(r.Count)
+	ops := int64(r.Count)
 	for _, width := range r.Widths {
-		end += int64(width) - 1
+		ops += int64(width) - 1
 	}
-	return end
+	return r.Micros + dating.SpacedFrom.Step(r.First)*(ops-1) + 1
+}
+
+// EndsAlone reports whether the record has no op a microsecond before its last.
+func (r *OrderRecord) EndsAlone(dating Dating) bool {
+	return dating.SpacedFrom.Step(r.First) > 1 || r.Micros > 0 && r.Count == 1 && len(r.Widths) == 0
 }
 
 // timedRecord is an OrderRecord without its methods, and untimedRecord is one of Version1.
@@ -99,34 +103,4 @@ func (r *OrderRecord) UnmarshalCBOR(data []byte) error {
 	err := codec.Unmarshal(data, &old)
 	*r = OrderRecord{First: old.First, Count: old.Count, Skip: old.Skip, Time: old.Time, Location: old.Location, Inline: old.Inline}
 	return err
-}
-
-// Untimed dates the events of Version1, which recorded no wall-clock time. They
-// are spread evenly over the time before the upgrade. It is zero until then.
-type Untimed struct {
-	Last    Seq   // the head at the upgrade
-	End     int64 // its time, in Unix microseconds
-	Spacing int64 // in microseconds, and enough for any commit's ops
-	// Gaps are where the seq jumped, in order. They take no time.
-	Gaps []Jump `cbor:",omitempty"`
-}
-
-// CountFrom is how many seqs, from one on, take time.
-func (u Untimed) CountFrom(seq Seq) int64 {
-	count := u.Last + 1 - seq
-	for _, gap := range u.Gaps {
-		count -= max(gap.Next-max(gap.After+1, seq), 0)
-	}
-	return count
-}
-
-// Micros is the time of an event of Version1, or 0 before the upgrade.
-func (u Untimed) Micros(seq Seq) int64 { return u.End - u.CountFrom(seq)*u.Spacing }
-
-// EndMicros is above the time of every op of an event of Version1, or 0 before the upgrade.
-func (u Untimed) EndMicros(seq Seq) int64 {
-	if u.End == 0 {
-		return 0
-	}
-	return u.Micros(seq) + event.MaxOps
 }

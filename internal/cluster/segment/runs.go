@@ -24,7 +24,7 @@ func Runs(id model.ExtentID, size uint32, read func(Span) ([]byte, error)) ([]mo
 			})
 		}
 		run := &runs[len(runs)-1]
-		run.Last, run.LastTime, run.LastMicros, run.EndMicros = ev.Seq, ev.Time, ev.Wall, ev.Wall+event.MaxOps
+		run.Last, run.LastTime, run.LastMicros, run.EndMicros = ev.Seq, ev.Time, ev.Wall, ev.Wall+model.OpSpacing*event.MaxOps
 		return nil
 	}
 	var unread error

@@ -230,7 +230,7 @@ func (l *fakeLog) trim(seq model.Seq) {
 		if record.Last() <= seq {
 			delete(l.payloads, record.Location)
 		}
-		for expired, micros := range record.Times(l.bounds.Untimed) {
+		for expired, micros := range record.Times(l.bounds.Dating) {
 			if expired <= seq {
 				l.bounds.TrimmedMicros = micros + 1
 			}

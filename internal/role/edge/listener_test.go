@@ -28,7 +28,7 @@ import (
 )
 
 // testTimes dates the fake log's events a millisecond apart.
-var testTimes = model.Untimed{Last: 1e6, End: 1.8e15, Spacing: 1000}
+var testTimes = model.Dating{SpacedFrom: 1, Last: 1e6, End: 1.8e15, Spacing: 1000}
 
 // world is an edge with both feeds, and accounts that write real commits.
 type world struct {
@@ -41,7 +41,7 @@ type world struct {
 func startWorld(tb testing.TB, adjust ...func(*setup)) *world {
 	w := &world{testEdge: startLone(tb, append([]func(*setup){func(s *setup) { s.AlwaysDeflate = true }}, adjust...)...), random: rand.New(rand.NewPCG(3, 4))}
 	w.log.mu.Lock()
-	w.log.bounds.Untimed = testTimes
+	w.log.bounds.Dating = testTimes
 	w.log.mu.Unlock()
 	for i := range 6 {
 		w.accounts = append(w.accounts, atptest.NewAccount(fmt.Sprint("account", i)))
@@ -123,10 +123,10 @@ func parseRecord(tb testing.TB, text []byte) record {
 func (w *world) records(tb testing.TB, after model.Seq) (all []record) {
 	var e jetstream.Event
 	for _, logged := range w.log.since(after) {
-		count, err := e.Load(logged.frame(), logged.aside(), logged.seq, testTimes.Micros(logged.seq))
+		count, err := e.Load(logged.frame(), logged.aside(), logged.seq)
 		require.NoError(tb, err)
 		for i := range count {
-			all = append(all, parseRecord(tb, e.Append(nil, i)))
+			all = append(all, parseRecord(tb, e.Append(nil, i, testTimes.Micros(logged.seq)+model.OpSpacing*int64(i))))
 		}
 	}
 	return all

@@ -37,6 +37,7 @@ func (l *listener) expectV2(records []record, wanted func(record) bool) {
 		}
 		payload["$type"], payload["did"], payload["seq"] = "network.bsky.jetstream.subscribeEvents#"+r.Kind, r.DID, r.Micros
 		payload["time"] = time.Unix(r.Micros/1e6, 0).UTC().Format("2006-01-02T15:04:05") + fmt.Sprintf(".%06dZ", r.Micros%1e6)
+		payload["witnessedAt"] = payload["time"]
 		want, err := json.Marshal(map[string]any{"$type": "message", "payload": payload})
 		require.NoError(l.tb, err)
 		require.JSONEq(l.tb, string(want), string(l.message()))

@@ -11,11 +11,11 @@ import (
 )
 
 // jumpTo records a jump, and adds four events after it. They are dated in 2023.
-func (w *world) jumpTo(t *testing.T, next model.Seq) model.Untimed {
-	times := model.Untimed{Last: next + 10, End: 1.7e15, Spacing: 1000}
+func (w *world) jumpTo(t *testing.T, next model.Seq) model.Dating {
+	times := model.Dating{Last: next + 10, End: 1.7e15, Spacing: 1000}
 	w.log.mu.Lock()
 	w.log.bounds.Jumps = []model.Jump{{After: w.log.bounds.Head, Next: next}}
-	w.log.bounds.Head, w.log.bounds.Untimed = next-1, times
+	w.log.bounds.Head, w.log.bounds.Dating = next-1, times
 	w.log.mu.Unlock()
 	for range 4 {
 		w.emit(t, w.commit(w.accounts[0], 1, 100))

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 const (
@@ -57,46 +56,38 @@ func (w *world) tooOld(cursor int64) bool {
 }
 
 // expireOps writes a commit, waits until it has expired, and returns the time of its last op.
-func (w *world) expireOps(a *author, count int) (last int64) {
+func (w *world) expireOps(a *author, count int) (times []int64) {
 	next := w.records("")
 	a.send(a.Commit(a.NewPosts(count)...))
 	for count > 0 {
 		if r := next(); r.Kind == "commit" {
-			last, count = r.Micros, count-1
+			times, count = append(times, r.Micros), count-1
 		}
 	}
 	harness.Await(w.t, func() error {
-		if !w.tooOld(last - 2) {
+		if !w.tooOld(times[0] - 1) {
 			return errors.New("the commit has not expired")
 		}
 		return nil
 	})
-	return last
+	return times
 }
 
-func TestTheTimeOfAnExpiredOpIsACursorUnlessItCouldSkipThatOp(t *testing.T) {
+// Stock clients resume at the time of their last message, and others at that plus one.
+func TestOnlyAConsumerThatHasTheLastExpiredOpGoesOn(t *testing.T) {
 	w := newWorld(t, "--retention", "10s")
 	a := w.author()
-
-	last := w.expireOps(a, 2)
-	require.True(t, w.tooOld(last), "it is also the first op's time plus one")
-	require.Equal(t, "OutdatedCursor", w.records(fmt.Sprint("?cursor=", last))().Error.Name)
-	require.False(t, w.tooOld(last+1))
-
-	last = w.expireOps(a, 1)
-	require.True(t, w.tooOld(last-1))
-	require.False(t, w.tooOld(last))
-	next := w.records(fmt.Sprint("?cursor=", last))
-	a.send(a.Post())
-	require.Equal(t, "commit", next().Kind)
-}
-
-// Stock clients resume at the time of their last message, which here cannot be told from the one before it plus one.
-func TestAConsumerResumesAtTheLastOfSeveralOpsThatHaveExpired(t *testing.T) {
-	w := newWorld(t, "--retention", "10s")
-	var refused error
-	if w.tooOld(w.expireOps(w.author(), 2)) {
-		refused = errors.New("a consumer that missed nothing is refused")
+	for _, ops := range []int{2, 1} {
+		times := w.expireOps(a, ops)
+		last := times[ops-1]
+		for _, lacking := range []int64{times[0] - 1, times[0] + 1, last - 1}[:2*ops-1] {
+			require.True(t, w.tooOld(lacking))
+			require.Equal(t, "OutdatedCursor", w.records(fmt.Sprint("?cursor=", lacking))().Error.Name)
+		}
+		require.False(t, w.tooOld(last))
+		require.False(t, w.tooOld(last+1))
+		next := w.records(fmt.Sprint("?cursor=", last))
+		a.send(a.Post())
+		require.Equal(t, "commit", next().Kind)
 	}
-	testkit.OpenBug(t, "O2", refused)
 }

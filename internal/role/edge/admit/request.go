@@ -17,8 +17,8 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/render"
 )
 
-// leastTimeCursor divides the records feed's cursors into seqs and times.
-const leastTimeCursor = 1e15
+// LeastTimeCursor divides the records feed's cursors into seqs and times.
+const LeastTimeCursor = 1e15
 
 // maxNames bounds a query's parameters, since each new name takes many times its text in memory.
 const maxNames = 100
@@ -125,7 +125,7 @@ func (r *Request) readCursor(query url.Values) error {
 		r.Cursor.Kind = FromOldest
 	case !r.Form.Records:
 		r.Cursor.Kind = AfterSeq
-	case value < leastTimeCursor:
+	case value < LeastTimeCursor:
 		r.Cursor.Kind = FromSeq
 	default:
 		r.Cursor.Kind = FromTime

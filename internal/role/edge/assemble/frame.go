@@ -32,7 +32,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 			return f.AddFrame(ev)
 		}))
 		return f.Finish(block.Block{
-			After: plan.After, Last: plan.Last, LastMicros: plan.lastMicros(),
+			After: plan.After, Last: plan.Last, LastMicros: plan.lastMicros(), SpacedFrom: plan.Bounds.Dating.SpacedFrom,
 			Cover: selection.Cover, Detail: selection.Detail, Redactions: plan.Bounds.Redactions.Made,
 		}), err
 	}, err
@@ -41,7 +41,7 @@ func (a *Assembler) Read(ctx context.Context, plan Plan, selection model.Selecti
 // lastMicros is the time of the plan's last event, or 0 if only reading that would show it.
 func (p Plan) lastMicros() int64 {
 	if n := len(p.Records); n > 0 {
-		for seq, micros := range p.Records[n-1].Times(p.Bounds.Untimed) {
+		for seq, micros := range p.Records[n-1].Times(p.Bounds.Dating) {
 			if seq == p.Last {
 				return micros
 			}

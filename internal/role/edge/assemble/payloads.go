@@ -70,7 +70,7 @@ func eachInRecords(plan Plan, payloads map[model.Location]model.Payload, cover m
 		for i := uint32(0); i < record.Skip && err == nil; i++ {
 			_, rest, err = rest.Skip()
 		}
-		for seq, micros := range record.Times(plan.Bounds.Untimed) {
+		for seq, micros := range record.Times(plan.Bounds.Dating) {
 			if err != nil || seq > plan.Last {
 				break
 			}

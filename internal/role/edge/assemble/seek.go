@@ -56,12 +56,12 @@ func (a *Assembler) Seek(ctx context.Context, bounds control.Bounds, micros int6
 // lastInRecords returns the last event of a reply that is no later than micros, or 0, and a seq up to which every op is older.
 func lastInRecords(reply *control.OrderReply, micros int64) (last, spent model.Seq) {
 	for _, record := range reply.Records {
-		for seq, at := range record.Times(reply.Bounds.Untimed) {
+		for seq, at := range record.Times(reply.Bounds.Dating) {
 			if at <= micros {
 				last, spent = seq, seq-1
 			}
 		}
-		if end := record.EndMicros(reply.Bounds.Untimed); end > 0 && end <= micros {
+		if end := record.EndMicros(reply.Bounds.Dating); end > 0 && end <= micros {
 			spent = last
 		}
 	}

@@ -21,7 +21,8 @@ type Block struct {
 	Redactions uint64 `cbor:",omitempty"`
 
 	// LastMicros is the time of the event at Last, whatever its shard, or 0 if that is not known.
-	LastMicros int64 `cbor:",omitempty"`
+	LastMicros int64            `cbor:",omitempty"`
+	SpacedFrom model.SpacedFrom `cbor:",omitempty"`
 
 	// The rest does not travel between edges.
 	Data []byte `cbor:"-"`
@@ -48,8 +49,8 @@ type Event struct {
 	Time     time.Duration // log time
 	End      uint32        // the offset just past the message
 	ShardKey uint32
-	// Micros is the event's time in Unix microseconds, and its op i has Micros+i, which
-	// is below the next event's.
+	// Micros is the event's time in Unix microseconds, and that of its first op.
+	// Each further op is a SpacedFrom.Step later, and still before the next event.
 	Micros int64
 }
 

@@ -44,7 +44,7 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 		}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros}}
+	p := Packed{Head: Block{After: b.After, Last: b.Last, Cover: cover, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}}
 	p.Records, p.Proofs = encoder.Finish()
 	return p.Only(b.Detail), nil
 }

@@ -38,7 +38,7 @@ func packHeaders(p *codec.Packer, headers *[]header) {
 	codec.Length(p, headers)
 	for i := range *headers {
 		h := &(*headers)[i]
-		for _, field := range []*int64{&h.After, &h.Last, &h.LastMicros, &h.AsideBytes, &h.events, &h.subjects, &h.data} {
+		for _, field := range []*int64{&h.After, &h.Last, &h.LastMicros, (*int64)(&h.SpacedFrom), &h.AsideBytes, &h.events, &h.subjects, &h.data} {
 			codec.Number(p, field)
 		}
 		codec.Number(p, &h.Redactions)

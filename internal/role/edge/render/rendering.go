@@ -101,7 +101,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			break
 		}
 		w.slot, read = w.slot.Renew(), read+len(source.Frame(i))
-		messages, err := w.event.Load(source.Frame(i), asides[ev.Seq], ev.Seq, ev.Micros)
+		messages, err := w.event.Load(source.Frame(i), asides[ev.Seq], ev.Seq)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}
@@ -111,10 +111,10 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			w.subjects = append(w.subjects, block.Subject{})
 		}
 		for part := range messages {
-			w.message = write(w.message[:0], part)
+			w.message = write(w.message[:0], part, ev.Micros)
 			w.Add(ev, ws.OpText, false, w.message)
 			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
-			ev.Micros, written = ev.Micros+1, written+len(w.message)
+			ev.Micros, written = ev.Micros+source.SpacedFrom.Step(ev.Seq), written+len(w.message)
 		}
 	}
 	b := w.finish(source, w.subjects)

@@ -40,16 +40,17 @@ type Consumer struct {
 	updated chan struct{}
 
 	// Only the consumer's own goroutine uses these.
-	reader    *feed.Reader
-	messages  render.Stream
-	batch     block.Batch
-	quiet     <-chan time.Time // wakes it to report its progress
-	deflating pace.DeflateSwitch
-	place     block.Place // from what was written, never from what was offered
-	micros    int64       // of the last message sent or passed over
-	told      int64       // the mark that the consumer knows of
-	toldAt    time.Time
-	informed  bool // that its start is not the log's first event
+	reader      *feed.Reader
+	messages    render.Stream
+	batch       block.Batch
+	quiet       <-chan time.Time // wakes it to report its progress
+	deflating   pace.DeflateSwitch
+	place       block.Place // from what was written, never from what was offered
+	micros      int64       // of the last message sent or passed over
+	startMicros int64       // stands in for that until there is one
+	told        int64       // the mark that the consumer knows of
+	toldAt      time.Time
+	informed    bool // that its start is not the log's first event
 
 	shown         atomic.Pointer[shown]
 	position      atomic.Int64 // place.Through: the last seq sent or passed over

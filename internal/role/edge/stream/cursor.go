@@ -37,6 +37,7 @@ func (c *Consumer) start(ctx context.Context, bounds control.Bounds) error {
 // seek moves the consumer to the position that its cursor names.
 func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	after, expired, err := c.locate(ctx, bounds)
+	c.startMicros = timeBefore(c.Cursor, bounds)
 	jump, stranded := bounds.Stranding(c.Cursor.Value)
 	// An inclusive cursor just past the last event before a jump may only ask for the next.
 	stranded = stranded && (c.Cursor.Kind == admit.AfterSeq || c.Cursor.Kind == admit.FromSeq && (after > jump.After || after == 0))
@@ -63,6 +64,20 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 	}
 	c.informed = true
 	return c.notify(event.Info, "OutdatedCursor", "earlier events have expired; starting at the oldest one kept")
+}
+
+// timeBefore is a time at which, or at which plus one, a consumer can resume in place of a cursor, and skip nothing unnoticed.
+func timeBefore(cursor admit.Cursor, bounds control.Bounds) int64 {
+	var micros int64
+	switch cursor.Kind {
+	case admit.FromTime:
+		micros = min(cursor.Value-1, bounds.NextMicros-model.OpSpacing)
+	case admit.FromOldest:
+		micros = bounds.TrimmedMicros - 1
+	case admit.FromHead:
+		micros = bounds.NextMicros - model.OpSpacing
+	}
+	return max(micros, admit.LeastTimeCursor)
 }
 
 // noteDoubt tells a consumer if the relay cannot know whether its cursor came from events that a jump has undone.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -16,7 +17,7 @@ func (c *Consumer) notify(kind event.Kind, name, message string) error {
 	case c.Form.V2:
 		payload = jetstream.NoticeV2(kind, name, message)
 	case c.Form.Records:
-		payload = jetstream.Notice(kind, name, message, c.micros)
+		payload = jetstream.Notice(kind, name, message, cmp.Or(c.micros, c.startMicros))
 	case kind == event.Info:
 		payload = event.InfoFrame(name, message)
 	default:

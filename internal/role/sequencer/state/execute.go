@@ -164,6 +164,9 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	if from < model.Version5 && to >= model.Version5 {
 		m.accounts.Recount()
 	}
+	if from < model.Version6 && to >= model.Version6 {
+		m.storage.SpaceOps()
+	}
 	m.members.ReviewRetention(0)
 	m.storeFormat()
 }

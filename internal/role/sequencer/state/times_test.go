@@ -18,15 +18,34 @@ func (r *rig) times() (times []int64) {
 	var decoded []model.OrderRecord
 	require.NoError(r.t, codec.Unmarshal(codec.Marshal(records), &decoded))
 	for _, record := range decoded {
-		for _, micros := range record.Times(bounds.Untimed) {
+		for _, micros := range record.Times(bounds.Dating) {
 			times = append(times, micros)
 		}
 	}
 	return times
 }
 
-func TestEachOpHasItsOwnMicrosecond(t *testing.T) {
-	r := newRig(t)
+func TestEachOpHasItsOwnTimeAndNoneIsAnothersPlusOne(t *testing.T) {
+	for version, step := range map[model.ClusterVersion]int64{model.Version5: 1, model.Version6: model.OpSpacing} {
+		requireOpsApart(t, newRigAt(t, version), step)
+	}
+}
+
+func TestOpsAreSpacedFromTheUpgradeOn(t *testing.T) {
+	r := newRigAt(t, model.Version5)
+	submit := func(claims ...model.Claim) {
+		batch := r.batch(claims...)
+		batch.Ops = []byte{1, 1}
+		r.must(Command{At: start, Batch: batch})
+	}
+	submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2))
+	r.must(Command{At: start, Upgrade: model.Version6})
+	submit(r.commit(alice, 2, 3), r.commit(alice, 3, 4))
+	first := start.UnixMicro()
+	require.Equal(t, []int64{first, first + 1, first + 3, first + 5}, r.times())
+}
+
+func requireOpsApart(t *testing.T, r *rig, step int64) {
 	submit := func(at time.Time, ops []byte, claims ...model.Claim) {
 		batch := r.batch(claims...)
 		batch.Ops = ops
@@ -37,8 +56,8 @@ func TestEachOpHasItsOwnMicrosecond(t *testing.T) {
 	submit(start, nil, r.commit(bob, 1, 2), r.commit(bob, 2, 3))
 	submit(start.Add(time.Second), []byte{1}, r.commit(bob, 3, 4))
 	var want []int64
-	for _, offset := range []int64{0, 1, 201, 202, 205, 212, 212 + event.MaxOps, 1e6} {
-		want = append(want, start.UnixMicro()+offset)
+	for _, offset := range []int64{0, 1, 201, 202, 205, 212, 212 + event.MaxOps, 1e6 / step} {
+		want = append(want, start.UnixMicro()+step*offset)
 	}
 	require.Equal(t, want, r.times())
 }
@@ -85,7 +104,7 @@ func TestAJumpWithinAChunkTakesLittleTime(t *testing.T) {
 	gaps, err := r.Gaps()
 	require.NoError(t, err)
 	r.must(Command{At: start, Upgrade: model.Version2, Gaps: gaps})
-	untimed := r.Summary().Bounds.Untimed
+	untimed := r.Summary().Bounds.Dating
 	require.WithinDuration(t, start, time.UnixMicro(untimed.Micros(1)), 2*time.Hour)
 	require.LessOrEqual(t, untimed.EndMicros(1), untimed.Micros(restored))
 }

@@ -60,7 +60,7 @@ type Cut struct {
 	until     model.Seq
 	now, span time.Duration
 	room      int64 // in bytes of payloads
-	untimed   model.Untimed
+	dating    model.Dating
 	payload   model.Location
 
 	notesAlone bool
@@ -69,7 +69,7 @@ type Cut struct {
 // NewCut starts at the first seq that is in no segment and no draft. The segment
 // will span less than so much log time, and end once its payloads fill the room.
 func NewCut(s *state.Summary, span time.Duration, room int64) *Cut {
-	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, untimed: s.Bounds.Untimed, notesAlone: s.View.Reached(model.Version5)}
+	c := &Cut{until: control.NoEnd, now: s.Now, span: span, room: room, dating: s.Bounds.Dating, notesAlone: s.View.Reached(model.Version5)}
 	after := s.Bounds.Spent()
 	for _, d := range s.Drafts {
 		if d.After > after {
@@ -101,8 +101,8 @@ func (c *Cut) Add(records []model.OrderRecord) (more bool) {
 			c.room -= int64(r.Location.Length)
 		}
 		c.room -= int64(len(r.Inline))
-		s.EndsAlone = c.notesAlone && isOneOp(&r) && s.EndMicros < r.Micros
-		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.untimed), r.Location
+		s.EndsAlone = c.notesAlone && r.EndsAlone(c.dating) && s.EndMicros < r.Micros
+		s.Last, s.LastTime, s.EndMicros, c.payload = r.Last(), r.Time, r.EndMicros(c.dating), r.Location
 	}
 	return len(records) > 0
 }

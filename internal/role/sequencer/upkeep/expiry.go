@@ -39,8 +39,6 @@ func (p logPoint) then(seq model.Seq, end int64, alone bool) logPoint {
 	return logPoint{seq, end}
 }
 
-func isOneOp(r *model.OrderRecord) bool { return r.Micros > 0 && r.Count == 1 && len(r.Widths) == 0 }
-
 // Free gives up all that the window does not need, and needs no room on any store to do so. Call it every second.
 func (l *Leader) Free() error {
 	summary, stores := l.State.Summary(), l.Stores()
@@ -105,7 +103,7 @@ func (l *Leader) Unpark() error {
 func (l *Leader) expire(summary *state.Summary) (logPoint, error) {
 	retention, bounds := l.Retention(), &summary.Bounds
 	cutoff := summary.Now - retention - MaxTick
-	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Untimed)
+	through, err := l.expiredThrough(logPoint{bounds.Trimmed, bounds.TrimmedMicros}, cutoff-trimGrace(retention), bounds.Dating)
 	if err != nil {
 		return through, err
 	}
@@ -113,7 +111,7 @@ func (l *Leader) expire(summary *state.Summary) (logPoint, error) {
 	if last := l.expired.Load(); last != nil && last.seq > through.seq {
 		expired = *last
 	}
-	expired, err = l.expiredThrough(expired, cutoff, bounds.Untimed)
+	expired, err = l.expiredThrough(expired, cutoff, bounds.Dating)
 	l.expired.Store(&expired)
 	return through, err
 }
@@ -133,18 +131,18 @@ func (l *Leader) expireForRoom(summary *state.Summary, through logPoint) (logPoi
 		if segment.LastTime > cutoff {
 			return through, nil
 		} else if !segment.Archived {
-			return logPoint{segment.Last, segment.EndMicros}, nil
+			return through.then(segment.Last, segment.EndMicros, segment.EndsAlone), nil
 		}
 	}
 	_, records, _, err := l.State.Order(max(through.seq, summary.Bounds.Spent()), 1)
 	if len(records) == 0 || records[0].Time > cutoff {
 		return through, err
 	}
-	return l.expiredThrough(through, min(cutoff, records[0].Time+l.Span()), summary.Bounds.Untimed)
+	return l.expiredThrough(through, min(cutoff, records[0].Time+l.Span()), summary.Bounds.Dating)
 }
 
 // expiredThrough reads no store, so nothing that is lost can stop it.
-func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed model.Untimed) (logPoint, error) {
+func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, dating model.Dating) (logPoint, error) {
 	for limit := 1; ; limit = maxOrderPage { // mostly the first record settles it
 		// A segment or a chunk expires whole.
 		if _, segments := l.State.Segments(through.seq, 1); len(segments) > 0 {
@@ -161,7 +159,7 @@ func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 			l.oldest.Store(int64(chunk.Time))
 			return through, nil
 		case chunk != nil:
-			through = logPoint{chunk.Last, cmp.Or(chunk.EndMicros, untimed.EndMicros(chunk.Last))}
+			through = logPoint{chunk.Last, cmp.Or(chunk.EndMicros, dating.EndMicros(chunk.Last))}
 		case len(records) == 0:
 			return through, err
 		}
@@ -170,7 +168,7 @@ func (l *Leader) expiredThrough(through logPoint, cutoff time.Duration, untimed 
 				l.oldest.Store(int64(r.Time))
 				return through, nil
 			}
-			through = through.then(r.Last(), r.EndMicros(untimed), isOneOp(&r))
+			through = through.then(r.Last(), r.EndMicros(dating), r.EndsAlone(dating))
 		}
 	}
 }

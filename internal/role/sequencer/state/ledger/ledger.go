@@ -54,7 +54,7 @@ func (l *Ledger) Reached(version model.ClusterVersion) bool { return l.ClusterVe
 func (l *Ledger) Upgraded() bool { return l.ClusterVersion() >= model.Version2 }
 
 func (l *Ledger) Bounds() control.Bounds {
-	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Unrecorded: l.Totals.UpgradedAfter, Untimed: l.Totals.Untimed, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
+	return control.Bounds{Trimmed: l.Totals.Trimmed, Head: l.Totals.Head, Jumps: l.Totals.Jumps, Unrecorded: l.Totals.UpgradedAfter, NextMicros: l.Totals.NextMicros, Dating: l.Totals.Dating, TrimmedMicros: l.Totals.TrimmedMicros, Rewritten: l.Totals.Rewritten, Redactions: l.Totals.Redactions}
 }
 
 // Totals is the state that changes with nearly every entry. Summaries hand copies out, so no item of its lists is edited.
@@ -86,7 +86,7 @@ type Totals struct {
 	RedactedAt      time.Duration        `cbor:",omitempty"`
 	TrimmedMicros   int64                `cbor:",omitempty"`
 	NextMicros      int64                `cbor:",omitempty"` // no event has this time, or a later one
-	Untimed         model.Untimed        `cbor:",omitzero"`
+	Dating          model.Dating         `cbor:"Untimed,omitzero"`
 	Jumps           []model.Jump         `cbor:",omitempty"`
 	UpgradedAfter   model.Seq            `cbor:",omitempty"` // Bounds.Unrecorded, which began as the head at the move to version 2
 	Strides         *int64               `cbor:",omitempty"` // how far jumps land above the clock; nil before the first of Version5

@@ -18,7 +18,7 @@ import (
 type Spot struct {
 	Location model.Location
 	Index    uint32
-	Width    uint8 `cbor:",omitempty"` // the microseconds that it takes; 0 if its ops were not counted
+	Width    uint8 `cbor:",omitempty"` // how many ops it has; 0 if they were not counted
 }
 
 // Tick advances log time, trims the log through a seq, and expires extents.
@@ -95,7 +95,16 @@ func (m *Machine) date(width uint8) {
 	if width > 1 {
 		r.Widths = append(append(r.Widths, bytes.Repeat([]byte{1}, int(r.Count)-1-len(r.Widths))...), width)
 	}
-	t.NextMicros += int64(width)
+	t.NextMicros += t.Dating.SpacedFrom.Step(t.Head) * int64(width)
+}
+
+// SpaceOps keeps all later ops model.OpSpacing apart.
+func (m *Machine) SpaceOps() {
+	t := &m.Totals
+	t.Dating.SpacedFrom = model.SpacedFrom(t.Head + 1)
+	if t.NextMicros > 0 {
+		t.NextMicros += model.OpSpacing - 1
+	}
 }
 
 // DateUntimed fixes the times of the events that were sequenced before the upgrade.
@@ -107,11 +116,11 @@ func (m *Machine) DateUntimed(gaps []model.Jump, nodes []model.Node) {
 			retention = max(retention, n.Retention)
 		}
 		t.NextMicros = m.At.UnixMicro()
-		t.Untimed = model.Untimed{Last: t.Head, End: t.NextMicros, Gaps: gaps}
-		t.Untimed.Spacing = max(min(t.Now, retention).Microseconds()/max(t.Untimed.CountFrom(t.Trimmed+1), 1), event.MaxOps)
+		t.Dating = model.Dating{Last: t.Head, End: t.NextMicros, Gaps: gaps}
+		t.Dating.Spacing = max(min(t.Now, retention).Microseconds()/max(t.Dating.CountFrom(t.Trimmed+1), 1), event.MaxOps)
 	}
 	if t.Trimmed > 0 {
-		t.TrimmedMicros = cmp.Or(t.Untimed.EndMicros(t.Trimmed), m.At.UnixMicro())
+		t.TrimmedMicros = cmp.Or(t.Dating.EndMicros(t.Trimmed), m.At.UnixMicro())
 	}
 }
 
