@@ -31,8 +31,8 @@ func TestJumpsOnlyGoForwardAndAreKeptUntilTheyExpire(t *testing.T) {
 	require.EqualValues(t, 1000, records[0].First)
 	now := start.UnixMicro()
 	require.Equal(t, []model.Jump{
-		{After: 1, Next: 500, FromMicros: now + event.MaxOps, UntilMicros: now},
-		{After: 499, Next: 1000, FromMicros: now + event.MaxOps, UntilMicros: now},
+		{After: 1, Next: 500, FromMicros: now + model.OpSpacing*event.MaxOps, UntilMicros: now},
+		{After: 499, Next: 1000, FromMicros: now + model.OpSpacing*event.MaxOps, UntilMicros: now},
 	}, bounds.Jumps)
 	require.NoError(t, bounds.CheckNext(1, 1000))
 	for cursor, want := range map[model.Seq]bool{1: false, 2: true, 499: false, 500: true, 999: false} {
