@@ -85,6 +85,8 @@ type HeartbeatReply struct {
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
+	// History is zero before Version6.
+	History model.History `cbor:",omitzero"`
 	// Time is the cluster's. A leader of Version4 gives none.
 	Time time.Time `cbor:",omitzero"`
 	// TimeProved is set while that has been borne out against every node's clock that differs.

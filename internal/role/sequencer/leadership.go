@@ -85,6 +85,7 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 		{voterInterval, o.compareHearing()},
 		{lookupCheckInterval, o.compareLookups},
 		{voterInterval, o.upgrade},
+		{voterInterval, o.nameHistory},
 		{repairInterval, o.upkeep.PlaceCopies},
 		{admitInterval, o.admitHosts(&tasks)},
 		{admitInterval, o.mendHomes()},

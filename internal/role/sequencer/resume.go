@@ -1,11 +1,14 @@
 package sequencer
 
 import (
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/role/sequencer/state"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -22,13 +25,31 @@ const (
 func (o *leadership) resumeSeq(vouched bool) error {
 	summary := o.state.Summary()
 	if jump := plan.Resume(summary, o.leastSeq(vouched), vouched, o.now()); jump != nil {
+		jump.History = drawHistory(summary.View, jump.FirstSeq)
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
 		}
 		o.Log.Info("the seq jumps", "after", summary.Bounds.Head, "next", jump.FirstSeq, "disks_may_be_old", !vouched)
 	}
 	o.term.Settle()
-	return nil
+	return o.nameHistory()
+}
+
+// drawHistory is nil before Version6.
+func drawHistory(view *model.View, first model.Seq) *model.History {
+	if !view.Reached(model.Version6) {
+		return nil
+	}
+	return &model.History{ID: 1 + rand.Uint64N(math.MaxInt64), Seq: first}
+}
+
+// nameHistory is for one that began with no jump, or before Version6.
+func (o *leadership) nameHistory() (err error) {
+	s := o.state.Summary()
+	if history := drawHistory(s.View, s.Head+1); history != nil && s.History.ID == 0 {
+		_, err = o.commit(o.ctx, &state.Command{History: history})
+	}
+	return err
 }
 
 // leastSeq leaves out LaterHistory if the log is whole, since it is then a part of that, or a copy's.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -24,4 +25,17 @@ func TestALateWordDuringARollingUpgradeCostsNoJump(t *testing.T) {
 	r.start()
 	r.eventually(func() bool { return r.leadership.Load() != nil })
 	require.Empty(t, r.state.Summary().Bounds.Jumps)
+}
+
+func TestEachJumpBeginsALaterHistory(t *testing.T) {
+	r := newRig(t, Config{})
+	call(r, control.ConfirmBounds, control.None{})
+	first := r.beatReply().History
+	require.NotZero(t, first.ID)
+	r.restart()
+	head := call(r, control.ConfirmBounds, control.None{}).Head
+	second := r.beatReply().History
+	require.Equal(t, head+1, second.Seq)
+	require.NotEqual(t, first.ID, second.ID)
+	require.True(t, second.After(first))
 }

@@ -184,7 +184,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 	if o != nil && o.ctx.Err() == nil {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
 		o.pressure.tell(&beatReply)
-		beatReply.Formed = summary.Formed
+		beatReply.Formed, beatReply.History = summary.Formed, summary.History
 		beatReply.TimeProved = o.clock.Proved(time.Now()) // first, so that no earlier time passes for proved
 		beatReply.Time = o.now()
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()

@@ -41,6 +41,7 @@ type Command struct {
 	SealOrder    *Chunk               `cbor:",omitempty"`
 	FirstSeq     model.Seq            `cbor:",omitempty"` // the next seq is at least this
 	Strides      *int64               `cbor:",omitempty"` // goes with FirstSeq, from Version5 on
+	History      *model.History       `cbor:",omitempty"` // alone or with FirstSeq, from Version6 on
 	Formed       bool                 `cbor:",omitempty"` // the first voters are in place
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Hosts        *HostChanges         `cbor:",omitempty"`

@@ -11,6 +11,9 @@ import (
 
 func (m *Machine) execute(c *Command) (r Result) {
 	m.ledger.At = c.At
+	if c.History != nil {
+		m.ledger.Totals.History = *c.History
+	}
 	if c.Clocks != nil {
 		m.ledger.Totals.Clocks = *c.Clocks
 	}

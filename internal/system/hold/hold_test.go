@@ -1,0 +1,37 @@
+package hold
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASkipEndsOnlyTheWaitThatWasShown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		board := &Board{Log: slog.New(slog.DiscardHandler)}
+		require.ErrorIs(t, board.Skip(), ErrNoWait)
+		looks, ended := make(chan Wait), make(chan bool, 1)
+		go func() {
+			skipped, _ := board.Until(t.Context(), func(context.Context) Wait { return <-looks })
+			ended <- skipped
+		}()
+		see := func(w Wait) { looks <- w; synctest.Wait() }
+		silent, rival := Wait{For: "a peer", SkipIf: "it is lost"}, Wait{For: "a rival to stop"}
+
+		see(silent)
+		require.EqualError(t, board.Shown(), "a peer; or, if it is lost, run driftwood cluster skip-recovery --yes on this node")
+		require.NoError(t, board.Skip())
+		see(rival)
+		require.Equal(t, rival, board.Skip())
+		see(silent)
+		require.Empty(t, ended, "the operator did not know of the rival")
+
+		require.NoError(t, board.Skip())
+		see(silent)
+		require.True(t, <-ended)
+		require.NoError(t, board.Shown())
+	})
+}
