@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -19,12 +20,12 @@ func TestLeaderThatLosesTheDirectoryHandsOver(t *testing.T) {
 	w := newWorld(t)
 	target, err := url.Parse(w.directory.URL)
 	require.NoError(t, err)
-	var cut atomic.Value // a node's cluster address
-	nodes := make([]*harness.Node, 3)
+	var spared atomic.Pointer[harness.Node] // once it is set, no other reaches the directory
+	nodes := make([]*harness.Node, 5)
 	for i := range nodes {
 		n, proxy := harness.NewNode(t, ""), httputil.NewSingleHostReverseProxy(target)
 		route := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if cut.Load() == n.ClusterAddr {
+			if only := spared.Load(); only != nil && only != n {
 				http.Error(w, "no route", http.StatusBadGateway)
 			} else {
 				proxy.ServeHTTP(w, r)
@@ -45,6 +46,10 @@ func TestLeaderThatLosesTheDirectoryHandsOver(t *testing.T) {
 	cluster, err := nodes[0].Cluster(t.Context())
 	require.NoError(t, err)
 	require.NotEmpty(t, cluster.Leader)
-	cut.Store(cluster.Leader)
+	followers := slices.DeleteFunc(slices.Clone(nodes), func(n *harness.Node) bool { return n.ClusterAddr == cluster.Leader })
+	spared.Store(followers[0])
 	w.flow(nodes...)
+	for _, n := range followers {
+		require.NotContains(t, n.Output(), "another voter reaches the directory", "the lead went to one that had to pass it on")
+	}
 }

@@ -136,7 +136,7 @@ func (g *gate) run() {
 			asked = now
 			for _, voter := range g.o.raft.Status().Voters {
 				if voter.ID != g.o.Self.ID {
-					go g.handOverIfReachedBy(voter.Addr)
+					go g.handOverIfReachedBy(voter.ID, voter.Addr)
 				}
 			}
 		}
@@ -154,11 +154,11 @@ func (s *Service) probeDirectory(ctx context.Context, _ *control.None) (*control
 
 // handOverIfReachedBy gives up the lead if another voter reaches the directory while this one
 // hears nothing from it. A directory that is merely slow or busy would be so for the next leader too.
-func (g *gate) handOverIfReachedBy(voter string) {
+func (g *gate) handOverIfReachedBy(voter model.NodeID, addr string) {
 	ctx, cancel := context.WithTimeout(g.o.ctx, askAgain)
 	defer cancel()
-	_, err := probeDirectory.Call(ctx, g.o.Net, voter, &control.None{})
+	_, err := probeDirectory.Call(ctx, g.o.Net, addr, &control.None{})
 	if err == nil && wait.Sleep(ctx, lastChance) && read(g, (*fence.Fence).CutOff) {
-		_ = g.o.term.HandOver(ctx, "another voter reaches the directory") // if it fails, the next probe asks again
+		_ = g.o.term.HandOverTo(ctx, voter, "another voter reaches the directory") // if it fails, the next probe asks again
 	}
 }
