@@ -144,11 +144,16 @@ func (p *planner) doTasks() {
 	stores, catalog := p.stores(), p.machine.Catalog()
 	if !p.busy["copies"] && p.copies.Due(stores, catalog) {
 		extents := p.machine.Extents(func(*model.Extent) bool { return true })
-		forget, placements := stores.Copies(extents)
+		forget, placements, postponed := stores.Copies(extents)
 		for _, id := range forget {
 			p.commit("removal", state.Command{RemoveNode: &state.RemoveNode{ID: id}}, func() { p.heartbeats.Forget(id) })
 		}
-		if done := func() { p.copies.Done(stores, catalog) }; len(placements) > 0 {
+		done := func() {
+			if !postponed {
+				p.copies.Done(stores, catalog)
+			}
+		}
+		if len(placements) > 0 {
 			p.commit("copies", state.Command{Place: placements}, done)
 		} else {
 			done()

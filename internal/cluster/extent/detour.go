@@ -53,7 +53,7 @@ func (r *Reader) detours(stores []model.NodeID) (routes []route, rest []model.No
 		}
 		enough := len(routes) + goBetweens
 		for _, i := range rand.Perm(len(view.Nodes)) {
-			if n := view.Nodes[i]; len(routes) < enough && !writtenOff(n) && n.Addr != r.net.Addr() && n.Roles.Has(model.Store|model.Edge) {
+			if n := view.Nodes[i]; len(routes) < enough && !writtenOff(n) && n.Addr != r.net.Addr() && n.Roles.Has(model.Store|model.Edge) && !view.Far(n) {
 				routes = append(routes, route{store, n.Addr})
 			}
 		}

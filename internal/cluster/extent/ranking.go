@@ -42,22 +42,28 @@ func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) 
 			routes = append(routes, route{store: node})
 		}
 	}
+	var zone model.Zone
+	if i := slices.IndexFunc(view.Nodes, func(n model.Node) bool { return n.Addr == r.self && !n.Down }); i >= 0 {
+		zone = view.Nodes[i].Zone
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
 	slices.SortStableFunc(routes, func(a, b route) int {
-		return cmp.Or(cmp.Compare(r.class(a.store), r.class(b.store)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
+		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
 	})
 	return routes
 }
 
-// class is lower for a better store.
-func (r *ranking) class(node model.Node) int {
+// class is lower for a store that is better for a reader in a zone.
+func (r *ranking) class(node model.Node, zone model.Zone) int {
 	_, shunned := r.shunned[node.ID]
 	switch {
 	case node.Down:
-		return 3
+		return 4
 	case shunned || node.Degraded != "":
+		return 3
+	case node.Zone != zone:
 		return 2
 	case node.Addr != r.self:
 		return 1

@@ -150,7 +150,7 @@ func (v *View) LacksStores() bool { return !v.StoresEnoughWithout(0) }
 
 // StoresEnoughWithout reports that events can be saved without some node.
 func (v *View) StoresEnoughWithout(id NodeID) bool {
-	return Count(v.Nodes, func(n Node) bool { return n.ID != id && n.Takes(Store) && !n.Full }) >= v.SyncCopies
+	return v.SyncCopies == 0 || v.Durable(func(n *Node) bool { return n.ID != id && n.Takes(Store) && !n.Full })
 }
 
 // Count is how many of some nodes, or of their copies, match.

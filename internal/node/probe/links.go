@@ -45,9 +45,24 @@ func neighbours(self model.NodeID, view *model.View, among func(model.Node) bool
 	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
 }
 
-func anyNode(model.Node) bool { return true }
-
 func liveStore(n model.Node) bool { return n.Roles.Has(model.Store) && !n.Down }
+
+// peersOf returns the nodes that one probes, some of them twice. A far edge probes none, and none probes it.
+func peersOf(self model.Node, view *model.View, leader model.NodeID) []model.Node {
+	if view.Far(self) {
+		return nil
+	}
+	peers := neighbours(self.ID, view, func(n model.Node) bool { return !view.Far(n) })
+	if !self.Roles.Has(model.Ingest) {
+		return peers
+	}
+	// Every batch goes to some stores, of which one is in another zone, and to the leader.
+	peers = slices.Concat(peers, neighbours(self.ID, view, liveStore), neighbours(self.ID, view, func(n model.Node) bool { return liveStore(n) && !n.SharesZone(&self) }))
+	if n, known := view.Node(leader); known && leader != self.ID {
+		peers = append(peers, n)
+	}
+	return peers
+}
 
 type peerProbe struct {
 	addr string
@@ -58,14 +73,8 @@ type peerProbe struct {
 
 func (p *Probes) chooseLinks(ctx context.Context, tasks *sync.WaitGroup) {
 	view := p.config.Control.View()
-	peers := neighbours(p.config.Self.ID, view, anyNode)
-	leader, known := view.Node(p.config.Control.Leader())
-	if p.config.Self.Roles.Has(model.Ingest) { // every batch goes to some stores, and to the leader
-		peers = slices.Concat(peers, neighbours(p.config.Self.ID, view, liveStore))
-		if known && leader.ID != p.config.Self.ID {
-			peers = append(peers, leader)
-		}
-	}
+	leader, _ := view.Node(p.config.Control.Leader())
+	peers := peersOf(p.config.Self, view, leader.ID)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leader = leader.ID

@@ -24,7 +24,7 @@ func TestEveryNodeProbesAndIsProbedByFourOthers(t *testing.T) {
 			view.Nodes = append(view.Nodes, model.Node{ID: id + 1})
 		}
 		for _, n := range view.Nodes {
-			for _, peer := range neighbours(n.ID, view, anyNode) {
+			for _, peer := range peersOf(n, view, 0) {
 				require.NotEqual(t, n.ID, peer.ID)
 				probed[peer.ID]++
 			}
@@ -97,4 +97,11 @@ func TestADiskThatIsMountedInTheFolderIsProbedToo(t *testing.T) {
 	tasks.Go(func() { client.Run(t.Context()) })
 	tasks.Go(func() { _ = probes.Run(t.Context()) })
 	require.Eventually(t, func() bool { return probes.Progress().Disk > 0 }, 30*time.Second, 5*time.Millisecond)
+}
+
+func TestAFarEdgeIsInNoRing(t *testing.T) {
+	view := &model.View{Nodes: []model.Node{{ID: 1, Roles: model.AllRoles, Zone: "a"}, {ID: 2, Roles: model.Edge, Zone: "a"}, {ID: 3, Roles: model.Edge, Zone: "far"}}}
+	require.Equal(t, view.Nodes[1:2], peersOf(view.Nodes[0], view, 1))
+	require.Equal(t, view.Nodes[:1], peersOf(view.Nodes[1], view, 1))
+	require.Empty(t, peersOf(view.Nodes[2], view, 1))
 }

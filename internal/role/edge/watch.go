@@ -86,7 +86,9 @@ func (w *watcher) check(now time.Time) {
 // balance takes the census of the consumers, and acts on it.
 func (w *watcher) balance(now time.Time, status feed.Status, beatReply control.HeartbeatReply) {
 	all, strained := w.streams.Census(now, status.Time)
-	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed {
+	view := w.config.Control.View()
+	self, _ := view.Node(w.config.Self) // the share is that of the near edges, to which a far one's consumers would not move
+	if shed, before := w.shedder.Observe(now, all.Overloaded(), all.Weight, beatReply.EdgeShare); shed && !view.Far(self) {
 		w.streams.Shed(strained, before, all.Weight-beatReply.EdgeShare)
 	}
 	audience := control.Audience{Reading: w.streams.Count() - all.Stalled, Weight: all.Weight, FanOut: all.FanOut, Delay: status.Behind + all.Delay(), Slip: status.Behind + all.Slip()}

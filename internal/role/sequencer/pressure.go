@@ -79,14 +79,13 @@ func (p *pressure) pauseAfter(bytes int) time.Duration {
 
 func (o *leadership) measurePressure() error {
 	view := o.state.Summary().View
-	var stores, edges []control.Vitals
+	var edges []control.Vitals
+	taking := 0
 	for _, n := range view.Nodes {
-		vitals := o.contacts.Vitals(n.ID)
-		if n.Takes(model.Store) && vitals.DiskTotal > 0 {
-			stores = append(stores, vitals)
-		}
-		if !n.Down {
-			edges = append(edges, vitals)
+		if !n.Down && !view.Far(n) {
+			if edges = append(edges, o.contacts.Vitals(n.ID)); n.Takes(model.Edge) {
+				taking++
+			}
 		}
 	}
 	p := &o.pressure
@@ -94,10 +93,10 @@ func (o *leadership) measurePressure() error {
 	defer p.mu.Unlock()
 	p.audience = plan.Audience(edges)
 	p.edgeShare = 0 // a lone edge has nowhere to send anyone, however far its figures are ahead of these
-	if taking := view.Taking(model.Edge); taking > 1 {
+	if taking > 1 {
 		p.edgeShare = int(math.Ceil(float64(p.audience.Weight) / float64(taking)))
 	}
-	p.room = cmp.Or(plan.MeasureRoom(stores, view.SyncCopies), p.room)
+	p.room = cmp.Or(plan.MeasureRoom(view, o.contacts.Vitals), p.room)
 	if p.stay == 0 {
 		p.stay = o.stay()
 	}

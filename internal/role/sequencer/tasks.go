@@ -44,7 +44,8 @@ func (o *leadership) moveHosts() func() error {
 
 func (o *leadership) seatVoters() error {
 	summary := o.state.Summary()
-	if self, _ := summary.View.Node(o.Self.ID); !self.Voter || self.Addr != o.Self.Addr {
+	self, _ := summary.View.Node(o.Self.ID)
+	if !self.Voter || self.Addr != o.Self.Addr {
 		return nil // the view has yet to catch up with the voters
 	}
 	var want []consensus.Member
@@ -52,7 +53,7 @@ func (o *leadership) seatVoters() error {
 	deaf := o.raft.Status().Deaf
 	view := o.passedOver.Mark(summary.View, deaf)
 	ailing := append(plan.Ailing(contacts, o.RepairAfter), o.deafness.Lasting(view, deaf, time.Now(), o.RepairAfter)...)
-	for _, n := range plan.Voters(view, o.stores().Lost, ailing...) {
+	for _, n := range plan.Voters(plan.Favouring(view, self), o.stores().Lost, ailing...) {
 		want = append(want, consensus.Member{ID: n.ID, Addr: n.Addr})
 	}
 	if len(want) == 0 {

@@ -20,8 +20,8 @@ const (
 // extent is the writer's record of an extent that was issued to it.
 type extent struct {
 	model.Extent
-	goodThen []model.NodeID // the good stores when it was asked for
-	need     int
+	goodThen []goodStore // the good stores when it was asked for
+	need     model.Spread
 	length   uint32
 	begun    time.Time
 	copies   []*replica // fixed by the first record
@@ -40,12 +40,19 @@ type replica struct {
 
 func (e *extent) rollSize() uint32 { return cmp.Or(e.Limit, RollSize) }
 
-func (e *extent) holders(end uint32) int {
-	return model.Count(e.copies, func(c *replica) bool { return c.synced >= end })
+// on matches the stores whose copies match.
+func (e *extent) on(match func(*replica) bool) func(*model.Node) bool {
+	return func(n *model.Node) bool {
+		return slices.ContainsFunc(e.copies, func(c *replica) bool { return c.peer.id == n.ID && match(c) })
+	}
 }
 
-func (e *extent) possibleHolders(end uint32) int {
-	return model.Count(e.copies, func(c *replica) bool { return c.synced >= end || !c.dropped })
+func (m *Machine[T]) holders(e *extent, end uint32) model.Spread {
+	return m.view.Spread(e.on(func(c *replica) bool { return c.synced >= end }))
+}
+
+func (m *Machine[T]) possibleHolders(e *extent, end uint32) model.Spread {
+	return m.view.Spread(e.on(func(c *replica) bool { return c.synced >= end || !c.dropped }))
 }
 
 // chargeLaggards notes who has yet to sync a record that is confirmed.
@@ -61,7 +68,7 @@ func (e *extent) chargeLaggards(end, length uint32, now time.Time) {
 type supply struct {
 	spare    *extent
 	asking   bool
-	goodThen []model.NodeID
+	goodThen []goodStore
 	answered time.Time
 }
 
@@ -77,41 +84,46 @@ func (m *Machine[T]) Issued(issued model.Extent, now time.Time) {
 // IssueFailed reports that Output.Issue got no extent.
 func (m *Machine[T]) IssueFailed(now time.Time) { m.supply.asking, m.supply.answered = false, now }
 
-// strength is how many good stores e's next record would reach.
-func (m *Machine[T]) strength(e *extent, good []model.NodeID) int {
-	return model.Count(m.reachable(e), func(p *peer) bool { return slices.Contains(good, p.id) })
+// strength is the good stores that e's next record would reach.
+func (m *Machine[T]) strength(e *extent) model.Spread {
+	reaches := m.reaches(e)
+	return m.view.Spread(func(n *model.Node) bool { return reaches(n) && m.isGood(n) })
 }
 
-// flawed reports whether e has a bad store, or fewer stores than it could have.
-func (m *Machine[T]) flawed(e *extent, good []model.NodeID) bool {
-	return m.strength(e, good) < max(len(e.Stores), min(model.Copies, len(good)))
+// flawed reports whether e has a bad store, or fewer stores or zones than it could have.
+func (m *Machine[T]) flawed(e *extent) bool {
+	return !m.strength(e).Covers(m.view.Spread(m.isGood).Max(model.Spread{Stores: len(e.Stores)}))
 }
 
 // roll moves to the spare if that is due. While there is none that can be
 // written, the current extent stays in use.
-func (m *Machine[T]) roll(good []model.NodeID, now time.Time) {
+func (m *Machine[T]) roll(now time.Time) {
 	current, spare := m.current, m.supply.spare
-	if spare != nil && (current == nil || m.rollDue(current, spare, good, now) && m.writable(spare)) {
+	if spare != nil && (current == nil || m.rollDue(current, spare, now) && m.writable(spare)) {
 		m.current, m.supply.spare = spare, nil
 	}
 }
 
-func (m *Machine[T]) rollDue(current, spare *extent, good []model.NodeID, now time.Time) bool {
+func (m *Machine[T]) rollDue(current, spare *extent, now time.Time) bool {
 	switch {
 	case current.overtaken, current.length >= current.rollSize(), !m.writable(current):
 		return true
 	case current.length > 0 && now.Sub(current.begun) >= m.maxAge:
 		return true
 	}
-	return m.flawed(current, good) && (!m.flawed(spare, good) || m.strength(spare, good) > m.strength(current, good))
+	return m.flawed(current) && (!m.flawed(spare) || m.stronger(spare, current))
+}
+
+func (m *Machine[T]) stronger(e, than *extent) bool {
+	return !m.strength(than).Covers(m.strength(e))
 }
 
 // orderSpare asks for an extent if there is no spare, or a better one can be had.
-func (m *Machine[T]) orderSpare(good []model.NodeID, now time.Time) {
-	if m.supply.asking || !m.wantsSpare(good, now.Sub(m.supply.answered)) {
+func (m *Machine[T]) orderSpare(now time.Time) {
+	if m.supply.asking || !m.wantsSpare(now.Sub(m.supply.answered)) {
 		return
 	}
-	m.supply.asking, m.supply.goodThen = true, good
+	m.supply.asking, m.supply.goodThen = true, m.goodStores()
 	m.out.Issue = true
 	for _, p := range m.peers {
 		if p.shunned() {
@@ -120,14 +132,14 @@ func (m *Machine[T]) orderSpare(good []model.NodeID, now time.Time) {
 	}
 }
 
-func (m *Machine[T]) wantsSpare(good []model.NodeID, sinceAnswer time.Duration) bool {
+func (m *Machine[T]) wantsSpare(sinceAnswer time.Duration) bool {
 	spare := m.supply.spare
 	switch {
 	case sinceAnswer < issuePause:
 		return false
 	case spare == nil:
 		return true
-	case len(good) < m.view.SyncCopies:
+	case !m.view.Durable(m.isGood):
 		return false
 	case m.placed < len(m.queue) && !m.writable(spare) && sinceAnswer >= reissuePause:
 		return true
@@ -135,7 +147,7 @@ func (m *Machine[T]) wantsSpare(good []model.NodeID, sinceAnswer time.Duration) 
 		return true
 	}
 	// Asking again about the same stores would only get the same answer.
-	return m.flawed(spare, good) && !slices.Equal(good, spare.goodThen)
+	return m.flawed(spare) && !slices.Equal(m.goodStores(), spare.goodThen)
 }
 
 // isOutOfUse reports that the leader would give no new extent to a store.

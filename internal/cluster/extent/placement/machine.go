@@ -102,7 +102,7 @@ func (m *Machine[T]) Greeted(store model.NodeID) { m.peers.get(store).state = li
 // Synced reports that a store has made an extent durable up to end.
 func (m *Machine[T]) Synced(store model.NodeID, id model.ExtentID, end uint32, now time.Time) {
 	m.peers.get(store).synced(id, end, now)
-	if e := m.current; e != nil && e.ID == id && e.holders(end) >= model.Copies {
+	if e := m.current; e != nil && e.ID == id && m.holders(e, end).Stores >= model.Copies {
 		m.third.givenUp = false
 	}
 }
@@ -117,18 +117,17 @@ func (m *Machine[T]) Step(now time.Time) Output[T] {
 	m.cutSlowStores(now)
 	m.cutStalledStores(now)
 	m.abandonIfHopeless()
-	good := m.goodStores()
-	m.tendLinks(good, now)
-	m.place(good, now)
+	m.tendLinks(now)
+	m.place(now)
 	m.confirm(now)
-	m.orderSpare(good, now)
+	m.orderSpare(now)
 	m.third.watch(len(m.queue) == 0, len(m.out.Confirmed) > 0, now)
 	return m.out
 }
 
 // place gives places to as many records as it can.
-func (m *Machine[T]) place(good []model.NodeID, now time.Time) {
-	for m.roll(good, now); m.placed < len(m.queue) && m.current != nil; m.roll(good, now) {
+func (m *Machine[T]) place(now time.Time) {
+	for m.roll(now); m.placed < len(m.queue) && m.current != nil; m.roll(now) {
 		r, e := &m.queue[m.placed], m.current
 		if r.length > 0 && (!m.writable(e) || e.length >= 2*e.rollSize()) {
 			return
@@ -162,7 +161,7 @@ func (m *Machine[T]) confirm(now time.Time) {
 	for len(m.queue) > 0 {
 		r := m.queue[0]
 		if r.length > 0 {
-			if r.extent == nil || r.extent.holders(r.end()) < m.need(r.extent) {
+			if r.extent == nil || !m.holders(r.extent, r.end()).Covers(m.need(r.extent)) {
 				return
 			}
 			r.extent.chargeLaggards(r.end(), r.length, now)
@@ -187,11 +186,11 @@ func (m *Machine[T]) confirm(now time.Time) {
 
 func (r record[T]) end() uint32 { return r.offset + r.length }
 
-// need is how many synced copies confirm a record of e. It never falls below what a view has asked for.
-func (m *Machine[T]) need(e *extent) int {
-	e.need = max(e.need, m.view.SyncCopies, 1)
+// need is the synced copies that confirm a record of e. It never falls below what a view has asked for.
+func (m *Machine[T]) need(e *extent) model.Spread {
+	e.need = e.need.Max(m.view.Need())
 	if m.wantsThird() {
-		return model.Copies
+		return e.need.Max(model.Spread{Stores: model.Copies})
 	}
 	return e.need
 }
@@ -202,7 +201,7 @@ func (m *Machine[T]) abandonIfHopeless() {
 	if m.placed == 0 {
 		return
 	}
-	if r := m.queue[0]; r.extent.possibleHolders(r.end()) >= m.need(r.extent) {
+	if r := m.queue[0]; m.possibleHolders(r.extent, r.end()).Covers(m.need(r.extent)) {
 		return
 	}
 	for i := range m.placed {
@@ -214,12 +213,21 @@ func (m *Machine[T]) abandonIfHopeless() {
 	}
 }
 
-// goodStores lists the stores that a new extent should use, in order of id.
-func (m *Machine[T]) goodStores() []model.NodeID {
-	var good []model.NodeID
-	for _, n := range m.view.Nodes {
-		if n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID) {
-			good = append(good, n.ID)
+// isGood reports whether a new extent should use a store.
+func (m *Machine[T]) isGood(n *model.Node) bool {
+	return n.Takes(model.Store) && !n.Full && !m.peers.shunned(n.ID)
+}
+
+type goodStore struct {
+	id   model.NodeID
+	zone model.Zone
+}
+
+// goodStores lists those, in order of id.
+func (m *Machine[T]) goodStores() (good []goodStore) {
+	for i := range m.view.Nodes {
+		if n := &m.view.Nodes[i]; m.isGood(n) {
+			good = append(good, goodStore{n.ID, n.Zone})
 		}
 	}
 	return good
@@ -244,6 +252,13 @@ func (m *Machine[T]) reachable(e *extent) []*peer {
 	return stores
 }
 
+func (m *Machine[T]) reaches(e *extent) func(*model.Node) bool {
+	stores := m.reachable(e)
+	return func(n *model.Node) bool {
+		return slices.ContainsFunc(stores, func(p *peer) bool { return p.id == n.ID })
+	}
+}
+
 func (m *Machine[T]) writable(e *extent) bool {
-	return m.view.SyncCopies > 0 && len(m.reachable(e)) >= m.need(e)
+	return m.view.SyncCopies > 0 && m.view.Spread(m.reaches(e)).Covers(m.need(e))
 }

@@ -15,11 +15,15 @@ import (
 const batch = 50_000
 
 func TestInvariantsHoldThroughRandomFaults(t *testing.T) {
-	for seed := range uint64(72) {
+	for seed := range uint64(90) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newWorld(t, seed, 1+int(seed%6))
 			w.ignoreAvoid = seed%5 == 0
-			if seed >= 60 {
+			if seed >= 72 {
+				w = newWorld(t, seed, 3+3*int(seed%3))
+				w.label()
+				w.ignoreZones = seed%2 == 0
+			} else if seed >= 60 {
 				w = withFiveVoters(t, 5+int(seed%2))
 				w.rng = rand.New(rand.NewPCG(seed, 0))
 			}
@@ -35,6 +39,7 @@ func TestInvariantsHoldThroughRandomFaults(t *testing.T) {
 			for i := range w.stores {
 				w.heal(i)
 			}
+			w.ignoreZones = false
 			w.drain()
 			for range time.Minute / step { // until every penalty is over
 				w.step()

@@ -160,7 +160,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 			stalled, timedOut = append(stalled, c.peer.id), timedOut || !node.Down
 		}
 	}
-	if len(stalled) == 0 || model.Count(m.goodStores(), func(id model.NodeID) bool { return !slices.Contains(stalled, id) }) < m.view.SyncCopies {
+	if len(stalled) == 0 || !m.view.Durable(func(n *model.Node) bool { return m.isGood(n) && !slices.Contains(stalled, n.ID) }) {
 		return
 	}
 	for _, id := range stalled {
@@ -172,7 +172,7 @@ func (m *Machine[T]) cutStalledStores(now time.Time) {
 }
 
 // tendLinks dials the stores of the extents in hand, and those whose penalty is over.
-func (m *Machine[T]) tendLinks(good []model.NodeID, now time.Time) {
+func (m *Machine[T]) tendLinks(now time.Time) {
 	for _, node := range m.view.Nodes {
 		if m.current.names(node.ID) || m.supply.spare.names(node.ID) {
 			if p := m.peers.get(node.ID); p.state == unlinked {
@@ -181,11 +181,7 @@ func (m *Machine[T]) tendLinks(good []model.NodeID, now time.Time) {
 		}
 	}
 	for _, p := range m.peers {
-		wait := p.wait
-		if len(good) < m.view.SyncCopies {
-			wait = min(wait, urgentPenalty)
-		}
-		if p.state == waiting && now.Sub(p.failed) >= wait {
+		if waited := now.Sub(p.failed); p.state == waiting && (waited >= p.wait || waited >= urgentPenalty && !m.view.Durable(m.isGood)) {
 			node, _ := m.view.Node(p.id)
 			m.dial(p, node, probing)
 		}

@@ -1,6 +1,8 @@
 package placement_test
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +26,7 @@ type world struct {
 	stores  []*store // store i has id i+1
 
 	ignoreAvoid bool
+	ignoreZones bool
 	asked       *[]model.NodeID
 	issued      []model.Extent
 	sent        map[place]int // to the tag
@@ -139,10 +142,14 @@ func (w *world) answerIssue() {
 		return
 	}
 	var stores []model.NodeID
-	for _, i := range w.rng.Perm(len(w.stores)) {
-		n := w.view.Nodes[i]
-		if n.Takes(model.Store) && !n.Full && len(stores) < model.Copies && (w.ignoreAvoid || !slices.Contains(*w.asked, n.ID)) {
-			stores = append(stores, n.ID)
+	order := w.rng.Perm(len(w.stores))
+	for _, newZone := range []bool{!w.ignoreZones, false} {
+		for _, i := range order {
+			n := &w.view.Nodes[i]
+			taken := slices.ContainsFunc(stores, func(id model.NodeID) bool { return id == n.ID || newZone && n.SharesZone(&w.view.Nodes[id-1]) })
+			if n.Takes(model.Store) && !n.Full && !taken && len(stores) < model.Copies && (w.ignoreAvoid || !slices.Contains(*w.asked, n.ID)) {
+				stores = append(stores, n.ID)
+			}
 		}
 	}
 	w.asked = nil
@@ -201,6 +208,13 @@ func (w *world) checkConfirmed(c placement.Placed[int]) {
 	w.check(c.Offset == w.last.offset, "not contiguous")
 	w.check(w.sent[w.last] == c.Tag, "another record's place")
 	w.check(w.copies(w.last) >= w.view.SyncCopies, "too few synced copies")
+	zones := map[model.Zone]bool{}
+	for i, s := range w.stores {
+		if s.synced[w.last] {
+			zones[cmp.Or(w.view.Nodes[i].Zone, model.Zone(fmt.Sprint(i)))] = true
+		}
+	}
+	w.check(len(zones) >= w.view.Need().Zones, "synced in one zone")
 	w.last.offset += length
 }
 

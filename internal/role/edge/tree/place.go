@@ -31,7 +31,8 @@ type Place struct {
 	Sources []Source // best first; never empty
 }
 
-// PlaceOf lays the edges out level by level, in the order of their ids. Every
+// PlaceOf lays each zone's edges out level by level, in the order of their ids. So the tree carries
+// no byte between zones, and a far edge feeds no near one. Those without a zone make one tree. Every
 // first choice has a lower id than its follower, so edges whose views differ still
 // form no cycle. Two roots may turn to each other, but then both lag and move on.
 //
@@ -40,10 +41,15 @@ type Place struct {
 // carry all the shards of those below them.
 func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	var before, after []Source
+	own, _ := view.Node(self)
+	edges := 0
 	for _, n := range view.Nodes {
-		if n.ID < self && n.Takes(model.Edge) {
+		if !n.Takes(model.Edge) || n.Zone != own.Zone {
+			continue
+		}
+		if edges++; n.ID < self {
 			before = append(before, Source(n.Addr))
-		} else if n.ID > self && n.Takes(model.Edge) && len(before)+len(after) < Roots-1 {
+		} else if n.ID > self && len(before)+len(after) < Roots-1 {
 			after = append(after, Source(n.Addr))
 		}
 	}
@@ -52,7 +58,7 @@ func PlaceOf(self model.NodeID, view *model.View, share float64) Place {
 	for width := Roots; len(rest) >= width; width *= FanOut {
 		depth, above, rest = depth+1, rest[:width], rest[width:]
 	}
-	if view.Taking(model.Edge) == Roots+1 { // packing the feed for one child would cost more than its reads
+	if edges == Roots+1 { // packing the feed for one child would cost more than its reads
 		depth = 0
 	}
 	if depth < len(mayAssemble) && share <= mayAssemble[depth] {

@@ -65,3 +65,21 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 func TestARootWithAShardDoesNotRaceTheOthers(t *testing.T) {
 	require.Equal(t, []Source{Stores}, PlaceOf(1, edges(6), 0.5).Sources)
 }
+
+func TestNoEdgeFollowsOneOfAnotherZone(t *testing.T) {
+	view := edges(60)
+	for i := range view.Nodes {
+		view.Nodes[i].Zone = []model.Zone{"far", "a", "b", "a", ""}[i%5]
+	}
+	followers := 0
+	for _, n := range view.Nodes {
+		place := PlaceOf(n.ID, view, 1)
+		followers += min(place.Depth, 1)
+		for _, source := range model.Without(place.Sources, Stores) {
+			i, err := strconv.Atoi(string(source))
+			require.NoError(t, err)
+			require.Equal(t, n.Zone, view.Nodes[i-1].Zone)
+		}
+	}
+	require.Equal(t, 60-4*Roots, followers)
+}

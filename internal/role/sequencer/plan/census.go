@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -50,14 +51,21 @@ func CountCopies(view *model.View, extents iter.Seq[*model.Extent], now time.Dur
 
 // Indispensable says what the cluster would lack without a node, or "".
 func Indispensable(view *model.View, leaving model.Node) string {
+	if Superseded(view, leaving) {
+		return ""
+	}
+	rest := model.View{SyncCopies: view.SyncCopies, Nodes: slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == leaving.ID })}
 	for role := model.Ingest; role <= model.Edge; role <<= 1 {
-		need := 1
+		need := model.Spread{Stores: 1}
 		if role == model.Store {
-			need = view.SyncCopies
+			need = rest.Need()
 		}
-		left := model.Count(view.Nodes, func(n model.Node) bool { return n.ID != leaving.ID && n.Takes(role) })
-		if leaving.Roles.Has(role) && left < need && !Superseded(view, leaving) {
-			return fmt.Sprintf("the cluster would have %d working %s nodes, and needs %d", left, role, need)
+		switch left := rest.Spread(func(n *model.Node) bool { return n.Takes(role) }); {
+		case !leaving.Roles.Has(role):
+		case left.Stores < need.Stores:
+			return fmt.Sprintf("the cluster would have %d working %s nodes, and needs %d", left.Stores, role, need.Stores)
+		case left.Zones < need.Zones:
+			return "the cluster would have working stores in one zone, and needs two"
 		}
 	}
 	return ""

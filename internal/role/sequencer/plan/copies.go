@@ -26,18 +26,18 @@ type Stores struct {
 }
 
 // roomiest lists the stores that take new data, those with most room first.
-func (s Stores) roomiest() (ids []model.NodeID) {
-	for _, n := range s.View.Nodes {
-		if n.Takes(model.Store) && !n.Full {
-			ids = append(ids, n.ID)
+func (s Stores) roomiest() (stores []*model.Node) {
+	for i := range s.View.Nodes {
+		if n := &s.View.Nodes[i]; n.Takes(model.Store) && !n.Full {
+			stores = append(stores, n)
 		}
 	}
-	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(s.Free[b], s.Free[a]) })
-	return ids
+	slices.SortStableFunc(stores, func(a, b *model.Node) int { return cmp.Compare(s.Free[b.ID], s.Free[a.ID]) })
+	return stores
 }
 
-// NewExtent chooses stores for a writer: its own, which costs no network, and
-// those that the other writers burden least. It returns nil if there are too few.
+// NewExtent chooses stores for a writer, in as many zones as it can: its own, which costs no network, and those that
+// the other writers burden least. It takes one to avoid only if it must, and returns nil if there are too few.
 func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[model.NodeID][]model.NodeID) []model.NodeID {
 	cost := map[model.NodeID]float64{}
 	for other, stores := range others {
@@ -49,17 +49,18 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 		}
 	}
 	cost[writer] = -1
-	const shunned = 1 << 30
-	for _, id := range avoid {
-		cost[id] = shunned
+	stores := s.roomiest()
+	slices.SortStableFunc(stores, func(a, b *model.Node) int { return cmp.Compare(cost[a.ID], cost[b.ID]) })
+	liked := slices.DeleteFunc(slices.Clone(stores), model.Among(avoid))
+	chosen := spread(nil, model.Copies, liked)
+	if !s.View.Durable(model.Among(idsOf(chosen))) {
+		chosen = chosen[:min(len(chosen), model.Copies-1)]
+		chosen = spread(chosen, max(len(chosen)+1, s.View.SyncCopies), stores)
 	}
-	ids := s.roomiest()
-	if len(ids) < max(s.View.SyncCopies, 1) {
-		return nil
+	if ids := idsOf(chosen); s.View.Durable(model.Among(ids)) {
+		return ids
 	}
-	slices.SortStableFunc(ids, func(a, b model.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
-	liked := model.Count(ids, func(id model.NodeID) bool { return cost[id] < shunned })
-	return ids[:min(model.Copies, max(liked, s.View.SyncCopies, 1))]
+	return nil
 }
 
 // Extents are freed only whole, and a store has those of three writers. So a full store's workspace must hold
@@ -110,11 +111,11 @@ func (s Stores) RunOut(extents []*model.Extent, piling time.Duration) bool {
 		}
 	}
 	part := min(1.0/(shortRoom-1), lastRoom.Seconds()/piling.Seconds())
-	cramped := model.Count(s.View.Nodes, func(n model.Node) bool {
+	cramped := func(n model.Node) bool {
 		room, known := s.Room[n.ID]
 		return n.Takes(model.Store) && (n.Full || known && float64(room) < part*float64(taken[n.ID]))
-	})
-	return cramped > 0 && s.View.Taking(model.Store)-cramped < s.View.SyncCopies
+	}
+	return slices.ContainsFunc(s.View.Nodes, cramped) && !s.View.Durable(func(n *model.Node) bool { return n.Takes(model.Store) && !cramped(*n) })
 }
 
 // NewSegment chooses by room alone, since a segment stays for days. An urgent one
@@ -129,60 +130,6 @@ func (s Stores) NewSegment(writer model.NodeID, urgent bool) []model.NodeID {
 	}
 	s.View = &view
 	return s.NewExtent(writer, nil, nil)
-}
-
-// Rereplicate returns new placements for the sealed extents that lack a store, or
-// have one that is lost, failing, draining, or too full to finish its copy.
-func (s Stores) Rereplicate(extents []model.Extent) (placements []state.Placement) {
-	nodes := make(map[model.NodeID]model.Node, len(s.View.Nodes))
-	for _, n := range s.View.Nodes {
-		nodes[n.ID] = n
-	}
-	open := s.roomiest()
-	spare, turn := slices.DeleteFunc(slices.Clone(open), func(id model.NodeID) bool { return s.Tight[id] }), 0
-	for _, e := range extents {
-		if len(e.Holders()) == 0 {
-			continue // there is nothing to copy, until a store reports it as unplaced
-		}
-		// Whole copies come first, so a store that returns gets its place back.
-		var good, poor []model.NodeID
-		for _, id := range e.Holders() {
-			switch n := nodes[id]; {
-			case n.Leaves() || n.WrittenOff:
-			case s.Lost[id] || n.Failing || ((n.Full || s.Tight[id]) && !slices.Contains(e.Whole, id)):
-				poor = append(poor, id)
-			default:
-				good = append(good, id)
-			}
-		}
-		for i := 0; i < len(spare) && len(good) < model.Copies; i++ {
-			turn++
-			if !slices.Contains(good, spare[turn%len(spare)]) {
-				good = append(good, spare[turn%len(spare)])
-			}
-		}
-		want := append(good, poor...)
-		// A copy goes only once all that stay can be served, so a dead store's drain must not wait for another dead one.
-		if slices.ContainsFunc(e.Whole, func(id model.NodeID) bool { return nodes[id].WrittenOff || nodes[id].Draining && nodes[id].Down }) && len(good) >= max(s.View.SyncCopies, 1) {
-			want = good
-		}
-		want = want[:min(len(want), model.Copies)]
-		if model.Count(e.Whole, func(id model.NodeID) bool { return nodes[id].Serves() }) < max(s.View.SyncCopies, 1) {
-			// Any of the old stores may have one of the synced copies of some record.
-			unspent := slices.DeleteFunc(slices.Clone(e.Stores), func(id model.NodeID) bool { return slices.Contains(s.Spent[e.ID], id) })
-			want = (&model.Extent{Whole: want, Stores: unspent}).Holders()
-			// A tight store still takes a draft that frees room.
-			for _, id := range open {
-				if len(want) < model.Copies && !slices.Contains(want, id) {
-					want = append(want, id)
-				}
-			}
-		}
-		if len(want) >= max(s.View.SyncCopies, 1) && !model.SameItems(want, e.Stores) {
-			placements = append(placements, state.Placement{Extent: e.ID, Stores: want})
-		}
-	}
-	return placements
 }
 
 // Unplaced judges a store's copies of extents that are not placed on it. It must keep one until every

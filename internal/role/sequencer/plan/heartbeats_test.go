@@ -92,7 +92,7 @@ func TestASpareTakesTheSeatOfAVoterThatIsStuck(t *testing.T) {
 			}
 		}
 		contacts, _ := h.All(now)
-		return idsOf(Voters(view, nil, Ailing(contacts, 30*time.Second)...))
+		return listed(Voters(view, nil, Ailing(contacts, 30*time.Second)...))
 	}
 	stuck := map[model.NodeID]control.Vitals{2: {Stuck: "its disk does not take the log"}}
 	require.ElementsMatch(t, ids{1, 2, 3}, seatedAfter(20*time.Second, stuck))
@@ -126,9 +126,9 @@ func TestAVotersAbsenceIsNoAilment(t *testing.T) {
 func TestASoundSpareIsSeatedBeforeADemotedOne(t *testing.T) {
 	view, lost := cluster(7, 5), map[model.NodeID]bool{1: true}
 	view.Nodes[1].Degraded, view.Nodes[5].Degraded = slowDisk, slowLinks
-	require.ElementsMatch(t, ids{2, 3, 4, 5, 7}, idsOf(Voters(view, lost)))
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 7}, listed(Voters(view, lost)))
 	view.Nodes[6].Down = true
-	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, idsOf(Voters(view, lost)))
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, listed(Voters(view, lost)))
 }
 
 // Q54.
@@ -154,7 +154,7 @@ func TestASpareTakesTheSeatOfAVoterThatDoesNotAnswerItsLeader(t *testing.T) {
 	var deafness Deafness
 	after := func(wait time.Duration, deaf ...model.NodeID) ids {
 		now = now.Add(wait)
-		return idsOf(Voters(view, nil, deafness.Lasting(view, deaf, now, time.Minute)...))
+		return listed(Voters(view, nil, deafness.Lasting(view, deaf, now, time.Minute)...))
 	}
 	view.Nodes[1].Down = true
 	after(0, 2)

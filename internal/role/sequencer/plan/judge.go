@@ -120,7 +120,8 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 		r := j.records[n.ID]
 		return r != nil && n.Degraded == "" && r.cause != "" && r.Debt >= DownAfter
 	}
-	room, taken := len(nodes)/2, map[string]int{}
+	view := &model.View{Nodes: nodes, SyncCopies: syncCopies}
+	room, taken := (len(nodes)-model.Count(nodes, view.Far))/2, map[string]int{}
 	for _, n := range nodes {
 		if !n.Down && n.Degraded != "" {
 			taken[n.Degraded]++
@@ -137,17 +138,18 @@ func (j *Judge) Apply(nodes []model.Node, syncCopies int) []model.Node {
 		}
 		nodes[i].Relieved = 0
 	}
-	relieve(nodes, syncCopies)
+	relieve(view)
 	return nodes
 }
 
 // relieve takes from the demoted nodes each role that their cause hampers, and that the cluster can do without them.
-func relieve(nodes []model.Node, syncCopies int) {
+func relieve(view *model.View) {
+	nodes := view.Nodes
 	for role := model.Ingest; role <= model.Edge; role <<= 1 {
-		able := model.Count(nodes, func(n model.Node) bool {
-			return !hampered(n.Degraded).Has(role) && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter)
+		able := view.Spread(func(n *model.Node) bool {
+			return !hampered(n.Degraded).Has(role) && n.Takes(role) && (role != model.Store || !n.Full) && (role != model.Sequencer || n.Voter) && !view.Far(*n)
 		})
-		if able == 0 || role == model.Store && able < syncCopies {
+		if able.Stores == 0 || role == model.Store && !able.Covers(view.Need()) {
 			continue
 		}
 		for i, n := range nodes {

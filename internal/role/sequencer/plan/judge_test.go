@@ -56,7 +56,7 @@ func (c *court) step() {
 				progress.Links = append(progress.Links, control.LinkDelay{Peer: peer.ID, Delay: c.noise() + c.link(n.ID, peer.ID) + c.link(peer.ID, n.ID)})
 			}
 		}
-		contact := Contact{Node: model.Node{ID: n.ID, Addr: n.Addr, Roles: n.Roles}, Vitals: control.Vitals{Progress: progress}}
+		contact := Contact{Node: model.Node{ID: n.ID, Addr: n.Addr, Roles: n.Roles, Zone: n.Zone}, Vitals: control.Vitals{Progress: progress}}
 		c.report(n.ID, &contact)
 		c.contacts[n.ID] = contact
 		if n.Voter {
@@ -270,7 +270,7 @@ func TestTheLeadersSideOfAPartialPartitionStays(t *testing.T) {
 		}
 		c.run(time.Minute)
 		require.Empty(t, c.demoted())
-		require.Equal(t, ids{1, 4, 5}, idsOf(slices.DeleteFunc(c.view.Nodes, func(n model.Node) bool { return !n.Takes(model.AllRoles) })))
+		require.Equal(t, ids{1, 4, 5}, listed(slices.DeleteFunc(c.view.Nodes, func(n model.Node) bool { return !n.Takes(model.AllRoles) })))
 	}
 }
 

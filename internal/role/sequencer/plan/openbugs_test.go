@@ -11,20 +11,6 @@ import (
 	"driftwood.example/driftwood/test/testkit"
 )
 
-func TestADownVoterKeepsItsSeatWhenAMemberMovesToItsAddress(t *testing.T) {
-	view := cluster(4, 3)
-	view.Nodes[2].Down, view.Nodes[3].Roles = true, model.Edge
-	seated := func() ids { return idsOf(Voters(new(PassedOver).Mark(view, nil), nil)) } // as the leader asks
-	require.Equal(t, ids{1, 2, 3}, seated())
-
-	view.Nodes[3].Addr = view.Nodes[2].Addr
-	var unseated error
-	if left := seated(); len(left) < 3 {
-		unseated = fmt.Errorf("the voters are %v", left)
-	}
-	testkit.OpenBug(t, "Y12", unseated)
-}
-
 func TestAReaderIsNotBlamedJustAsAStoreReturns(t *testing.T) {
 	view := cluster(2, 1)
 	view.Nodes[1].Roles, view.Nodes[1].Down = model.Store, true

@@ -23,11 +23,16 @@ func cluster(n, voters int) *model.View {
 	return view
 }
 
-func idsOf(nodes []model.Node) (out ids) {
+func listed(nodes []model.Node) (out ids) {
 	for _, n := range nodes {
 		out = append(out, n.ID)
 	}
 	return out
+}
+
+func (s Stores) placements(extents []model.Extent) []state.Placement {
+	placements, _ := s.Rereplicate(extents)
+	return placements
 }
 
 func TestNodesFollowTheirHeartbeats(t *testing.T) {
@@ -65,7 +70,7 @@ func TestVoters(t *testing.T) {
 		if c.lost != 0 {
 			view.Nodes[c.lost-1].Down = true
 		}
-		require.ElementsMatch(t, c.want, idsOf(Voters(view, map[model.NodeID]bool{c.lost: true})), name)
+		require.ElementsMatch(t, c.want, listed(Voters(view, map[model.NodeID]bool{c.lost: true})), name)
 	}
 }
 
@@ -85,7 +90,7 @@ func TestRereplicate(t *testing.T) {
 	s := Stores{View: cluster(4, 0), Lost: map[model.NodeID]bool{1: true}}
 	s.View.Nodes[0].Down = true
 	repair := func(stores, whole ids) []state.Placement {
-		return s.Rereplicate([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
+		return s.placements([]model.Extent{{ID: 1, Sealed: true, Stores: stores, Whole: whole}})
 	}
 	require.Empty(t, repair(ids{2, 3, 4}, nil))
 	require.ElementsMatch(t, ids{2, 3, 4}, repair(ids{1, 2, 3}, ids{1, 2, 3})[0].Stores)
@@ -148,7 +153,7 @@ func TestCopiesLeaveAFailingDisk(t *testing.T) {
 	s.View.Nodes[0].Failing = true
 	extents := []model.Extent{{ID: 1, Sealed: true, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}}
 	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&extents[0]}), 0).UnderReplicated)
-	require.ElementsMatch(t, ids{2, 3, 4}, s.Rereplicate(extents)[0].Stores)
+	require.ElementsMatch(t, ids{2, 3, 4}, s.placements(extents)[0].Stores)
 	require.ElementsMatch(t, ids{2, 3, 4}, s.NewExtent(1, nil, nil))
 }
 
@@ -162,13 +167,13 @@ func TestNodeIsDownAtOnceIfAnotherCallsFromItsAddress(t *testing.T) {
 func TestAMemberThatMovesToTheAddressOfOneThatIsDownReplacesNone(t *testing.T) {
 	view := cluster(4, 3)
 	view.Nodes[0].Addr, view.Nodes[3].Down = view.Nodes[3].Addr, true
-	forget, _ := Stores{View: view}.Copies(nil)
+	forget, _, _ := Stores{View: view}.Copies(nil)
 	require.Empty(t, forget)
 	view.Nodes[3].WrittenOff = true
-	forget, _ = Stores{View: view}.Copies(nil)
+	forget, _, _ = Stores{View: view}.Copies(nil)
 	require.Equal(t, ids{4}, forget, "a new node replaces it")
 	view.Nodes[3].WrittenOff, view.ClusterVersion = false, model.Version4
-	forget, _ = Stores{View: view}.Copies(nil)
+	forget, _, _ = Stores{View: view}.Copies(nil)
 	require.Equal(t, ids{4}, forget, "or the version could not rise")
 
 	view = cluster(3, 3)
@@ -208,8 +213,8 @@ func TestAVotersRemovalDoesNotWaitForAnOnlySpareThatDoesNotAnswer(t *testing.T) 
 	view := cluster(6, 5)
 	view.Nodes[0].Draining = true
 	var passed PassedOver
-	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, idsOf(Voters(passed.Mark(view, nil), nil)))
-	require.ElementsMatch(t, ids{2, 3, 4}, idsOf(Voters(passed.Mark(view, ids{6}), nil)))
+	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, listed(Voters(passed.Mark(view, nil), nil)))
+	require.ElementsMatch(t, ids{2, 3, 4}, listed(Voters(passed.Mark(view, ids{6}), nil)))
 	view.Nodes[0].Voter = false
 	require.Len(t, Voters(passed.Mark(view, nil), nil), 5, "it is tried again afterwards")
 }
@@ -226,7 +231,7 @@ func TestAClockThatShowsTheProvedTimeIsNotOutvoted(t *testing.T) {
 	var clock Clock
 	marked := func() ids {
 		clock.MarkPunctual(contacts, now)
-		return idsOf(slices.DeleteFunc(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)), func(n model.Node) bool { return !n.BadClock }))
+		return listed(slices.DeleteFunc(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)), func(n model.Node) bool { return !n.BadClock }))
 	}
 	clock.Observe(faces[0], faces, model.ClockRecord{}, now)
 	require.Equal(t, ids{4, 5}, marked())
@@ -240,7 +245,7 @@ func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {
 		s.View.Nodes[i].Down = true
 	}
 	e := model.Extent{ID: 1, Sealed: true, Length: 1, Stores: ids{1, 2, 3}, Whole: ids{1, 2, 3}}
-	e.Stores = s.Rereplicate([]model.Extent{e})[0].Stores
+	e.Stores = s.placements([]model.Extent{e})[0].Stores
 	require.Equal(t, 1, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
 	s.View.Nodes[0].Down = false
 	require.Zero(t, CountCopies(s.View, slices.Values([]*model.Extent{&e}), 0).Unavailable)
@@ -254,4 +259,11 @@ func TestAZoneEntersTheViewOnlyOnceEveryVoterCanDecodeIt(t *testing.T) {
 	require.Equal(t, []model.Node{labelled}, Nodes(view, contacts, 0, nil, new(Judge)))
 	view.ClusterVersion = model.Version5
 	require.Empty(t, Nodes(view, contacts, 0, nil, new(Judge)))
+}
+
+// Y12.
+func TestADownVoterKeepsItsSeatWhenAMemberMovesToItsAddress(t *testing.T) {
+	view := cluster(4, 3)
+	view.Nodes[2].Down, view.Nodes[3].Roles, view.Nodes[3].Addr = true, model.Edge, view.Nodes[2].Addr
+	require.Equal(t, ids{1, 2, 3}, listed(Voters(new(PassedOver).Mark(view, nil), nil)))
 }

@@ -13,23 +13,27 @@ const shortRoom = 5
 // Room is the space for events on all stores together, in bytes of one copy.
 type Room struct{ Free, Stored int64 }
 
-// MeasureRoom adds up the stores that take writes. A write needs so many synced
-// copies, so room that fewer stores than that have is of no use.
-func MeasureRoom(stores []control.Vitals, syncCopies int) (room Room) {
-	if len(stores) == 0 {
+// MeasureRoom adds up the stores that take writes and have stated their size. A write needs so many
+// synced copies, in so many zones, so room that fewer than that have is of no use.
+func MeasureRoom(view *model.View, vitals func(model.NodeID) control.Vitals) (room Room) {
+	var stores int64
+	free := view.Pool(func(n *model.Node) (int64, bool) {
+		v := vitals(n.ID)
+		if !n.Takes(model.Store) || v.DiskTotal == 0 {
+			return 0, false
+		}
+		stores, room.Stored = stores+1, room.Stored+v.Stored
+		return v.Room, true
+	})
+	if stores == 0 {
 		return room
 	}
-	var free []int64
-	for _, store := range stores {
-		free = append(free, store.Room)
-		room.Stored += store.Stored
-	}
 	slices.Sort(free)
-	usable := free[max(len(free)-max(syncCopies, 1), 0)]
+	usable := free[max(len(free)-view.Need().Stores, 0)]
 	for _, bytes := range free {
 		room.Free += min(bytes, usable)
 	}
-	copies := int64(min(len(stores), 3))
+	copies := min(stores, model.Copies)
 	return Room{room.Free / copies, room.Stored / copies}
 }
 

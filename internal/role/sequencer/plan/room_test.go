@@ -11,9 +11,13 @@ import (
 )
 
 func TestRoomCountsWhatWritesCanUse(t *testing.T) {
-	stores := []control.Vitals{{Room: 9000, Stored: 300}, {Room: 60, Stored: 300}, {Room: 30, Stored: 300}}
-	require.Equal(t, Room{Free: 50, Stored: 300}, MeasureRoom(stores, 2))
-	require.Equal(t, Room{Free: 9000, Stored: 300}, MeasureRoom(stores[:1], 1))
+	rooms := []int64{9000, 60, 30, 9000}
+	vitals := func(id model.NodeID) control.Vitals {
+		return control.Vitals{Room: rooms[id-1], Stored: 300, DiskTotal: 1}
+	}
+	require.Equal(t, Room{Free: 50, Stored: 300}, MeasureRoom(cluster(3, 0), vitals))
+	require.Equal(t, Room{Free: 9000, Stored: 300}, MeasureRoom(cluster(1, 0), vitals))
+	require.Equal(t, Room{Free: 50, Stored: 400}, MeasureRoom(zoned("abca", 0), vitals), "two large stores of one zone save no event")
 }
 
 func TestTheWarningComesBeforeAnyDelay(t *testing.T) {

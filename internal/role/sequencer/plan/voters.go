@@ -52,7 +52,8 @@ func (p *PassedOver) Mark(view *model.View, deaf []model.NodeID) *model.View {
 		}
 	}
 	p.deaf = deaf
-	marked := &model.View{Nodes: slices.Clone(view.Nodes)}
+	marked := new(*view)
+	marked.Nodes = slices.Clone(view.Nodes)
 	for i, n := range marked.Nodes {
 		if slices.Contains(p.ids, n.ID) {
 			marked.Nodes[i].Degraded = slowLinks
@@ -61,44 +62,74 @@ func (p *PassedOver) Mark(view *model.View, deaf []model.NodeID) *model.View {
 	return marked
 }
 
-// Voters chooses up to five voters. One that is lost or ails keeps its seat until a better
-// node can take it, so the quorum never shrinks because nodes are down.
+// Favouring returns a view for Voters in which a node keeps its seat before its equals, so that no election is needed.
+func Favouring(view *model.View, leader model.Node) *model.View {
+	favoured := new(*view)
+	favoured.Nodes = slices.Insert(slices.DeleteFunc(slices.Clone(view.Nodes), func(n model.Node) bool { return n.ID == leader.ID }), 0, leader)
+	return favoured
+}
+
+// fitness orders the candidates for a seat.
+type fitness int
+
+const (
+	fit  fitness = iota
+	slow         // a demoted spare, which might never catch up
+	unwell
+	unwellAndSlow
+	gone
+)
+
+// Voters chooses up to five voters, the fittest first, and among those as evenly over the zones as it can. One that is
+// lost or ails keeps its seat until a better node can take it, so the quorum never shrinks because nodes are down.
 func Voters(view *model.View, lost map[model.NodeID]bool, ailing ...model.NodeID) []model.Node {
-	var candidates []model.Node
-	for _, n := range view.Nodes {
-		if n.Roles.Has(model.Sequencer) && !n.Draining && !Superseded(view, n) && (n.Voter || !n.Down) {
-			candidates = append(candidates, n)
-		}
-	}
-	const spare, slow, unwell, gone = 1, 2, 4, 8
-	rank := func(n model.Node) (rank int) {
+	fitnessOf := func(n *model.Node) (f fitness) {
 		if lost[n.ID] {
 			return gone
 		}
-		if !n.Voter {
-			rank += spare
-		}
-		if !n.Voter && n.Degraded != "" { // it might never catch up
-			rank += slow
+		if !n.Voter && n.Degraded != "" {
+			f += slow
 		}
 		if slices.Contains(ailing, n.ID) {
-			rank += unwell
+			f += unwell
 		}
-		return rank
+		return f
 	}
-	slices.SortStableFunc(candidates, func(a, b model.Node) int { return cmp.Compare(rank(a), rank(b)) })
-	seats := min(len(candidates), 5)
-	if seats == 4 {
-		seats = 3
+	var sitting, spares [gone + 1][]*model.Node
+	voters := 0
+	for i := range view.Nodes {
+		switch n := &view.Nodes[i]; {
+		case !n.Roles.Has(model.Sequencer) || n.Draining || Superseded(view, *n):
+		case n.Voter:
+			sitting[fitnessOf(n)], voters = append(sitting[fitnessOf(n)], n), voters+1
+		case !n.Down:
+			spares[fitnessOf(n)] = append(spares[fitnessOf(n)], n)
+		}
 	}
-	// Five candidates of which one is lost are a cluster of three with a new spare,
-	// or a cluster of five that waits for one.
+	var best []*model.Node
+	for f := range gone + 1 {
+		best = spread(best, 5, sitting[f], spares[f])
+	}
 	unfit := unwell
 	if slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.Voter && n.Draining }) {
 		unfit = slow // it could leave only once the fifth has caught up
 	}
-	if sitting := model.Count(candidates, func(n model.Node) bool { return n.Voter }); seats == 5 && sitting < 5 && rank(candidates[4]) >= unfit {
-		seats = 3
+	outlastAnyZone := func(seats []*model.Node) bool {
+		return !slices.ContainsFunc(seats, func(in *model.Node) bool {
+			return in.Zone != "" && model.Count(seats, func(n *model.Node) bool { return n.Zone != in.Zone && fitnessOf(n) < unwell }) <= len(seats)/2
+		})
 	}
-	return candidates[:seats]
+	switch {
+	case len(best) < 4:
+	case len(best) == 4,
+		// Five candidates of which one is lost are a cluster of three with a new spare, or a cluster of five that waits for one.
+		voters < 5 && fitnessOf(best[4]) >= unfit,
+		!outlastAnyZone(best) && outlastAnyZone(best[:3]) && !slices.ContainsFunc(best[:3], func(n *model.Node) bool { return n.Zone == "" }):
+		best = best[:3]
+	}
+	seated := make([]model.Node, len(best))
+	for i, n := range best {
+		seated[i] = *n
+	}
+	return seated
 }

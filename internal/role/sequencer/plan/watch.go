@@ -51,7 +51,7 @@ func (w *CopyWatch) Due(stores Stores, catalog catalog.Catalog) bool {
 			changed = append(changed, *e)
 		}
 		superseded := slices.ContainsFunc(stores.View.Nodes, func(n model.Node) bool { return Superseded(stores.View, n) })
-		if !superseded && len(stores.Rereplicate(changed)) == 0 {
+		if placements, postponed := stores.Rereplicate(changed); !superseded && len(placements) == 0 && !postponed {
 			w.version = catalog.Version
 			return false
 		}
@@ -60,18 +60,19 @@ func (w *CopyWatch) Due(stores Stores, catalog catalog.Catalog) bool {
 	return true
 }
 
-// Done says that the work for which Due was asked is in the log.
+// Done says that the work for which Due was asked is in the log, and that none was postponed.
 func (w *CopyWatch) Done(stores Stores, catalog catalog.Catalog) {
 	w.placed, w.version = stores, catalog.Version
 }
 
 // Copies returns the nodes to forget, which were replaced at their address and on
 // which nothing depends any more, and the new placements of sealed extents.
-func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placements []state.Placement) {
+func (s Stores) Copies(extents []model.Extent) (forget []model.NodeID, placements []state.Placement, postponed bool) {
 	for _, n := range s.View.Nodes {
 		if !n.Voter && Superseded(s.View, n) && !slices.ContainsFunc(extents, func(e model.Extent) bool { return e.PlacedOn(n.ID) }) {
 			forget = append(forget, n.ID)
 		}
 	}
-	return forget, s.Rereplicate(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
+	placements, postponed = s.Rereplicate(slices.DeleteFunc(extents, func(e model.Extent) bool { return !e.Sealed }))
+	return forget, placements, postponed
 }

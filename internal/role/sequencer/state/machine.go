@@ -78,7 +78,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.hosts, m.hostQueries = hosts.New(m.ledger)
 	m.storage, m.storageQueries = storage.New(m.ledger)
 	m.members = members.New(m.ledger, m.storage)
-	m.storage.Node = m.members.Node
+	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())

@@ -285,11 +285,5 @@ func (l *Leader) ArchiveStatus() (status model.ArchiveStatus) {
 }
 
 func (l *Leader) storesRunShort(view *model.View) bool {
-	var stores []control.Vitals
-	for _, n := range view.Nodes {
-		if n.Takes(model.Store) {
-			stores = append(stores, l.Vitals(n.ID))
-		}
-	}
-	return plan.MeasureRoom(stores, view.SyncCopies).Short()
+	return plan.MeasureRoom(view, l.Vitals).Short()
 }

@@ -24,14 +24,14 @@ func (l *Leader) PlaceCopies() error {
 	if !l.copies.Due(stores, catalog) {
 		return nil
 	}
-	forget, placements := stores.Copies(l.State.Extents(func(*model.Extent) bool { return true }))
+	forget, placements, postponed := stores.Copies(l.State.Extents(func(*model.Extent) bool { return true }))
 	for _, id := range forget {
 		if _, err := l.Commit(&state.Command{RemoveNode: &state.RemoveNode{ID: id}}); err != nil {
 			return err
 		}
 	}
 	err := l.place(placements)
-	if err == nil {
+	if err == nil && !postponed {
 		l.copies.Done(stores, catalog)
 	}
 	return err

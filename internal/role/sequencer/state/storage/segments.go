@@ -164,7 +164,8 @@ func (m *Machine) stalled(d *ledger.Draft, e *Row) bool {
 }
 
 func (m *Machine) enough(stores []model.NodeID) bool {
-	return model.Count(stores, m.serves) >= max(m.Totals.SyncCopies, 1)
+	view := model.View{Nodes: m.Members(), SyncCopies: m.Totals.SyncCopies} // which has zones only from Version6 on
+	return view.Durable(func(n *model.Node) bool { return slices.Contains(stores, n.ID) && m.serves(n.ID) })
 }
 
 // copied reports that a draft is as safe as a batch must be. Before Version3 it waits for every store that could have it.

@@ -18,6 +18,8 @@ type Machine struct {
 	*ledger.Ledger
 	// Node finds a member, or gives nil.
 	Node func(model.NodeID) *model.Node
+	// Members lists them all.
+	Members func() []model.Node
 
 	extents  map[model.ExtentID]*Row
 	dirty    map[model.ExtentID]bool
