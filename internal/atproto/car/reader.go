@@ -2,6 +2,7 @@ package car
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -24,6 +25,8 @@ const MaxHeldSize = 640 << 10
 // Reader streams the blocks of a CAR.
 type Reader struct {
 	Root cid.CID
+	// Unheld, if it is set, is given the data of each block that is over MaxHeldSize, before that is checked.
+	Unheld io.Writer
 
 	in    *bufio.Reader
 	large []byte // holds a section that does not fit in the buffer
@@ -86,7 +89,7 @@ func (r *Reader) pass(size int) (Block, error) {
 	}
 	block, hash := Section{Link: slices.Clone(link)}, sha256.New()
 	skipped, _ := r.in.Discard(width + len(link)) // they are in the buffer
-	if _, err := io.CopyN(hash, r.in, int64(size-skipped)); err != nil {
+	if _, err := io.CopyN(io.MultiWriter(hash, cmp.Or(r.Unheld, io.Discard)), r.in, int64(size-skipped)); err != nil {
 		return Block{}, unexpected(err)
 	}
 	return Block{Link: block.Link}, block.check(cid.CID(hash.Sum(nil)))

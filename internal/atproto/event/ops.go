@@ -49,7 +49,7 @@ func readOp(item cbor.Value, earlier []Op) (Op, error) {
 	switch {
 	case op.Action == 0:
 		return op, errors.New("unknown action")
-	case !validPath(op.Path):
+	case !ValidPath(op.Path):
 		return op, fmt.Errorf("%.100q is not a collection and a record key", op.Path)
 	case !cidOK || (op.CID == nil) != (op.Action == Delete):
 		return op, fmt.Errorf("cid does not fit a %s", op.Action)
@@ -127,9 +127,9 @@ const (
 	maxRecordKeySize = 512
 )
 
-// validPath is syntax.ParseRepoPath without its regular expressions, which take
+// ValidPath is syntax.ParseRepoPath without its regular expressions, which take
 // longer than all the rest of Parse.
-func validPath(path []byte) bool {
+func ValidPath(path []byte) bool {
 	collection, key, _ := bytes.Cut(path, []byte("/"))
 	return validNSID(collection) && validRecordKey(key)
 }

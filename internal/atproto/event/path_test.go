@@ -17,7 +17,7 @@ func FuzzPathAgreesWithIndigo(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, path string) {
 		_, _, err := syntax.ParseRepoPath(path)
-		require.Equal(t, err == nil, validPath([]byte(path)))
+		require.Equal(t, err == nil, ValidPath([]byte(path)))
 	})
 }
 
@@ -25,7 +25,7 @@ func BenchmarkPath(b *testing.B) {
 	const path = "app.bsky.feed.post/3n6ct5ujevs2q"
 	b.Run("ours", func(b *testing.B) {
 		for b.Loop() {
-			validPath([]byte(path))
+			ValidPath([]byte(path))
 		}
 	})
 	b.Run("indigo", func(b *testing.B) {

@@ -4,9 +4,9 @@
 // missing because the account kept writing. So replies are added one after
 // another until one signed root is complete.
 //
-// Tree nodes go to disk behind a small index. Records are hashed, and only a
-// fingerprint of each is kept, also on disk. Nothing is synced, since the files
-// are of no use after a crash.
+// Tree nodes go to disk behind a small index. Records are hashed, and a
+// fingerprint of each is kept, also on disk, as are their bytes if they are to be
+// listed. Nothing is synced, since the files are of no use after a crash.
 package export
 
 import (
@@ -35,10 +35,12 @@ type limits struct {
 	blocks    int // duplicates included
 	nodes     int // distinct ones
 	nodeBytes int64
+	// listedBytes counts a record once for each path that has it.
+	listedBytes int64
 }
 
 // defaultLimits fit a repository of about 25 million records.
-var defaultLimits = limits{blocks: 100_000_000, nodes: 7_000_000, nodeBytes: 4 << 30}
+var defaultLimits = limits{blocks: 100_000_000, nodes: 7_000_000, nodeBytes: 4 << 30, listedBytes: 32 << 30}
 
 // Repo collects the blocks of one repository. It is not safe for concurrent use.
 type Repo struct {
@@ -51,9 +53,11 @@ type Repo struct {
 	nodes   *nodeStore
 	present *fingerprints
 	blocks  int
+	kept    *blockStore // nil unless the records are to be listed
 
 	commit      verify.Commit
 	commitBlock []byte
+	proved      bool
 }
 
 // Create returns an empty Repo that keeps its files in dir, which may be
@@ -74,13 +78,19 @@ func Create(dir string) (*Repo, error) {
 }
 
 // Close frees the Repo's disk space.
-func (r *Repo) Close() error { return errors.Join(r.nodes.file.close(), r.present.file.close()) }
+func (r *Repo) Close() error {
+	return errors.Join(r.nodes.file.close(), r.present.file.close(), r.kept.close())
+}
 
 // Add reads one CAR to its end. After an error, the blocks before it are kept.
 func (r *Repo) Add(in io.Reader) error {
 	reader, err := car.NewReader(in)
 	if err != nil {
 		return fmt.Errorf("reading the export's header: %w", err)
+	}
+	if r.proved = false; r.kept != nil {
+		reader.Unheld = r.kept
+		r.kept.start = r.kept.data.size // an earlier reply may have ended within a block
 	}
 	return errors.Join(r.addBlocks(reader), r.adopt(reader.Root))
 }
@@ -111,6 +121,9 @@ func (r *Repo) addBlock(block car.Block, root cid.CID) error {
 		}
 	}
 	// Any block may be a record, even one that looks like a node.
+	if r.kept != nil {
+		r.kept.add(block)
+	}
 	return r.present.add(block.Link)
 }
 
@@ -160,5 +173,9 @@ func (r *Repo) Verify(did string, key sig.Key, verifier *verify.Verifier, now ti
 	if err := r.prove(r.commit.Head.Root); err != nil {
 		return verify.Head{}, nil, err
 	}
+	r.proved = true
 	return r.commit.Head, r.commitBlock, nil
 }
+
+// Proved reports whether Verify has succeeded since the last Add.
+func (r *Repo) Proved() bool { return r.proved }

@@ -80,12 +80,16 @@ func (w *walk) run(root cid.CID) error {
 	})
 }
 
+func (w *walk) step() error {
+	if w.visited++; w.visited%nodesPerYield == 0 {
+		return w.yield()
+	}
+	return nil
+}
+
 func (w *walk) visit(c cid.CID, at mst.Position, depth, parent int, check edges) error {
-	w.visited++
-	if w.visited%nodesPerYield == 0 {
-		if err := w.yield(); err != nil {
-			return err
-		}
+	if err := w.step(); err != nil {
+		return err
 	}
 	self, node, err := w.load(c, at, depth)
 	if errors.Is(err, mst.ErrMissingNode) {

@@ -29,12 +29,27 @@ type Piece struct {
 	Last  bool  `cbor:",omitempty"`
 }
 
-// Debt says how far consumers have been sent the records that an account owes them. It is zero if none are owed.
+// Debt says how far consumers have been sent the records that an account owes them.
 type Debt struct {
-	Owed bool
+	// Cause is the seq of the last event that called for them.
+	Cause Seq
 	// Entry is the one under way, or 0, and Next is the index of its next piece.
 	Entry uint64
 	Next  uint32
-	// Head is the account's in the feed.
+}
+
+// Owed is false for the zero Debt.
+func (d Debt) Owed() bool { return d.Cause != 0 }
+
+// Debtor is an account's debt, and its head in the feed.
+type Debtor struct {
+	Debt
 	Head Head
+}
+
+// AppendPiece adds a piece of a repository entry.
+func (p Payload) AppendPiece(piece *event.Piece) Payload {
+	start := len(p)
+	p = piece.Append(append(append(p, make([]byte, payloadHeader)...), event.PieceMark...))
+	return p.head(start, len(event.PieceMark), piece.DID)
 }

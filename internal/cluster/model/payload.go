@@ -44,9 +44,14 @@ func ShardKey(did string) uint32 {
 func (p Payload) Append(ev *event.Event, now time.Time) Payload {
 	start := len(p)
 	p, slot := ev.AppendCanonical(append(p, make([]byte, payloadHeader)...), now)
+	return p.head(start, slot, ev.DID)
+}
+
+// head fills in the header of the last event, which begins at start.
+func (p Payload) head(start, slot int, did string) Payload {
 	binary.LittleEndian.PutUint32(p[start:], uint32(len(p)-start-payloadHeader))
 	binary.LittleEndian.PutUint32(p[start+4:], uint32(slot))
-	binary.LittleEndian.PutUint32(p[start+8:], ShardKey(ev.DID))
+	binary.LittleEndian.PutUint32(p[start+8:], ShardKey(did))
 	return p
 }
 

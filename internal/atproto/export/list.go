@@ -1,0 +1,130 @@
+package export
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/mst"
+	"driftwood.example/driftwood/internal/atproto/verify"
+)
+
+// A listed row is its record's place, the lengths of its path and its link, and those two.
+const rowHeader = 8 + 4 + 4
+
+// List reads a verified repository's records from the disk, in the order of their paths. It
+// needs no memory for the repository's size, and is not safe for concurrent use.
+type List struct {
+	Head   verify.Head
+	Commit []byte // the signed block
+
+	data, rows *scratch
+	unread     *bufio.Reader
+}
+
+// List takes over the records of a Repo that has kept them and is Proved. It leaves out any key that is
+// not a collection and a record key, for which no feed has a message. The list outlives the Repo.
+func (r *Repo) List() (_ *List, err error) {
+	if !r.proved || r.kept == nil {
+		return nil, errors.New("the export is not verified, or its records were not kept")
+	} else if r.kept.failure != nil {
+		return nil, r.kept.failure
+	}
+	l := &lister{walk: walk{yield: r.Yield, nodes: r.nodes}, wanted: pairs{spill{file: r.present.file}, r.present.seed}}
+	if l.rows, err = createScratch(r.dir); err != nil {
+		return nil, err
+	}
+	if root := r.commit.Head.Root; root != mst.EmptyRoot {
+		err = l.list(root, mst.RootPosition, 0)
+	}
+	if err = cmp.Or(err, l.rows.writer.Flush()); err == nil {
+		err = l.join(&r.kept.places, r.limits.listedBytes)
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.rows.close())
+	}
+	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data, rows: l.rows}
+	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows.file, 0, l.rows.size)), nil
+	return list, nil
+}
+
+// lister writes the rows without their places, and then fills those in.
+type lister struct {
+	walk
+	rows   *scratch
+	wanted pairs // the offset of each row
+	row    []byte
+}
+
+func (l *lister) list(c cid.CID, at mst.Position, depth int) error {
+	if err := l.step(); err != nil {
+		return err
+	}
+	_, node, err := l.load(c, at, depth)
+	for i := 0; err == nil && i <= len(node.Entries); i++ {
+		if child := node.Child(i).CID; child != nil {
+			err = l.list(*child, at.Below(&node, i), depth+1)
+		}
+		if err == nil && i < len(node.Entries) && event.ValidPath(node.Entries[i].Key) {
+			err = l.add(node.Entries[i].Key, node.Entries[i].Value)
+		}
+	}
+	return err
+}
+
+func (l *lister) add(path []byte, link cid.Link) error {
+	l.row = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(l.row[:0], 0), uint32(len(path)))
+	l.row = append(append(binary.LittleEndian.AppendUint32(l.row, uint32(len(link))), path...), link...)
+	return cmp.Or(l.wanted.add(link, uint64(l.rows.size)), l.rows.append(l.row))
+}
+
+func (l *lister) join(places *pairs, room int64) error {
+	known := map[uint64]uint64{}
+	for partition := range partitions {
+		if l.wanted.isEmpty(partition) {
+			continue
+		}
+		clear(known)
+		err := places.each(partition, func(fingerprint, at uint64) { known[fingerprint] = at })
+		unread := l.wanted.each(partition, func(fingerprint, row uint64) {
+			if err = cmp.Or(err, l.step()); err == nil {
+				room -= int64(place(known[fingerprint]).length())
+				_, err = l.rows.file.WriteAt(binary.LittleEndian.AppendUint64(l.row[:0], known[fingerprint]), int64(row))
+			}
+		})
+		if room < 0 {
+			err = fmt.Errorf("%w: too many paths share its records", ErrTooLarge)
+		}
+		if err = cmp.Or(err, unread); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Next returns the next record, or io.EOF.
+func (l *List) Next() (event.Row, error) {
+	var header [rowHeader]byte
+	if _, err := io.ReadFull(l.unread, header[:]); err != nil {
+		return event.Row{}, err
+	}
+	at, pathSize := place(binary.LittleEndian.Uint64(header[:])), binary.LittleEndian.Uint32(header[8:])
+	names, record := make([]byte, pathSize+binary.LittleEndian.Uint32(header[12:])), make([]byte, at.length())
+	_, err := io.ReadFull(l.unread, names)
+	if err = cmp.Or(err, l.data.read(record, at.offset())); err != nil {
+		return event.Row{}, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
+	}
+	row := event.Row{Path: string(names[:pathSize]), Link: names[pathSize:], Record: record}
+	if digest, _ := row.Link.Digest(); digest != cid.Sum(record) {
+		return event.Row{}, fmt.Errorf("the kept record of %q is damaged", row.Path)
+	}
+	return row, nil
+}
+
+// Close frees the list's disk space.
+func (l *List) Close() error { return errors.Join(l.data.close(), l.rows.close()) }

@@ -1,0 +1,200 @@
+package entry
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/cid"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Commit is a verified #commit or #sync. A #sync has its own root as PrevData, since it can only follow the same tree.
+type Commit struct {
+	Head     model.Head
+	PrevData cid.CID
+	Signed   []byte
+	Changes  []event.Change
+}
+
+// overhead is about what a commit, or a path, takes in memory beside its bytes.
+const overhead = 128
+
+func (c *Commit) size() int {
+	size := 2*overhead + len(c.Signed)
+	for _, change := range c.Changes {
+		size += overhead + len(change.Path) + len(change.Record)
+	}
+	return size
+}
+
+// Step is what a sender does after a piece.
+type Step uint8
+
+const (
+	// GoOn cuts the next piece.
+	GoOn Step = iota
+	// AwaitFeed cuts the piece again, once the feed has come as far as its basis.
+	AwaitFeed
+	// Refetch needs a new copy: the entry is void, or the feed has commits that this one lacks.
+	Refetch
+	// Done means that nothing is owed.
+	Done
+)
+
+// Copy is the sender's side: an export, and the commits that have been submitted since its download began. It
+// holds one piece's worth of the export at a time. Its caller must
+//
+//   - Pass every commit of the account, and Cut every piece, in the order in which the sequencer gets them;
+//   - Begin once the export is verified, and Supply its rows whenever the copy is Hungry;
+//   - Settle each piece before it cuts the next.
+//
+// A path that was written between the export and the entry's sync is sent as it then was.
+// One that is written after the sync is left out, since consumers have it from that commit.
+type Copy struct {
+	did   string
+	entry uint64
+	next  uint32 // the index of the next piece
+
+	tip      model.Head // zero before Begin
+	signed   []byte
+	unlinked []Commit // by rev
+	opening  bool     // the sync is on its way, so it is not known on which side of it a commit falls
+
+	// written has the paths whose exported rows are outdated. Each has the row that is still to be sent, or the zero one.
+	written map[string]event.Row
+	unsent  []string // of those, the paths from before the sync
+	bytes   int
+
+	window    []event.Row // of the export
+	exhausted bool        // no row follows the window
+	sentPath  string      // the export has been sent up to here
+	covered   int         // how much of unsent the last piece covers
+}
+
+// NewCopy takes a number that no other copy has, and that is not 0.
+func NewCopy(did string, entry uint64) *Copy {
+	return &Copy{did: did, entry: entry, written: map[string]event.Row{}}
+}
+
+// Size is about how much memory the commits take.
+func (c *Copy) Size() int { return c.bytes }
+
+// Begin gives the export's head, and its signed block.
+func (c *Copy) Begin(head model.Head, signed []byte) {
+	c.tip, c.signed = head, signed
+	c.link()
+}
+
+// Pass takes a commit, which may be a replay, or come before the one that it follows.
+func (c *Copy) Pass(commit Commit) {
+	i, _ := slices.BinarySearchFunc(c.unlinked, commit.Head.Rev, func(known Commit, rev tid.TID) int { return cmp.Compare(known.Head.Rev, rev) })
+	c.unlinked, c.bytes = slices.Insert(c.unlinked, i, commit), c.bytes+commit.size()
+	c.link()
+}
+
+func (c *Copy) link() {
+	for len(c.unlinked) > 0 && c.tip.Rev != 0 && !c.opening {
+		commit := c.unlinked[0]
+		if commit.Head.Rev > c.tip.Rev {
+			if commit.PrevData != c.tip.Root {
+				return
+			}
+			c.tip, c.signed = commit.Head, commit.Signed
+			for _, change := range commit.Changes {
+				c.amend(change)
+			}
+		}
+		c.unlinked[0], c.unlinked, c.bytes = Commit{}, c.unlinked[1:], c.bytes-commit.size()
+	}
+}
+
+func (c *Copy) amend(change event.Change) {
+	old, known := c.written[change.Path]
+	opened := c.next > 0
+	if !known && opened && (change.Creates || change.Path <= c.sentPath) { // no row of the export waits there
+		return
+	}
+	var row event.Row
+	if !opened && change.Link != nil {
+		row = change.Row
+	}
+	if !known {
+		c.bytes += overhead + len(change.Path)
+	}
+	if !known && !opened {
+		c.unsent = append(c.unsent, change.Path)
+	}
+	c.written[change.Path], c.bytes = row, c.bytes+len(row.Record)-len(old.Record)
+}
+
+// pieceBytes is the size at which a piece ends. Live events wait behind one piece at each consumer.
+const pieceBytes = 64 << 10
+
+// Full reports whether rows make up a piece.
+func Full(rows []event.Row) bool {
+	size := 0
+	for _, row := range rows {
+		size += len(row.Record)
+	}
+	return len(rows) >= event.MaxOps || size >= pieceBytes
+}
+
+// Hungry reports whether the next piece needs rows of the export.
+func (c *Copy) Hungry() bool {
+	return c.next > 0 && len(c.unsent) == 0 && len(c.window) == 0 && !c.exhausted
+}
+
+// Supply gives the export's next rows, in the order of their paths: until they are Full, or it is exhausted.
+func (c *Copy) Supply(rows []event.Row, exhausted bool) { c.window, c.exhausted = rows, exhausted }
+
+// Cut returns the next piece: what the sequencer is asked, and what is stored.
+func (c *Copy) Cut() (*model.Piece, *event.Piece) {
+	stored := &event.Piece{Part: event.Rows, DID: c.did, Rev: c.tip.Rev}
+	switch {
+	case c.next == 0:
+		c.opening, stored.Part, stored.Commit = true, event.Opening, c.signed
+	case len(c.unsent) > 0:
+		for c.covered = 0; c.covered < len(c.unsent) && !Full(stored.Rows); c.covered++ {
+			if row := c.written[c.unsent[c.covered]]; row.Link != nil {
+				stored.Rows = append(stored.Rows, row)
+			}
+		}
+	default:
+		stored.Rows = slices.DeleteFunc(slices.Clone(c.window), func(row event.Row) bool { _, outdated := c.written[row.Path]; return outdated })
+		if c.exhausted {
+			stored.Part = event.LastRows
+		}
+	}
+	return &model.Piece{DID: c.did, Entry: c.entry, Index: c.next, Basis: c.tip, Rows: uint8(len(stored.Rows)), Last: stored.Part == event.LastRows}, stored
+}
+
+// Settle takes the account as it stood once the sequencer had judged the last piece, or at any later moment.
+func (c *Copy) Settle(now model.Debtor) Step {
+	taken := now.Entry == c.entry && now.Next == c.next+1
+	if taken {
+		c.advance()
+	}
+	c.opening = false
+	c.link()
+	switch {
+	case !now.Owed():
+		return Done
+	case taken:
+		return GoOn
+	case c.next > 0 && (now.Entry != c.entry || now.Next != c.next), now.Head.Rev >= c.tip.Rev && !sameTree(now.Head, c.tip):
+		return Refetch
+	}
+	return AwaitFeed
+}
+
+func (c *Copy) advance() {
+	for _, path := range c.unsent[:c.covered] {
+		c.written[path], c.bytes = event.Row{}, c.bytes-len(c.written[path].Record)
+	}
+	if n := len(c.window); n > 0 {
+		c.sentPath = c.window[n-1].Path
+	}
+	c.unsent, c.covered, c.window, c.next = c.unsent[c.covered:], 0, nil, c.next+1
+}

@@ -1,0 +1,81 @@
+// Package entry decides how a repository becomes an entry of the log: a sync and then its records, in
+// pieces, for consumers to whom a sync means "drop this account; its records follow". It does no I/O and reads no clock.
+//
+// The sequencer keeps a Debt for each account whose records are owed. The node that reads the account's host
+// keeps a Copy of its repository, amends that by the commits that it submits, and cuts pieces from it.
+//
+// Commits never wait for pieces. Instead each piece names the head of which its rows are true, and gets
+// a seq only while that is the account's head in the feed. So no piece undoes a commit, or runs ahead of one.
+package entry
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+const (
+	// Patience is how long a debt may go without a piece before consumers are told of it.
+	Patience = 5 * time.Second
+	// longestRest bounds the time between two reviews of a debt that does not move.
+	longestRest = time.Hour
+)
+
+// Debt is the sequencer's side. The zero value owes nothing. Its times are log time.
+type Debt struct {
+	model.Debt
+	// Moved is when it began, or last got a piece.
+	Moved time.Duration
+	// Noticed is set once consumers have been told that it stands still.
+	Noticed bool `cbor:",omitempty"`
+}
+
+// Hear takes an event that has got a seq. A new cause voids the entry under way.
+func (d *Debt) Hear(t *model.Told, seq model.Seq, now time.Duration) {
+	returns := !t.Before.Active && t.After.Head != model.Head{}
+	breaks := t.Kind == event.Sync && (t.Lacking || t.Before.Head.Root != t.After.Head.Root || d.Owed())
+	switch {
+	case !t.After.Active: // its return calls for all of them again
+		*d = Debt{}
+	case !returns && !breaks:
+	case d.Owed():
+		*d = Debt{Debt: model.Debt{Cause: seq}, Moved: d.Moved}
+	default:
+		*d = Debt{Debt: model.Debt{Cause: seq}, Moved: now}
+	}
+}
+
+// Take reports whether a piece gets the next seq, given the account's head in the feed. A piece that comes twice gets one.
+func (d *Debt) Take(p *model.Piece, head model.Head, now time.Duration) bool {
+	opens, continues := p.Index == 0 && p.Entry != d.Entry, p.Entry == d.Entry && p.Index == d.Next
+	if !d.Owed() || !sameTree(p.Basis, head) || !opens && !continues {
+		return false
+	}
+	d.Entry, d.Next, d.Moved, d.Noticed = p.Entry, p.Index+1, now, false
+	if p.Last {
+		*d = Debt{}
+	}
+	return true
+}
+
+// sameTree compares the revs too. A tree can come back, and a copy would then count on commits that consumers never got.
+func sameTree(a, b model.Head) bool { return a.Rev == b.Rev && a.Root == b.Root }
+
+// Review reports whether consumers must now be told that the records are owed.
+func (d *Debt) Review(now time.Duration) (notice bool) {
+	notice = !d.Noticed && now-d.Moved >= Patience
+	d.Noticed = d.Noticed || notice
+	return notice
+}
+
+// NextReview is ever further off for a debt that stands still.
+func (d *Debt) NextReview(now time.Duration) time.Duration {
+	if d.Noticed {
+		return now + min(now-d.Moved, longestRest)
+	}
+	if due := d.Moved + Patience; due > now {
+		return due
+	}
+	return now + Patience
+}
