@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/event"
@@ -23,7 +24,7 @@ type List struct {
 	Head   verify.Head
 	Commit []byte // the signed block
 
-	data, rows *scratch
+	data, rows *os.File
 	unread     *bufio.Reader
 }
 
@@ -42,13 +43,13 @@ func (r *Repo) List() (_ *List, err error) {
 	if root := r.commit.Head.Root; root != mst.EmptyRoot {
 		err = l.list(root, mst.RootPosition, 0)
 	}
-	if err = cmp.Or(err, l.rows.writer.Flush()); err == nil {
+	if err = cmp.Or(err, l.rows.writer.Flush(), r.kept.data.writer.Flush()); err == nil {
 		err = l.join(&r.kept.places, r.limits.listedBytes)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.rows.close())
 	}
-	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data, rows: l.rows}
+	list := &List{Head: r.commit.Head, Commit: r.commitBlock, data: r.kept.data.file, rows: l.rows.file}
 	list.unread, r.kept = bufio.NewReader(io.NewSectionReader(l.rows.file, 0, l.rows.size)), nil
 	return list, nil
 }
@@ -116,7 +117,10 @@ func (l *List) Next() (event.Row, error) {
 	at, pathSize := place(binary.LittleEndian.Uint64(header[:])), binary.LittleEndian.Uint32(header[8:])
 	names, record := make([]byte, pathSize+binary.LittleEndian.Uint32(header[12:])), make([]byte, at.length())
 	_, err := io.ReadFull(l.unread, names)
-	if err = cmp.Or(err, l.data.read(record, at.offset())); err != nil {
+	if err == nil {
+		_, err = l.data.ReadAt(record, at.offset())
+	}
+	if err != nil {
 		return event.Row{}, fmt.Errorf("reading a kept record: %s", err.Error()) // not wrapped, since it is no end
 	}
 	row := event.Row{Path: string(names[:pathSize]), Link: names[pathSize:], Record: record}
@@ -127,4 +131,4 @@ func (l *List) Next() (event.Row, error) {
 }
 
 // Close frees the list's disk space.
-func (l *List) Close() error { return errors.Join(l.data.close(), l.rows.close()) }
+func (l *List) Close() error { return errors.Join(l.data.Close(), l.rows.Close()) }

@@ -67,10 +67,11 @@ type Copy struct {
 	unsent  []string // of those, the paths from before the sync
 	bytes   int
 
-	window    []event.Row // of the export
-	exhausted bool        // no row follows the window
-	sentPath  string      // the export has been sent up to here
-	covered   int         // how much of unsent the last piece covers
+	window      []event.Row // of the export
+	windowBytes int
+	exhausted   bool   // no row follows the window
+	sentPath    string // the export has been sent up to here
+	covered     int    // how much of unsent the last piece covers
 }
 
 // NewCopy takes a number that no other copy has, and that is not 0.
@@ -78,8 +79,8 @@ func NewCopy(did string, entry uint64) *Copy {
 	return &Copy{did: did, entry: entry, written: map[string]event.Row{}}
 }
 
-// Size is about how much memory the commits take.
-func (c *Copy) Size() int { return c.bytes }
+// Size is about how much memory the copy takes.
+func (c *Copy) Size() int { return c.bytes + c.windowBytes }
 
 // Begin gives the export's head, and its signed block.
 func (c *Copy) Begin(head model.Head, signed []byte) {
@@ -133,12 +134,13 @@ func (c *Copy) amend(change event.Change) {
 const pieceBytes = 64 << 10
 
 // Full reports whether rows make up a piece.
-func Full(rows []event.Row) bool {
-	size := 0
-	for _, row := range rows {
-		size += len(row.Record)
+func Full(rows []event.Row) bool { return len(rows) >= event.MaxOps || sizeOf(rows) >= pieceBytes }
+
+func sizeOf(rows []event.Row) (size int) {
+	for i := range rows {
+		size += len(rows[i].Record)
 	}
-	return len(rows) >= event.MaxOps || size >= pieceBytes
+	return size
 }
 
 // Hungry reports whether the next piece needs rows of the export.
@@ -147,7 +149,9 @@ func (c *Copy) Hungry() bool {
 }
 
 // Supply gives the export's next rows, in the order of their paths: until they are Full, or it is exhausted.
-func (c *Copy) Supply(rows []event.Row, exhausted bool) { c.window, c.exhausted = rows, exhausted }
+func (c *Copy) Supply(rows []event.Row, exhausted bool) {
+	c.window, c.windowBytes, c.exhausted = rows, sizeOf(rows), exhausted
+}
 
 // Cut returns the next piece: what the sequencer is asked, and what is stored.
 func (c *Copy) Cut() (*model.Piece, *event.Piece) {
@@ -196,5 +200,5 @@ func (c *Copy) advance() {
 	if n := len(c.window); n > 0 {
 		c.sentPath = c.window[n-1].Path
 	}
-	c.unsent, c.covered, c.window, c.next = c.unsent[c.covered:], 0, nil, c.next+1
+	c.unsent, c.covered, c.window, c.windowBytes, c.next = c.unsent[c.covered:], 0, nil, 0, c.next+1
 }

@@ -32,6 +32,8 @@ type Batch struct {
 	Disputed []int `cbor:",omitempty"`
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`
+	// Piece is set, from Version6 on, if the payload is one piece of a repository entry. There are then no claims.
+	Piece *Piece `cbor:",omitempty"`
 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.
@@ -89,6 +91,8 @@ type Receipt struct {
 	Refused []RefusedClaim
 	// Fenced is how long the batch waited for the directory's feed, which says nothing of the relay's load.
 	Fenced time.Duration `cbor:",omitempty"`
+	// Debtor is how a piece's account stands. It is also in the receipt for a repeated batch.
+	Debtor *Debtor `cbor:",omitempty"`
 }
 
 // RefusedClaim names a claim by its index in the batch.

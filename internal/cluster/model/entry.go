@@ -53,3 +53,6 @@ func (p Payload) AppendPiece(piece *event.Piece) Payload {
 	p = piece.Append(append(append(p, make([]byte, payloadHeader)...), event.PieceMark...))
 	return p.head(start, len(event.PieceMark), piece.DID)
 }
+
+// HasEntries reports whether a #sync at a seq was followed by whatever repository entry it called for. Those begin with Version6 too.
+func (first SpacedFrom) HasEntries(seq Seq) bool { return first != 0 && seq >= Seq(first) }

@@ -56,6 +56,8 @@ type Config struct {
 	Memory  int64
 	Sockets *files.Slots
 	Watcher Watcher
+	// Passing, if set, hears of each verified event, in the order in which they are submitted. It must be quick.
+	Passing func(*model.Claim, *event.Event)
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }

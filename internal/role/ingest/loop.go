@@ -37,6 +37,8 @@ type loop struct {
 	checks, verified chan []*triage.Item
 	actions          chan func(now time.Time) // anything rarer, to be run by the loop
 	batches          chan *triage.Batch
+	pieces           chan *piece // goes to the submitter, like batches
+	ended            chan struct{}
 
 	groups, queries, lookups int // in flight
 	helpers                  sync.WaitGroup
@@ -52,11 +54,13 @@ func newLoop(in *Ingest, moving, buffered int64) *loop {
 		verified: make(chan []*triage.Item, groups),
 		actions:  make(chan func(time.Time), maxLookups),
 		batches:  make(chan *triage.Batch, batchesBuffer),
+		pieces:   make(chan *piece), ended: make(chan struct{}),
 	}
 }
 
 func (l *loop) run(ctx context.Context) error {
 	l.core.LimitCache(memory.Shares().Identities)
+	defer close(l.ended)
 	defer l.helpers.Wait()
 	defer close(l.checks)
 	for range runtime.GOMAXPROCS(0) {

@@ -41,6 +41,7 @@ type submission struct {
 	payload model.Payload
 	message model.Batch
 	pending *extent.Pending
+	judged  chan<- model.Debtor // for a piece
 }
 
 // aged returns the message with the age of its newest event.
@@ -79,11 +80,11 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 	group.Go(func() error { return writer.Run(ctx) })
 	group.Go(func() error { return s.submit(ctx) })
 	for {
-		batch, err := wait.Receive(ctx, s.loop.batches)
+		sub, err := s.next(ctx)
 		if err != nil {
 			return group.Wait()
 		}
-		store(s.pack(batch))
+		store(sub)
 	}
 }
 
@@ -126,6 +127,9 @@ func (s *submitter) packItems(items []*triage.Item, compress bool) ([]model.Clai
 		}
 		claims[i] = it.Claim()
 		if it.Err == nil {
+			if s.config.Passing != nil {
+				s.config.Passing(&claims[i], it.Event)
+			}
 			start := len(payload)
 			payload = payload.Append(it.Event, it.Read)
 			if compress {
@@ -201,6 +205,10 @@ func (s *submitter) receive(pipe *rpc.Pipe[model.Batch, model.Receipt]) error {
 		sub, err := s.confirm(receipt.Number)
 		if err != nil {
 			return err
+		}
+		if sub.judged != nil {
+			sub.judged <- *receipt.Debtor
+			continue
 		}
 		now := time.Now()
 		for _, it := range sub.batch.Items {

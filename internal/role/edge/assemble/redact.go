@@ -118,16 +118,35 @@ func (s *redactedSet) apply(ev *segment.Event) error {
 	if !s.hasKey(ev.ShardKey) {
 		return nil
 	}
-	after, _ := event.CutAside(ev.Before, ev.After)
-	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
+	did, err := accountOf(ev)
 	if err != nil {
 		return fmt.Errorf("finding the account of seq %d: %w", ev.Seq, err)
 	}
 	s.mu.RLock()
-	through := s.through[parsed.DID]
+	through := s.through[did]
 	s.mu.RUnlock()
-	if ev.Seq <= through {
-		ev.StoredEvent, _, err = model.Payload(nil).Append(event.NewAccount(parsed.DID, false, "takendown"), time.UnixMicro(ev.Wall)).Next()
+	switch {
+	case ev.Seq > through:
+	case event.IsPiece(ev.Before): // most feeds never had a message here, so none gets one
+		ev.After = (&event.Piece{Part: event.Erased, DID: did}).Append(nil)
+	default:
+		ev.StoredEvent, _, err = model.Payload(nil).Append(event.NewAccount(did, false, "takendown"), time.UnixMicro(ev.Wall)).Next()
 	}
 	return err
+}
+
+func accountOf(ev *segment.Event) (string, error) {
+	if event.IsPiece(ev.Before) {
+		piece, err := event.ParsePiece(ev.After)
+		if err != nil {
+			return "", err
+		}
+		return piece.DID, nil
+	}
+	after, _ := event.CutAside(ev.Before, ev.After)
+	parsed, err := event.Parse(slices.Concat(ev.Before, event.AppendSeq(nil, ev.Seq), after))
+	if err != nil {
+		return "", err
+	}
+	return parsed.DID, nil
 }

@@ -6,7 +6,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// An aside is the part of a stored event that only the records feed gives. A block of frames keeps them
+// An aside is the part of a stored event that only the records feed gives, and all of a piece. A block of frames keeps them
 // behind its last message, each after its seq and its length, so that no write can reach them.
 const asideHeader = 12
 

@@ -41,12 +41,18 @@ func (f *Framer) Add(ev Event, op ws.OpCode, deflated bool, parts ...[]byte) {
 
 // AddFrame appends a stored event with its seq. It is a visit, and never fails.
 func (f *Framer) AddFrame(ev segment.Event) error {
+	described := Event{Seq: ev.Seq, Time: ev.Time, ShardKey: ev.ShardKey, Micros: ev.Wall}
+	if event.IsPiece(ev.Before) {
+		f.asides = appendAside(f.asides, ev.Seq, ev.After)
+		f.Add(described, 0, false)
+		return nil
+	}
 	var seq [16]byte
 	after, aside := event.CutAside(ev.Before, ev.After)
 	if len(aside) > 0 {
 		f.asides = appendAside(f.asides, ev.Seq, aside)
 	}
-	f.Add(Event{Seq: ev.Seq, Time: ev.Time, ShardKey: ev.ShardKey, Micros: ev.Wall}, ws.OpBinary, false, ev.Before, event.AppendSeq(seq[:0], ev.Seq), after)
+	f.Add(described, ws.OpBinary, false, ev.Before, event.AppendSeq(seq[:0], ev.Seq), after)
 	return nil
 }
 

@@ -21,6 +21,8 @@ var encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
 
 const seqKey = "\x63seq"
 
+var pieceMark = []byte(event.PieceMark)
+
 // Pack compresses the block's events that lie in a cover, which the block's own must include.
 func (b *Block) Pack(cover model.Cover) (Packed, error) {
 	encoder := encoders.Get().(*segment.Encoder)
@@ -30,15 +32,17 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 		if !cover.Has(ev.ShardKey) {
 			continue
 		}
-		// Unpack writes the seq where it is cut out, so an earlier match would do no harm.
-		frame := b.Frame(i)
-		field = event.AppendSeq(field[:len(seqKey)], ev.Seq)
-		at := bytes.Index(frame, field)
-		if at < 0 {
-			*encoder = segment.Encoder{}
-			return Packed{}, fmt.Errorf("the frame at seq %d does not hold its seq", ev.Seq)
+		stored := model.StoredEvent{Before: pieceMark, ShardKey: ev.ShardKey}
+		if frame := b.Frame(i); frame != nil {
+			// Unpack writes the seq where it is cut out, so an earlier match would do no harm.
+			field = event.AppendSeq(field[:len(seqKey)], ev.Seq)
+			at := bytes.Index(frame, field)
+			if at < 0 {
+				*encoder = segment.Encoder{}
+				return Packed{}, fmt.Errorf("the frame at seq %d does not hold its seq", ev.Seq)
+			}
+			stored.Before, stored.After = frame[:at+len(seqKey)], frame[at+len(field):]
 		}
-		stored := model.StoredEvent{Before: frame[:at+len(seqKey)], After: frame[at+len(field):], ShardKey: ev.ShardKey}
 		if aside := asides[ev.Seq]; aside != nil {
 			stored.After = slices.Concat(stored.After, aside)
 		}

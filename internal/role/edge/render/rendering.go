@@ -10,7 +10,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/filter"
@@ -69,7 +68,7 @@ type workspace struct {
 	subjects    []block.Subject
 	slot        work.Slot
 	collections map[string]uint32
-	event       jetstream.Event
+	event       messages
 }
 
 var workspaces = sync.Pool{New: func() any { return &workspace{collections: map[string]uint32{}} }}
@@ -89,10 +88,7 @@ func (w *workspace) release() {
 }
 
 func (w *workspace) renderRecords(source *block.Block, form Form, after model.Seq) (*block.Block, error) {
-	write := w.event.Append
-	if form.V2 {
-		write = w.event.AppendV2
-	}
+	w.event.v2 = form.V2
 	read, written, asides := 0, 0, source.Asides()
 	for i := source.FirstAbove(after); i < len(source.Events); i++ {
 		ev := source.Events[i]
@@ -101,7 +97,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			break
 		}
 		w.slot, read = w.slot.Renew(), read+len(source.Frame(i))
-		messages, err := w.event.Load(source.Frame(i), asides[ev.Seq], ev.Seq)
+		messages, err := w.event.load(ev, source.Frame(i), asides[ev.Seq], source.SpacedFrom)
 		if err != nil {
 			return nil, fmt.Errorf("the frame of seq %d: %w", ev.Seq, err)
 		}
@@ -111,7 +107,7 @@ func (w *workspace) renderRecords(source *block.Block, form Form, after model.Se
 			w.subjects = append(w.subjects, block.Subject{})
 		}
 		for part := range messages {
-			w.message = write(w.message[:0], part, ev.Micros)
+			w.message = w.event.append(w.message[:0], part, ev.Micros)
 			w.Add(ev, ws.OpText, false, w.message)
 			w.subjects = append(w.subjects, block.Subject{Account: account, Collection: w.number(w.event.Topic(part)), Size: uint32(len(w.message))})
 			ev.Micros, written = ev.Micros+source.SpacedFrom.Step(ev.Seq), written+len(w.message)

@@ -183,8 +183,7 @@ func (q *Queue) Release(l *Lane, cost int, extra bool) {
 
 // Stored charges for an item that has gone to the stores.
 func (q *Queue) Stored(l *Lane, cost int, extra bool) {
-	l.disk.Bytes += int64(cost - triage.ItemOverhead)
-	l.disk.Recent += int64(cost - triage.ItemOverhead)
+	l.Store(cost - triage.ItemOverhead)
 	if extra {
 		q.charge(l, cost)
 	}

@@ -1,0 +1,35 @@
+package control
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
+)
+
+// Calls that send repository entries. They need Version6.
+var (
+	// Debts says where a node has records to send, and how some accounts stand.
+	Debts = rpc.Method[DebtsRequest, DebtsReply]{Name: "sequencer.Debts", Lane: rpc.Bulk}
+	// Debtors pages through a host's accounts whose records are owed, by DID.
+	Debtors = rpc.Method[AccountsOfHost, []Debtor]{Name: "sequencer.Debtors", Lane: rpc.Bulk}
+)
+
+// DebtsRequest may leave out either part.
+type DebtsRequest struct {
+	Node model.NodeID
+	DIDs []string
+}
+
+// DebtsReply has those of the node's hosts that have debtors, and the accounts in the order asked.
+type DebtsReply struct {
+	Hosts   []model.HostID
+	Debtors []Debtor
+	// Redactions is how many had been made before the accounts were read.
+	Redactions uint64
+}
+
+// Debtor is what it takes to fetch an account's records.
+type Debtor struct {
+	DID string
+	model.Debtor
+	Identity model.Identity
+}

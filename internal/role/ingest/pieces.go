@@ -1,0 +1,76 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/ingest/flow"
+	"driftwood.example/driftwood/internal/role/ingest/triage"
+)
+
+// This file lets the pieces of repository entries into the line of batches. Each is a batch of its own.
+
+var errNotRead = errors.New("this node no longer reads the host")
+
+// piece is one that waits for its turn, or for its receipt.
+type piece struct {
+	cut    func() (*model.Piece, model.Payload)
+	judged chan model.Debtor
+}
+
+// SendPiece stores a piece at the host's charge, submits it, and returns how its account then stood. The piece is cut in its turn:
+// after the commits that Config.Passing has heard of, and before all others. From then on ctx is ignored, so the piece never outlasts the call.
+// Cut may give nothing, and the result is then zero.
+func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload)) (model.Debtor, error) {
+	h := in.reading(id)
+	if h == nil {
+		return model.Debtor{}, errNotRead
+	}
+	charged := func() (*model.Piece, model.Payload) {
+		claim, payload := cut()
+		h.locked(func(*flow.Queue) { h.lane.Store(len(payload)) })
+		return claim, payload
+	}
+	p := &piece{charged, make(chan model.Debtor, 1)}
+	select {
+	case h.pipeline.loop.pieces <- p:
+	case <-h.pipeline.loop.ended:
+		return model.Debtor{}, errNotRead
+	case <-ctx.Done():
+		return model.Debtor{}, ctx.Err()
+	}
+	select {
+	case debtor := <-p.judged:
+		return debtor, nil
+	case <-h.pipeline.loop.ended:
+		return model.Debtor{}, errNotRead
+	}
+}
+
+// HasSpareRoom reports whether a host can be charged for a piece, and still have room for its live events.
+func (in *Ingest) HasSpareRoom(id model.HostID) (spare bool) {
+	if h := in.reading(id); h != nil {
+		h.locked(func(q *flow.Queue) { spare = q.HasSpareRoom(&h.lane, time.Now()) })
+	}
+	return spare
+}
+
+// next returns the next batch or piece, packed.
+func (s *submitter) next(ctx context.Context) (*submission, error) {
+	for {
+		select {
+		case batch := <-s.loop.batches:
+			return s.pack(batch), nil
+		case p := <-s.loop.pieces:
+			sub := &submission{batch: new(triage.Batch), message: model.Batch{Node: s.config.Self}, judged: p.judged}
+			if sub.message.Piece, sub.payload = p.cut(); sub.message.Piece != nil {
+				return sub, nil
+			}
+			p.judged <- model.Debtor{}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

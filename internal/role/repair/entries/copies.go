@@ -1,0 +1,105 @@
+package entries
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/entry"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// ownBytes is what a copy may always hold, however much the others do.
+const ownBytes = 256 << 10
+
+var errOutgrown = errors.New("the account writes more during the entry than there is memory for")
+
+// copies are those that the node's commits amend.
+type copies struct {
+	limit       int64
+	count, used atomic.Int64
+
+	mu    sync.RWMutex
+	byDID map[string][]*watched // a list is replaced, never edited
+}
+
+// watched is a copy that is safe for concurrent use.
+type watched struct {
+	hosted
+	all *copies
+
+	mu   sync.Mutex
+	copy *entry.Copy // nil once it has been dropped
+	size int64
+}
+
+// watch must come before the download begins.
+func (c *copies) watch(account hosted) *watched {
+	w := &watched{hosted: account, all: c, copy: entry.NewCopy(account.did, rand.Uint64()|1)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byDID[w.did] = append([]*watched{w}, c.byDID[w.did]...)
+	c.count.Add(1)
+	return w
+}
+
+func (c *copies) of(did string) []*watched {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.byDID[did]
+}
+
+func (c *copies) has(did string) bool { return len(c.of(did)) > 0 }
+
+func (w *watched) close() {
+	w.mu.Lock()
+	w.drop()
+	w.mu.Unlock()
+	c := w.all
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byDID[w.did] = model.Without(c.byDID[w.did], w); len(c.byDID[w.did]) == 0 {
+		delete(c.byDID, w.did)
+	}
+	c.count.Add(-1)
+}
+
+func (w *watched) drop() {
+	w.all.used.Add(-w.size)
+	w.copy, w.size = nil, 0
+}
+
+// use drops a copy that grows while memory is short.
+func (w *watched) use(step func(*entry.Copy)) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.copy == nil {
+		return errOutgrown
+	}
+	step(w.copy)
+	growth := int64(w.copy.Size()) - w.size
+	if w.size += growth; w.all.used.Add(growth) > w.all.limit && growth > 0 && w.size > ownBytes {
+		w.drop()
+	}
+	return nil
+}
+
+// Passing takes each verified event that the node submits, in order.
+func (s *Sender) Passing(claim *model.Claim, ev *event.Event) {
+	if s.copies.count.Load() == 0 || claim.Head.Rev == 0 {
+		return
+	}
+	for _, w := range s.copies.of(claim.DID) {
+		if w.host != claim.Host {
+			continue
+		}
+		commit := entry.Commit{Head: claim.Head, PrevData: claim.PrevData}
+		if claim.Kind == model.ClaimSync {
+			commit.PrevData = claim.Head.Root
+		}
+		commit.Changes, commit.Signed = ev.Changes(claim.Head.Commit)
+		_ = w.use(func(c *entry.Copy) { c.Pass(commit) }) // its job finds out
+	}
+}

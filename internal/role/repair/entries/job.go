@@ -1,0 +1,205 @@
+package entries
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/export"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/entry"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// feedPatience is how long the account's head in the feed may stand still below the copy's.
+const feedPatience = 30 * time.Second
+
+var (
+	// retries are the pauses between fetches for one cause. A new cause waits only for the first.
+	retries = backoff.Doubling{First: time.Second, Most: time.Hour}
+	rereads = backoff.Doubling{First: 20 * time.Millisecond, Most: time.Second}
+
+	errOutdated  = errors.New("the feed has moved past the copy")
+	errAheadOfIt = errors.New("the copy is ahead of the feed")
+)
+
+// history is the node's fetches of one account for its latest cause.
+type history struct {
+	cause   model.Seq
+	fetches int
+	ended   time.Time
+}
+
+func (h history) due(cause model.Seq, now time.Time) bool {
+	if cause != h.cause {
+		h.fetches = 0
+	}
+	return now.Sub(h.ended) >= retries.After(h.fetches)
+}
+
+// job is one attempt to pay an account's debt.
+type job struct {
+	*Sender
+	hosted
+	end context.CancelFunc
+	// cleared is how many redactions had been made when it was last found owed. The sender's lock guards it.
+	cleared uint64
+}
+
+func (j *job) run(ctx context.Context) {
+	debtor, err := j.read(ctx)
+	if err != nil || !debtor.Owed() {
+		return
+	}
+	if o := j.takeOffer(j.did); o != nil {
+		defer o.copy.close()
+		records, err := o.Records(ctx)
+		_ = o.Close() // its files have no names
+		j.report(ctx, j.pay(ctx, o.copy, records, err))
+		return
+	}
+	past, _ := j.histories.Peek(j.hosted)
+	if past.cause != debtor.Cause {
+		past = history{cause: debtor.Cause}
+	}
+	w := j.copies.watch(j.hosted)
+	defer w.close()
+	records, err := j.fetch(ctx, j.host, debtor, past.fetches > 0)
+	j.report(ctx, j.pay(ctx, w, records, err))
+	j.histories.Add(j.hosted, history{debtor.Cause, past.fetches + 1, time.Now()})
+}
+
+func (j *job) report(ctx context.Context, err error) {
+	outcome := "sent"
+	switch {
+	case err == nil:
+	case ctx.Err() != nil, errors.Is(err, errOutdated):
+		outcome = "overtaken"
+	default:
+		outcome = "failed"
+		j.Log.Info("an account's records stay owed", "did", j.did, "reason", err)
+	}
+	j.attempts.WithLabelValues(outcome).Inc()
+}
+
+func (j *job) read(ctx context.Context) (*control.Debtor, error) {
+	reply, err := control.Call(ctx, j.Control, control.Debts, &control.DebtsRequest{DIDs: []string{j.did}})
+	if err != nil {
+		return nil, err
+	}
+	return &reply.Debtors[0], nil
+}
+
+// pay sends a whole entry, one piece at a time, unless its records could not be had.
+func (j *job) pay(ctx context.Context, w *watched, records *export.List, err error) error {
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	err = w.use(func(c *entry.Copy) {
+		c.Begin(model.Head{Rev: records.Head.Rev, Commit: records.Head.Commit, Root: records.Head.Root}, records.Commit)
+	})
+	for err == nil {
+		var step entry.Step
+		piece, now, failed := j.sendPiece(ctx, w, records)
+		if failed != nil {
+			return failed
+		}
+		switch err = w.use(func(c *entry.Copy) { step = c.Settle(now) }); step {
+		case entry.Done:
+			if !piece.Last {
+				return errOutdated
+			}
+			return nil
+		case entry.Refetch:
+			return errOutdated
+		case entry.AwaitFeed:
+			err = j.awaitFeed(ctx, now, piece.Basis)
+		}
+	}
+	return err
+}
+
+// pacer has the node's jobs take turns, and spaces their pieces by what each costs the consumers.
+type pacer struct {
+	turn, inFlight *semaphore.Weighted
+	due            time.Time // belongs to the turn
+}
+
+func (j *job) sendPiece(ctx context.Context, w *watched, records *export.List) (piece *model.Piece, _ model.Debtor, err error) {
+	for !j.line.HasSpareRoom(j.host) && wait.Sleep(ctx, rereads.Most) {
+	}
+	if err := j.pacer.turn.Acquire(ctx, 1); err != nil {
+		return nil, model.Debtor{}, err
+	}
+	passTurn := sync.OnceFunc(func() { j.pacer.turn.Release(1) })
+	defer passTurn()
+	if err := j.pacer.inFlight.Acquire(ctx, 1); err != nil {
+		return nil, model.Debtor{}, err
+	}
+	defer j.pacer.inFlight.Release(1)
+	if err := feed(w, records); err != nil || !wait.Sleep(ctx, time.Until(j.pacer.due)) {
+		return nil, model.Debtor{}, cmp.Or(err, ctx.Err())
+	}
+	beatReply, _ := j.Control.LastReply()
+	rate := entry.Rate(beatReply.Following, j.Control.View().Taking(model.Ingest))
+	now, err := j.line.SendPiece(ctx, j.host, func() (*model.Piece, model.Payload) {
+		defer passTurn()
+		var stored *event.Piece
+		if w.use(func(c *entry.Copy) { piece, stored = c.Cut() }) != nil {
+			return nil, nil
+		}
+		j.rows.Add(float64(piece.Rows))
+		j.pacer.due = time.Now().Add(time.Duration(float64(entry.Cost(stored)) / rate * float64(time.Second)))
+		return piece, model.Payload(nil).AppendPiece(stored)
+	})
+	if err == nil && piece == nil {
+		err = errOutgrown
+	}
+	return piece, now, err
+}
+
+// feed reads the rows that a copy needs for its next piece. Commits do not wait for the disk meanwhile.
+func feed(w *watched, records *export.List) error {
+	var hungry bool
+	if err := w.use(func(c *entry.Copy) { hungry = c.Hungry() }); err != nil || !hungry {
+		return err
+	}
+	var rows []event.Row
+	for !entry.Full(rows) {
+		row, err := records.Next()
+		if errors.Is(err, io.EOF) {
+			return w.use(func(c *entry.Copy) { c.Supply(rows, true) })
+		} else if err != nil {
+			return err
+		}
+		rows = append(rows, row)
+	}
+	return w.use(func(c *entry.Copy) { c.Supply(rows, false) })
+}
+
+// awaitFeed returns once the account's head in the feed has reached a rev, or its debt has changed.
+func (j *job) awaitFeed(ctx context.Context, last model.Debtor, basis model.Head) error {
+	moved := time.Now()
+	for pause := rereads.First; last.Head.Rev < basis.Rev; pause = rereads.Next(pause) {
+		wait.Sleep(ctx, pause)
+		now, err := j.read(ctx)
+		switch {
+		case err != nil || now.Debt != last.Debt:
+			return err
+		case now.Head != last.Head:
+			last, moved = now.Debtor, time.Now()
+		case time.Since(moved) > feedPatience:
+			return errAheadOfIt
+		}
+	}
+	return nil
+}

@@ -1,0 +1,242 @@
+// Package entries sends the records that accounts owe to consumers, for the hosts that the node
+// reads. It keeps nothing that must last: debts are the sequencer's, so after a restart an entry begins again.
+// Its decisions are in package entry.
+package entries
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"driftwood.example/driftwood/internal/atproto/export"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/backoff"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+const (
+	// A job holds two files for as long as its entry takes.
+	nodeJobs, hostJobs = 256, 8
+	piecesInFlight     = 8
+	histories          = 1 << 16
+	debtorsPage        = 256
+	pollInterval       = 200 * time.Millisecond
+)
+
+// rests are the pauses between looks at a host's debtors, for as long as none is due.
+var rests = backoff.Doubling{First: pollInterval, Most: 3 * time.Second}
+
+// Line is the node's way to the log. It is safe for concurrent use.
+type Line interface {
+	Progress(model.HostID) (model.StreamProgress, bool)
+	HasSpareRoom(model.HostID) bool
+	// SendPiece calls cut at most once, in step with the calls of Passing, and not after it has returned.
+	SendPiece(ctx context.Context, id model.HostID, cut func() (*model.Piece, model.Payload)) (model.Debtor, error)
+}
+
+// Fetch gets an account's verified records from its host, within the limits on that.
+type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*export.List, error)
+
+// Config describes a Sender.
+type Config struct {
+	Self    model.NodeID
+	Control *control.Client
+	// Memory bounds the commits that are held for all copies.
+	Memory  int64
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+// Sender is safe for concurrent use.
+type Sender struct {
+	Config
+	line      Line
+	fetch     Fetch
+	copies    copies
+	pacer     pacer
+	slots     *semaphore.Weighted
+	histories *lru.Cache[hosted, history]
+	tasks     sync.WaitGroup
+	attempts  *prometheus.CounterVec
+	rows      prometheus.Counter
+
+	mu         sync.Mutex
+	hosts      map[model.HostID]*host
+	jobs       map[string]*job
+	offers     map[string]*offer
+	redactions uint64 // as last heard
+}
+
+// hosted is an account at one host.
+type hosted struct {
+	host model.HostID
+	did  string
+}
+
+// host is one that has debtors.
+type host struct {
+	id    model.HostID
+	ctx   context.Context
+	end   context.CancelFunc
+	slots *semaphore.Weighted
+}
+
+// New returns a Sender that is to be run.
+func New(config Config) *Sender {
+	factory := promauto.With(config.Metrics)
+	s := &Sender{
+		Config: config, copies: copies{limit: config.Memory, byDID: map[string][]*watched{}}, slots: semaphore.NewWeighted(nodeJobs),
+		pacer: pacer{turn: semaphore.NewWeighted(1), inFlight: semaphore.NewWeighted(piecesInFlight)},
+		hosts: map[model.HostID]*host{}, jobs: map[string]*job{}, offers: map[string]*offer{},
+		attempts: factory.NewCounterVec(prometheus.CounterOpts{Name: "driftwood_entries_total", Help: "Attempts to send an account's records after a sync, by outcome."}, []string{"outcome"}),
+		rows:     factory.NewCounter(prometheus.CounterOpts{Name: "driftwood_entry_records_total", Help: "Records that were stored to follow a sync."}),
+	}
+	s.histories, _ = lru.New[hosted, history](histories) // fails only for a size below 1
+	return s
+}
+
+// Run works until ctx ends, and returns nil once all work has stopped.
+func (s *Sender) Run(ctx context.Context, line Line, fetch Fetch) error {
+	s.line, s.fetch = line, fetch
+	for wait.Sleep(ctx, pollInterval) {
+		if s.Control.View().Reached(model.Version6) {
+			s.poll(ctx)
+		}
+	}
+	s.tasks.Wait()
+	s.dropOffers(func(*offer) bool { return true })
+	return nil
+}
+
+// poll compares the work that is under way with what is owed.
+func (s *Sender) poll(ctx context.Context) {
+	s.dropOffers(func(o *offer) bool { return time.Since(o.made) > offerLife })
+	s.mu.Lock()
+	jobs := slices.Collect(maps.Values(s.jobs))
+	s.mu.Unlock()
+	request := &control.DebtsRequest{Node: s.Self}
+	for _, j := range jobs {
+		request.DIDs = append(request.DIDs, j.did)
+	}
+	reply, err := control.CallOrGiveUp(ctx, s.Control, control.Debts, request)
+	if err != nil {
+		s.Log.Debug("cannot ask whose records are owed", "error", err)
+		return
+	}
+	s.dropOffers(func(o *offer) bool { return o.redactions < reply.Redactions })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.redactions = reply.Redactions
+	for i, j := range jobs {
+		if debtor := &reply.Debtors[i]; debtor.Owed() {
+			j.cleared = reply.Redactions
+		} else {
+			j.end()
+		}
+	}
+	gone := maps.Clone(s.hosts)
+	for _, id := range reply.Hosts {
+		if delete(gone, id); s.hosts[id] == nil {
+			h := &host{id: id, slots: semaphore.NewWeighted(hostJobs)}
+			h.ctx, h.end = context.WithCancel(ctx)
+			s.hosts[id] = h
+			s.tasks.Go(func() { s.serve(h) })
+		}
+	}
+	for id, h := range gone {
+		h.end()
+		delete(s.hosts, id)
+	}
+}
+
+// Cleared is how many redactions cover nothing that the sender holds, or has yet to store.
+func (s *Sender) Cleared() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	cleared := uint64(math.MaxUint64)
+	for _, j := range s.jobs {
+		cleared = min(cleared, j.cleared)
+	}
+	for _, o := range s.offers {
+		cleared = min(cleared, o.redactions)
+	}
+	return cleared
+}
+
+// serve goes round a host's debtors. A copy needs the host's stream, so while that is down it asks nobody anything.
+func (s *Sender) serve(h *host) {
+	for rest := time.Duration(0); wait.Sleep(h.ctx, rest); rest = rests.Next(rest) {
+		if progress, _ := s.line.Progress(h.id); progress.Connected && s.startJobs(h) {
+			rest = 0
+		}
+	}
+}
+
+// startJobs reports whether any account was due.
+func (s *Sender) startJobs(h *host) (started bool) {
+	for after := ""; ; {
+		page, err := control.Call(h.ctx, s.Control, control.Debtors, &control.AccountsOfHost{Host: h.id, After: after, Limit: debtorsPage})
+		if err != nil {
+			return started
+		}
+		for i := range *page {
+			debtor := &(*page)[i]
+			after = debtor.DID
+			if s.due(h, debtor) {
+				started = s.start(h, debtor.DID) || started
+			}
+		}
+		if len(*page) < debtorsPage || !wait.Sleep(h.ctx, pollInterval) {
+			return started
+		}
+	}
+}
+
+// due leaves an account that is being resynced to that download.
+func (s *Sender) due(h *host, debtor *control.Debtor) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	past, _ := s.histories.Peek(hosted{h.id, debtor.DID})
+	return s.jobs[debtor.DID] == nil && (s.offers[debtor.DID] != nil || !s.copies.has(debtor.DID) && past.due(debtor.Cause, time.Now()))
+}
+
+// start waits for room among the host's jobs, and then among the node's.
+func (s *Sender) start(h *host, did string) bool {
+	if h.slots.Acquire(h.ctx, 1) != nil {
+		return false
+	}
+	if s.slots.Acquire(h.ctx, 1) != nil {
+		h.slots.Release(1)
+		return false
+	}
+	ctx, end := context.WithCancel(h.ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := &job{Sender: s, hosted: hosted{h.id, did}, end: end, cleared: s.redactions}
+	alone := s.jobs[did] == nil // its last host's may not have ended
+	if alone {
+		s.jobs[did] = j
+	}
+	s.tasks.Go(func() {
+		defer h.slots.Release(1)
+		defer s.slots.Release(1)
+		defer end()
+		if alone {
+			j.run(ctx)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.jobs, did)
+		}
+	})
+	return alone
+}

@@ -1,0 +1,136 @@
+// Package debts is the part of the sequencer's state that knows whose records consumers are owed, and
+// gives seqs to the pieces that pay them. It only observes what consumers are told. Its rules are in package entry.
+package debts
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/codec"
+	"driftwood.example/driftwood/internal/cluster/entry"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+// reviewsPerTick keeps the return of a large host's accounts from holding up live events.
+const reviewsPerTick = 1024
+
+// Machine holds the debts. Its caller holds the ledger's lock.
+type Machine struct {
+	*ledger.Ledger
+	hosts    *hosts.Machine
+	storage  *storage.Machine
+	standing func(did string) model.Standing
+	counts   map[model.HostID]int
+}
+
+// row is a debt, and its places in the two indexes.
+type row struct {
+	entry.Debt
+	Home   model.HostID
+	Review time.Duration
+}
+
+// New returns a machine that is to be loaded.
+func New(l *ledger.Ledger, h *hosts.Machine, s *storage.Machine, standing func(did string) model.Standing) (*Machine, Queries) {
+	m := &Machine{Ledger: l, hosts: h, storage: s, standing: standing}
+	return m, Queries{m}
+}
+
+// Load counts each host's debts.
+func (m *Machine) Load() error {
+	m.counts = map[model.HostID]int{}
+	return m.DB.Scan(ledger.Debtors.Key(), nil, func(key, _ []byte) (bool, error) {
+		host, _ := ledger.CutHost(key)
+		m.counts[host]++
+		return true, nil
+	})
+}
+
+// Hear takes an event that has just got the newest seq.
+func (m *Machine) Hear(t *model.Told) {
+	m.change(t.DID, t.After.Home, func(r *row) { r.Hear(t, m.Totals.Head, m.Totals.Now) })
+}
+
+// Judge gives a seq to a batch's piece, if it is due. A repeated batch only asks how the account stands.
+func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
+	standing := m.standing(b.Piece.DID)
+	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
+		if !repeated && r.Take(b.Piece, standing.Head, m.Totals.Now) {
+			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
+		}
+	})
+	return &model.Debtor{Debt: debt, Head: standing.Head}
+}
+
+// Review tells consumers of the debts that stand still.
+func (m *Machine) Review() {
+	if len(m.counts) == 0 {
+		return
+	}
+	var due []string
+	now := ledger.Number(uint64(m.Totals.Now))
+	m.Check(m.Write.Scan(ledger.DebtReviews.Key(), nil, func(key, _ []byte) (bool, error) {
+		isDue := bytes.Compare(key[:len(now)], now) <= 0
+		if isDue {
+			due = append(due, string(key[len(now):]))
+		}
+		return isDue && len(due) < reviewsPerTick, nil
+	}))
+	for _, did := range due {
+		m.change(did, m.standing(did).Home, func(r *row) {
+			if r.Debt.Review(m.Totals.Now) {
+				m.storage.SequenceOwn(model.Payload(nil).AppendPiece(&event.Piece{Part: event.Owing, DID: did}))
+			}
+			r.Review = r.NextReview(m.Totals.Now)
+		})
+	}
+}
+
+// change applies a rule to an account's debt, and files that under the account's present home.
+func (m *Machine) change(did string, home model.HostID, rule func(*row)) model.Debt {
+	var old row
+	m.Check(m.Write.Get(ledger.Debts.ByName(did), ledger.Into(&old)))
+	r := old
+	switch rule(&r); {
+	case !r.Owed():
+		r = row{}
+	case !old.Owed() || old.Noticed && !r.Noticed:
+		r.Home, r.Review = home, r.NextReview(m.Totals.Now)
+	default:
+		r.Home = home
+	}
+	if r != old {
+		m.store(did, &old, &r)
+	}
+	return r.Debt.Debt
+}
+
+func (m *Machine) store(did string, old, r *row) {
+	refiled := old.Owed() != r.Owed() || old.Home != r.Home || old.Review != r.Review
+	if old.Owed() && refiled {
+		m.Write.Visible.Delete(ledger.Debtors.ByHost(old.Home, did))
+		m.Write.Visible.Delete(reviewKey(old.Review, did))
+		if m.counts[old.Home]--; m.counts[old.Home] == 0 {
+			delete(m.counts, old.Home)
+		}
+	}
+	if !r.Owed() {
+		m.Write.Visible.Delete(ledger.Debts.ByName(did))
+		return
+	}
+	if refiled {
+		m.Write.Visible.Set(ledger.Debtors.ByHost(r.Home, did), nil)
+		m.Write.Visible.Set(reviewKey(r.Review, did), nil)
+		m.counts[r.Home]++
+	}
+	m.Write.Visible.Set(ledger.Debts.ByName(did), codec.Marshal(r))
+}
+
+func reviewKey(at time.Duration, did string) []byte {
+	return append(binary.BigEndian.AppendUint64(ledger.DebtReviews.Key(), uint64(at)), did...)
+}

@@ -1,0 +1,57 @@
+package debts
+
+import (
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// Queries read a machine. They are safe for concurrent use.
+type Queries struct{ m *Machine }
+
+// Indebted returns those of a node's hosts that have accounts whose records are owed.
+func (q Queries) Indebted(node model.NodeID) (ids []model.HostID) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for id := range q.m.counts {
+		if h := q.m.hosts.ByID(id); h != nil && h.Node == node {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// DebtCount is how many accounts' records are owed.
+func (q Queries) DebtCount() (total int) {
+	q.m.Mu.RLock()
+	defer q.m.Mu.RUnlock()
+	for _, count := range q.m.counts {
+		total += count
+	}
+	return total
+}
+
+// Debtors pages through a host's accounts whose records are owed, by DID.
+func (q Queries) Debtors(r *control.AccountsOfHost) (dids []string, err error) {
+	if err := q.m.Flush(); err != nil {
+		return nil, err
+	}
+	err = q.m.DB.Scan(ledger.Debtors.ByHost(r.Host, ""), append([]byte(r.After), 0), func(did, _ []byte) (bool, error) {
+		dids = append(dids, string(did))
+		return len(dids) < control.PageLimit(r.Limit), nil
+	})
+	return dids, err
+}
+
+// Debts returns accounts' debts in the order asked.
+func (q Queries) Debts(dids []string) ([]model.Debt, error) {
+	debts := make([]model.Debt, len(dids))
+	if len(dids) == 0 {
+		return debts, nil
+	}
+	err := q.m.Flush()
+	for i := 0; i < len(dids) && err == nil; i++ {
+		err = q.m.DB.Get(ledger.Debts.ByName(dids[i]), ledger.Into(&debts[i]))
+	}
+	return debts, err
+}
