@@ -33,7 +33,7 @@ type Batch struct {
 	// Ops counts the ops of each claim's event. It is empty in Version1.
 	Ops []byte `cbor:",omitempty"`
 	// Piece is set, from Version6 on, if the payload is one piece of a repository entry. There are then no claims.
-	Piece *Piece `cbor:",omitempty"`
+	Piece Piece `cbor:",omitzero"`
 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.

@@ -29,6 +29,9 @@ type Piece struct {
 	Last  bool  `cbor:",omitempty"`
 }
 
+// HasPiece reports whether the batch is one.
+func (b *Batch) HasPiece() bool { return b.Piece.Entry != 0 }
+
 // Debt says how far consumers have been sent the records that an account owes them.
 type Debt struct {
 	// Cause is the seq of the last event that called for them.

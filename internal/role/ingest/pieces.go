@@ -28,7 +28,9 @@ func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*m
 	if h == nil {
 		return model.Debtor{}, errNotRead
 	}
+	wasCut := make(chan struct{})
 	charged := func() (*model.Piece, model.Payload) {
+		defer close(wasCut)
 		claim, payload := cut()
 		h.locked(func(*flow.Queue) { h.lane.Store(len(payload)) })
 		return claim, payload
@@ -36,6 +38,7 @@ func (in *Ingest) SendPiece(ctx context.Context, id model.HostID, cut func() (*m
 	p := &piece{charged, make(chan model.Debtor, 1)}
 	select {
 	case h.pipeline.loop.pieces <- p:
+		<-wasCut
 	case <-h.pipeline.loop.ended:
 		return model.Debtor{}, errNotRead
 	case <-ctx.Done():
@@ -64,9 +67,8 @@ func (s *submitter) next(ctx context.Context) (*submission, error) {
 		case batch := <-s.loop.batches:
 			return s.pack(batch), nil
 		case p := <-s.loop.pieces:
-			sub := &submission{batch: new(triage.Batch), message: model.Batch{Node: s.config.Self}, judged: p.judged}
-			if sub.message.Piece, sub.payload = p.cut(); sub.message.Piece != nil {
-				return sub, nil
+			if claim, payload := p.cut(); claim != nil {
+				return &submission{batch: new(triage.Batch), payload: payload, message: model.Batch{Node: s.config.Self, Piece: *claim}, judged: p.judged}, nil
 			}
 			p.judged <- model.Debtor{}
 		case <-ctx.Done():

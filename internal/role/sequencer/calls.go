@@ -37,6 +37,7 @@ func (s *Service) handleCalls() {
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
 
+	s.handleDebtCalls()
 	s.handleTaskCalls()
 	serve(s, control.ReadOrder, (*leadership).readOrder)
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))

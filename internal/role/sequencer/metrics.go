@@ -24,6 +24,9 @@ func newMetrics(s *Service) *metrics {
 		}
 		return 1
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "driftwood_sequencer_records_owed", Help: "Accounts whose records are yet to follow a sync."}, func() float64 {
+		return float64(s.state.DebtCount())
+	})
 	return &metrics{
 		fenceWait: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "driftwood_fence_wait_seconds", Help: "How long batches waited for a round trip to the directory.",

@@ -53,7 +53,7 @@ func (o *leadership) submit(ctx context.Context, pipe *rpc.Pipe[model.Receipt, m
 		next, err := wait.Receive(ctx, arrivals)
 		if err == nil && len(next.batch.Claims) > 0 {
 			err = o.admit(ctx, &next)
-		} else if err == nil && next.batch.Piece != nil { // its basis has passed the fence
+		} else if err == nil && next.batch.HasPiece() { // its basis has passed the fence
 			err = cmp.Or(o.awaitRoom(ctx), o.awaitClock(ctx))
 		}
 		if err != nil {

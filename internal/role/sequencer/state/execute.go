@@ -23,6 +23,9 @@ func (m *Machine) execute(c *Command) (r Result) {
 		if r.Receipt.Number, r.Err = c.Batch.Number, err; isNext {
 			r.Receipt.Refused = m.accounts.Judge(c.Batch)
 		}
+		if c.Batch.HasPiece() && err == nil {
+			r.Receipt.Debtor = m.debts.Judge(c.Batch, !isNext)
+		}
 	case c.BeginSession != nil:
 		r.Session, r.Err = m.members.BeginSession(*c.BeginSession)
 	case c.OpenExtent != nil:
@@ -93,6 +96,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
 	if !undated {
 		m.accounts.PayOwed()
+		m.debts.Review()
 	}
 	m.members.ReviewRetention(t.Elapsed)
 	m.storage.Trim(t)

@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/debts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/members"
@@ -41,6 +42,7 @@ const (
 
 type (
 	accountQueries = accounts.Queries
+	debtQueries    = debts.Queries
 	hostQueries    = hosts.Queries
 	storageQueries = storage.Queries
 )
@@ -48,12 +50,14 @@ type (
 // Machine implements consensus.Machine. Its queries are safe for concurrent use.
 type Machine struct {
 	accountQueries
+	debtQueries
 	hostQueries
 	storageQueries
 	summary atomic.Pointer[Summary]
 
 	ledger     *ledger.Ledger
 	accounts   *accounts.Machine
+	debts      *debts.Machine
 	hosts      *hosts.Machine
 	members    *members.Machine
 	storage    *storage.Machine
@@ -80,6 +84,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.members = members.New(m.ledger, m.storage)
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
+	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, nil)
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())
 	}
@@ -110,7 +115,7 @@ func (m *Machine) load() error {
 	err := errors.Join(
 		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
 		l.DB.Get(ledger.PolicyRow.Key(), ledger.Into(&l.Policy)),
-		m.members.Load(), m.storage.Load(), m.hosts.Load(),
+		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.debts.Load(),
 	)
 	if err == nil {
 		m.publish()

@@ -60,7 +60,7 @@ func (m *Machine) Hear(t *model.Told) {
 func (m *Machine) Judge(b *model.Batch, repeated bool) *model.Debtor {
 	standing := m.standing(b.Piece.DID)
 	debt := m.change(b.Piece.DID, standing.Home, func(r *row) {
-		if !repeated && r.Take(b.Piece, standing.Head, m.Totals.Now) {
+		if !repeated && r.Take(&b.Piece, standing.Head, m.Totals.Now) {
 			m.storage.Sequence(storage.Spot{Location: b.Location, Width: max(b.Piece.Rows, 1)})
 		}
 	})

@@ -145,6 +145,9 @@ type Table byte
 const (
 	Accounts     Table = 'a' // DID: account
 	HostProgress Table = 'c' // host id: hostProgress
+	DebtReviews  Table = 'b' // log time, DID: nothing
+	Debts        Table = 'd' // DID: the records that it owes to consumers
+	Debtors      Table = 'k' // host id, DID: nothing
 	Extents      Table = 'e' // extent id: Row
 	Changes      Table = 'f' // period, DID: model.Identity
 	TotalsRow    Table = 'g' // totals
