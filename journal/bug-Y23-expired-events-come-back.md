@@ -1,4 +1,4 @@
-# Y23: a host that widens its replay window has its dropped backlog relayed (open)
+# Y23: a host that widens its replay window has its dropped backlog relayed
 
 **Found by** a model-run check of the fixes for hosts' streams.
 
@@ -12,3 +12,5 @@
 A fix might count the stream as new only if the event at the cursor was made after the expiry was seen. The same rule could judge a first frame at the cursor.
 
 **Tests,** expected to fail: `TestADroppedBacklogStaysDroppedWhenItsHostWidensItsWindow` (ingest) and `TestAResetIsSeenAtAQuietHostThatReplaysFromTheCursor` (ingest/stream).
+
+**Fixed** since, as [a position is a seq](positions-are-seqs.md#an-expired-cursor).

@@ -72,6 +72,7 @@ func TestReferenceRelaysChanges(t *testing.T) {
 	r := newRig(t)
 	var got control.Moderation
 	lead(r, control.Moderate, func(m control.Moderation) (none control.None, _ error) { got = m; return none, nil })
+	lead(r, control.GetHost, func(string) (control.HostInfo, error) { return control.HostInfo{Host: model.Host{Banned: true}}, nil })
 	const host = "pds.example.com"
 	for _, c := range []struct {
 		path, body string

@@ -19,7 +19,7 @@ type hostCommands struct {
 	Add         someHosts        `cmd:"" route:"/admin/pds/requestCrawl" field:"hostname" done:"crawling" help:"Read new hosts from their oldest event, or redial known ones."`
 	Import      hostsImport      `cmd:"" help:"Add the hosts in a file, or another relay's hosts and settings."`
 	Ban         someHosts        `cmd:"" route:"/admin/pds/block?host=" done:"banned" help:"Stop reading hosts."`
-	Unban       hostsUnban       `cmd:"" route:"/admin/pds/unblock?host=" done:"unbanned" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
+	Unban       someHosts        `cmd:"" route:"/admin/pds/unblock?host=" done:"unbanned" caveat:"" help:"Read banned hosts again, from where they stopped. Accounts that are taken down stay so."`
 	Redact      hostsRedact      `cmd:"" help:"Ban a host, take its accounts down, and erase their events from the window."`
 	Remove      someHosts        `cmd:"" route:"/admin/hosts/remove?host=" done:"removed" help:"Stop reading and listing hosts, until they are added again."`
 	Limit       hostsLimit       `cmd:"" help:"Limit the rate or the accounts of a host, of each host under a domain, or by default."`
@@ -27,7 +27,7 @@ type hostCommands struct {
 	Top         hostsTop         `cmd:"" help:"Show the hosts that lead in new accounts, events and bytes."`
 	Takedown    hostsTakedown    `cmd:"" route:"/admin/hosts/takedown" done:"took down" help:"Ban a host, drop its backlog, and take all its accounts down."`
 	Restore     hostAndAccounts  `cmd:"" route:"/admin/hosts/restore" done:"restored" help:"Restore the accounts that went down with a host, and lift its ban."`
-	DropBacklog hostsDropBacklog `cmd:"" route:"/admin/hosts/drop-backlog?host=" done:"dropped the backlog of" help:"Read a host from its newest event."`
+	DropBacklog hostsDropBacklog `cmd:"" help:"Find a host's newest seq, and read it from there."`
 }
 
 type hostsList struct {
@@ -60,17 +60,4 @@ type someHosts struct {
 
 func (c *someHosts) Run(ctx context.Context, app *kong.Context) error {
 	return c.changeEach(ctx, app, c.Hosts...)
-}
-
-type hostsUnban struct{ someHosts }
-
-func (c *hostsUnban) Run(ctx context.Context, app *kong.Context) error {
-	err := c.someHosts.Run(ctx, app)
-	for _, host := range c.Hosts {
-		var now wire.Host
-		if err == nil && c.get(ctx, "/xrpc/com.atproto.sync.getHostStatus", url.Values{"hostname": {host}}, &now) == nil && now.Status == string(control.HostBanned) {
-			c.warn("%s is still under a banned domain: see `driftwood domains list`", host)
-		}
-	}
-	return err
 }

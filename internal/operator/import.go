@@ -105,7 +105,7 @@ func (s importSummary) rows(withSettings bool) [][]string {
 		return rows
 	}
 	return append(rows,
-		row(fmt.Sprintf("%s of them resume at the old relay's cursor, and the rest at their newest event", count(s.Cursors))),
+		row(fmt.Sprintf("%s of them resume at the old relay's cursor, and the rest at their next event, or if they are quiet at their oldest", count(s.Cursors))),
 		row(fmt.Sprintf("%s have a limit of accounts or of events a second; limits by the hour and the day are not kept", count(s.Limits))),
 		row(fmt.Sprintf("%s domains to ban, and %s accounts to take down", count(s.BannedDomains), count(s.Takedowns))))
 }

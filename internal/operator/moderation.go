@@ -40,6 +40,9 @@ func (c *connection) changeEach(ctx context.Context, app *kong.Context, subjects
 		if tags.Has("caveat") && answer.Caveat != "" {
 			c.warn("%s", answer.Caveat)
 		}
+		if answer.DroppedThrough != nil {
+			c.warn("%s was taken down, so its backlog is dropped through seq %d", subject, *answer.DroppedThrough)
+		}
 		if err := c.done(tags.Get("done"), subject); err != nil {
 			return err
 		}

@@ -82,7 +82,7 @@ func TestOperatingAClusterFromAnyNode(t *testing.T) {
 	require.Equal(t, []any{1, bob.host.Name, 2.5}, []any{len(banned), banned[0].Hostname, banned[0].RateLimit})
 	bob.post(t)
 	n.Do(t, "domains", "ban", bob.host.Name)
-	require.Contains(t, n.Do(t, "hosts", "unban", bob.host.Name), "still under a banned domain")
+	require.Contains(t, n.Do(t, "hosts", "unban", bob.host.Name), "stays banned, since the domain")
 	require.Contains(t, other.Do(t, "explain", bob.DID), "domains unban")
 	n.Do(t, "domains", "unban", bob.host.Name)
 	feed.AwaitHead(t, bob.DID, bob.Head.Commit.String())

@@ -1,8 +1,11 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/url"
+	"strconv"
 
 	"github.com/alecthomas/kong"
 
@@ -18,10 +21,12 @@ type oneHost struct {
 func (c *connection) changeAccounts(ctx context.Context, path, outcome string, change wire.AccountsChange) (total wire.AccountsChanged, err error) {
 	for more := true; more; more = change.Cursor != "" {
 		var page wire.AccountsChanged
-		if err := c.post(ctx, path, change, &page); err != nil {
+		if err := c.post(ctx, path, change, &page); err != nil && change.Cursor == "" && isNamed(err, wire.NoEndFound) {
+			return total, err
+		} else if err != nil {
 			return total, fmt.Errorf("stopped after %s accounts, and can safely be run again: %w", count(total.Accounts), err)
 		}
-		page.Accounts += total.Accounts
+		page.Accounts, page.DroppedThrough = page.Accounts+total.Accounts, cmp.Or(total.DroppedThrough, page.DroppedThrough)
 		total, change.Cursor = page, page.Cursor
 		c.meter.update("%s %s accounts", outcome, count(total.Accounts))
 	}
@@ -36,7 +41,10 @@ func (c *hostAndAccounts) Run(ctx context.Context, app *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.show(total, row(fmt.Sprintf("%s %s and %s of its accounts", outcome, c.Host, count(total.Accounts))))
+	if total.Caveat != "" {
+		c.warn("%s", total.Caveat)
+	}
+	return c.show(total, row(fmt.Sprintf("%s %s and %s of its accounts%s", outcome, c.Host, count(total.Accounts), alsoDropped(total.DroppedThrough))))
 }
 
 type hostsTakedown struct {
@@ -45,11 +53,12 @@ type hostsTakedown struct {
 }
 
 func (*hostsTakedown) Help() string {
-	return "The host is banned, its backlog is dropped, and every account on it is announced as taken down."
+	return "The host is banned, and every account on it is announced as taken down. What it sends until the ban is lifted is dropped."
 }
 
 type hostsDropBacklog struct {
 	oneHost
+	Through *int64 `env:"-" placeholder:"SEQ" help:"Drop up to this seq of the host's, if it does not tell its newest."`
 	confirmation
 }
 
@@ -57,6 +66,25 @@ func (*hostsDropBacklog) Help() string {
 	return "The host's unread events are never relayed. Accounts that wrote them are resynced, unless they are held or taken down."
 }
 
-func (c *hostsDropBacklog) Run(ctx context.Context, app *kong.Context) error {
-	return c.changeEach(ctx, app, c.Host)
+func (c *hostsDropBacklog) Run(ctx context.Context) error {
+	query := url.Values{"host": {c.Host}}
+	if c.Through != nil {
+		query.Set("through", strconv.FormatInt(*c.Through, 10))
+	}
+	var answer wire.Done
+	if err := c.post(ctx, "/admin/hosts/drop-backlog?"+query.Encode(), nil, &answer); err != nil {
+		return err
+	}
+	if answer.DroppedThrough == nil { // a node that is not upgraded yet
+		return c.done("dropped the backlog of", c.Host)
+	}
+	through := *answer.DroppedThrough
+	return c.show(map[string]any{"done": "dropped the backlog of", "subject": c.Host, "through": through}, row(fmt.Sprintf("dropped the backlog of %s through seq %d", c.Host, through)))
+}
+
+func alsoDropped(through *int64) string {
+	if through == nil {
+		return ""
+	}
+	return fmt.Sprintf(", and dropped its backlog through seq %d", *through)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/internal/sim/network/socket"
 )
 
@@ -116,10 +117,15 @@ func (h *Host) subscribe(w http.ResponseWriter, r *http.Request) {
 		defer h.mu.Unlock()
 		delete(h.streams, wake)
 	}()
+	var future bool
 	if given, err := strconv.ParseInt(r.FormValue("cursor"), 10, 64); err == nil {
-		cursor = given
+		cursor, future = given, given > cursor
 	}
 	socket.Stream{Wake: wake, Deaf: h.Deaf.Load(), Fill: func(batch *socket.Batch) socket.Step {
+		if future {
+			batch.Add(ws.OpBinary, frame.Error("FutureCursor"))
+			return socket.End
+		}
 		for _, e := range h.Sent() {
 			if e.Seq > cursor {
 				batch.Add(ws.OpBinary, e.Frame)

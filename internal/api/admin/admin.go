@@ -80,7 +80,7 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
 		"GET /admin/hosts/limits":          listLimits,
 		"POST /admin/hosts/takedown":       a.takeDownHost(false),
 		"POST /admin/hosts/restore":        a.takeDownHost(true),
-		"POST /admin/hosts/drop-backlog":   a.moderate(onHost(control.DropBacklog), false),
+		"POST /admin/hosts/drop-backlog":   a.dropBacklog,
 		"GET /admin/repo/redactions":       redactions,
 		"POST /admin/consumers/disconnect": a.disconnect,
 		"POST /admin/consumers/ban":        a.moderate(readConsumerBan, false),

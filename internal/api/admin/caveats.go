@@ -9,6 +9,14 @@ import (
 	"driftwood.example/driftwood/internal/outside/hostname"
 )
 
+// caveat does not fail the call: the change is made, whether or not this can be found out.
+func caveat(c *web.Call, reversed control.Moderation) (text string) {
+	if c.OK() {
+		_ = c.Attempt(func(c *web.Call) { text = stillInForce(c, reversed) })
+	}
+	return text
+}
+
 // stillInForce says what goes on keeping a subject out, once a decision about it has been reversed.
 func stillInForce(c *web.Call, reversed control.Moderation) string {
 	switch reversed.Action {

@@ -15,11 +15,14 @@ func (a *api) moderate(read func(*web.Call) control.Moderation, undo bool) func(
 	return func(c *web.Call) any {
 		decision := read(c)
 		decision.Undo = decision.Undo || undo
+		answer := done
+		if decision.Action == control.BanHost && decision.Undo {
+			answer.DroppedThrough = placeBeforeUnban(c, decision.Subject)
+		}
 		web.Ask(c, control.Moderate, decision)
 		a.record(c, decision.Subject)
-		answer := done
-		if undo && c.OK() { // the change is made, whether or not this can be found out
-			_ = c.Attempt(func(c *web.Call) { answer.Caveat = stillInForce(c, decision) })
+		if undo {
+			answer.Caveat = caveat(c, decision)
 		}
 		return answer
 	}
@@ -47,11 +50,18 @@ func (a *api) takeDownHost(undo bool) func(*web.Call) any {
 	return func(c *web.Call) any {
 		body := web.Body[wire.AccountsChange](c)
 		host := c.Hostname(body.Host)
+		var answer wire.AccountsChanged
+		if undo && body.Cursor == "" {
+			answer.DroppedThrough = placeBeforeUnban(c, host)
+		}
 		page := web.Ask(c, control.TakeDownHost, control.HostTakedown{Host: host, After: body.Cursor, Undo: undo})
 		if body.Cursor == "" {
 			a.record(c, host)
 		}
-		return wire.AccountsChanged{Accounts: page.Accounts, Cursor: page.Next}
+		if answer.Accounts, answer.Cursor = page.Accounts, page.Next; undo && page.Next == "" {
+			answer.Caveat = caveat(c, control.Moderation{Action: control.BanHost, Subject: host})
+		}
+		return answer
 	}
 }
 

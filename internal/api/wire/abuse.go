@@ -37,6 +37,9 @@ type AccountsChanged struct {
 	Redaction uint64 `json:"redaction"`
 	Accounts  int    `json:"accounts"`
 	Cursor    string `json:"cursor,omitempty"`
+	// As in Done. The first page of a restore may have DroppedThrough, and the last a Caveat.
+	DroppedThrough *int64 `json:"droppedThrough,omitempty"`
+	Caveat         string `json:"caveat,omitempty"`
 }
 
 // ConsumerChange names consumers by an address or a range. Node and ID narrow a disconnection to one.

@@ -12,6 +12,8 @@ const (
 	// Unavailable means that the cluster has no leader. The request may be repeated.
 	Unavailable     = "Unavailable"
 	Unauthenticated = "AuthenticationRequired"
+	// NoEndFound means that a host did not show where its backlog ends, so nothing was changed.
+	NoEndFound = "NoEndFound"
 )
 
 // Error is the body of every answer that is not a success.
@@ -28,6 +30,8 @@ type Done struct {
 	Success string `json:"success"`
 	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted.
 	Caveat string `json:"caveat,omitempty"`
+	// DroppedThrough is the host's seq up to which a backlog was dropped, if one was.
+	DroppedThrough *int64 `json:"droppedThrough,omitempty"`
 }
 
 // List describes each item. It is never nil, so that JSON has a list even if there are none.

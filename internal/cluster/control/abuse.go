@@ -7,8 +7,19 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
 
-// TakeDownHost bans a host, drops its backlog, and takes a page of its accounts down.
+// TakeDownHost bans a host, takes its cursor away, and takes a page of its accounts down.
 var TakeDownHost = rpc.Method[HostTakedown, TakenDown]{Name: "sequencer.TakeDownHost"}
+
+// DropThrough passes over a host's events up to a seq. It needs Version6.
+var DropThrough = rpc.Method[Drop, None]{Name: "sequencer.DropThrough"}
+
+// Drop names the last event of a backlog. From is the host's position when the search for that began.
+type Drop struct {
+	Host    string
+	From    model.StreamPosition
+	Through int64
+	Digest  uint64
+}
 
 // HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.
 type HostTakedown struct {

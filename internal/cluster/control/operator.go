@@ -140,6 +140,7 @@ const (
 	RemoveHost
 	// LimitDomain sets the default if its Subject is empty.
 	LimitDomain
+	// DropBacklog takes a host's cursor away. DropThrough gives it a new one.
 	DropBacklog
 	// BanConsumer takes a range of addresses, such as 192.0.2.0/24.
 	BanConsumer

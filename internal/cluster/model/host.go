@@ -10,7 +10,7 @@ import (
 // HostID numbers hosts from 1, in the order in which they became known.
 type HostID uint32
 
-// Live, as a cursor, means the host's newest event rather than its oldest (0).
+// Live is no cursor: a connection with it begins at the host's next event, and a position with it has no seq yet.
 const Live = -1
 
 // StreamPosition is how far a host's stream has been dealt with.
@@ -20,7 +20,7 @@ type StreamPosition struct {
 	// compare only within an epoch.
 	Epoch  uint32
 	Cursor int64  // every event up to this host seq is settled
-	Digest uint64 // identifies the event at Cursor; 0 if unknown. For Live, see Start
+	Digest uint64 // identifies the event at Cursor; 0 if unknown
 }
 
 // Covers reports whether other is in the same epoch, and no further.
@@ -49,6 +49,8 @@ type Host struct {
 	// Crawls counts requests to crawl the host. A new one ends a wait to redial.
 	Crawls uint32
 	Banned bool // by name, or by a ban on its domain
+	// AddedByBan is set if the host was unknown when it was banned. It is forgotten when that is lifted.
+	AddedByBan bool `cbor:",omitempty"`
 	// Limits are those in force, and OwnLimits those that were set for this very host.
 	Limits    Limits
 	OwnLimits Limits `cbor:",omitzero"`

@@ -33,32 +33,14 @@ type StreamPace struct {
 	Lag time.Duration
 }
 
-// droppedBit, in the Digest of a Live position, marks a backlog that was dropped. The other bits are its Start.
+// droppedBit marks a dropped backlog in the Digest of a Live position that was dialled before Version6.
 const droppedBit = 1 << 63
 
-// Start is zero, except for a position that is Live and has been dialled. No event has come since then,
-// so the moment stands in for one, until a survey finds it.
-func (p StreamPosition) Start() time.Time {
-	if p.Cursor != Live || p.Digest == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(int64(p.Digest &^ droppedBit))
+// Dropped reports a host that has no cursor, and whose old events are not to be read: one that was taken down, or that
+// refuses cursor 0, or whose backlog was dropped before Version6. Any other Live position is that of an import.
+func (p StreamPosition) Dropped() bool {
+	return p.Cursor == Live && (p.Digest&droppedBit != 0 || p.Digest == 0 && p.Epoch > 0)
 }
-
-// StartingAt gives a Live position its Start.
-func (p StreamPosition) StartingAt(moment time.Time) StreamPosition {
-	p.Digest = uint64(moment.UnixMilli())
-	return p
-}
-
-// DroppedAt is StartingAt where no earlier event may be relayed.
-func (p StreamPosition) DroppedAt(moment time.Time) StreamPosition {
-	p.Digest = uint64(moment.UnixMilli()) | droppedBit
-	return p
-}
-
-// Dropped reports a position that DroppedAt has made.
-func (p StreamPosition) Dropped() bool { return p.Cursor == Live && p.Digest&droppedBit != 0 }
 
 // IsCounter reports a rev from before the protocol, which says nothing of when it was made.
 func IsCounter(rev tid.TID) bool { return rev != 0 && rev.Time().Year() < 2020 }

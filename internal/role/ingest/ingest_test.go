@@ -216,10 +216,10 @@ func TestAQuietHostWhoseLastEventHasExpiredCostsOneMoreDialAndIsNotTakenForDead(
 	p.expired = 3
 	p.mu.Unlock()
 	p.assign()
-	c.await("the relay notes it", func() bool { return c.hosts[0].Position.Digest == stream.ExpiredDigest && len(p.dials()) == 3 })
-	p.assign()
-	c.await("the next reader dials", func() bool { return len(p.dials()) == 4 })
-	require.Equal(t, []int{0, 2, 3, 3}, p.dials())
+	c.await("a second connection asks what follows the cursor", func() bool { return len(p.dials()) == 3 })
+	require.Equal(t, []int{0, 2, 3}, p.dials())
+	p.post(p.account("bob"), 1)
+	p.awaitCursor(0, 4)
 }
 
 func TestLimitDelaysAndDropsNothing(t *testing.T) {

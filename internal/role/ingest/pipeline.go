@@ -29,9 +29,8 @@ type pipeline struct {
 	holding *holding.Pool
 	paces   [stream.Standings]*pace
 	readers sync.WaitGroup
-
-	surveys    *semaphore.Weighted
-	surveyRate *rate.Limiter
+	// seconds bounds the connections that are opened beside a host's own.
+	seconds *semaphore.Weighted
 	// redactions is how many had been made at its first session, or nil before that.
 	redactions *uint64
 }
@@ -40,7 +39,7 @@ func newPipeline(in *Ingest) *pipeline {
 	moving, still := divideMemory(in.config.Memory)
 	return &pipeline{
 		Ingest: in, loop: newLoop(in, moving, still/2), holding: holding.NewPool(still), paces: newPaces(machine.Cores()),
-		surveys: semaphore.NewWeighted(nodeSurveys), surveyRate: rate.NewLimiter(surveyedPerSecond, surveyedPerSecond),
+		seconds: semaphore.NewWeighted(secondConnections),
 	}
 }
 

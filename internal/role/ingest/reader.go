@@ -30,14 +30,13 @@ type reader struct {
 	running, assigned, reading context.Context
 
 	// The present connection.
-	conn      *outbound.Stream
-	unwatch   func() bool
-	endSurvey context.CancelFunc
-	opened    time.Time
-	from      model.StreamPosition // when it opened
-	listened  time.Time            // since when it has waited for the next event, but for the time that fillers took
-	silence   time.Duration        // that wait, up to the last frame if that was a filler
-	idle      bool                 // none has begun
+	conn     *outbound.Stream
+	unwatch  func() bool
+	opened   time.Time
+	from     model.StreamPosition // when it opened
+	listened time.Time            // since when it has waited for the next event, but for the time that fillers took
+	silence  time.Duration        // that wait, up to the last frame if that was a filler
+	idle     bool                 // none has begun
 
 	// The frame being read.
 	frame    *[]byte
@@ -94,8 +93,11 @@ func (r *reader) run() {
 			}
 			attempt.Evicted, err = true, errEvicted
 		}
-		if errors.Is(err, errRedial) {
+		if errors.Is(err, errReplaced) || errors.Is(err, errRenumbered) {
 			r.backoff.Replaced()
+			continue
+		}
+		if attempt.Lasted > 0 && r.tracker.Ended(time.Now()) {
 			continue
 		}
 		attempt.RetryAfter = outbound.RetryAfter(err)
@@ -111,6 +113,7 @@ func (r *reader) run() {
 
 // startAgain gives back all that the host holds. After an eviction it begins at the first event that was dropped.
 func (r *reader) startAgain() bool {
+	r.status.dropSuccessor()
 	r.releaseSlot()
 	r.locked(func(*flow.Queue) { r.lane.Clear() })
 	l, dropped := r.pipeline.loop, make(chan struct{})
@@ -151,7 +154,6 @@ func (r *reader) sleep(pause time.Duration) {
 
 // connect also tells the loop of an epoch that begins with the connection.
 func (r *reader) connect(ctx context.Context) error {
-	r.tracker.Surveyed(r.status.takeSurveyed())
 	conn, err := r.dial(ctx)
 	if err != nil {
 		return err
@@ -160,12 +162,9 @@ func (r *reader) connect(ctx context.Context) error {
 	r.conn, r.opened, r.silence = conn, now, 0
 	r.unwatch = context.AfterFunc(ctx, func() { conn.Close() })
 	r.pipeline.metrics.connected.Inc()
-	r.status.connect(conn, r.tracker.Echoes(), now, r.pipeline.config.Control.Now())
 	r.tracker.Opened(now.Sub(r.added), now)
-	if r.tracker.FromNow() {
-		r.beginSurvey(ctx)
-	}
 	position := r.tracker.Position()
+	r.status.connect(conn, r.tracker.Echoes(), r.tracker.Plan(), now, r.pipeline.config.Control.Now())
 	if r.from = position; position == r.passed {
 		return nil
 	}
@@ -179,11 +178,13 @@ func (r *reader) hangUp(err error) (stream.Attempt, error) {
 		return stream.Attempt{}, err
 	}
 	r.unwatch()
-	r.stopSurvey()
 	r.conn.Close()
 	r.conn, r.unwatch = nil, nil // either would keep a half-read frame in memory
 	r.pipeline.metrics.connected.Dec()
-	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed != r.from}, r.status.disconnect(err)
+	if err = r.status.disconnect(err); errors.Is(err, errRenumbered) {
+		r.tracker.Renumbered()
+	}
+	return stream.Attempt{Lasted: time.Since(r.opened), Advanced: r.passed != r.from}, err
 }
 
 // awaitTurn is ended by a request to crawl the host.
@@ -199,6 +200,13 @@ func (r *reader) awaitTurn(p *pace) {
 }
 
 func (r *reader) dial(ctx context.Context) (*outbound.Stream, error) {
+	if next := r.status.takeSuccessor(r.tracker.Position()); next != nil {
+		if r.tracker.Adopt(next.cursor); next.conn != nil {
+			return next.conn, nil
+		}
+		wait.Sleep(ctx, hangUpTime)
+		return r.pipeline.config.Outbound.Subscribe(ctx, r.name, next.cursor)
+	}
 	r.awaitTurn(r.pipeline.paces[r.backoff.Standing()])
 	// A socket is taken only now, since thousands may wait for their turn.
 	if err := r.takeSlot(ctx); err != nil {
@@ -284,12 +292,8 @@ func (r *reader) next(ctx context.Context) error {
 		err = r.unreadable(err)
 	} else {
 		waited := r.pipeline.gauges.awakeFor(r.arriving.Sub(r.listened), r.arriving)
-		r.tracker.Waited(waited)
 		err = r.accept(it, ev, err)
-		r.status.event(ev, r.tracker.Position(), waited, it.Read)
-		if !r.tracker.FromNow() {
-			r.stopSurvey()
-		}
+		r.status.event(ev, r.tracker.Position(), r.tracker.Plan(), waited, it.Read)
 	}
 	it.Position = r.tracker.Position()
 	sent := model.Traffic{Events: 1, Bytes: int64(len(frame))}
@@ -325,22 +329,12 @@ var errStreamChanged = errors.New("the host's stream does not continue from our 
 // accept puts an event into its item, if it needs a claim. Invalid is the parser's complaint.
 func (r *reader) accept(it *triage.Item, ev *event.Event, invalid error) error {
 	r.pipeline.metrics.events[ev.Kind].Inc()
-	if r.tracker.NeedsReplay(ev) && !r.replays(ev.Seq) {
-		r.tracker.NoReplay()
-	}
-	if r.tracker.MayBeReplaced(ev) && r.bringsBack(r.tracker.Position().Cursor) {
-		r.tracker.Replaced()
-		return errStreamChanged
-	}
 	switch action := r.tracker.Frame(ev, it.Read); {
 	case ev.Kind == event.Error:
 		return fmt.Errorf("the host sent the error %q: %q", ev.Name, ev.Message)
-	case action == stream.Redial && r.tracker.FromNow():
-		return errRedial
 	case action == stream.Redial:
 		return errStreamChanged
 	case action == stream.Skip || ev.Kind == event.Unknown:
-		it.Bygone = ev.Seq > 0 && r.tracker.Position().Cursor == model.Live
 	case ev.DID == "":
 		r.Refused("", triage.Label(invalid), triage.Describe(invalid))
 	default:

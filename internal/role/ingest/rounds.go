@@ -25,6 +25,7 @@ func (s *pipeline) makeRounds(ctx context.Context) error {
 				// The write may block. If it fails, no pong comes, and a later probe sees that.
 				s.readers.Go(func() { _ = conn.Ping(nil) })
 			}
+			h.tendSilence(ctx, now)
 			if report := h.nextReport(now); report != h.reported || report.Sent != (model.Traffic{}) || beatReply.Term != informed {
 				reports, h.reported = append(reports, report), report
 			}

@@ -29,8 +29,8 @@ type status struct {
 	silent   time.Time // since when it has listened for an event
 	liveness stream.Liveness
 	pace     stream.Pace
-	survey   surveyStatus
 	cut      error // why the watchdog closed conn
+	succession
 }
 
 type activity uint8
@@ -42,10 +42,10 @@ const (
 	receiving                 // the rest of a frame
 )
 
-func (s *status) connect(conn *outbound.Stream, echoes bool, now, clusterNow time.Time) {
+func (s *status) connect(conn *outbound.Stream, echoes bool, plan stream.Plan, now, clusterNow time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.cut, s.survey = conn, nil, surveyStatus{}
+	s.conn, s.cut, s.succession = conn, nil, succession{plan: plan}
 	s.liveness.Opened()
 	s.pace.Open(now, echoes)
 	s.pace.Slow = max(0, clusterNow.Round(0).Sub(now))
@@ -95,11 +95,11 @@ func (s *status) frame(position model.StreamPosition, sent model.Traffic, isEven
 }
 
 // event records an event with the position after it, so that the pace never speaks of more than has been read.
-func (s *status) event(ev *event.Event, position model.StreamPosition, waited time.Duration, now time.Time) {
+func (s *status) event(ev *event.Event, position model.StreamPosition, plan stream.Plan, waited time.Duration, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pace.Event(ev, position.Cursor > 0 && position.Cursor != s.read.Cursor, waited, now)
-	s.read, s.activity = position, working
+	s.read, s.plan, s.activity = position, plan, working
 }
 
 func (s *status) settle(position model.StreamPosition) {
@@ -132,11 +132,8 @@ func (s *status) progress() model.StreamProgress {
 	if s.settled.Epoch != s.read.Epoch {
 		progress.Settled = model.Unsettled
 	}
-	if s.activity == listening {
+	if s.activity == listening && s.plan.Doubt != stream.Provisional { // whose silence says nothing of what follows the cursor
 		progress.IdleSince = s.silent
-		if s.survey.heard.After(s.silent) {
-			progress.IdleSince = s.survey.heard
-		}
 	}
 	return progress
 }

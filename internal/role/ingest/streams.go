@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -13,8 +12,6 @@ import (
 // This file is what repair may know of the hosts' streams, and ask of them.
 
 const barrierPoll, barrierTimeout = 50 * time.Millisecond, 10 * time.Second
-
-var errRedial = errors.New("the connection was silent, and is replaced in case it has stalled")
 
 func (in *Ingest) reading(id model.HostID) *host {
 	if s := in.current.Load(); s != nil {
@@ -36,25 +33,10 @@ func (in *Ingest) Progress(id model.HostID) (model.StreamProgress, bool) {
 	return p, true
 }
 
-// Redial replaces the connection that was opened at a moment, and reports whether that was still open and idle.
+// Redial begins to replace the connection that was opened at a moment, and reports whether that was still open and idle.
 func (in *Ingest) Redial(id model.HostID, opened time.Time) bool {
 	h := in.reading(id)
-	return h != nil && h.status.redial(opened)
-}
-
-// redial ends the connection, if it is idle and was opened no later than a moment.
-func (s *status) redial(openedBy time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.conn == nil || s.cut != nil || s.activity != listening || s.pace.Opened.After(openedBy) {
-		return false
-	}
-	if s.survey.busy && time.Since(s.pace.Opened) < surveyPrecedence {
-		return false
-	}
-	s.cut = errRedial
-	s.conn.Close()
-	return true
+	return h != nil && h.status.wantSuccessor(opened)
 }
 
 // redialIfSilent is for a host that says that it has news. Anyone can say so, which costs one dial in each StreamPatience at most.
@@ -64,7 +46,7 @@ func (s *status) redialIfSilent(now time.Time) {
 		patience = model.ReplayPatience
 	}
 	if !p.IdleSince.IsZero() && now.Sub(p.IdleSince) >= patience {
-		s.redial(p.Opened)
+		s.wantSuccessor(p.Opened)
 	}
 }
 

@@ -46,6 +46,7 @@ func (s *Service) handleCalls() {
 	serve(s, control.CrawlHosts, (*leadership).crawl)
 	serve(s, control.ImportSettings, (*leadership).importSettings)
 	serve(s, control.TakeDownHost, (*leadership).takeDownHost)
+	serve(s, control.DropThrough, (*leadership).dropThrough)
 	serve(s, control.GetHost, current((*leadership).getHost))
 	serve(s, control.ListHosts, current((*leadership).listHosts))
 	serve(s, control.ListAccounts, current(query(s.state.ListAccounts)))

@@ -66,3 +66,11 @@ func (o *leadership) changeTakedowns(ctx context.Context, r *control.HostTakedow
 	}
 	return &control.TakenDown{Accounts: result.Added, Next: next}, nil
 }
+
+func (o *leadership) dropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
+	if !o.state.Summary().View.Reached(model.Version6) {
+		return nil, fmt.Errorf("%w: not every node has been upgraded", control.ErrUnsafe)
+	}
+	_, err := o.commit(ctx, &state.Command{Drop: r})
+	return new(control.None), err
+}

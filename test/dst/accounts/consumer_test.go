@@ -51,6 +51,8 @@ func (w *world) noteModeration(c *state.Command) {
 	case m != nil && m.Action == control.TakeDownAccount:
 		a := w.account(m.Subject)
 		a.takenDown, a.withHost = !m.Undo, false
+	case c.Drop != nil:
+		w.blame(w.hostNamed(c.Drop.Host))
 	case m != nil && m.Action == control.DropBacklog:
 		w.blame(w.hostNamed(m.Subject))
 	}

@@ -94,7 +94,7 @@ var faults = []fault{
 	{"short window", loud, func(w *world, a *account) { w.loseStream(a.home, func(h *host) { h.expired = h.seq }) }},
 	{"dropped backlog", loud, func(w *world, a *account) {
 		if !w.lossWouldBeMissed(a.home) {
-			w.leader.apply(&state.Command{Moderate: &control.Moderation{Action: control.DropBacklog, Subject: a.home.name}}, w.now)
+			w.leader.apply(w.dropBacklog(a.home), w.now)
 		}
 	}},
 
@@ -265,9 +265,16 @@ func (w *world) takeDownHost(h *host) {
 		moderate(control.DropBacklog, false)
 		takeDown(false)
 		w.sleep(w.spell())
+		w.leader.commit(w.dropBacklog(h))
 		takeDown(true)
 		moderate(control.BanHost, true)
 	})
+}
+
+// dropBacklog is the command for a host that has shown its newest seq.
+func (w *world) dropBacklog(h *host) *state.Command {
+	known, _ := w.leader.Host(h.name)
+	return &state.Command{Drop: &control.Drop{Host: h.name, From: known.Position, Through: h.seq}}
 }
 
 func (w *world) limit(h *host) {

@@ -235,7 +235,13 @@ func (r *reader) connect() {
 	if !h.up() {
 		return
 	}
-	cursor, restarts := r.tracker.Dial(), h.restarts
+	r.read(r.tracker.Dial())
+}
+
+// read is one connection. One that stays provisional is replaced.
+func (r *reader) read(cursor int64) {
+	h := r.host
+	restarts := h.restarts
 	r.connected, r.idleSince = true, r.clock()
 	defer func() { r.connected, r.idleSince = false, time.Time{} }()
 	r.redial = false
@@ -259,6 +265,11 @@ func (r *reader) connect() {
 			r.idleSince = time.Time{}
 		case r.idleSince.IsZero():
 			r.idleSince = r.clock()
+		}
+		if plan := r.tracker.Plan(); plan.Doubt == stream.Provisional && !r.paused && r.clock().Sub(r.idleSince) >= stream.DoubtAfter {
+			r.tracker.Adopt(plan.Cursor)
+			r.read(plan.Cursor)
+			return
 		}
 	}
 }
@@ -290,6 +301,9 @@ func (r *reader) pass(f *frame) {
 
 func (r *reader) progress() model.StreamProgress {
 	progress := model.StreamProgress{Epoch: r.passed.Epoch, Read: r.passed.Cursor, Settled: r.settled.Cursor, Connected: r.connected, IdleSince: r.idleSince, StreamPace: r.pace.StreamPace}
+	if r.tracker.Plan().Doubt == stream.Provisional {
+		progress.IdleSince = time.Time{}
+	}
 	if r.settled.Epoch != r.passed.Epoch {
 		progress.Settled = model.Unsettled
 	}

@@ -9,24 +9,37 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// dropFlood returns an account of which 20 commits have been dropped, and how often the host had been dialled by then.
-func (w *world) dropFlood() (flood account, dials int) {
-	flood = w.known("flood")
+// flood returns an account that has written 20 commits during a ban of its host, whose newest seq is then 21.
+func (w *world) flood() account {
+	flood := w.known("flood")
 	w.relay.Do(w.t, "hosts", "ban", w.host.Name)
 	w.host.awaitHangUp(w.t)
+	flood.Now = func() time.Time { return time.Now().Add(time.Minute) }
 	flood.post(20)
-	w.relay.Do(w.t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	w.host.change(func() { dials = w.host.dials })
-	return flood, dials
+	return flood
+}
+
+func (w *world) drop(flags ...string) (string, error) {
+	return w.relay.Try(w.t, append([]string{"hosts", "drop-backlog", w.host.Name, "--yes"}, flags...)...)
+}
+
+func (w *world) mustDrop(through string, flags ...string) {
+	said, err := w.drop(flags...)
+	require.NoError(w.t, err, said)
+	require.Contains(w.t, said, "through seq "+through+"\n")
 }
 
 func TestAPauseInAReplayRelaysNoDroppedBacklog(t *testing.T) {
 	w := newWorld(t)
-	flood, _ := w.dropFlood()
+	flood := w.flood()
+	w.host.change(func() { w.host.pausesAt = 10 })
+	said, err := w.drop()
+	require.Error(t, err)
+	require.Contains(t, said, "nothing was changed")
+	w.host.change(func() { w.host.pausesAt = 0 })
+	w.mustDrop("21")
 	w.host.change(func() { w.host.pausesAt = 10 })
 	w.relay.Do(t, "hosts", "unban", w.host.Name)
 	time.Sleep(25 * time.Second)
@@ -35,32 +48,72 @@ func TestAPauseInAReplayRelaysNoDroppedBacklog(t *testing.T) {
 	flood.require("commit sync")
 }
 
-func TestASlowClockLosesNoCommitWithoutASurvey(t *testing.T) {
+func TestAHostThatDoesNotShowItsEndKeepsItsBacklog(t *testing.T) {
 	w := newWorld(t)
-	slow := w.account("slow")
-	slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
-	flood, dials := w.dropFlood()
+	w.host.change(func() { w.host.neverFuture = true })
+	flood := w.flood()
+	said, err := w.drop()
+	require.Error(t, err)
+	require.Contains(t, said, "--through 21 --yes")
 	w.relay.Do(t, "hosts", "unban", w.host.Name)
-	w.host.awaitDials(t, dials+2) // the survey has begun
-	w.host.change(func() { w.host.cut = w.host.dials })
-	w.host.awaitDials(t, dials+3)
-	slow.post(3)
-	slow.require(commits(3))
+	flood.require(commits(21))
+}
+
+func TestAnOperatorMayNameTheEndOfABacklog(t *testing.T) {
+	w := newWorld(t)
+	flood := w.flood()
+	for through, why := range map[string]string{"22": "has no seq 22 yet", "0": "through seq 1 already", "-1": "a whole number"} {
+		said, err := w.drop("--through=" + through)
+		require.Error(t, err)
+		require.Contains(t, said, why)
+	}
+	w.mustDrop("21", "--through=21")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.known("later")
 	flood.require("commit sync")
 }
 
-// newRelayWithOneSubscription has a host that refuses a second connection, so that no survey works.
-func newRelayWithOneSubscription(t *testing.T) *world {
-	w := newRelay(t)
+func TestWhatAHostSentDuringItsTakedownIsDroppedAndNothingLater(t *testing.T) {
+	for _, lift := range []string{"restore", "unban"} {
+		t.Run(lift, func(t *testing.T) {
+			w := newWorld(t)
+			w.known("first")
+			w.relay.Do(t, "hosts", "takedown", w.host.Name, "--yes")
+			w.host.awaitHangUp(t)
+			spam, later := w.account("spam"), w.account("later")
+			spam.post(20)
+
+			w.host.replace("subscribeRepos", func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusBadGateway) })
+			said, err := w.relay.Try(t, "hosts", lift, w.host.Name)
+			require.Error(t, err)
+			require.Contains(t, said, "502")
+			require.Contains(t, w.relay.Do(t, "hosts", "list"), "banned")
+
+			w.host.replace("subscribeRepos", nil)
+			require.Contains(t, w.relay.Do(t, "hosts", lift, w.host.Name), "through seq 21")
+			later.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+			w.restart(func() { later.post(3) })
+			later.require(commits(3))
+			require.Empty(t, w.feed.History().Of(spam.DID, "#commit"))
+		})
+	}
+}
+
+func oneAtATime(subscribe http.HandlerFunc) http.HandlerFunc {
 	var open atomic.Int32
-	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
+	return func(out http.ResponseWriter, r *http.Request) {
 		defer open.Add(-1)
 		if open.Add(1) > 1 {
 			out.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		w.host.honest(out, r)
-	})
+		subscribe(out, r)
+	}
+}
+
+func newRelayWithOneSubscription(t *testing.T, flags ...string) *world {
+	w := newRelay(t, flags...)
+	w.host.replace("subscribeRepos", oneAtATime(w.host.honest))
 	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
 	return w
 }
@@ -72,12 +125,8 @@ func TestADroppedBacklogDoesNotCountAgainstTheRate(t *testing.T) {
 	w.host.awaitHangUp(t)
 	flood.post(300)
 	w.relay.Do(t, "hosts", "limit", w.host.Name, "--rate", "1")
-	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	var dials int
-	w.host.change(func() { dials = w.host.dials })
+	w.mustDrop("302")
 	w.relay.Do(t, "hosts", "unban", w.host.Name)
-	w.host.awaitDials(t, dials+1)
-	time.Sleep(2 * time.Second) // nothing shows when the position is saved
 	w.restart(func() { a.post(1) })
 	a.require(commits(2))
 }
@@ -85,15 +134,16 @@ func TestADroppedBacklogDoesNotCountAgainstTheRate(t *testing.T) {
 func TestAHostThatTakesOneSubscriptionLosesNothingNewAfterADrop(t *testing.T) {
 	w := newRelayWithOneSubscription(t)
 	a := w.known("quiet")
-	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	w.host.awaitDials(t, 2)
-	time.Sleep(2 * time.Second) // nothing shows when the position is saved
+	w.relay.AwaitCursor(t, w.host.URL, 1)
+	said, err := w.drop()
+	require.Error(t, err)
+	require.Contains(t, said, "--through 1 --yes")
+	w.mustDrop("1", "--through=1")
 	w.restart(func() { a.post(3) })
 	a.require(commits(4))
 }
 
-// dropAndRestart leaves a quiet host that ignores cursors with a live connection and a survey. It returns the dials so far.
-func dropAndRestart(t *testing.T) (a account, dials int) {
+func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
 	w := newRelay(t)
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		r.URL.RawQuery = ""
@@ -101,29 +151,16 @@ func dropAndRestart(t *testing.T) (a account, dials int) {
 	})
 	require.NoError(t, w.relay.RequestCrawl(t.Context(), w.host.Name))
 	w.host.awaitDials(t, 1)
-	a = w.known("quiet")
-	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	w.host.awaitDials(t, 3) // the survey begins well after the position is saved
+	a := w.known("quiet")
+	w.mustDrop("1", "--through=1")
+	var dials int
 	w.restart(func() { w.host.change(func() { dials = w.host.dials }) })
-	w.host.awaitDials(t, dials+2)
-	return a, dials + 2
-}
+	w.host.awaitDials(t, dials+1)
+	a.post(3)
+	a.require(commits(4))
 
-func TestAProbeThatIsCutLosesNoLiveCommitAfterADrop(t *testing.T) {
-	a, dials := dropAndRestart(t)
-	a.host.stream(a.write().Frame, a.write().Frame, a.write().Frame) // one that came after the probe's dial would end the probe
-	a.host.awaitDials(t, dials+1)
-	time.Sleep(2 * model.StreamLag) // a connection that is cut sooner may be one too many for its host
-	a.host.change(func() { a.host.cutOnly = dials + 1 })
-	a.host.awaitDials(t, dials+2)
-	a.post(1)
-	a.require(commits(5))
-}
-
-func TestAHostThatReplaysNothingLosesNoLiveCommitAfterADrop(t *testing.T) {
-	a, dials := dropAndRestart(t)
-	a.host.stream(a.write().Frame, a.write().Frame, a.write().Frame)
-	a.host.awaitDials(t, dials+1)
+	w.host.change(func() { w.host.cut, dials = w.host.dials, w.host.dials }) // the host restarts
+	w.host.awaitDials(t, dials+1)
 	a.post(1)
 	a.require(commits(5))
 }

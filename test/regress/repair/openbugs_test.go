@@ -3,12 +3,9 @@
 package repair
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
-	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
@@ -61,24 +58,4 @@ func TestACommitWhoseOpLacksPrevStaysACommit(t *testing.T) {
 	write("first", true)
 	write("second", false)
 	testkit.OpenBug(t, "K25", a.lacks(2))
-}
-
-func TestAHostThatRestartsDuringTheProbeForAReplayLosesNoCommit(t *testing.T) {
-	a, dials := dropAndRestart(t)
-	a.host.stream(a.write().Frame, a.write().Frame, a.write().Frame)
-	a.host.awaitDials(t, dials+1)
-	time.Sleep(2 * model.StreamLag) // a connection that is cut sooner may be one too many for its host
-	a.host.change(func() { a.host.cut = dials + 1 })
-	a.host.awaitDials(t, dials+2)
-	a.post(1) // only the probe is connected
-	a.host.awaitDials(t, dials+3)
-	later := a.known("later")
-	history := a.feed.Await(t, "the commits from around the restart", func(h harness.History) bool {
-		return len(h.Of(later.DID)) > 0 && len(h.Of(a.DID, harness.Commit)) >= 4
-	})
-	var lost error
-	if len(history.Of(a.DID, harness.Commit)) < 5 {
-		lost = errors.New("the commit from after the restart is passed over")
-	}
-	testkit.OpenBug(t, "G22", lost)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/test/harness"
 )
 
 func TestALateHostLosesNoCommit(t *testing.T) {
@@ -60,19 +61,10 @@ func TestCommitsOutOfOrderOutlastAStall(t *testing.T) {
 }
 
 func TestAHostThatTakesOneSubscriptionIsRepaired(t *testing.T) {
-	w := newRelay(t, "--sweep-interval", "2s")
-	var open atomic.Int32
-	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
-		defer open.Add(-1)
-		if open.Add(1) > 1 {
-			out.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		w.host.honest(out, r)
-	})
-	w.relay.Do(t, "hosts", "add", w.host.Name)
+	w := newRelayWithOneSubscription(t, "--sweep-interval", "2s")
 	a := w.known("lost")
 	a.write()
+	w.host.awaitDials(t, 2) // once it has refused a second for a minute
 	a.require("commit sync")
 }
 
@@ -89,15 +81,13 @@ func TestAnImportedHostLosesNothingInARestart(t *testing.T) {
 	time.Sleep(2 * time.Second) // nothing shows when the position is saved
 	w.restart(func() { a.post(3) })
 	a.require(commits(3))
-	require.Empty(t, w.feed.History().Of(earlier.DID))
+	earlier.require("commit")
 }
 
 func TestAHostLosesNothingNewAfterItsBacklogIsDropped(t *testing.T) {
 	w := newWorld(t)
 	a := w.known("quiet")
 	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	w.host.awaitDials(t, 2)
-	time.Sleep(2 * time.Second)
 	w.restart(func() { a.post(3) })
 	a.require(commits(4))
 }
@@ -140,7 +130,21 @@ func TestAnImportedHostLosesNothingInAStall(t *testing.T) {
 	time.Sleep(time.Second) // so that the commits are plainly later than the connection
 	a.post(3)
 	a.require(commits(3))
-	require.Empty(t, w.feed.History().Of(earlier.DID))
+}
+
+func TestABusyHostIsImportedFromItsNextEvent(t *testing.T) {
+	w := newRelay(t)
+	earlier, a := w.account("earlier"), w.account("busy")
+	earlier.post(1)
+	list := filepath.Join(t.TempDir(), "hosts.txt")
+	require.NoError(t, os.WriteFile(list, []byte(w.host.Name), 0o600))
+	w.relay.Do(t, "hosts", "import", list)
+	w.host.awaitDials(t, 1)
+	a.post(1)
+	w.relay.AwaitCursor(t, w.host.URL, 2)
+	w.restart(func() { a.post(2) })
+	a.require(commits(3))
+	require.Empty(t, w.feed.History().Of(earlier.DID, harness.Commit))
 }
 
 func TestADroppedBacklogGoesByNoClock(t *testing.T) {
@@ -150,10 +154,9 @@ func TestADroppedBacklogGoesByNoClock(t *testing.T) {
 	slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 	w.relay.Do(t, "hosts", "ban", w.host.Name)
 	flood.post(20)
-	w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes")
-	w.relay.Do(t, "hosts", "unban", w.host.Name)
-	w.relay.AwaitCursor(t, w.host.URL, 21)
+	require.Contains(t, w.relay.Do(t, "hosts", "drop-backlog", w.host.Name, "--yes"), "through seq 21")
 	w.restart(func() { slow.post(3) })
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
 	slow.require(commits(3))
 	flood.require("commit sync")
 }
@@ -172,12 +175,14 @@ func TestAQuietHostsLagOutlastsARestart(t *testing.T) {
 	a.require(commits(3))
 }
 
+// The host's clock is fast, and it takes one subscription at a time.
 func TestAResetIsSeenAtAHostWhoseLastEventHadExpired(t *testing.T) {
 	w := newRelay(t)
 	var reset atomic.Bool
+	subscribe := oneAtATime(w.host.honest)
 	w.host.replace("subscribeRepos", func(out http.ResponseWriter, r *http.Request) {
 		if r.FormValue("cursor") != "1" || reset.Load() {
-			w.host.honest(out, r)
+			subscribe(out, r)
 		} else if conn, _, _, err := ws.UpgradeHTTP(r, out); err == nil {
 			defer conn.Close()
 			_ = ws.WriteFrame(conn, ws.NewBinaryFrame(event.InfoFrame("OutdatedCursor", "")))
@@ -194,8 +199,41 @@ func TestAResetIsSeenAtAHostWhoseLastEventHadExpired(t *testing.T) {
 
 	// The new stream has overtaken the cursor by the time that the relay connects.
 	w.host.change(func() { w.host.stalled, w.host.log = w.host.dials, nil })
+	a.Now = func() time.Time { return time.Now().Add(time.Minute) }
 	a.post(3)
 	reset.Store(true)
 	w.host.change(func() { w.host.cut = w.host.stalled })
 	a.require(commits(5))
+}
+
+func TestAResetIsSeenAtAHostThatTakesTheOldCursorInSilence(t *testing.T) {
+	w := newWorld(t, "--sweep-interval", "0")
+	a := w.known("quiet")
+	a.post(4)
+	a.require(commits(5))
+	w.host.change(func() { w.host.neverFuture, w.host.stalled, w.host.log = true, w.host.dials, nil })
+	a.post(2)
+	w.host.change(func() { w.host.cut = w.host.stalled })
+	a.require(commits(7))
+}
+
+func TestAWorkingStreamIsKeptWhileItsHostRefusesAnother(t *testing.T) {
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			w := newWorld(t)
+			gapped, neighbour := w.known("gapped"), w.known("neighbour")
+			var refused atomic.Int32
+			w.host.replace("subscribeRepos", func(out http.ResponseWriter, _ *http.Request) {
+				refused.Add(1)
+				out.WriteHeader(status)
+			})
+			gapped.write()
+			gapped.post(1)
+			require.Eventually(t, func() bool { return refused.Load() >= 2 }, harness.Patience, 10*time.Millisecond)
+			neighbour.post(1)
+			neighbour.require(commits(2))
+			w.host.replace("subscribeRepos", nil)
+			gapped.require("commit sync")
+		})
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/sim/network/frame"
 	"driftwood.example/driftwood/internal/sim/network/socket"
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
@@ -37,7 +38,8 @@ type host struct {
 	open    int
 	stalled int // so many of the first connections bring nothing more
 	cut     int // so many of the first connections are ended
-	cutOnly int // and so is this one
+	// It takes a cursor beyond its newest event in silence.
+	neverFuture bool
 	// Nothing from this seq on is replayed, but for what is logged while a connection is open.
 	pausesAt int
 	expired  int // so many of the first events are not replayed
@@ -96,13 +98,17 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 	})
 	defer h.change(func() { h.open-- })
 	opened = next
+	var future bool
 	if cursor, err := strconv.Atoi(r.FormValue("cursor")); err == nil {
-		h.change(func() { next = max(cursor, h.expired) })
+		h.change(func() { next, future = max(cursor, h.expired), cursor > len(h.log) && !h.neverFuture })
 	}
 	stream.Fill = func(batch *socket.Batch) socket.Step {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if dial <= h.cut || dial == h.cutOnly {
+		if future {
+			batch.Add(ws.OpBinary, frame.Error("FutureCursor"))
+		}
+		if dial <= h.cut || future {
 			return socket.End
 		}
 		paused := func() bool { return h.pausesAt > 0 && next+1 >= h.pausesAt && next < opened }
@@ -117,8 +123,8 @@ func (h *host) honest(w http.ResponseWriter, r *http.Request) {
 // stream logs its frames at once: no connection opens between them.
 func (h *host) stream(frames ...func(seq int64) []byte) {
 	h.change(func() {
-		for _, frame := range frames {
-			h.log = append(h.log, logged{frame(int64(len(h.log) + 1)), time.Now().Add(h.late)})
+		for _, numbered := range frames {
+			h.log = append(h.log, logged{numbered(int64(len(h.log) + 1)), time.Now().Add(h.late)})
 		}
 		time.AfterFunc(h.late, func() { h.change(func() {}) })
 	})

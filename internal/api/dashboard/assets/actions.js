@@ -4,24 +4,23 @@
 import { get, post } from './api.js';
 import { count, limit } from './format.js';
 
-const once = (outcome, send) => async (values) => {
-  const { caveat } = await send(values);
-  return caveat ? `Done, but ${caveat}.` : `${outcome} ${values.subject}.`;
-};
+const told = (outcome, { caveat, droppedThrough }) =>
+  (caveat ? `Done, but ${caveat}.` : `${outcome}.`) + (droppedThrough === undefined ? '' : ` It is read from after its seq ${droppedThrough}.`);
+const once = (outcome, send) => async (values) => told(`${outcome} ${values.subject}`, await send(values));
 const inQuery = (path) => ({ subject }) => post(path, {}, { host: subject });
 const inBody = (path, field) => ({ subject }) => post(path, { [field]: subject });
 
 // eachPage goes through a host's accounts, a page with each request.
 const eachPage = (outcome, path) => async ({ subject }, progress) => {
-  let [accounts, cursor] = [0, ''];
+  let [accounts, cursor, notes] = [0, '', {}];
   do {
     const page = await post(path, { host: subject, cursor }).catch((error) => {
       throw new Error(accounts ? `${error.message} It stopped after ${count(accounts)} accounts, and can safely be repeated.` : error.message);
     });
-    [accounts, cursor] = [accounts + page.accounts, page.cursor];
+    [accounts, cursor, notes] = [accounts + page.accounts, page.cursor, { ...notes, ...page }];
     progress(`${count(accounts)} accounts so far. Keep this page open.`);
   } while (cursor);
-  return `${outcome} ${subject} and ${count(accounts)} of its accounts.`;
+  return told(`${outcome} ${subject} and ${count(accounts)} of its accounts`, notes);
 };
 
 function parseLimit(text, name, pattern) {

@@ -1,6 +1,7 @@
 // Calls to this node. Every failure is an Error whose message is a sentence for the operator.
 
-const answerTime = 8000;
+// A change may have to ask a host where its stream ends.
+const answerTime = { GET: 8000, POST: 30000 };
 // Not the page's own URL: that may hold a password, and fetch refuses one that does.
 const base = location.origin + location.pathname;
 
@@ -8,7 +9,7 @@ export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (/[.?]
 
 export async function request(path, query = {}, options = {}) {
   const url = new URL(`${path}?${new URLSearchParams(query)}`, base);
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(answerTime) }).catch(() => {
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(answerTime[options.method ?? 'GET']) }).catch(() => {
     throw new Error('This node does not answer. Check that it runs, or open the dashboard on another.');
   });
   const body = await response.json().catch(() => {

@@ -122,9 +122,7 @@ func (l *Lane) pop(extra bool, weight int64, now time.Time, clock time.Duration)
 		l.ownFull = max(l.ownFull, clock) + time.Duration(it.Cost)*time.Second/time.Duration(ownRate*weight)
 		weight *= ownPriority
 	}
-	if !it.Bygone {
-		l.limitFull = max(l.limitFull, clock) + l.interval
-	}
+	l.limitFull = max(l.limitFull, clock) + l.interval
 	l.served += int64(it.Cost+frameCost) / weight
 	l.bytes, l.pending = l.bytes-it.Cost, l.pending+it.Cost
 	l.items[0], l.items = nil, l.items[1:]

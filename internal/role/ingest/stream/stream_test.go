@@ -34,15 +34,20 @@ func TestTracker(t *testing.T) {
 		dial  int64
 		wait  time.Duration
 		known time.Duration
-		lull  time.Duration
-		junk  Action
-		frame struct {
+		ended bool
+		// replaced is the cursor of a connection that takes the place of a provisional one.
+		replaced int64
+		junk     Action
+		frame    struct {
 			ev   *event.Event
 			want Action
 		}
 	)
 	at10 := model.StreamPosition{Cursor: 10, Digest: digest(old(10))}
-	dropped := model.StreamPosition{Epoch: 1, Cursor: model.Live}.DroppedAt(start)
+	imported := model.StreamPosition{Cursor: model.Live}
+	// As the fifth release stored them: the moment of the first connection, and whether a backlog was dropped.
+	dialled := model.StreamPosition{Epoch: 1, Cursor: model.Live, Digest: uint64(start.UnixMilli())}
+	dropped := model.StreamPosition{Epoch: 1, Cursor: model.Live, Digest: 1<<63 | uint64(start.UnixMilli())}
 	for name, c := range map[string]struct {
 		from   model.StreamPosition
 		steps  []any
@@ -56,45 +61,36 @@ func TestTracker(t *testing.T) {
 		"another event at the cursor":  {at10, []any{dial(9), frame{fresh(10), Redial}, dial(0), frame{fresh(1), Take}}, 1, 1},
 		"future cursor":                {at10, []any{dial(9), frame{future, Redial}, dial(0), frame{future, Redial}}, 1, 0},
 		"too slow is no reset":         {at10, []any{dial(9), frame{tooSlow, Redial}, dial(9)}, 0, 10},
-		"quiet host's last event aged": {at10, []any{dial(9), frame{outdated, Redial}, dial(10), dial(10), frame{fresh(11), Take}, dial(10)}, 0, 11},
-		"events aged out": {at10, []any{
-			dial(9), frame{outdated, Redial}, dial(10), frame{outdated, Skip}, frame{outdated, Skip}, dial(0), frame{outdated, Skip}, frame{old(50), Take},
-		}, 1, 50},
-		"first read is never outdated": {model.StreamPosition{}, []any{dial(0), frame{outdated, Skip}, frame{old(50), Take}}, 0, 50},
-		"new host":                     {model.StreamPosition{}, []any{dial(0), known(time.Second), frame{outdated, Skip}}, 0, 0},
-		"first events aged out":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
-		"first events are kept":        {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
-		"live, after a break": {model.StreamPosition{Cursor: model.Live}, []any{
-			wait(clockSlack), dial(model.Live), known(time.Second), dial(0), known(time.Hour), frame{outdated, Skip}, frame{old(69), Skip},
-			dial(69), frame{fresh(70), Take}, frame{old(71), Take}, dial(70), known(time.Hour),
-		}, 1, 71},
-		"live, under another reader": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
-			dial(0), frame{old(69), Skip}, dial(69), frame{future, Redial}, dial(0), frame{fresh(1), Take},
-		}, 0, 1},
-		"a dropped backlog stays dropped": {model.StreamPosition{Epoch: 1, Cursor: model.Live}, []any{
-			wait(time.Minute + time.Second), dial(model.Live), known(0), dial(model.Live), frame{fresh(6), Redial}, dial(0), frame{fresh(5), Skip},
-		}, 1, model.Live},
-		"a slow clock loses no live commit": {dropped, []any{
-			dial(model.Live), known(0), frame{old(6), Redial}, dial(0), frame{old(5), Skip}, frame{old(6), Take},
-		}, 1, 6},
-		"a pause relays no dropped backlog": {dropped, []any{
-			dial(model.Live), known(0), frame{fresh(6), Redial}, dial(0), frame{old(3), Skip}, lull(time.Hour), frame{old(4), Skip}, frame{fresh(5), Take},
-		}, 1, 5},
-		"dropped, and no survey works": {dropped, []any{
-			dial(model.Live), known(0), dial(model.Live), known(0), dial(model.Live), known(0), dial(0), frame{old(4), Skip}, frame{fresh(5), Take},
-		}, 1, 5},
-		"dropped, with no way to the oldest event": {dropped, []any{
-			dial(model.Live), known(0), frame{old(6), Redial}, dial(0), frame{expired, Redial}, dial(5), frame{old(6), Take},
-		}, 2, 6},
-		"a lull ends what is passed over": {model.StreamPosition{Cursor: model.Live}.StartingAt(start), []any{
-			dial(0), frame{old(69), Skip}, lull(3 * time.Second), frame{old(70), Take},
-		}, 0, 70},
+		"quiet host's last event aged": {at10, []any{
+			dial(9), frame{outdated, Skip}, replaced(10), dial(9), frame{outdated, Skip}, frame{fresh(11), Take}, dial(10),
+		}, 0, 11},
+		"it hangs up after saying so": {at10, []any{dial(9), frame{outdated, Skip}, ended(true), dial(10), ended(false), dial(9)}, 0, 10},
+		"a later break asks again":    {at10, []any{dial(9), frame{outdated, Skip}, wait(time.Minute), ended(false), dial(9)}, 0, 10},
+		"events aged out":             {at10, []any{dial(9), frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
+		"all events aged out":         {at10, []any{dial(9), frame{outdated, Skip}, replaced(10), frame{outdated, Skip}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
+		"aged out, and it hangs up":   {at10, []any{dial(9), frame{outdated, Skip}, ended(true), dial(10), frame{outdated, Skip}, ended(false), dial(0)}, 2, 0},
+		"an aged event comes back":    {at10, []any{dial(9), frame{outdated, Skip}, replaced(10), dial(9), frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
+		"reset after it aged":         {at10, []any{dial(9), frame{outdated, Skip}, replaced(10), dial(9), frame{fresh(10), Redial}, dial(0)}, 1, 0},
+		"reset after it aged, from the cursor": {at10, []any{
+			dial(9), frame{outdated, Skip}, replaced(10), dial(9), frame{old(9), Skip}, frame{fresh(10), Redial}, dial(0),
+		}, 1, 0},
+		"reset, called outdated":        {at10, []any{dial(9), frame{outdated, Skip}, frame{old(1), Take}, frame{old(2), Take}}, 1, 2},
+		"first read is never outdated":  {model.StreamPosition{}, []any{dial(0), frame{outdated, Skip}, frame{old(50), Take}}, 0, 50},
+		"new host":                      {model.StreamPosition{}, []any{dial(0), known(time.Second), frame{outdated, Skip}}, 0, 0},
+		"first events aged out":         {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{outdated, Skip}, frame{outdated, Skip}}, 1, 0},
+		"first events are kept":         {model.StreamPosition{}, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 0, 1},
+		"imported and busy":             {imported, []any{dial(model.Live), known(0), frame{old(70), Take}, dial(69)}, 0, 70},
+		"imported and quiet":            {imported, []any{dial(model.Live), known(0), replaced(0), frame{old(1), Take}}, 0, 1},
+		"imported, then a break":        {imported, []any{dial(model.Live), dial(model.Live), known(0), dial(0), frame{old(1), Take}}, 0, 1},
+		"imported by the fifth release": {dialled, []any{dial(0), known(time.Hour), frame{old(1), Take}}, 1, 1},
+		"dropped by the fifth release": {dropped, []any{
+			dial(model.Live), known(0), dial(model.Live), known(0), frame{old(6), Take}, dial(5),
+		}, 3, 6},
 		"outdated, as an error": {at10, []any{
-			dial(9), frame{expired, Redial}, dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),
+			dial(9), frame{expired, Redial}, ended(true), dial(10), frame{expired, Redial}, dial(0), frame{expired, Redial}, dial(model.Live),
 		}, 2, model.Live},
 		"outdated in midstream":   {at10, []any{dial(9), frame{old(11), Take}, frame{outdated, Skip}, frame{old(50), Take}}, 1, 50},
 		"a second poison frame":   {at10, []any{dial(9), junk(Redial), junk(Redial), junk(Redial), junk(Skip), wait(time.Minute), junk(Skip)}, 2, 10},
-		"live":                    {model.StreamPosition{Cursor: model.Live}, []any{dial(model.Live), frame{old(70), Take}, dial(69)}, 0, 70},
 		"host ignores the cursor": {at10, []any{dial(9), frame{old(1), Take}, frame{old(10), Skip}, frame{old(11), Take}}, 0, 11},
 		"reset without an error":  {at10, []any{dial(9), frame{fresh(3), Redial}, dial(0)}, 1, 0},
 		"replay in midstream":     {at10, []any{dial(9), frame{old(11), Take}, frame{old(2), Take}, wait(time.Hour), frame{old(3), Take}}, 0, 11},
@@ -117,8 +113,12 @@ func TestTracker(t *testing.T) {
 					require.EqualValues(t, step, tracker.Dial(), "step %d", i)
 				case known:
 					tracker.Opened(time.Duration(step), now)
-				case lull:
-					tracker.Waited(time.Duration(step))
+				case ended:
+					require.EqualValues(t, step, tracker.Ended(now), "step %d", i)
+				case replaced:
+					require.Equal(t, Plan{Doubt: Provisional, Cursor: int64(step)}, tracker.Plan(), "step %d", i)
+					tracker.Adopt(int64(step))
+					require.Equal(t, Sure, tracker.Plan().Doubt, "step %d", i)
 				case wait:
 					now = now.Add(time.Duration(step))
 				case junk:

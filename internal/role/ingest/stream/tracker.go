@@ -5,7 +5,6 @@ package stream
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,8 +21,6 @@ const (
 	missedGap = time.Second
 	// newFor is how long after a host is added it cannot have lost an event that we should have read.
 	newFor = 10 * time.Second
-	// ExpiredDigest stands for an event that its host has called outdated.
-	ExpiredDigest = math.MaxUint64
 )
 
 // Action is what to do with a frame.
@@ -48,16 +45,16 @@ type Tracker struct {
 	// newest is the latest time on any event so far, or when tracking began. It
 	// tells a replay from a new event under an old seq.
 	newest     time.Time
-	strikes    int // unreadable frames since the cursor last moved
+	heard      bool // newest has been compared with an event's
+	strikes    int  // unreadable frames since the cursor last moved
 	lastMissed time.Time
-	seam
+	// expired: the last connection has just shown that the event at the cursor is gone, and ended with that.
+	expired bool
 
 	// The rest describes the present connection.
 	dialled  int64
-	skipping bool // it replays from before the position's Start
-	resumed  bool // it is live, and an earlier one gave the position its Start
-	joined   bool // the stream is known to continue ours
-	opened   time.Time
+	joined   bool      // the stream is known to continue ours
+	outdated time.Time // when the host called the cursor outdated, if no event has followed
 	fallen   time.Time
 	// unwatched: we have no event of the host's yet, and it is not new.
 	unwatched bool
@@ -65,6 +62,9 @@ type Tracker struct {
 
 // NewTracker starts from a committed position.
 func NewTracker(from model.StreamPosition, now time.Time) *Tracker {
+	if from.Cursor == model.Live && from.Digest != 0 && !from.Dropped() {
+		from.Cursor, from.Digest = 0, 0 // imported, and connected to by a program before Version6: it may have written since
+	}
 	return &Tracker{position: from, newest: now}
 }
 
@@ -74,38 +74,59 @@ func (t *Tracker) Position() model.StreamPosition { return t.position }
 // Dial begins a connection and returns its cursor. It asks for the last event
 // again, if it can, to see that the stream is still the same one.
 func (t *Tracker) Dial() int64 {
-	t.dialled, t.joined, t.fallen = t.position.Cursor, t.position.Cursor <= 0, time.Time{}
-	if !t.joined && t.knowsLast() {
-		t.dialled--
+	cursor := t.position.Cursor
+	if !t.expired {
+		cursor = t.echo()
 	}
-	t.dialSeam()
-	return t.dialled
+	t.Adopt(cursor)
+	return cursor
 }
 
-func (t *Tracker) knowsLast() bool {
-	return t.position.Digest != 0 && t.position.Digest != ExpiredDigest
+func (t *Tracker) echo() int64 {
+	if t.position.Cursor > 0 && t.position.Digest != 0 {
+		return t.position.Cursor - 1
+	}
+	return t.position.Cursor
 }
 
-// MayBeReplaced reports a backlog that nothing ties to our stream, since the event at the cursor had expired.
-// If the host now has an event up to the cursor again, call Replaced.
-func (t *Tracker) MayBeReplaced(ev *event.Event) bool {
-	return !t.joined && t.position.Digest == ExpiredDigest && ev.Seq > t.position.Cursor && madeBefore(ev, t.opened)
+// Adopt is Dial for a connection that has been opened at a Plan's cursor.
+func (t *Tracker) Adopt(cursor int64) {
+	t.dialled, t.joined = cursor, t.position.Cursor <= 0
+	t.expired, t.outdated, t.fallen = false, time.Time{}, time.Time{}
 }
-
-// Replaced has the next connection begin at the host's oldest event.
-func (t *Tracker) Replaced() { t.restart() }
 
 // Echoes reports whether the connection has asked for an event that we have.
-func (t *Tracker) Echoes() bool { return t.dialled < t.position.Cursor }
+func (t *Tracker) Echoes() bool { return 0 <= t.dialled && t.dialled < t.position.Cursor }
 
 // Opened says that the connection is open, and how long ago the host was added.
 // With no event to resume from, only its list of repositories shows for sure what it did meanwhile.
 func (t *Tracker) Opened(known time.Duration, now time.Time) {
-	t.opened = now
-	t.openSeam(now)
 	t.unwatched = t.position.Cursor <= 0 && known > newFor
-	if t.unwatched && t.position.Cursor == model.Live {
-		t.position.Epoch++
+	switch {
+	case t.position.Dropped():
+		t.position = unplaced(t.position)
+	case t.position.Cursor == model.Live:
+		// An imported host is read from the first event of this connection or, if it brings none, from its oldest.
+		t.position.Cursor = 0
+	}
+}
+
+// Ended says that the connection is over, and reports whether the next should follow at once.
+func (t *Tracker) Ended(now time.Time) bool {
+	if !t.outdated.IsZero() && now.Sub(t.outdated) < model.StreamLag {
+		t.refused()
+	}
+	return t.expired
+}
+
+// refused takes a cursor from which the host does not go on.
+func (t *Tracker) refused() {
+	switch t.outdated = (time.Time{}); {
+	case t.joined:
+	case t.Echoes():
+		t.expired = true
+	default:
+		t.restart()
 	}
 }
 
@@ -116,37 +137,38 @@ func (t *Tracker) Frame(ev *event.Event, now time.Time) Action {
 		switch {
 		case ev.Name == "FutureCursor" && !t.joined:
 			t.restart()
-		case ev.Name == "FutureCursor":
-			t.passedOver = 0
-		case ev.Name == "OutdatedCursor" && t.dialled == 0 && t.firstLive > 1:
-			t.position, t.seam = model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: t.firstLive - 1}, seam{}
-		case ev.Name == "OutdatedCursor" && t.dialled == 0: // it has no way to ask for its oldest event
-			t.position = model.StreamPosition{Epoch: t.position.Epoch + 1, Cursor: model.Live}
-		case ev.Name == "OutdatedCursor": // the protocol has it as an #info
-			t.outdated(now)
+		case ev.Name != "OutdatedCursor": // the protocol has that as an #info
+		case t.dialled == 0 && t.position.Cursor == 0: // it has no way to ask for its oldest event
+			t.position = unplaced(t.position)
+		case t.joined:
+			t.outdate(now)
+		default:
+			t.refused()
 		}
 		return Redial
 	case ev.Kind == event.Info:
 		if ev.Name == "OutdatedCursor" {
-			return t.outdated(now)
+			t.outdate(now)
 		}
 		return Skip
 	case ev.Seq <= 0:
 		return Take
-	case t.mayFollowABreak(ev):
-		t.boundSeam(ev.Seq)
-		return Redial
-	case t.isOld(ev):
-		t.passedOver = ev.Seq
-		return Skip
 	case ev.Seq > t.position.Cursor:
-		// A gap is no fault, even over the cursor: deleting an account erases its events.
+		// A gap is no fault, even over the cursor: deleting an account erases its events. Only after OutdatedCursor may it be a loss.
+		if !t.outdated.IsZero() && t.Echoes() && ev.Seq > t.position.Cursor+1 {
+			t.position.Epoch++
+		}
 		t.moveTo(ev)
 		return Take
 	case ev.Seq == t.position.Cursor:
 		return t.atCursor(ev, now)
 	}
 	return t.belowCursor(ev, now)
+}
+
+// unplaced begins an epoch, since whatever came before the next event is missed.
+func unplaced(p model.StreamPosition) model.StreamPosition {
+	return model.StreamPosition{Epoch: p.Epoch + 1, Cursor: model.Live}
 }
 
 // Unreadable takes a message that is no frame. The first few end the connection.
@@ -166,30 +188,25 @@ func (t *Tracker) missed(now time.Time) {
 	}
 }
 
-func (t *Tracker) outdated(now time.Time) Action {
+func (t *Tracker) outdate(now time.Time) {
 	switch {
-	case t.position.Cursor == model.Live:
-		t.passedOver = 0
-		return Skip // Opened has raised the epoch
 	case t.joined && t.position.Cursor > 0:
 		t.missed(now)
-		return Skip
-	case t.joined && !t.unwatched:
-		return Skip
-	case t.dialled < t.position.Cursor:
-		// Perhaps only the event that we already have is gone, as on any quiet host. No later reader asks for it either.
-		t.position.Digest = ExpiredDigest
-		return Redial
+	case t.joined && t.unwatched && t.dialled == 0:
+		t.restart()
+	case t.joined:
+	case t.Echoes(): // perhaps only the event that we already have is gone, as on any quiet host
+		t.outdated = now
+	case t.outdated.IsZero():
+		t.position.Epoch, t.outdated = t.position.Epoch+1, now
 	}
-	t.restart()
-	t.joined = true // the host goes on from its oldest event, as it would for cursor 0
-	return Skip
 }
 
 func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 	switch {
-	case !t.knowsLast() || t.position.Digest == digest(ev):
-		t.joined = true
+	case t.position.Digest == 0 || t.position.Digest == digest(ev):
+		t.joined, t.outdated = true, time.Time{}
+		t.date(ev)
 		return Skip
 	case t.joined:
 		return t.belowCursor(ev, now)
@@ -201,6 +218,9 @@ func (t *Tracker) atCursor(ev *event.Event, now time.Time) Action {
 // belowCursor passes doubtful events on, since the sequencer knows a replay.
 func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 	switch later := ev.Time.After(t.newest); {
+	case !t.outdated.IsZero(): // the oldest event of a stream in which our cursor means nothing
+		t.restart()
+		t.moveTo(ev)
 	case !t.joined && ev.Seq == t.dialled:
 		return Skip // some hosts start at the cursor, not after it
 	case !later:
@@ -219,15 +239,19 @@ func (t *Tracker) belowCursor(ev *event.Event, now time.Time) Action {
 
 func (t *Tracker) moveTo(ev *event.Event) {
 	t.position.Cursor, t.position.Digest = ev.Seq, digest(ev)
-	t.joined, t.strikes, t.fallen, t.unwatched, t.seam = true, 0, time.Time{}, false, seam{}
-	if ev.Time.After(t.newest) {
+	t.joined, t.strikes, t.outdated, t.fallen, t.unwatched = true, 0, time.Time{}, time.Time{}, false
+	t.date(ev)
+}
+
+func (t *Tracker) date(ev *event.Event) {
+	if t.heard = true; ev.Time.After(t.newest) {
 		t.newest = ev.Time
 	}
 }
 
 func (t *Tracker) restart() {
 	t.position = model.StreamPosition{Epoch: t.position.Epoch + 1}
-	t.strikes, t.unwatched, t.seam = 0, false, seam{}
+	t.strikes, t.unwatched, t.outdated = 0, false, time.Time{}
 }
 
 // digest is stored with the cursor, so its definition never changes. It leaves

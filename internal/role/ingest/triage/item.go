@@ -29,8 +29,6 @@ type Item struct {
 	Extra    bool
 	// Limited says that it waited there for a limit on its own host, and not for the relay.
 	Limited bool
-	// Bygone says that it is from before the host is read, so that the host's rate does not count it.
-	Bygone bool
 	// Err is why the event is refused.
 	Err error
 

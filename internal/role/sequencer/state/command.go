@@ -46,6 +46,7 @@ type Command struct {
 	Crawl        *control.Crawl       `cbor:",omitempty"`
 	Hosts        *HostChanges         `cbor:",omitempty"`
 	Moderate     *control.Moderation  `cbor:",omitempty"`
+	Drop         *control.Drop        `cbor:",omitempty"` // needs Version6
 	TakeDown     *HostTakedown        `cbor:",omitempty"`
 	Import       *control.Import      `cbor:",omitempty"`
 	Segment      *SegmentChange       `cbor:",omitempty"`

@@ -83,6 +83,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Added = m.importSettings(c.Import)
 	case c.TakeDown != nil:
 		r.Added = m.accounts.TakeDownWithHost(c.TakeDown)
+	case c.Drop != nil:
+		r.Err = m.hosts.DropThrough(c.Drop)
 	case c.Hosts != nil:
 		m.changeHosts(c.Hosts)
 	case c.Moderate != nil:

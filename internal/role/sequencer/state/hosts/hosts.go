@@ -196,7 +196,7 @@ func (h *Row) load(now time.Duration) uint64 {
 func (h *Row) export(now time.Duration) model.Host {
 	return model.Host{
 		ID: h.ID, Name: h.Name, Added: h.Added, Node: h.Node, Assignment: h.Assignment, Position: h.Position,
-		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), Limits: h.limits(), OwnLimits: h.Limits,
+		Claimed: h.Claimed, Compared: h.Compared, Swept: h.Swept, Crawls: h.Crawls, Banned: h.banned(), AddedByBan: h.AddedByBan, Limits: h.limits(), OwnLimits: h.Limits,
 		Accounts: h.Accounts, Marked: h.Marked, Load: h.load(now), DiskUse: h.DiskUse, Lag: h.Lag, Held: h.Held, Refused: h.Refused,
 	}
 }

@@ -81,15 +81,33 @@ func (m *Machine) Import(list []control.ImportedHost) (added int) {
 	return added
 }
 
-// DropBacklog has the host read from its newest event. The new epoch has its list compared, which resyncs what was passed over.
+// DropBacklog leaves the host with no cursor, as its takedown does until DropThrough gives it one.
 func (m *Machine) DropBacklog(name string) error {
 	h := m.admittedHost(name)
 	if h == nil {
 		return fmt.Errorf("host %s: %w", name, control.ErrNotFound)
 	}
-	m.Advance(h, model.StreamPosition{Epoch: max(h.Position.Epoch, h.Claimed.Epoch) + 1, Cursor: model.Live})
-	m.setReader(h, h.Node)
+	m.skipTo(h, model.Live, 0)
 	return nil
+}
+
+// DropThrough has the host read from after a seq, unless its reader has come that far.
+func (m *Machine) DropThrough(d *control.Drop) error {
+	h := m.admittedHost(d.Host)
+	if h == nil {
+		return fmt.Errorf("host %s: %w", d.Host, control.ErrNotFound)
+	}
+	sameStream := d.From.Epoch == h.Position.Epoch && d.From.Cursor <= d.Through
+	if !sameStream || h.Position.Cursor < d.Through {
+		m.skipTo(h, d.Through, d.Digest)
+	}
+	return nil
+}
+
+// skipTo begins an epoch. That has the host's list compared, which resyncs what was passed over.
+func (m *Machine) skipTo(h *Row, cursor int64, digest uint64) {
+	m.Advance(h, model.StreamPosition{Epoch: max(h.Position.Epoch, h.Claimed.Epoch) + 1, Cursor: cursor, Digest: digest})
+	m.setReader(h, h.Node)
 }
 
 // changedLimits applies an operator's change to limits that were set.

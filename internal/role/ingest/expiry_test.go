@@ -1,14 +1,11 @@
 package ingest
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/ingest/stream"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // backlogClaimed counts the claims for a dropped backlog, at a host whose events expire and that then writes while it is not read.
@@ -26,7 +23,7 @@ func backlogClaimed(t *testing.T, widened bool) int {
 	p.expired = dropped + 1
 	p.mu.Unlock()
 	p.assign()
-	c.await("the relay notes the expiry", func() bool { return c.hosts[0].Position.Digest == stream.ExpiredDigest && len(p.dials()) == 3 })
+	c.await("the host calls the cursor outdated", func() bool { return len(p.dials()) == 2 })
 
 	p.mu.Lock()
 	if widened {
@@ -46,9 +43,5 @@ func backlogClaimed(t *testing.T, widened bool) int {
 func TestADroppedBacklogStaysDroppedWhenItsHostWidensItsWindow(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, backlogClaimed(t, false))
-	var replayed error
-	if claimed := backlogClaimed(t, true); claimed > 0 {
-		replayed = fmt.Errorf("%d dropped commits are read again", claimed)
-	}
-	testkit.OpenBug(t, "Y23", replayed)
+	require.Zero(t, backlogClaimed(t, true))
 }

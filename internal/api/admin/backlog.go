@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"driftwood.example/driftwood/internal/api/web"
+	"driftwood.example/driftwood/internal/api/wire"
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
+)
+
+const (
+	// searchTime leaves the call its answer within the 30 s that clients wait.
+	searchTime = 20 * time.Second
+	// A host has answerTime to say something about a cursor, and is then read for replayTime.
+	answerTime, replayTime = 3 * time.Second, 150 * time.Millisecond
+)
+
+func (a *api) dropBacklog(c *web.Call) any {
+	name := c.Hostname(c.Query("host"))
+	host := web.Ask(c, control.GetHost, name)
+	var through model.StreamPosition
+	if c.Query("through") == "" {
+		through = findEnd(c, host)
+	} else {
+		through = givenEnd(c, host)
+	}
+	drop(c, host, through)
+	a.record(c, fmt.Sprintf("%s through %d", name, through.Cursor))
+	answer := done
+	answer.DroppedThrough = &through.Cursor
+	return answer
+}
+
+// placeBeforeUnban drops the backlog that a takedown has left, and returns the seq. It is nil if there is none to drop.
+func placeBeforeUnban(c *web.Call, name string) *int64 {
+	host := c.FindHost(name)
+	if host == nil || !host.Banned || !host.Position.Dropped() || host.AddedByBan {
+		return nil
+	}
+	through := findEnd(c, host)
+	drop(c, host, through)
+	return &through.Cursor
+}
+
+func drop(c *web.Call, host *control.HostInfo, through model.StreamPosition) {
+	web.Ask(c, control.DropThrough, control.Drop{Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest})
+}
+
+func mayDrop(c *web.Call) bool {
+	if c.OK() && !c.Control.View().Reached(model.Version6) {
+		c.Check(web.Errorf(http.StatusConflict, "Unsafe", "a host's backlog can be dropped once every node has been upgraded"))
+	}
+	return c.OK()
+}
+
+// findEnd fails the call unless the host shows where its backlog ends.
+func findEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
+	if !mayDrop(c) {
+		return model.StreamPosition{}
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), searchTime)
+	defer cancel()
+	var end stream.End
+	look := outbound.Look{First: answerTime, Then: replayTime, Grow: outbound.Allocate}
+	why := "it sends no new event, and does not say where its stream ends"
+	for cursor, more := end.Next(); more && ctx.Err() == nil; cursor, more = end.Next() {
+		if err := c.Outbound.Glance(ctx, host.Name, cursor, look, end.Frame); err != nil && ctx.Err() == nil {
+			why = outbound.Printable(err.Error())
+			end.GiveUp()
+		}
+	}
+	if through, found := end.Found(); found {
+		return through
+	}
+	shown := lastShown(ctx, c, host.Name, end.Seen.Cursor)
+	c.Check(web.Errorf(http.StatusConflict, wire.NoEndFound, "nothing was changed, since the newest seq of %s was not found: %s. The highest that is known is %d. "+
+		"To drop what it has sent up to there, run `driftwood hosts drop-backlog %[1]s --through %[3]d --yes` first",
+		host.Name, why, max(shown, host.Position.Cursor, host.Claimed.Cursor)))
+	return model.StreamPosition{}
+}
+
+// lastShown reads a replay until it pauses, or the time is up.
+func lastShown(ctx context.Context, c *web.Call, host string, seq int64) int64 {
+	for before := int64(model.Live); seq > before && ctx.Err() == nil; {
+		before = seq
+		_ = c.Outbound.Glance(ctx, host, seq, outbound.Look{First: time.Second, Then: time.Second, Grow: outbound.Allocate}, func(ev *event.Event) bool {
+			seq = max(seq, ev.Seq)
+			return true
+		}) // what it has shown so far will do
+	}
+	return seq
+}
+
+// givenEnd refuses a seq that would have the host read again: from there, or after FutureCursor from its oldest event.
+func givenEnd(c *web.Call, host *control.HostInfo) model.StreamPosition {
+	through, err := strconv.ParseInt(c.Query("through"), 10, 64)
+	c.Require(err == nil && through >= 0, "through must be a seq of the host's: a whole number, from 0 on")
+	c.Require(through >= host.Position.Cursor, "%s has been read through seq %d already", host.Name, host.Position.Cursor)
+	if mayDrop(c) {
+		_ = c.Outbound.Glance(c.Context(), host.Name, through, outbound.Look{First: time.Second, Grow: outbound.Allocate}, func(ev *event.Event) bool {
+			c.Require(ev.Name != "FutureCursor", "%s says that it has no seq %d yet", host.Name, through)
+			return false
+		}) // a host that cannot be asked is the operator's to answer for
+	}
+	return model.StreamPosition{Cursor: through}
+}

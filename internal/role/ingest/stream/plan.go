@@ -1,0 +1,59 @@
+package stream
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/atproto/verify"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// DoubtAfter is how long a connection that is in doubt may be silent before a second one asks the host.
+const DoubtAfter = 5 * time.Second
+
+// Doubt is what a connection leaves open for as long as it brings no event.
+type Doubt uint8
+
+const (
+	// Sure: whatever follows the cursor will come.
+	Sure Doubt = iota
+	// Provisional: the connection began beyond the cursor, or may have. One that begins there must take its place.
+	Provisional
+	// Unanswered: the host has not repeated our last event. It may be slow, or have a new stream that is shorter than the old.
+	Unanswered
+)
+
+// Plan is what to do about the present connection's silence, without ending it first.
+type Plan struct {
+	Doubt Doubt
+	// Cursor is that of a connection which replaces it.
+	Cursor int64
+
+	below  int64
+	newest time.Time
+}
+
+// Plan holds until the next frame.
+func (t *Tracker) Plan() Plan {
+	switch cursor := t.position.Cursor; {
+	case t.dialled == model.Live && cursor == 0, !t.outdated.IsZero() && t.Echoes():
+		return Plan{Doubt: Provisional, Cursor: cursor}
+	case !t.outdated.IsZero():
+		return Plan{Cursor: cursor}
+	case !t.joined && t.Echoes():
+		newest := t.newest
+		if !t.heard { // the host's clock may be fast
+			newest = newest.Add(verify.MaxRevAhead)
+		}
+		return Plan{Doubt: Unanswered, Cursor: t.echo(), below: cursor, newest: newest}
+	}
+	return Plan{Cursor: t.echo()}
+}
+
+// ShowsRenumbering reports a commit, from the host's oldest on, that has an old seq and was made after all that we have read.
+func (p Plan) ShowsRenumbering(ev *event.Event) bool {
+	return 0 < ev.Seq && ev.Seq < p.below && madeAt(ev).After(p.newest)
+}
+
+// Renumbered has the next connection begin at the host's oldest event.
+func (t *Tracker) Renumbered() { t.restart() }

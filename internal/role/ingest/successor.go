@@ -1,0 +1,195 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/outside/outbound"
+	"driftwood.example/driftwood/internal/role/ingest/stream"
+	"driftwood.example/driftwood/internal/system/backoff"
+)
+
+// This file asks a silent host over a second connection. The first may be working, so it stays until the second is open.
+
+const (
+	secondConnections = 256
+	// loneAfter is how long a silent host may refuse a second connection before it is taken to allow only one.
+	loneAfter = time.Minute
+	// hangUpTime lets such a host notice that the first has ended.
+	hangUpTime = 100 * time.Millisecond
+	// glanceTime is how long a host's oldest events are read for a sign of a new stream.
+	glanceTime = 2 * model.StreamLag
+)
+
+var (
+	errReplaced   = errors.New("the connection was silent, and is replaced in case it has stalled")
+	errRenumbered = errors.New("the host has begun a new stream, and took the old cursor in silence")
+	errNoMemory   = errors.New("no memory for the frame")
+)
+
+// succession is how far the present connection is from being replaced.
+type succession struct {
+	plan    stream.Plan
+	wanted  model.StreamPosition // a successor is wanted while the stream stays there
+	wants   bool
+	asking  bool
+	glanced bool
+	// The first refusal of a second connection, and the moment of the next try.
+	refused, retry time.Time
+	successor      *successor
+}
+
+// successor is open, and waits for the reader.
+type successor struct {
+	conn   *outbound.Stream
+	cursor int64
+	from   model.StreamPosition
+}
+
+// errand is one second connection, for the first as it stood then.
+type errand struct {
+	plan   stream.Plan
+	beside *outbound.Stream
+	at     model.StreamPosition
+	glance bool
+}
+
+func (s *status) isIdle() bool { return s.conn != nil && s.cut == nil && s.activity == listening }
+
+// wantSuccessor reports whether the connection is idle, was opened no later than a moment, and was not to be replaced already.
+func (s *status) wantSuccessor(openedBy time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isIdle() || s.pace.Opened.After(openedBy) || s.wants && s.wanted == s.read {
+		return false
+	}
+	s.wants, s.wanted, s.refused = true, s.read, time.Time{}
+	return true
+}
+
+func (s *status) nextErrand(now time.Time) (_ errand, due bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isIdle() || s.asking || now.Before(s.retry) {
+		return errand{}, false
+	}
+	doubted := now.Sub(s.silent) >= stream.DoubtAfter+s.liveness.Spread
+	replace := s.wants && s.wanted == s.read || doubted && s.plan.Doubt == stream.Provisional
+	s.asking = replace || doubted && s.plan.Doubt == stream.Unanswered && !s.glanced
+	return errand{s.plan, s.conn, s.read, !replace}, s.asking
+}
+
+// tendSilence is called in each round.
+func (h *host) tendSilence(ctx context.Context, now time.Time) {
+	e, due := h.status.nextErrand(now)
+	if !due {
+		return
+	}
+	h.pipeline.readers.Go(func() {
+		if h.pipeline.seconds.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer h.pipeline.seconds.Release(1)
+		if e.plan.Doubt != stream.Sure { // after a failover, that is every quiet host
+			_ = h.pipeline.paces[stream.Imported].limiter.Wait(ctx) // the dial fails too
+		}
+		if h.pipeline.host(h.id) != h { // it has been banned or moved meanwhile
+			return
+		}
+		h.pipeline.metrics.dials.Inc()
+		if e.glance {
+			renumbered, err := h.glance(ctx, e.plan)
+			h.status.endGlance(e, renumbered, err)
+		} else {
+			conn, err := h.pipeline.config.Outbound.Subscribe(ctx, h.name, e.plan.Cursor)
+			h.status.endDial(e, conn, err)
+		}
+	})
+}
+
+func (h *host) glance(ctx context.Context, plan stream.Plan) (renumbered bool, err error) {
+	var held int
+	defer func() { h.holder.Add(-int64(held)) }()
+	grow := func(begun []byte, size int) ([]byte, error) {
+		if size > held {
+			if !h.holder.TryTake(int64(size - held)) {
+				return nil, errNoMemory
+			}
+			held = size
+		}
+		return outbound.Allocate(begun, size)
+	}
+	err = h.pipeline.config.Outbound.Glance(ctx, h.name, 0, outbound.Look{First: glanceTime, Then: glanceTime, Grow: grow}, func(ev *event.Event) bool {
+		renumbered = plan.ShowsRenumbering(ev)
+		return !renumbered
+	})
+	return renumbered, err
+}
+
+// stands ends an errand, and reports whether its connection has been idle since.
+func (s *status) stands(e errand, err error) bool {
+	if s.conn != e.beside {
+		return false
+	}
+	now := time.Now()
+	if s.asking = false; err != nil {
+		s.retry = now.Add(max(outbound.RetryAfter(err), backoff.Jitter(stream.DoubtAfter, rand.Float64())))
+	}
+	return s.isIdle() && s.read == e.at && s.plan == e.plan
+}
+
+func (s *status) endGlance(e errand, renumbered bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.stands(e, err) {
+		return
+	}
+	if s.glanced = true; renumbered {
+		s.cut = errRenumbered
+		s.conn.Close()
+	}
+}
+
+func (s *status) endDial(e errand, conn *outbound.Stream, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch stands := s.stands(e, err); {
+	case err == nil && stands:
+		s.successor = &successor{conn, e.plan.Cursor, e.at}
+	case err == nil:
+		conn.Close()
+		return
+	case !stands:
+		return
+	case s.refused.IsZero():
+		s.refused = time.Now()
+		return
+	case time.Since(s.refused) < loneAfter:
+		return
+	default:
+		s.successor = &successor{cursor: e.plan.Cursor, from: e.at}
+	}
+	s.cut = errReplaced
+	s.conn.Close()
+}
+
+// takeSuccessor returns it if the stream is still where it was. One with no connection has yet to be dialled.
+func (s *status) takeSuccessor(at model.StreamPosition) *successor {
+	s.mu.Lock()
+	next := s.successor
+	s.successor = nil
+	s.mu.Unlock()
+	if next == nil || next.from == at {
+		return next
+	}
+	if next.conn != nil {
+		next.conn.Close()
+	}
+	return nil
+}
+
+func (s *status) dropSuccessor() { s.takeSuccessor(model.StreamPosition{Cursor: model.Unsettled}) }
