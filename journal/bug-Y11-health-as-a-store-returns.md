@@ -1,4 +1,4 @@
-# Y11: every reader says 503 for a moment when a store returns (open)
+# Y11: every reader says 503 for a moment when a store returns
 
 **Found by** a model-run check of the fixes for health.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The fix for [V2](bug-V2-health-of-stranded-readers.md). A reader's timer of how long its events have waited runs on through the outage, and `plan.Unstored` hides it only while the view lacks stores. So it shows from the store's return until the reader's next heartbeat.
 
-**No fix was tried.** The leader might wait until stores have been enough for 5 s. V2's fix stays, since only a balancer that acts on one failed check notices this.
+**Fix.** The reader's timer stands at zero while its view lacks stores, so only a wait of 5 s with enough stores up counts.
 
-**Test,** expected to fail: `TestAReaderIsNotBlamedJustAsAStoreReturns` (sequencer/plan). It shows the leader's verdict, not the HTTP answer.
+**Test.** `TestAReaderIsNotBlamedJustAsAStoreReturns`, which moved from `sequencer/plan` to `ingest` with the decision.

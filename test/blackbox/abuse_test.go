@@ -62,7 +62,7 @@ func TestSurplusAccountsAreHeldUntilTheLimitIsLifted(t *testing.T) {
 		require.Equal(t, harness.Sync, history.Of(a.DID).Last().Type)
 	}
 	restart(t, n)
-	require.Contains(t, n.Do(t, "explain", user.host.Name), "over_account_limit", "the last refusal outlasts the host's reader and the leader")
+	require.Contains(t, n.Do(t, "explain", user.host.Name), "the account is held", "the last refusal outlasts the host's reader and the leader")
 }
 
 func TestAHostGoesDownWithItsAccountsAndItsBacklog(t *testing.T) {

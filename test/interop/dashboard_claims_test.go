@@ -4,6 +4,7 @@ package interop
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -107,4 +108,55 @@ func TestDashboardKnowsTheRetentionThatFitsWhileAHostWaitsForRoom(t *testing.T) 
 	r.postLarge(t, atptest.NewAccount("author"), 150)
 	r.Do(t, "hosts", "add", r.host.Name)
 	openDashboard(t, r.Node).await("#problems", "the disks hold")
+}
+
+func TestDashboardShowsOnlyTheNewestExplanation(t *testing.T) {
+	r, p := startSmallRelay(t), newPage(t)
+	p.beforeEachLoad(`{
+		const send = fetch;
+		const released = new Promise((resolve) => { window.release = resolve; });
+		window.fetch = async (url, options) => {
+			const answer = await send(url, options);
+			if (!url.search.includes('slow')) return answer;
+			const body = await answer.json();
+			await released;
+			return { ok: true, json: async () => (setTimeout(() => { document.title = 'answered'; }), body) };
+		};
+	}`)
+	p.open(r.Node)
+	p.fill("#subject", "did:web:slow.example.com\r")
+	p.explain("did:web:quick.example.com")
+	evaluate[bool](p, `Boolean(release())`)
+	p.await("title", "answered")
+	require.NotContains(t, evaluate[string](p, `document.querySelector('#explanation').innerHTML`), "slow")
+}
+
+func TestDashboardSaysThatARestoredHostStaysBanned(t *testing.T) {
+	r := startSmallRelay(t)
+	r.signUp(t, "author")
+	r.Do(t, "hosts", "add", r.host.Name)
+	r.AwaitCursor(t, r.host.URL, 1)
+	r.Do(t, "hosts", "takedown", r.host.Name, "--yes")
+	r.Do(t, "domains", "ban", r.host.Name)
+	p := openDashboard(t, r.Node)
+	p.explain(r.host.Name)
+	p.act(inExplanation("restoreHost"))
+	p.await("#notice", "stays banned", "after its seq 1")
+	require.Contains(t, r.Do(t, "hosts", "restore", r.host.Name), "stays banned")
+}
+
+func TestDashboardGivesItsReasonsInPlainWords(t *testing.T) {
+	r := startSmallRelay(t)
+	p := openDashboard(t, r.Node)
+	p.act("main [data-action=limit]:not([data-subject])", "subject", "default", "accounts", strings.Repeat("9", 30))
+	p.await("#action-outcome", "must be a whole number of up to 18 digits")
+	p.click("#action-cancel")
+
+	p.do(chromedp.EmulateViewport(375, 700))
+	for range 2 {
+		conn, _, _, err := ws.Dial(t.Context(), "ws://"+r.Listen+"/xrpc/com.atproto.sync.subscribeRepos?cursor=99")
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+	}
+	p.await("#consumers", "refused", "FutureCursor")
 }

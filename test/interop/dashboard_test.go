@@ -79,7 +79,7 @@ func TestDashboardManagesHosts(t *testing.T) {
 	}{
 		{"banHost", "Banned", "is banned", nil},
 		{"unbanHost", "Unbanned", "Accounts", nil},
-		{"dropBacklog", "Dropped", "Stream resets", []string{"again", name}},
+		{"dropBacklog", "It is read from after its seq 2", "Host's seq", []string{"again", name}},
 		{"takeDownHost", "Took down " + name + " and 2 of", "hosts restore", []string{"again", name}},
 		{"unbanHost", "Unbanned", "hosts restore", nil},
 		{"restoreHost", "Restored " + name + " and 2 of", "Accounts", nil},

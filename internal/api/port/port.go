@@ -28,6 +28,8 @@ const (
 	// maxHeaderBytes has room for a URL with 10,000 DIDs.
 	maxHeaderBytes = 640 << 10
 	headerTimeout  = 10 * time.Second
+	// idleTimeout outlasts those of balancers, of which Google's is 10 minutes. One that reuses a connection as it closes answers 502.
+	idleTimeout = 11 * time.Minute
 	// A request above smallBytes is read only while it has room for the largest, so that those which have begun can end.
 	// It keeps that while its bytes keep coming, and for largeGrace.
 	smallBytes, largeGrace = 8 << 10, time.Second
@@ -50,7 +52,7 @@ func New(inner net.Listener, config Config) (*http.Server, net.Listener) {
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       30 * time.Second,
 		WriteTimeout:      time.Minute,
-		IdleTimeout:       time.Minute,
+		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, unwrap(c))

@@ -155,3 +155,13 @@ func TestTheWaitInLineIsNotTakenFromARequestsTime(t *testing.T) {
 	require.Greater(t, read, int64(4*smallBytes))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "its own time still runs out")
 }
+
+func TestAnIdleConnectionOutlastsABalancersAndGivesWayToRequests(t *testing.T) {
+	server, _ := New(nil, Config{Log: slog.New(slog.DiscardHandler)})
+	require.Greater(t, server.IdleTimeout, 10*time.Minute)
+
+	addr := serve(t, 2)
+	for range 6 {
+		requireLine(t, send(t, addr, "\r\n"), "200")
+	}
+}

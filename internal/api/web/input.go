@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -21,8 +22,18 @@ func Body[T any](c *Call) (body T) {
 	if over, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		c.Check(Errorf(http.StatusRequestEntityTooLarge, "PayloadTooLarge", "the body may have %d bytes at most", over.Limit))
 	}
-	c.Require(err == nil, "the body must be a JSON object with the route's fields: %.200v", err)
+	if wrong, is := errors.AsType[*json.UnmarshalTypeError](err); is && wrong.Field != "" {
+		c.Check(Invalid("%s must be %s", wrong.Field, describe(wrong.Type.Kind())))
+	}
+	c.Require(err == nil, "the body must be a JSON object with the route's fields")
 	return body
+}
+
+func describe(kind reflect.Kind) string {
+	return cmp.Or(map[reflect.Kind]string{
+		reflect.String: "text", reflect.Bool: "true or false", reflect.Slice: "a list", reflect.Struct: "an object",
+		reflect.Float64: "a number of up to 300 digits",
+	}[kind], "a whole number of up to 18 digits")
 }
 
 // Query reads a parameter of the URL.

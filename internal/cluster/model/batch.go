@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -117,3 +119,14 @@ const (
 	// Noted is the verdict on a ClaimRefusal.
 	Noted Verdict = "noted"
 )
+
+// Reason words a refusal for an operator.
+func (v Verdict) Reason() string {
+	return cmp.Or(map[Verdict]string{
+		WrongHost:       "the directory names another host for the account",
+		WrongKey:        "it is not signed with the key that the directory names",
+		StaleAssignment: "its host had just been given to another node",
+		TakenDown:       "the account is taken down",
+		OverLimit:       "the account is held, since its host has its limit of accounts",
+	}[v], strings.ReplaceAll(string(v), "_", " "))
+}

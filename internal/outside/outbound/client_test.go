@@ -34,8 +34,8 @@ func dialOnly(server *httptest.Server) dialFunc {
 
 func answering(status int, body string, header ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		if len(header) > 0 {
-			w.Header().Set(header[0], header[1])
+		for i := 0; i < len(header); i += 2 {
+			w.Header().Set(header[i], header[i+1])
 		}
 		w.WriteHeader(status)
 		fmt.Fprint(w, body)
@@ -144,4 +144,25 @@ func TestListings(t *testing.T) {
 
 	_, err = client.RepoStatus(t.Context(), host, "did:plc:a")
 	require.ErrorContains(t, err, "does not give this account's status")
+}
+
+func TestEachFormOfAPauseIsRead(t *testing.T) {
+	const date, unix, later = "Mon, 01 Jan 2024 00:00:00 GMT", "1704067270", "Mon, 01 Jan 2024 00:01:10 GMT"
+	for name, c := range map[string]struct {
+		status  int
+		headers []string
+		want    time.Duration
+	}{
+		"seconds":                  {429, []string{"RateLimit-Reset", "70"}, 70 * time.Second},
+		"a Unix time":              {429, []string{"Date", date, "RateLimit-Reset", unix}, 70 * time.Second},
+		"the older name":           {429, []string{"Date", date, "X-RateLimit-Reset", unix}, 70 * time.Second},
+		"a date, by a wrong clock": {503, []string{"Date", date, "Retry-After", later}, 70 * time.Second},
+		"Retry-After comes first":  {429, []string{"Retry-After", "5", "RateLimit-Reset", "70"}, 5 * time.Second},
+		"a moment that has passed": {429, []string{"RateLimit-Reset", unix}, time.Second},
+		"far ahead":                {429, []string{"RateLimit-Reset", "999999999999"}, time.Hour},
+		"no limit was reached":     {400, []string{"RateLimit-Reset", "70"}, 0},
+	} {
+		client, host := local(t, answering(c.status, "", c.headers...))
+		require.Equal(t, c.want, RetryAfter(client.DescribeServer(t.Context(), host)), name)
+	}
 }

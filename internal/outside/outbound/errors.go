@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -87,18 +88,31 @@ func refusal(response *http.Response) error {
 	return &StatusError{Status: response.StatusCode, Name: clean(body.Error), Message: clean(body.Message), RetryAfter: pause}
 }
 
+// leastUnixTime tells a moment from a number of seconds.
+const leastUnixTime = 1_000_000_000
+
+// retryAfter counts a moment from the server's own Date, since its clock may be wrong.
 func retryAfter(response *http.Response) time.Duration {
+	text, limited := response.Header.Get("Retry-After"), response.StatusCode == http.StatusTooManyRequests
+	if limited { // these come with every answer, and the reference host gives a Unix time in them
+		text = cmp.Or(text, response.Header.Get("RateLimit-Reset"), response.Header.Get("X-RateLimit-Reset"))
+	}
+	now, err := http.ParseTime(response.Header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
 	var wait time.Duration
-	text := response.Header.Get("Retry-After")
-	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
-		wait = time.Duration(seconds) * time.Second
+	if number, err := strconv.ParseUint(text, 10, 40); err == nil && number < leastUnixTime {
+		wait = time.Duration(number) * time.Second
+	} else if err == nil {
+		wait = time.Unix(int64(number), 0).Sub(now)
 	} else if at, err := http.ParseTime(text); err == nil {
-		wait = max(0, time.Until(at).Round(time.Second))
+		wait = at.Sub(now)
 	}
-	if wait == 0 && response.StatusCode == http.StatusTooManyRequests {
-		return time.Second
+	if limited {
+		wait = max(wait, time.Second)
 	}
-	return min(wait, maxRetryAfter)
+	return min(max(wait, 0), maxRetryAfter).Round(time.Second)
 }
 
 func isRelay(serverHeader string) bool {

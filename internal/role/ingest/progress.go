@@ -42,6 +42,7 @@ type gauges struct {
 	lively int // looks for which heard is still fresh
 	// The last look, and the last that ended a pause of this process.
 	looked, woke time.Time
+	lacked       time.Time // the last moment at which too few stores were up
 }
 
 // awakeFor cuts a wait that ends now down to the time since this process was last paused, which says nothing of a host.
@@ -76,10 +77,19 @@ func (in *Ingest) Measure(progress *control.Progress) {
 	}
 }
 
-// Unstored reports that this node's events have long been waiting for the stores.
+// Unstored reports that this node's events have long been waiting, though enough stores were up. It is asked for each heartbeat.
 func (in *Ingest) Unstored() bool {
-	since := in.gauges.storing.Load()
-	return since != nil && time.Since(*since) >= unstoredAfter
+	return in.gauges.unstored(in.config.Control.View().LacksStores(), time.Now())
+}
+
+func (g *gauges) unstored(lacksStores bool, now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if lacksStores {
+		g.lacked = now
+	}
+	since := g.storing.Load()
+	return since != nil && min(now.Sub(*since), now.Sub(g.lacked)) >= unstoredAfter
 }
 
 func (in *Ingest) watchOutside(ctx context.Context) {

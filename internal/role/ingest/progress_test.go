@@ -52,3 +52,13 @@ func TestAPauseOfTheProcessIsNoWaitForAHost(t *testing.T) {
 		require.Equal(t, 10*time.Second, g.awakeFor(time.Minute, time.Now()))
 	})
 }
+
+func TestAReaderIsNotBlamedJustAsAStoreReturns(t *testing.T) {
+	var g gauges
+	began := time.Now()
+	g.storing.Store(&began)
+	returned := began.Add(time.Minute)
+	require.False(t, g.unstored(true, returned))
+	require.False(t, g.unstored(false, returned.Add(time.Second)))
+	require.True(t, g.unstored(false, returned.Add(unstoredAfter)))
+}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -15,7 +16,9 @@ import (
 const (
 	// refusalInterval is how often the last refusal of one host is stored.
 	refusalInterval = 30 * time.Second
-	maxWarned       = 4096
+	// The live rate is stored, for the next leader, when it has changed by one part in rateGrain.
+	rateGrain = 10
+	maxWarned = 4096
 )
 
 // recentTraffic is never modified.
@@ -42,7 +45,12 @@ func (o *leadership) watchTraffic() func() error {
 		o.pressure.noteTraffic(recent, now.Sub(last))
 		last = now
 		leaders := window.Leaders(o.state.HostName)
-		rate := window.LiveRate()
+		rate, known := window.LiveRate()
+		stored := o.state.Summary().LiveRate
+		if !known {
+			rate = stored
+		}
+		measured := rate
 		rate.WaitsForRoom = short
 		o.traffic.Store(&recentTraffic{leaders, rate})
 		for _, flood := range traffic.Floods(leaders) {
@@ -52,7 +60,11 @@ func (o *leadership) watchTraffic() func() error {
 				o.Log.Warn("a host sends unusually many "+flood.Of, "host", flood.Host, "count", flood.Count, "within", control.TrafficWindow)
 			}
 		}
-		return nil
+		if math.Abs(measured.Bytes-stored.Bytes) <= stored.Bytes/rateGrain || !o.state.Summary().View.Reached(model.Version6) {
+			return nil
+		}
+		_, err := o.commit(o.ctx, &state.Command{Hosts: &state.HostChanges{Rate: &measured}})
+		return err
 	}
 }
 

@@ -2,9 +2,11 @@ package accounts
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -19,9 +21,28 @@ func openSeed(t *testing.T, id string, seed uint64, symptom string) {
 }
 
 func TestAListedHeadGetsASyncAfterATombstoneIsUndone(t *testing.T) {
-	openSeed(t, "U4", 4396, "incomplete: g at host1.test has no commit on the feed")
+	t.Parallel()
+	_, err := play(1, sabotage{}, output(t), func(w *world) {
+		w.build()
+		w.runUntil(faultTime)
+		a := w.accounts[0]
+		a.faulty = true
+		w.spawn(w.life, func() { _, _ = w.leader.lookUp(a.did) })
+		w.runUntil(w.now + 2*time.Second)
+		w.post(a, 1)
+		w.leader.apply(w.dropBacklog(a.home), w.now)
+		w.publish(a, model.Identity{}, 0)
+		w.runUntil(w.now + 2*time.Second)
+		w.takeDown(a, 5*time.Second)
+		w.runUntil(w.now + 64*time.Second)
+		w.publish(a, a.identity(), 0)
+	})
+	if err != nil {
+		require.ErrorContains(t, err, "has no commit on the feed")
+	}
+	testkit.OpenBug(t, "U4", err)
 }
 
 func TestEventsThatAHostLosesDuringACheckAreFound(t *testing.T) {
-	openSeed(t, "U5", 9494, "incomplete: b at host2.test is at b 223 on the feed")
+	openSeed(t, "U5", 6020, "incomplete: e at host2.test is at e 422 on the feed")
 }

@@ -31,9 +31,16 @@ function describe(explanation) {
   ];
 }
 
+// Only the newest question is answered, and none once an action's form is open: its buttons act on what they show.
+let asked = 0;
+byId('explanation').addEventListener('cancel', () => asked++);
+byId('explanation').addEventListener('submit', () => asked++);
+
 export async function explain(subject) {
+  const turn = ++asked;
   const failure = (text) => [el('p', 'bad', text)];
   const parts = subject.trim() ? await get('explain', { subject }).then(describe, (error) => failure(error.message)) : failure('Type a DID, a handle or the name of a host first.');
+  if (turn !== asked) return;
   byId('explanation-body').replaceChildren(...parts);
   show(byId('explanation'), byId('explanation-body'));
 }
@@ -50,6 +57,7 @@ function check(action, { subject, again }) {
 
 // ask opens an action's form. Given holds the values that the clicked button knows.
 export function ask(given, done) {
+  asked++;
   const [action, dialog, form, submit] = [actions[given.action], byId('action'), byId('action-form'), byId('action-submit')];
   const say = (text, className) => Object.assign(byId('action-outcome'), { textContent: text, className });
   const setBusy = (busy) => {
@@ -69,9 +77,9 @@ export function ask(given, done) {
   say('', '');
   const { subject } = form.elements;
   subject.oninput = async () => {
-    const asked = subject.value;
-    const text = await action.present?.(asked).catch(({ message }) => message);
-    if (asked === subject.value) present.textContent = text ?? '';
+    const typed = subject.value;
+    const text = await action.present?.(typed).catch(({ message }) => message);
+    if (typed === subject.value) present.textContent = text ?? '';
   };
   if (given.subject) subject.oninput();
   form.onsubmit = async (event) => {

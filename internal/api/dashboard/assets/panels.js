@@ -114,8 +114,8 @@ export function consumers(gathered) {
   ];
   table('consumers', gathered.items, connected ? 'No consumer matches.' : 'Nobody is reading the feed.', [
     ['Lag', (c) => (c.refused ? badge('refused', 'bad') : c.lag_seconds < 1 ? badge('live', 'good') : badge(duration(c.lag_seconds), 'warn'))],
-    ['Address', (c) => c.remote_addr, 'name'],
-    ['Client', (c) => [c.problem, c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
+    ['Address', (c) => [c.remote_addr, c.problem ? el('div', 'why quiet', c.problem) : ''], 'name'],
+    ['Client', (c) => [c.user_agent, c.shard && `shard ${c.shard}`].filter(Boolean).join('; '), 'rest wide'],
     ['Feed', (c) => c.form ?? '', 'wide'],
     ['Node', (c) => c.node, 'wide'],
     ['Events behind', (c) => count(c.lag_events), 'number wide'],

@@ -76,7 +76,7 @@ func TestTheEndOfABacklogIsFoundOrNotClaimed(t *testing.T) {
 			l.mute = 2 + random.IntN(10)
 		}
 		l.outdatesNewest = l.outdatesNewest && l.mute == 0 // together, they look like one more event that has expired
-		if l.ignoresCursor { // one that hides its replay and then gives it as live is a host whose stream lies
+		if l.ignoresCursor {                               // one that hides its replay and then gives it as live is a host whose stream lies
 			l.mute, l.expired = 0, 0
 		}
 

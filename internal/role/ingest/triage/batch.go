@@ -133,7 +133,7 @@ func (c *Core) Committed(batch *Batch, claims []model.Claim, receipt *model.Rece
 		}
 		// After a stale assignment the host's new node reads the event again.
 		if it.Err == nil && refused.Verdict != model.StaleAssignment {
-			it.Source.reader.Refused(did, string(refused.Verdict), "the sequencer's verdict was "+string(refused.Verdict))
+			it.Source.reader.Refused(did, string(refused.Verdict), refused.Verdict.Reason())
 		}
 	}
 	for _, it := range batch.Items {

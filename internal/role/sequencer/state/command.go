@@ -97,6 +97,7 @@ type HostChanges struct {
 	Expire  []HostExpiry        `cbor:",omitempty"`
 	Refused []hosts.HostRefused `cbor:",omitempty"`
 	Release []string            `cbor:",omitempty"` // held accounts
+	Rate    *control.LiveRate   `cbor:",omitempty"` // it needs Version6
 	Mend    *accounts.Mending   `cbor:",omitempty"` // it needs Version5
 }
 

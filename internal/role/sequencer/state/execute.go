@@ -112,6 +112,9 @@ func (m *Machine) tick(t *Tick, undated bool) {
 func (m *Machine) changeHosts(changes *HostChanges) {
 	m.hosts.Note(changes.Stored, changes.Refused)
 	m.hosts.NoteLags(changes.Lags)
+	if changes.Rate != nil {
+		m.ledger.Totals.LiveRate = *changes.Rate
+	}
 	m.accounts.Release(changes.Release)
 	if changes.Mend != nil {
 		m.accounts.Mend(changes.Mend)

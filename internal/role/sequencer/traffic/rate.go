@@ -35,13 +35,13 @@ func (r *liveRate) add(t model.Traffic, elapsed time.Duration) {
 }
 
 // mean leaves bursts out, such as a backlog that is too young to be late.
-func (r *liveRate) mean() control.LiveRate {
+func (r *liveRate) mean() (_ control.LiveRate, known bool) {
 	var total float64
 	for _, class := range r {
 		total += class.seconds
 	}
 	if total < rateKnownAfter.Seconds() {
-		return control.LiveRate{}
+		return control.LiveRate{}, false
 	}
 	var events, bytes, seconds float64
 	median := 0
@@ -53,5 +53,5 @@ func (r *liveRate) mean() control.LiveRate {
 		}
 		events, bytes, seconds = events+class.events, bytes+class.bytes, seconds+class.seconds
 	}
-	return control.LiveRate{Events: events / seconds, Bytes: bytes / seconds}
+	return control.LiveRate{Events: events / seconds, Bytes: bytes / seconds}, true
 }

@@ -69,8 +69,8 @@ func (w *Window) Forget(ids []model.HostID) {
 	}
 }
 
-// LiveRate is zero until there has been some time without a backlog.
-func (w *Window) LiveRate() control.LiveRate { return w.live.mean() }
+// LiveRate is not known until there has been some time without a backlog.
+func (w *Window) LiveRate() (_ control.LiveRate, known bool) { return w.live.mean() }
 
 // Leaders ranks the hosts.
 func (w *Window) Leaders(name func(model.HostID) string) control.Leaders {

@@ -37,20 +37,23 @@ func TestABacklogIsNoPartOfTheLiveRate(t *testing.T) {
 	for range 180 {
 		w.Add(ByHost{1: {Events: 30_000, Late: 29_990, Bytes: 150e6}}, time.Second, false)
 	}
-	require.Zero(t, w.LiveRate())
+	_, known := w.LiveRate()
+	require.False(t, known)
 	for range 5 {
 		w.Add(ByHost{1: {Events: 30_000, Bytes: 150e6}}, time.Second, false)
 	}
 	for range 30 {
 		w.Add(ByHost{1: {Events: 1200, Late: 150, Refused: 50, Bytes: 6e6}}, time.Second, false)
 	}
-	require.InEpsilon(t, 1000, w.LiveRate().Events, 1e-6)
-	require.InEpsilon(t, 5e6, w.LiveRate().Bytes, 1e-6)
+	rate, _ := w.LiveRate()
+	require.InEpsilon(t, 1000, rate.Events, 1e-6)
+	require.InEpsilon(t, 5e6, rate.Bytes, 1e-6)
 }
 
 func TestTheLiveRateDoesNotSinkWhileHostsAreThrottled(t *testing.T) {
 	w := NewWindow()
 	w.Add(ByHost{1: {Events: 3600, Bytes: 18e6}}, 30*time.Second, false)
 	w.Add(ByHost{1: {Events: 60, Bytes: 3e5}}, time.Minute, true)
-	require.Equal(t, control.LiveRate{Events: 120, Bytes: 6e5}, w.LiveRate())
+	rate, _ := w.LiveRate()
+	require.Equal(t, control.LiveRate{Events: 120, Bytes: 6e5}, rate)
 }

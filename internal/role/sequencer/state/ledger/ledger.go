@@ -97,6 +97,7 @@ type Totals struct {
 	RestoredHead    model.Seq            `cbor:",omitempty"` // Head at the last restore
 	Retention       Retention            `cbor:",omitzero"`  // zero before Version5
 	Rivalled        bool                 `cbor:",omitempty"` // another history has shared the archive since the last erasure or jump
+	LiveRate        control.LiveRate     `cbor:",omitzero"`  // as a leader last measured it; zero before Version6
 	HomesMended     bool                 `cbor:",omitempty"` // no account is left as a version before 5 could leave it
 	Clocks          model.ClockRecord    `cbor:",omitzero"`  // zero before Version5
 }
