@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -93,7 +94,12 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	requireError(t, 405, "InvalidRequest", r.get(syncAPI+"requestCrawl"))
 	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"getBlob"))
 	require.Contains(t, requireError(t, 501, "MethodNotImplemented", r.post("/xrpc/network.bsky.jetstream.planSnapshot", "{}")), "planSnapshot is part of Jetstream's archive")
-	requireError(t, 400, "DictionaryNotFound", r.get("/xrpc/network.bsky.jetstream.getZstdDictionary"))
+	const dictionary = "/xrpc/network.bsky.jetstream.getZstdDictionary"
+	requireError(t, 404, "DictionaryNotFound", r.get(dictionary+"?id=5"))
+	requireError(t, 400, "InvalidRequest", r.get(dictionary+"?id=x"))
+	for _, query := range []string{"", "?id=2027010801"} { // clients keep it by its id, so it must never change
+		require.Equal(t, "43a9fc4241e9d1f70a172244373c9af37b80803f232c9344efe474132f0391ab", fmt.Sprintf("%x", sha256.Sum256(r.get(dictionary+query).Body.Bytes())))
+	}
 	requireError(t, 501, "MethodNotImplemented", r.get(syncAPI+"subscribeRepos"))
 }
 

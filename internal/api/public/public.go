@@ -25,6 +25,7 @@ func Mount(mux *http.ServeMux, backend web.Backend) {
 		mux.Handle(prefix+method, AnyOrigin(http.MethodGet, handler))
 	}
 	mux.Handle(prefix+"requestCrawl", AnyOrigin(http.MethodPost, backend.Handle(newDesk().requestCrawl)))
+	mux.Handle("/xrpc/"+jetstream.Namespace+"getZstdDictionary", AnyOrigin(http.MethodGet, http.HandlerFunc(getZstdDictionary)))
 	mux.HandleFunc("/xrpc/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		web.Fail(w, lacking(strings.TrimPrefix(r.URL.Path, "/xrpc/")))
@@ -35,8 +36,6 @@ func Mount(mux *http.ServeMux, backend web.Backend) {
 func lacking(method string) error {
 	problem := "this relay has no such method"
 	switch strings.TrimPrefix(method, jetstream.Namespace) {
-	case "getZstdDictionary": // its clients then do without
-		return web.Errorf(http.StatusBadRequest, "DictionaryNotFound", "this relay has no dictionary: use permessage-deflate")
 	case "planSnapshot", "listSegments", "getSegment", "getBlock":
 		problem = method + " is part of Jetstream's archive, which this relay does not serve: replay " + jetstream.Method + " from a cursor, and fetch older records from their hosts"
 	}

@@ -76,6 +76,8 @@ type tuning struct {
 	// maxStuck is how long the feed may not move towards the head. It outlasts an
 	// election, or a change of parent.
 	maxStuck time.Duration
+	// haltNotice is how long the feed is halted before consumers are told.
+	haltNotice time.Duration
 }
 
 var defaultTuning = tuning{
@@ -83,6 +85,7 @@ var defaultTuning = tuning{
 	Tuning:         stream.Tuning{Patience: pace.Patience{Stall: 30 * time.Second, Slip: 10 * time.Minute}, Quiet: 10 * time.Second, Ping: 20 * time.Second, RepeatDelay: time.Second},
 	sourcePatience: tree.Patience,
 	linger:         5 * time.Second,
+	haltNotice:     2 * time.Second,
 	maxStuck:       1200 * time.Millisecond,
 }
 
@@ -154,7 +157,8 @@ func (e *Edge) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { e.cache.Keep(ctx) })
-	w := watcher{Edge: e, balanced: time.Now()}
+	w := watcher{Edge: e, balanced: time.Now(), flowed: time.Now()}
+	tasks.Go(func() { e.streams.ReportQuiet(ctx, e.config.Self) })
 	tasks.Go(func() { w.consult(ctx) })
 	for {
 		w.check(time.Now())

@@ -20,6 +20,7 @@ import (
 // fakeLog stands in for the sequencer and the stores.
 type fakeLog struct {
 	orderReads, payloadReads, payloadBytes, edgeShare atomic.Int64
+	halted                                            atomic.Bool
 	silent                                            atomic.Bool // no leader answers
 
 	mu         sync.Mutex
@@ -56,7 +57,7 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 		payloads: map[model.Location]model.Payload{}, ends: map[model.ExtentID]uint32{},
 	}
 	control.Beat.Handle(net, whileLeading(l, func(context.Context, *control.Heartbeat) *control.HeartbeatReply {
-		return &control.HeartbeatReply{Term: 1, Leading: true, View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
+		return &control.HeartbeatReply{Term: 1, Leading: true, Halted: l.halted.Load(), View: l.view, Bounds: l.bounds, EdgeShare: int(l.edgeShare.Load())}
 	}))
 	control.ConfirmBounds.Handle(net, whileLeading(l, func(context.Context, *control.None) *control.Bounds {
 		return new(l.bounds)
@@ -64,6 +65,7 @@ func newFakeLog(net *rpc.Network) *fakeLog {
 	control.ListRedactions.Handle(net, whileLeading(l, func(_ context.Context, after *uint64) *[]model.Redaction {
 		return new(l.redactions[*after:])
 	}))
+	control.QuietThrough.Handle(net, whileLeading(l, func(context.Context, *model.QuietSpan) *model.Seq { return new(model.Seq) }))
 	control.ReadOrder.Handle(net, whileLeading(l, l.readOrder))
 	return l
 }

@@ -157,7 +157,7 @@ func (w *world) listen(tb testing.TB, target, offer string) *listener {
 	return l
 }
 
-var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxWindow(128<<10))
+var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxWindow(128<<10), zstd.WithDecoderDicts(jetstream.Dictionary))
 
 func (l *listener) message() []byte {
 	frame := l.frame()

@@ -56,6 +56,7 @@ func TestTheSecondVersionLiveAndInReplay(t *testing.T) {
 		"&collections=test.feed.*":  func(r record) bool { return r.Commit.Collection != "test.graph.follow" },
 		"&kinds=commit&dids=" + did: func(r record) bool { return r.Kind == "commit" && r.DID == did },
 	} {
+		wanted[w.listen(t, "/v2?cursor=0&zstdDictionary=2027010801"+query, offerDeflate)] = test
 		for _, offer := range []string{"", offerDeflate} {
 			wanted[w.listen(t, "/v2?cursor=0"+query, offer)] = test
 		}

@@ -44,6 +44,7 @@ type watcher struct {
 	outrun   atomic.Bool
 	shedder  pace.Shedder
 	balanced time.Time
+	flowed   time.Time // when the feed was last not halted
 }
 
 // consult asks other edges how they fare, for as long as this one is unhealthy.
@@ -62,7 +63,9 @@ func (w *watcher) check(now time.Time) {
 	beatReply, recent := w.config.Control.LastReply()
 	w.cache.NoteRedactions(beatReply.Bounds.Redactions)
 	w.streams.Trimmed.Store(max(w.streams.Trimmed.Load(), beatReply.Bounds.Trimmed))
-	self, _ := w.config.Control.View().Node(w.config.Self)
+	view := w.config.Control.View()
+	w.noteHalt(now, haltCause(&beatReply, recent, view))
+	self, _ := view.Node(w.config.Self)
 	var problem error
 	switch {
 	case self.Relieved.Has(model.Edge):

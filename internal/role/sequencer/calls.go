@@ -41,6 +41,10 @@ func (s *Service) handleCalls() {
 	s.handleTaskCalls()
 	serve(s, control.ReadOrder, (*leadership).readOrder)
 	serve(s, control.ConfirmBounds, current((*leadership).confirmBounds))
+	serveCommand(s, control.NoteQuiet, func(spans *[]model.QuietSpan) *state.Command { return &state.Command{Quiet: *spans} })
+	serve(s, control.QuietThrough, current(query(func(asked *model.QuietSpan) (model.Seq, error) {
+		return s.state.Quiet.Through(asked.Filter, asked.From), nil
+	})))
 
 	serve(s, control.Admissible, query(func(name *string) (control.None, error) { return control.None{}, s.state.Admissible(*name) }))
 	serve(s, control.CrawlHosts, (*leadership).crawl)

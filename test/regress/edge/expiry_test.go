@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,11 +28,18 @@ type record struct {
 	Micros int64 `json:"time_us"`
 	Kind   string
 	Error  struct{ Name string }
+	// Payload is that of the second version.
+	Payload struct {
+		Seq  int64
+		RKey string
+	}
 }
 
 // records returns a function that reads the next message of the first version.
-func (w *world) records(query string) func() record {
-	conn, input := w.dial(firstVersion + query)
+func (w *world) records(query string) func() record { return w.messages(firstVersion + query) }
+
+func (w *world) messages(target string) func() record {
+	conn, input := w.dial(target)
 	return func() (r record) {
 		require.NoError(w.t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
 		text, err := wsutil.ReadServerText(struct {
@@ -45,8 +53,8 @@ func (w *world) records(query string) func() record {
 }
 
 // tooOld reports whether the second version refuses a cursor.
-func (w *world) tooOld(cursor int64) bool {
-	conn, _, _, err := ws.Dial(w.t.Context(), fmt.Sprint("ws://", w.relay.Listen, secondVersion, "?cursor=", cursor))
+func (w *world) tooOld(cursor int64, filter ...string) bool {
+	conn, _, _, err := ws.Dial(w.t.Context(), fmt.Sprint("ws://", w.relay.Listen, secondVersion, "?cursor=", cursor, strings.Join(filter, "")))
 	if errors.Is(err, ws.StatusError(http.StatusBadRequest)) {
 		return true
 	}

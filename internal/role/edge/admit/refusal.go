@@ -12,6 +12,9 @@ type Refusal struct {
 	Name, Message string
 }
 
+// RefusedAsPlain answers a request that is sound, but asks for no upgrade.
+var RefusedAsPlain = &Refusal{http.StatusUpgradeRequired, "InvalidRequest", "the feed is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
+
 // Invalid refuses a bad request.
 func Invalid(format string, args ...any) *Refusal {
 	return &Refusal{http.StatusBadRequest, "InvalidRequest", fmt.Sprintf(format, args...)}

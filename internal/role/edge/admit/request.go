@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -73,15 +74,13 @@ func Parse(r *http.Request, form render.Form) (Request, *Refusal) {
 	parsed := Request{Subscription: Subscription{Form: form}}
 	query, err := parseQuery(r.URL.RawQuery)
 	if err == nil {
-		err = cmp.Or(parsed.readCursor(query), parsed.readShard(query), parsed.readFilter(query), parsed.readCompression(query, r.Header))
+		err = cmp.Or(checkNames(query, form), parsed.readCursor(query), parsed.readTime(query), parsed.readShard(query), parsed.readFilter(query), parsed.readCompression(query, r.Header))
 	}
 	switch {
 	case err != nil:
 		return parsed, Invalid("%v", err)
-	case form.V2 && query.Has("zstdDictionary"):
-		return parsed, &Refusal{http.StatusBadRequest, "UnknownZstdDictionary", "this relay has no dictionary: use permessage-deflate"}
-	case !strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		return parsed, &Refusal{http.StatusUpgradeRequired, "InvalidRequest", "the feed is a WebSocket: connect with ws:// or wss://, over HTTP/1.1"}
+	case query.Has("zstdDictionary") && query.Get("zstdDictionary") != strconv.Itoa(jetstream.DictionaryID):
+		return parsed, &Refusal{http.StatusBadRequest, "UnknownZstdDictionary", fmt.Sprint("this relay's dictionary has the id ", jetstream.DictionaryID)}
 	}
 	return parsed, nil
 }
@@ -101,7 +100,7 @@ func parseQuery(raw string) (url.Values, error) {
 			return nil, fmt.Errorf("the query has over %d different parameters", maxNames)
 		}
 	}
-	for _, name := range []string{"cursor", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
+	for _, name := range []string{"cursor", "fromTime", "zstdDictionary", "shard", "compress", "requireHello", "maxMessageSizeBytes"} {
 		if len(slices.Compact(query[name])) > 1 {
 			return nil, fmt.Errorf("%s may be given once", name)
 		}
@@ -133,6 +132,42 @@ func (r *Request) readCursor(query url.Values) error {
 	return nil
 }
 
+// checkNames refuses the parameters of the other feeds. To ignore one would give a consumer what it did not ask for.
+func checkNames(query url.Values, form render.Form) error {
+	foreign, advice := []string{"wantedCollections", "collections", "kinds", "dids", "zstdDictionary"},
+		"subscribeRepos takes wantedDids; a filter of collections would break its chains, so use /subscribe for that"
+	switch {
+	case form.V2:
+		foreign, advice = []string{"wantedDids", "wantedCollections", "requireHello", "fromTime"}, "this stream takes dids, collections, kinds and cursor"
+	case form.Records:
+		foreign, advice = []string{"dids", "collections", "kinds", "zstdDictionary", "fromTime"}, "/subscribe takes wantedDids, wantedCollections, compress and cursor"
+	}
+	if i := slices.IndexFunc(foreign, query.Has); i >= 0 {
+		return fmt.Errorf("%s is a parameter of another feed: %s", foreign[i], advice)
+	}
+	return nil
+}
+
+// readTime reads where subscribeRepos is to start, for a consumer whose cursor is another relay's.
+func (r *Request) readTime(query url.Values) error {
+	if !query.Has("fromTime") {
+		return nil
+	}
+	if query.Has("cursor") {
+		return errors.New("give fromTime or cursor, not both: fromTime until this relay has sent a seq, and then that as the cursor")
+	}
+	text := query.Get("fromTime")
+	micros, err := strconv.ParseInt(text, 10, 64)
+	if date, notDate := time.Parse(time.RFC3339, text); notDate == nil {
+		micros, err = date.UnixMicro(), nil
+	}
+	if err != nil || micros < LeastTimeCursor {
+		return fmt.Errorf("fromTime must be a time after 2001, such as 2027-01-08T12:00:00Z, or one in Unix microseconds, but is %.40q", text)
+	}
+	r.Cursor = Cursor{FromTime, micros}
+	return nil
+}
+
 func (r *Request) readShard(query url.Values) (err error) {
 	if query.Has("shard") {
 		r.Shard, err = model.ParseShard(query.Get("shard"))
@@ -149,19 +184,12 @@ func (r *Request) readFilter(query url.Values) (err error) {
 		options.WantedCollections = query["wantedCollections"]
 		options.MaxMessageSizeBytes, _ = strconv.Atoi(query.Get("maxMessageSizeBytes")) // as in Jetstream, a bad value means no limit
 		r.RequireHello = query.Get("requireHello") == "true"
-	} else if query.Has("wantedCollections") {
-		return errors.New("wantedCollections would break the chains of subscribeRepos: use /subscribe")
 	}
 	r.Filter, err = filter.New(options)
 	return err
 }
 
 func (r *Request) readFilterV2(query url.Values) (err error) {
-	for _, name := range []string{"wantedDids", "wantedCollections", "requireHello"} {
-		if query.Has(name) {
-			return fmt.Errorf("%s is a parameter of /subscribe: this stream takes dids, collections and kinds", name)
-		}
-	}
 	size, err := strconv.ParseUint(query.Get("maxMessageSizeBytes"), 10, 32)
 	if err != nil && query.Has("maxMessageSizeBytes") {
 		return errors.New("maxMessageSizeBytes must be a whole number below 2^32")
@@ -174,7 +202,7 @@ func (r *Request) readFilterV2(query url.Values) (err error) {
 
 func (r *Request) readCompression(query url.Values, header http.Header) error {
 	switch asked := query.Get("compress"); {
-	case r.Form.Records && !r.Form.V2 && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
+	case query.Has("zstdDictionary"), r.Form.Records && !r.Form.V2 && (asked == "true" || strings.Contains(header.Get("Socket-Encoding"), "zstd")):
 		r.Form.Compression, r.Deflate = render.Zstd, DeclineDeflate
 	case asked == "deflate":
 		r.Deflate = AlwaysDeflate

@@ -68,6 +68,8 @@ type Progress struct {
 	// These are of the last message sent or passed over; 0 if none was.
 	Time   time.Duration
 	Micros int64
+	// Resume is the lowest time cursor that only a consumer with the last message sent can give.
+	Resume int64
 
 	Events, Bytes int
 }
@@ -77,6 +79,14 @@ func (p *Progress) pass(block *Block, i int) {
 	p.Position, p.Time, p.Micros = Position{Through: ev.Seq}, ev.Time, ev.Micros
 	if i+1 < len(block.Events) && block.Events[i+1].Seq == ev.Seq {
 		p.Position = block.positionOf(i + 1)
+	}
+}
+
+func (p *Progress) sent(block *Block, i int) {
+	ev := &block.Events[i]
+	p.blockID, p.offset, p.Resume = block.ID, int(ev.End), ev.Micros
+	if block.SpacedFrom.Step(ev.Seq) < model.OpSpacing {
+		p.Resume++
 	}
 }
 
@@ -118,7 +128,7 @@ func (b *Batch) Add(block *Block, wanted func(int) bool) bool {
 		b.take(block, i)
 		p.Events++
 		p.Bytes += size
-		p.blockID, p.offset = block.ID, block.offset(i+1)
+		p.sent(block, i)
 	}
 	b.Pass(block)
 	return true
@@ -192,7 +202,7 @@ func (b *Batch) Cut(n int) (Progress, Tail) {
 		end := r.block.offset(i + 1)
 		p.pass(r.block, i)
 		p.Events, p.Bytes = p.Events+i+1-r.from, p.Bytes+end-start
-		p.blockID, p.offset = r.block.ID, end
+		p.sent(r.block, i)
 		return p, r.block.tail(i, end-stop)
 	}
 	return b.whole, Tail{}

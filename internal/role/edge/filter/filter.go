@@ -3,6 +3,7 @@ package filter
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -34,6 +35,8 @@ type Filter struct {
 	prefixes    []string // each ends with a dot
 	kinds       []string
 	maxSize     int
+
+	digest [sha256.Size]byte // of the options
 }
 
 // Fingerprint tells apart the DIDs of one shard key. Its seed is secret, so nobody can make two agree.
@@ -54,12 +57,19 @@ func New(options jetstream.Options) (*Filter, error) {
 		return nil, fmt.Errorf("the filter has %d collections, over the limit of %d", len(collections), MaxCollections)
 	}
 	f := &Filter{collections: map[string]bool{}, maxSize: max(0, options.MaxMessageSizeBytes)}
+	f.digest = sha256.Sum256(fmt.Appendf(nil, "%q %q %q %d", dids, collections, distinct(options.Kinds), f.maxSize))
 	for _, pattern := range collections {
 		if err := f.addCollection(pattern); err != nil {
 			return nil, err
 		}
 	}
 	return f, cmp.Or(f.setKinds(options.Kinds), f.setDIDs(dids))
+}
+
+// ID names the messages that the filter takes from a version of the records feed, in a shard. It is stored, so it must not change.
+func (f *Filter) ID(v2 bool, shard model.Shard) model.FilterID {
+	sum := sha256.Sum256(fmt.Appendf(f.digest[:len(f.digest):len(f.digest)], "%t %s", v2, shard))
+	return model.FilterID(sum[:])
 }
 
 func distinct(entries []string) []string {

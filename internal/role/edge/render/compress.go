@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 
+	"driftwood.example/driftwood/internal/atproto/jetstream"
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
@@ -62,17 +63,22 @@ func (d *deflater) compress(payload []byte, afresh bool) []byte {
 	return bytes.TrimSuffix(d.out.Bytes(), []byte(flushMark))
 }
 
-// Their frames use no dictionary, and a decoder that holds Jetstream's reads them all the same.
+// zstdEncoders go by Form.V2. The first version's frames use no dictionary, and a decoder that holds Jetstream's reads them all the same.
 // One shared encoder would take its tables in rotation, and find each of them out of the processor's cache.
-var zstdEncoders = sync.Pool{New: func() any {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindow), // the options are valid
-		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
-	return encoder
-}}
+var zstdEncoders = map[bool]*sync.Pool{false: newZstdEncoders(), true: newZstdEncoders(zstd.WithEncoderDict(jetstream.Dictionary))}
 
-func appendZstd(to, payload []byte) []byte {
-	encoder := zstdEncoders.Get().(*zstd.Encoder)
-	defer zstdEncoders.Put(encoder)
+func newZstdEncoders(options ...zstd.EOption) *sync.Pool {
+	options = append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(zstdWindow),
+		zstd.WithEncoderCRC(false), zstd.WithSingleSegment(false), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
+	return &sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, options...) // the options are valid
+		return encoder
+	}}
+}
+
+func (f Form) appendZstd(to, payload []byte) []byte {
+	encoder := zstdEncoders[f.V2].Get().(*zstd.Encoder)
+	defer zstdEncoders[f.V2].Put(encoder)
 	return encoder.EncodeAll(payload, to)
 }
 
@@ -87,7 +93,7 @@ func (w *workspace) compress(plain *block.Block, form Form) *block.Block {
 		case len(payload) == 0:
 			w.Add(ev, 0, false)
 		case form.Compression == Zstd:
-			w.message = appendZstd(w.message[:0], payload)
+			w.message = form.appendZstd(w.message[:0], payload)
 			w.Add(ev, ws.OpBinary, false, w.message)
 		default:
 			afresh := !begun || form.Compression == DeflateEach || len(payload) > aloneAbove
@@ -108,7 +114,7 @@ func (f Form) opCode() ws.OpCode {
 // Frame returns a message that belongs to no block, such as an error. It leaves a deflate context as it is.
 func (f Form) Frame(payload []byte) ws.Frame {
 	if f.Compression == Zstd {
-		return ws.NewBinaryFrame(appendZstd(nil, payload))
+		return ws.NewBinaryFrame(f.appendZstd(nil, payload))
 	}
 	return ws.NewFrame(f.opCode(), true, payload)
 }

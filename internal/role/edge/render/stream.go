@@ -23,7 +23,7 @@ type Stream struct {
 	view        event.View
 }
 
-// Start leaves out the records before a time, among the events up to the head at which it
+// Start leaves out the messages before a time, among the events up to the head at which it
 // was asked for. A time in the future thus holds nothing back.
 type Start struct {
 	Micros int64
@@ -115,12 +115,12 @@ func (s *Stream) startsBefore(b *block.Block) bool {
 }
 
 func (s *Stream) frameTest(source *block.Block) func(int) bool {
-	if s.WantsAll() {
+	if s.WantsAll() && s.startsBefore(source) {
 		return nil
 	}
 	return func(i int) bool {
 		key := source.Events[i].ShardKey
-		if !s.Shard.Has(key) || !s.Filter.MayWantKey(key) {
+		if !s.Start.admits(&source.Events[i]) || !s.Shard.Has(key) || !s.Filter.MayWantKey(key) {
 			return false
 		}
 		// A frame that cannot be read is sent, since a consumer can drop it but not get it back.

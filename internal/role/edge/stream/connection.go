@@ -52,24 +52,36 @@ func (h *Hub) Open(w http.ResponseWriter, r *http.Request, asked admit.Request, 
 	agent := r.UserAgent()
 	c := &Consumer{
 		hub: h, Subscription: asked.Subscription, id: h.lastID.Add(1), since: time.Now(), address: address,
-		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")), updated: make(chan struct{}, 1),
+		userAgent: strings.Clone(strings.ToValidUTF8(agent[:min(len(agent), maxUserAgent)], "")),
+		updated:   make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
 	c.options.Store(asked.Filter)
-	if refused := c.tryCursor(r.Context(), bounds); refused != nil || !c.upgrade(w, r) {
+	// Browsers hide why an upgrade was refused, so clients ask again with a plain GET.
+	plain := !strings.EqualFold(r.Header.Get("Upgrade"), "websocket")
+	switch refused := c.tryCursor(r.Context(), bounds, plain); {
+	case refused != nil:
 		return nil, refused
+	case plain:
+		return nil, admit.RefusedAsPlain
+	case !c.upgrade(w, r):
+		return nil, nil
 	}
 	return c, nil
 }
 
 // tryCursor refuses a cursor of the second version before the upgrade. Only then do its clients give up.
-func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds) *admit.Refusal {
+func (c *Consumer) tryCursor(ctx context.Context, bounds control.Bounds, atOnce bool) *admit.Refusal {
 	if !c.Form.V2 {
 		return nil
 	}
 	trial := Consumer{hub: c.hub, Subscription: c.Subscription, id: c.id, since: c.since, address: c.address, userAgent: c.userAgent}
 	trial.messages = render.Stream{Form: c.Form, Filter: c.options.Load()}
 	trial.show()
-	err := trial.start(ctx, bounds)
+	start := trial.start
+	if atOnce {
+		start = trial.seek
+	}
+	err := start(ctx, bounds)
 	named, refused := errors.AsType[*streamError](err)
 	switch {
 	case err == nil:

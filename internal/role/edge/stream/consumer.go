@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,11 +34,14 @@ type Consumer struct {
 	// end stops the stream. It is set before the hub lists the consumer.
 	end context.CancelCauseFunc
 
-	checkedView uint64 // for bans; only the census uses it
+	checkedView  uint64          // for bans; only the census uses it
+	reportedSpan model.QuietSpan // only ReportQuiet uses it
 
 	// options is the newest filter, which the hub's room for filters is charged with. Updated signals a new one.
 	options atomic.Pointer[filter.Filter]
 	updated chan struct{}
+	// news wakes it to report a halt.
+	news chan struct{}
 
 	// Only the consumer's own goroutine uses these.
 	reader      *feed.Reader
@@ -49,11 +53,13 @@ type Consumer struct {
 	micros      int64       // of the last message sent or passed over
 	startMicros int64       // stands in for that until there is one
 	told        int64       // the mark that the consumer knows of
+	toldHalt    string
 	toldAt      time.Time
 	informed    bool // that its start is not the log's first event
 
 	shown         atomic.Pointer[shown]
 	position      atomic.Int64 // place.Through: the last seq sent or passed over
+	quietFrom     atomic.Int64 // the lowest time cursor that is owed nothing up to there; 0 if that is not known
 	logTime       atomic.Int64 // of that event; 0 until there is one
 	events, bytes atomic.Int64
 	timing        pace.Timing
@@ -97,15 +103,16 @@ func (c *Consumer) moveTo(place block.Place) {
 	c.position.Store(place.Through)
 }
 
-// jumpTo puts the consumer after the last message of a seq.
+// jumpTo puts the consumer after the last message of a seq, without looking at what lies between.
 func (c *Consumer) jumpTo(seq model.Seq) {
+	c.quietFrom.Store(0)
 	c.moveTo(block.Place{Position: block.Position{Through: seq}})
 }
 
 // step makes one write, or waits for something to write.
 func (c *Consumer) step(ctx context.Context) error {
 	c.adoptFilter()
-	if err := c.reportProgress(); err != nil {
+	if err := cmp.Or(c.reportHalt(false), c.reportProgress()); err != nil {
 		return err
 	}
 	if c.place.Through < c.hub.Trimmed.Load() {
@@ -117,8 +124,11 @@ func (c *Consumer) step(ctx context.Context) error {
 		return unreadable(ctx, err)
 	}
 	if c.batch.End() == c.place {
-		c.rest(ctx)
-		return nil
+		err := c.reportHalt(true)
+		if err == nil {
+			c.rest(ctx)
+		}
+		return err
 	}
 	start := time.Now()
 	more := c.batch.Full || c.batch.End().Through < head
@@ -157,6 +167,7 @@ func (c *Consumer) rest(ctx context.Context) {
 		case <-later:
 		case <-ctx.Done():
 		case <-c.updated:
+		case <-c.news:
 		case <-c.quiet:
 		}
 	}

@@ -54,6 +54,9 @@ func (c *Consumer) seek(ctx context.Context, bounds control.Bounds) error {
 		return &streamError{"FutureCursor", fmt.Sprintf("cursor %d is above the newest seq, %d", c.Cursor.Value, bounds.Head)}
 	case !expired:
 		c.jumpTo(after)
+		if c.Cursor.Kind == admit.FromTime && c.Form.Records && c.Cursor.Value <= bounds.NextMicros {
+			c.quietFrom.Store(c.Cursor.Value)
+		}
 		return c.noteDoubt(bounds)
 	case c.Cursor.Kind != admit.FromOldest && !c.hub.ContinueExpired:
 		return &streamError{"OutdatedCursor", fmt.Sprintf("the events after cursor %d, up to seq %d, have expired", c.Cursor.Value, bounds.Trimmed)}
@@ -113,11 +116,17 @@ func (c *Consumer) locate(ctx context.Context, bounds control.Bounds) (after mod
 		if err != nil {
 			return 0, false, unreadable(ctx, err)
 		}
-		if !c.Form.V2 && namesSeq(c.Cursor.Value, after, bounds, time.Now()) {
+		if c.Form.Records && !c.Form.V2 && namesSeq(c.Cursor.Value, after, bounds, time.Now()) {
 			c.Cursor.Kind = admit.FromSeq
 			return c.locate(ctx, bounds)
 		}
-		c.messages.Start, c.told = render.Start{Micros: c.Cursor.Value, Head: bounds.Head}, c.Cursor.Value
+		c.messages.Start = render.Start{Micros: c.Cursor.Value, Head: bounds.Head}
+		if c.Form.Records {
+			c.told = c.Cursor.Value
+		}
+		if expired {
+			return c.passQuiet(ctx, bounds)
+		}
 	}
 	return after, expired || after < bounds.Trimmed, nil
 }

@@ -70,6 +70,7 @@ type Hub struct {
 	filters, pinned *semaphore.Weighted
 	inbox           *places.Places
 	rejections      *rejections
+	halt            atomic.Pointer[string]
 	lastID          atomic.Uint64
 	count           atomic.Int64
 	offHead         atomic.Int64 // consumers that are stalled, in history or seldom written to

@@ -70,6 +70,7 @@ func (c *Consumer) setFilter(next *filter.Filter) error {
 // adoptFilter makes the newest filter the stream's.
 func (c *Consumer) adoptFilter() {
 	if next := c.options.Load(); next != c.messages.Filter {
+		c.quietFrom.Store(0)
 		c.messages.Filter = next
 		c.show()
 	}

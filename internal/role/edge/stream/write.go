@@ -77,6 +77,9 @@ func (c *Consumer) claimSocket() bool {
 
 // advance records a write, and judges the consumer's speed.
 func (c *Consumer) advance(progress block.Progress, waits socket.Waits) error {
+	if progress.Events > 0 && c.Form.Records {
+		c.quietFrom.Store(progress.Resume)
+	}
 	c.moveTo(progress.Place)
 	c.micros = max(c.micros, progress.Micros)
 	if progress.Events > 0 {

@@ -51,6 +51,7 @@ type Command struct {
 	Import       *control.Import      `cbor:",omitempty"`
 	Segment      *SegmentChange       `cbor:",omitempty"`
 	Redact       *model.Redaction     `cbor:",omitempty"`
+	Quiet        []model.QuietSpan    `cbor:",omitempty"` // needs Version6
 	Erased       uint64               `cbor:",omitempty"` // so many redactions have left no bytes
 	Upgrade      model.ClusterVersion `cbor:",omitempty"`
 	Jumps        []model.Jump         `cbor:",omitempty"` // goes with Upgrade: those that the leader knows of

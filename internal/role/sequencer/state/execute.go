@@ -75,6 +75,8 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
 		m.ledger.Totals.Rivalled = false
+	case c.Quiet != nil:
+		m.Quiet.Note(c.Quiet)
 	case c.Formed:
 		m.ledger.Totals.Formed = true
 	case c.Crawl != nil:

@@ -28,6 +28,7 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/members"
+	"driftwood.example/driftwood/internal/role/sequencer/state/quiet"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 	"driftwood.example/driftwood/internal/system/memory"
 )
@@ -53,6 +54,7 @@ type Machine struct {
 	debtQueries
 	hostQueries
 	storageQueries
+	Quiet   *quiet.Machine
 	summary atomic.Pointer[Summary]
 
 	ledger     *ledger.Ledger
@@ -83,6 +85,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.storage, m.storageQueries = storage.New(m.ledger)
 	m.members = members.New(m.ledger, m.storage)
 	m.storage.Node, m.storage.Members = m.members.Node, m.members.All
+	m.Quiet = quiet.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, nil)
 	if err := m.load(); err != nil {
@@ -115,7 +118,7 @@ func (m *Machine) load() error {
 	err := errors.Join(
 		l.DB.Get(ledger.TotalsRow.Key(), ledger.Into(&l.Totals)),
 		l.DB.Get(ledger.PolicyRow.Key(), ledger.Into(&l.Policy)),
-		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.debts.Load(),
+		m.members.Load(), m.storage.Load(), m.hosts.Load(), m.debts.Load(), m.Quiet.Load(),
 	)
 	if err == nil {
 		m.publish()

@@ -161,6 +161,7 @@ const (
 	Order        Table = 'o' // last seq: model.OrderRecord
 	Parked       Table = 'p' // DID, 0, since: parkedCommit
 	PolicyRow    Table = 'q' // policy
+	QuietSpans   Table = 'Q' // model.FilterID: its model.QuietSpans
 	Redactions   Table = 'r' // number: model.Redaction
 	Segments     Table = 'w' // last seq: model.Segment
 	Notices      Table = 'u' // DID: the times of its earlier notices

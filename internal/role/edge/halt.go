@@ -1,0 +1,31 @@
+package edge
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// haltCause says why no event can get a seq, or "".
+func haltCause(beatReply *control.HeartbeatReply, recent bool, view *model.View) string {
+	switch {
+	case !recent:
+		return "this node has no leader"
+	case beatReply.Halted:
+		return "the directory does not answer"
+	case view.LacksStores():
+		return "too few stores can save them"
+	}
+	return ""
+}
+
+// noteHalt passes a cause on to the consumers, once the halt is longer than the promised latency.
+func (w *watcher) noteHalt(now time.Time, cause string) {
+	if cause == "" {
+		w.flowed = now
+	}
+	if cause == "" || now.Sub(w.flowed) >= w.tuning.haltNotice {
+		w.streams.SetHalt(cause)
+	}
+}

@@ -1,0 +1,80 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// Stock clients ignore their progress, and resume at their last message however old that is. So the cluster keeps
+// the progress for them, as spans of the log in which their filter has no message.
+
+const (
+	// A span is worth keeping once it covers this part of the retention, which bounds how many a filter has.
+	quietShare = 8
+	// Between these, the pause between reports is that part too.
+	leastQuietPause, mostQuietPause = 100 * time.Millisecond, 30 * time.Second
+)
+
+// ReportQuiet tells the leader of the consumers' spans until ctx ends.
+func (h *Hub) ReportQuiet(ctx context.Context, self model.NodeID) {
+	var earlierHead model.Seq
+	for pause := leastQuietPause; wait.Sleep(ctx, pause); {
+		view := h.Control.View()
+		node, member := view.Node(self)
+		if !member || !view.Reached(model.Version6) {
+			continue
+		}
+		long := node.Retention / quietShare
+		pause = min(max(long, leastQuietPause), mostQuietPause)
+		beatReply, _ := h.Control.LastReply()
+		h.reportSpans(ctx, earlierHead, beatReply.Time.Add(-long))
+		earlierHead = beatReply.Bounds.Head
+	}
+}
+
+// reportSpans sends the spans that have grown, begin before a time and reach a seq.
+func (h *Hub) reportSpans(ctx context.Context, reaching model.Seq, before time.Time) {
+	var spans []model.QuietSpan
+	var owners []*Consumer
+	for _, c := range h.streaming() {
+		if s := c.quietSpan(); s.From > 0 && s.From < before.UnixMicro() && s.Through >= reaching && s != c.reportedSpan {
+			spans, owners = append(spans, s), append(owners, c)
+		}
+	}
+	if len(spans) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, mostQuietPause)
+	defer cancel()
+	if _, err := control.Call(ctx, h.Control, control.NoteQuiet, &spans); err != nil {
+		h.Log.Debug("quiet filters were not recorded", "error", err)
+		return
+	}
+	for i, c := range owners {
+		c.reportedSpan = spans[i]
+	}
+}
+
+// quietSpan reads the position first, and the stream stores it last. So a span that is read while it changes can only be too short.
+func (c *Consumer) quietSpan() model.QuietSpan {
+	through := c.position.Load()
+	filter := c.shown.Load().filter.ID(c.Form.V2, c.Shard)
+	return model.QuietSpan{Filter: filter, From: c.quietFrom.Load(), Through: through}
+}
+
+// passQuiet takes an expired time cursor past all that has expired, if its filter is known to want none of that.
+func (c *Consumer) passQuiet(ctx context.Context, bounds control.Bounds) (after model.Seq, expired bool, err error) {
+	if !c.Form.Records || c.RequireHello || !c.hub.Control.View().Reached(model.Version6) {
+		return bounds.Trimmed, true, nil
+	}
+	asked := model.QuietSpan{Filter: c.messages.Filter.ID(c.Form.V2, c.Shard), From: c.Cursor.Value}
+	through, err := control.Call(ctx, c.hub.Control, control.QuietThrough, &asked)
+	if err != nil {
+		return 0, false, unreadable(ctx, err)
+	}
+	return min(max(*through, bounds.Trimmed), bounds.Head), *through < bounds.Trimmed, nil
+}

@@ -1,0 +1,36 @@
+# Cursors that stock clients can keep
+
+**The problem.** A model-run check with the stock clients found that the official TypeScript client dies once its filter has been quiet for a retention. It ignores `Progress`, resumes at its last message, and gets `CursorTooOld` though it missed nothing. The Go client ignores `Progress` too. To accept every old cursor, as Jetstream does for times, would skip events in silence.
+
+## Proving that nothing wanted has expired
+
+The events are gone by then, so the proof must have been recorded before.
+
+| Option | Verdict |
+|---|---|
+| The last expired time of each collection and kind | Small, and it would also cover a client that was never connected. But the sequencer sees no collections, and it says nothing of DIDs, shards or sizes. The window's index could add it later |
+| The same for each account | A write for each of 100 M rows at expiry. A hashed table instead fills up within hours at 6,000 commits/s |
+| **The cluster keeps the progress that the client ignores** | Chosen. One rule for every filter, and as strong as a client that saved `Progress` |
+
+An edge knows, for each consumer, the time of its last message and the seq that it has passed. That is a fact about the log: *this filter has no message from here to there*. Edges report it for consumers at the head whose last message is older than an eighth of the retention, so a filter has about eight spans at most. The state keeps them under a digest of the filter, the version and the shard. Only an expired time cursor asks for them, so no other replay can change.
+
+- It needs ops 2 µs apart ([O2](bug-O2-quiet-and-slow-consumers.md)). The cursor is inclusive, so it names a wanted message that has expired, and only the spacing proves that the client has it. The first design overlooked this.
+- A span ends at a seq, not at a time. A block that a filter of DIDs passes over gives only the time of its last event's first op, which would have refused an idle relay's cursor.
+- To forget a span is safe, so there is a plain limit of 100,000 filters.
+- Not built: using a span to shorten a replay from a cursor that has not expired. The TypeScript client redials when idle, and so replays its whole quiet time again. The index is the general answer to that.
+
+## The dictionary
+
+Trained by `experiments/dictionary` on the simulator's invented records, so that it holds nobody's data. Measured on the 150 frames of the public sample, whose messages have a mean of 687 bytes:
+
+| Dictionary | None | 2 KiB | 4 KiB | 16 KiB | 64 KiB |
+|---|---|---|---|---|---|
+| Bytes for a message | 427 | 274 | 272 | **262** | 263 |
+
+What is left is mostly DIDs, CIDs and text. The times were taken on a busy machine, and are not reported.
+
+## Smaller decisions
+
+- **`fromTime` with `cursor` is refused.** Either order of precedence hides a mistake: a stock client adds its saved cursor to a fixed URL, which would be the other relay's.
+- **A first notice's `time_us`** is just before the asked start, or the least time cursor if that was a seq. A client that saves it, with or without adding one, gets repeats or a refusal and never a gap.
+- **The halt is an `info`**, which every feed's clients already bear. It goes only to a consumer at the head, since a replay is not halted.

@@ -1,0 +1,56 @@
+//go:build regress
+
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/atptest"
+	"driftwood.example/driftwood/test/harness"
+)
+
+// The official clients ignore their progress, and come back with the time of their last message.
+func TestAnExpiredCursorGoesOnIfItsFilterHasMissedNothing(t *testing.T) {
+	const rare, other = "&collections=test.rare.note&kinds=commit", "&collections=test.other.note&kinds=commit"
+	flags := []string{"--retention", "10s"}
+	w := newWorld(t, flags...)
+	a := w.author()
+	write := func(keys ...string) {
+		var writes []atptest.Write
+		for _, key := range keys {
+			writes = append(writes, atptest.Write{Path: key, Record: atptest.Record(key)})
+		}
+		a.send(a.Commit(writes...))
+	}
+	awaitExpiry := func(cursor int64) {
+		harness.Await(t, func() error {
+			a.send(a.Post())
+			time.Sleep(200 * time.Millisecond)
+			if !w.tooOld(cursor, other) {
+				return fmt.Errorf("cursor %d has not expired", cursor)
+			}
+			return nil
+		})
+	}
+	next := w.messages(secondVersion + "?" + rare)
+	write("test.rare.note/a", "test.rare.note/b", "test.zzz.note/c")
+	first, last := next().Payload.Seq, next().Payload.Seq
+	awaitExpiry(last + 1e6)
+
+	w.relay.Stop(t)
+	w.relay.Start(t, flags...)
+	harness.AwaitHealth(t, w.relay)
+	require.True(t, w.tooOld(first+1, rare), "it lacks the second")
+	require.True(t, w.tooOld(last, rare+"&shard=0/2"), "nothing is known of that filter")
+	write("test.rare.note/d")
+	resumed := w.messages(fmt.Sprint(secondVersion, "?cursor=", last, rare))().Payload
+	require.Equal(t, "d", resumed.RKey)
+
+	awaitExpiry(resumed.Seq + 1e6)
+	require.True(t, w.tooOld(last, rare), "it lacks the third")
+	require.False(t, w.tooOld(resumed.Seq, rare))
+}
