@@ -1,5 +1,6 @@
 // Package harness runs the driftwood program for black-box tests, gives it hosts
-// and a directory on loopback, and reads its feed. It knows the relay only by its
+// and a directory on loopback, and reads its feed. Under test/simulate the same tests run on virtual
+// time, where machines and links can fail too. It knows the relay only by its
 // command line and its HTTP API, and decodes frames with indigo.
 package harness
 
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/test/kernel"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -29,8 +31,14 @@ const Patience = 90 * time.Second
 
 var buildFolder string
 
-// Main runs a package's tests, and then deletes the program that they built.
+// Main runs a package's tests, and then deletes the program that they built. Under test/simulate it simulates them.
 func Main(m *testing.M) {
+	switch mode := os.Getenv(modeVariable); {
+	case mode == simulatedMode:
+		simulate(m)
+	case mode == "" && kernel.Available():
+		isolate(m)
+	}
 	var err error
 	if buildFolder, err = os.MkdirTemp("", "driftwood-test-"); err != nil {
 		panic(err)
@@ -52,19 +60,29 @@ var build = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(buildFolder, "driftwood")
 	cmd := exec.Command("go", "build", "-o", path, "./cmd/driftwood")
 	cmd.Dir = testkit.Root()
+	if kernel.Available() {
+		cmd.Env = append(os.Environ(), "GOFLAGS=") // without the overlay
+	}
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
 })
 
-// command prepares the program, with no settings from the caller's environment.
+// environment has no settings from the caller's.
+func environment(env []string) []string {
+	return append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") }), env...)
+}
+
 func command(ctx context.Context, t *testing.T, program string, env, args []string) *exec.Cmd {
 	t.Helper()
+	if Simulated() {
+		NeedsReal(t, "another program")
+	}
 	path, err := build()
 	require.NoError(t, err)
 	cmd := exec.CommandContext(ctx, cmp.Or(program, path), args...)
-	cmd.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTWOOD_") }), env...)
+	cmd.Env = environment(env)
 	return cmd
 }
 
@@ -77,6 +95,9 @@ func Run(t *testing.T, env []string, args ...string) (string, error) {
 // RunProgram is Run for the build at a path, or with "" for this one.
 func RunProgram(t *testing.T, program string, env []string, args ...string) (string, error) {
 	t.Helper()
+	if Simulated() && program == "" {
+		return runSimulated(t, env, args)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
 	output, err := command(ctx, t, program, env, args).CombinedOutput()

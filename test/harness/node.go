@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/admin"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 const adminPassword = "the admin's password"
@@ -30,15 +31,22 @@ type Node struct {
 	Env []string
 	// Program, if set, is the path of another build, which the node and the commands run.
 	Program string
+
+	machine *kernel.Machine // nil unless it is simulated
 }
 
 // NewNode prepares a lone node with an empty folder. It does not start it.
 func NewNode(t *testing.T, directoryURL string) *Node {
 	t.Helper()
 	listen := FreeAddress(t)
+	var machine *kernel.Machine
+	if Simulated() {
+		machine = world.NewMachine("node " + listen)
+	}
 	return &Node{
-		Node: admin.Node{URL: "http://" + listen, Password: adminPassword},
-		Data: filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
+		machine: machine,
+		Node:    admin.Node{URL: "http://" + listen, Password: adminPassword},
+		Data:    filepath.Join(t.TempDir(), "data"), Directory: directoryURL, Listen: listen, ClusterAddr: FreeAddress(t),
 		Env: []string{"DRIFTWOOD_ADMIN_PASSWORD=" + adminPassword, "DRIFTWOOD_CLUSTER_SECRET=" + strings.Repeat("secret", 8)},
 	}
 }
@@ -55,7 +63,12 @@ func (n *Node) ServeArgs(extra ...string) []string {
 // Start returns once the node listens, which may be before it can serve.
 func (n *Node) Start(t *testing.T, extra ...string) {
 	t.Helper()
-	n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, n.Env, n.ServeArgs(extra...)))
+	if Simulated() && n.Program == "" {
+		Tell("node %s starts, at %s %v", n.Listen, n.ClusterAddr, extra)
+		n.Process = startOnMachine(t, n.machine, n.Env, n.ServeArgs(extra...))
+	} else {
+		n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, n.Env, n.ServeArgs(extra...)))
+	}
 	n.AwaitOutput(t, "listening")
 }
 

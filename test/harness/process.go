@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/sim/launch"
+	"driftwood.example/driftwood/test/kernel"
 )
 
 const (
@@ -31,6 +32,9 @@ var (
 // FreeAddress returns a loopback address that nothing listens on, and that no other test is given.
 func FreeAddress(t *testing.T) string {
 	t.Helper()
+	if Simulated() {
+		return fmt.Sprint("127.0.0.1:", firstPort+portsTaken.Add(1))
+	}
 	for range portCount {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+portsTaken.Add(1))%portCount)
 		// The same port of UDP keeps it from other packages' tests, until the program that is to listen has started.
@@ -50,18 +54,65 @@ func FreeAddress(t *testing.T) string {
 
 // Process is a program that is killed when its test ends. If the test fails, the end of its output is shown.
 type Process struct {
-	*launch.Child
-	logPath string
-	ended   atomic.Pointer[error]
+	child
+	logPath  string
+	expected atomic.Bool // its end is
+	ended    atomic.Pointer[error]
 }
+
+type child interface {
+	Pause() (resume func())
+	Kill()
+	Terminate() error
+}
+
+// Kill ends the process at once.
+func (p *Process) Kill() {
+	p.expected.Store(true)
+	p.child.Kill()
+}
+
+// Terminate asks the process to end, and kills it if it does not.
+func (p *Process) Terminate() error {
+	p.expected.Store(true)
+	return p.child.Terminate()
+}
+
+// Pid is only for a test that NeedsReal.
+func (p *Process) Pid() int { return p.child.(*launch.Child).Pid() }
 
 // StartProcess starts cmd. The test fails if it ends by itself, unless AwaitEnd is called.
 func StartProcess(t *testing.T, name string, cmd *exec.Cmd) *Process {
 	t.Helper()
+	if Simulated() {
+		NeedsReal(t, name)
+	}
 	p := &Process{logPath: filepath.Join(t.TempDir(), "output")}
 	var err error
-	p.Child, err = launch.StartChild(name, cmd, p.logPath, func(err error) { p.ended.Store(&err) })
+	p.child, err = launch.StartChild(name, cmd, p.logPath, func(err error) { p.ended.Store(&err) })
 	require.NoError(t, err)
+	p.endWith(t, name)
+	return p
+}
+
+func startOnMachine(t *testing.T, machine *kernel.Machine, env, args []string) *Process {
+	p := &Process{logPath: filepath.Join(t.TempDir(), "output")}
+	log, err := os.Create(p.logPath)
+	require.NoError(t, err)
+	process := startSimulated(machine, env, args, log)
+	p.child = simulatedChild{process}
+	go func() {
+		defer log.Close()
+		if code := process.ExitCode(); !p.expected.Load() {
+			output := p.Output()
+			p.ended.Store(new(fmt.Errorf("%s ended unexpectedly (exit status %d):\n%s", machine.Name, code, output[max(0, len(output)-shownLogBytes):])))
+		}
+	}()
+	p.endWith(t, machine.Name)
+	return p
+}
+
+func (p *Process) endWith(t *testing.T, name string) {
 	t.Cleanup(func() {
 		p.Kill()
 		if ended := p.ended.Load(); ended != nil {
@@ -70,7 +121,6 @@ func StartProcess(t *testing.T, name string, cmd *exec.Cmd) *Process {
 			t.Logf("output of %s:\n%s", name, output[max(0, len(output)-shownLogBytes):])
 		}
 	})
-	return p
 }
 
 // Output returns all that the process has printed.

@@ -1,0 +1,92 @@
+package harness
+
+import (
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/kernel"
+)
+
+// Everything here skips the test unless it is simulated.
+
+// Machine returns the machine of a node that has been started, or of any server of the test, by a URL or an address.
+func Machine(t *testing.T, address string) *kernel.Machine {
+	t.Helper()
+	NeedsSimulation(t)
+	machine := world.Owner(portOf(t, address))
+	require.NotNil(t, machine, "nothing has listened at %s", address)
+	return machine
+}
+
+// Callers returns the machines that have a connection to a server.
+func Callers(t *testing.T, address string) []*kernel.Machine {
+	NeedsSimulation(t)
+	return world.Callers(portOf(t, address))
+}
+
+func portOf(t *testing.T, address string) uint16 {
+	_, port, err := net.SplitHostPort(strings.TrimPrefix(address, "http://"))
+	require.NoError(t, err)
+	return netip.MustParseAddrPort("127.0.0.1:" + port).Port()
+}
+
+// Machine has the node's clock and disk, which may be set before it starts.
+func (n *Node) Machine(t *testing.T) *kernel.Machine {
+	t.Helper()
+	NeedsSimulation(t)
+	return n.machine
+}
+
+// CutPower is Kill, but it loses some or all of what is not synced, and the node's peers hear nothing.
+func (n *Node) CutPower(t *testing.T) {
+	t.Helper()
+	NeedsSimulation(t)
+	n.expected.Store(true)
+	n.child.(simulatedChild).CutPower()
+}
+
+// SetOneWay changes the links from some addresses to others, which are given as for Machine.
+func SetOneWay(t *testing.T, link kernel.Link, from, to []string) {
+	t.Helper()
+	Tell("the links from %v to %v are %+v", from, to, link)
+	for _, a := range from {
+		for _, b := range to {
+			if Machine(t, a) != Machine(t, b) {
+				world.SetLink(Machine(t, a), Machine(t, b), link)
+			}
+		}
+	}
+}
+
+// SetLinks is SetOneWay in both directions.
+func SetLinks(t *testing.T, link kernel.Link, side, others []string) {
+	t.Helper()
+	SetOneWay(t, link, side, others)
+	SetOneWay(t, link, others, side)
+}
+
+// Cut parts one address from others. The test itself still reaches all.
+func Cut(t *testing.T, address string, others ...string) {
+	t.Helper()
+	SetLinks(t, kernel.Link{Cut: true}, []string{address}, others)
+}
+
+// Mend makes every link sound.
+func Mend(t *testing.T) {
+	NeedsSimulation(t)
+	Tell("all links are mended")
+	world.MendLinks()
+}
+
+// Addresses are those of nodes, such as a zone's, for the functions above.
+func Addresses(nodes ...*Node) []string {
+	addresses := make([]string, 0, len(nodes))
+	for _, n := range nodes {
+		addresses = append(addresses, n.Listen)
+	}
+	return addresses
+}

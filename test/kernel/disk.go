@@ -1,0 +1,141 @@
+package kernel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const usualSync, stallPoll = time.Millisecond, 10 * time.Millisecond
+
+// Disk says how a machine's disk behaves. The zero Disk is sound. The files are real ones, and nothing is really synced.
+type Disk struct {
+	SyncTime time.Duration
+	// Stalled keeps every sync from ending.
+	Stalled bool
+	// Full fails every write that would make a file longer.
+	Full bool
+}
+
+// SetDisk also affects the syncs that are under way.
+func (m *Machine) SetDisk(disk Disk) {
+	m.k.Tell("the disk of %s is %+v", m.Name, disk)
+	m.k.mu.Lock()
+	defer m.k.mu.Unlock()
+	m.disk = disk
+}
+
+func (m *Machine) diskNow() Disk {
+	m.k.mu.Lock()
+	defer m.k.mu.Unlock()
+	return m.disk
+}
+
+func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
+	switch fd := int(c.args[0]); c.trap {
+	case unix.SYS_WRITE, unix.SYS_WRITEV:
+		offset, err := unix.Seek(fd, 0, io.SeekCurrent)
+		if flags, _ := unix.FcntlInt(c.args[0], unix.F_GETFL, 0); err == nil && flags&unix.O_APPEND != 0 {
+			offset = statOf(fd).Size
+		}
+		return p.write(c, offset)
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV:
+		return p.write(c, int64(c.args[3]))
+	case unix.SYS_FTRUNCATE:
+		p.unsynced.noteChange(fd, int64(c.args[1]), max(0, statOf(fd).Size-int64(c.args[1])))
+	case unix.SYS_FSYNC, unix.SYS_FDATASYNC:
+		return 0, p.sync(fd)
+	case unix.SYS_FALLOCATE:
+		if p.machine.diskNow().Full {
+			return 0, unix.ENOSPC
+		} else if c.args[1]&unix.FALLOC_FL_KEEP_SIZE != 0 {
+			return 0, 0
+		}
+	case unix.SYS_SYNC_FILE_RANGE:
+		return 0, 0
+	case unix.SYS_COPY_FILE_RANGE:
+		return 0, unix.EXDEV // so that the bytes pass through write
+	case unix.SYS_FCNTL:
+		if c.args[1] == unix.F_SETFL {
+			c.args[2] &^= unix.O_DIRECT // it would wait for the real disk
+		}
+	case unix.SYS_STATFS:
+		result, errno := c.pass()
+		if usage := (*unix.Statfs_t)(c.pointer(1)); p.machine.diskNow().Full {
+			usage.Bfree, usage.Bavail = 0, 0
+		}
+		return result, errno
+	case unix.SYS_OPENAT:
+		return p.unsynced.open(c)
+	case unix.SYS_CLOSE:
+		p.unsynced.forget(fd)
+	case unix.SYS_MKDIRAT, unix.SYS_UNLINKAT:
+		return p.unsynced.rename(c, "", c.path(0))
+	case unix.SYS_LINKAT:
+		return p.unsynced.rename(c, "", c.path(2))
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return p.unsynced.rename(c, c.path(0), c.path(2))
+	}
+	return c.pass()
+}
+
+func (p *Process) write(c *call, offset int64) (uintptr, syscall.Errno) {
+	fd, size := int(c.args[0]), int64(c.size())
+	if p.machine.diskNow().Full && offset+size > statOf(fd).Size {
+		return 0, unix.ENOSPC
+	}
+	p.unsynced.noteChange(fd, offset, size)
+	return c.pass()
+}
+
+// sync takes time, so that a crash can fall between a write and its sync.
+func (p *Process) sync(fd int) syscall.Errno {
+	done := p.unsynced.beginSync(fd)
+	enter(p)
+	time.Sleep(cmp.Or(p.machine.diskNow().SyncTime, usualSync))
+	for p.machine.diskNow().Stalled {
+		time.Sleep(stallPoll)
+	}
+	enter(nil)
+	done()
+	return 0
+}
+
+// path joins a folder's descriptor and the name that follows it.
+func (c *call) path(i int) string {
+	name := c.text(i + 1)
+	if int(c.args[i]) == unix.AT_FDCWD || filepath.IsAbs(name) {
+		return filepath.Clean(name)
+	}
+	folder, _ := os.Readlink(pathOf(int(c.args[i]))) // if that fails, so does the call
+	return filepath.Join(folder, name)
+}
+
+func pathOf(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
+
+func statOf(fd int) (stat unix.Stat_t) {
+	_ = unix.Fstat(fd, &stat) // if that fails, so does the call
+	return stat
+}
+
+// lockingFS ties a lock to an open file. Pebble ties it to the real process, and so would never release a killed node's.
+type lockingFS struct{ vfs.FS }
+
+func (lockingFS) Lock(name string) (io.Closer, error) {
+	file, err := os.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
