@@ -46,7 +46,7 @@ if [ ! -d "$work" ]; then
 		's/^func (Raw)?Syscall\(.*\{$/& if runtimeInProcess() { return simulate(trap, a1, a2, a3, 0, 0, 0) }/' \
 		's/^func (Raw)?Syscall6\(.*\{$/& if runtimeInProcess() { return simulate(trap, a1, a2, a3, a4, a5, a6) }/'
 	edit internal/syscall/unix/fcntl_unix.go 's/:= fcntl\(.*/:= syscall.SimulatedFcntl(fd, cmd, arg)/'
-	edit syscall/exec_unix.go 's/^func forkExec\(.*\{$/& defer runtime.EnterProcess(runtime.EnterProcess(nil))/'
+	edit os/exec_posix.go 's/^func startProcess\(.*\{$/& defer runtime.EnterProcess(runtime.EnterProcess(nil))/'
 	edit syscall/env_unix.go 's/^func Getenv\(.*\{$/& if env := simulatedEnviron(); env != nil { return lastSetting(env, key) }/' \
 		's/^func Environ\(.*\{$/& if env := simulatedEnviron(); env != nil { return env }/'
 	edit internal/poll/fd_poll_runtime.go 's/^(\t.*)runtime_(poll(Open|Close|Unblock|Reset|Wait|SetDeadline)\()/\1\2/'
