@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"syscall"
@@ -30,6 +31,8 @@ const (
 	storyVariable                         = "HARNESS_STORY"
 	// seedVariable is also for people: it gives the first seed, and each repeat by -count takes the next.
 	seedVariable = "SEED"
+	// profileVariable names a file. The flag -cpuprofile would profile only the process that starts the others.
+	profileVariable = "CPUPROFILE"
 	// wantsReal is the exit code of a simulation that has met NeedsReal.
 	wantsReal       = 77
 	shownStoryLines = 150
@@ -73,9 +76,14 @@ func simulate(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
+	if profile, err := os.Create(os.Getenv(profileVariable)); err == nil {
+		_ = pprof.StartCPUProfile(profile) // none is running
+	}
 	kernel.Run(Seed(), story, func(k *kernel.Kernel) {
 		world = k
-		os.Exit(m.Run())
+		code := m.Run()
+		pprof.StopCPUProfile()
+		os.Exit(code)
 	})
 }
 

@@ -28,7 +28,7 @@ if [ ! -d "$work" ]; then
 	# Go takes no overlay inside the module cache, where a downloaded toolchain lies, so it is reached through a link.
 	ln -s "$(go env GOROOT)" "$draft/go"
 	entries="\"$PWD/test/kernel/simulated.go\": \"$overlay/kernel.go.txt\""
-	for package in runtime syscall time internal/poll; do add $package; done
+	for package in runtime syscall time internal/poll crypto/pbkdf2; do add $package; done
 
 	# A goroutine inherits its process. Virtual time goes on while one waits for a lock, as it would on a real machine.
 	edit runtime/runtime2.go 's/^\tbubble +\*synctestBubble$/&; process Process/' \
@@ -50,6 +50,7 @@ if [ ! -d "$work" ]; then
 	edit syscall/env_unix.go 's/^func Getenv\(.*\{$/& if env := simulatedEnviron(); env != nil { return lastSetting(env, key) }/' \
 		's/^func Environ\(.*\{$/& if env := simulatedEnviron(); env != nil { return env }/'
 	edit internal/poll/fd_poll_runtime.go 's/^(\t.*)runtime_(poll(Open|Close|Unblock|Reset|Wait|SetDeadline)\()/\1\2/'
+	edit crypto/pbkdf2/pbkdf2.go 's/return pbkdf2.Key/return rememberedKey/' '/fips140\/pbkdf2"$/d'
 
 	echo "{\"Replace\": {$entries}}" >"$draft/overlay.json"
 	mv -T "$draft" "$work" 2>/dev/null || rm -rf "$draft" # another run was first
