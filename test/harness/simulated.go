@@ -33,8 +33,6 @@ const (
 	seedVariable = "SEED"
 	// profileVariable names a file. The flag -cpuprofile would profile only the process that starts the others.
 	profileVariable = "CPUPROFILE"
-	// wantsReal is the exit code of a simulation that has met NeedsReal.
-	wantsReal       = 77
 	shownStoryLines = 150
 )
 
@@ -53,7 +51,7 @@ func Seed() uint64 {
 // NeedsReal makes test/simulate run the whole test with real processes, sockets and time. Call it first, and say why.
 func NeedsReal(t *testing.T, why string) {
 	if t.Log("with real processes, for", why); Simulated() {
-		os.Exit(wantsReal)
+		os.Exit(kernel.CannotSimulate)
 	}
 }
 
@@ -105,7 +103,7 @@ func runIsolated(t *testing.T, seed uint64) {
 	story := filepath.Join(t.TempDir(), "story")
 	// One thread wastes no time on waking others. Go's resolver, unlike the system's, asks through the simulated network.
 	output, err := runCopy(t, modeVariable+"="+simulatedMode, storyVariable+"="+story, fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GODEBUG=netdns=go")
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == wantsReal {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == kernel.CannotSimulate {
 		program, failed := build()
 		require.NoError(t, failed)
 		output, err = runCopy(t, modeVariable+"="+realMode, "TEST_RELAY_BIN="+program)

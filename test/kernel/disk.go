@@ -73,6 +73,8 @@ func (p *Process) answerForDisk(c *call) (uintptr, syscall.Errno) {
 			usage.Bfree, usage.Bavail = 0, 0
 		}
 		return result, errno
+	case unix.SYS_CHDIR:
+		os.Exit(CannotSimulate) // all processes share one working folder, and one user
 	case unix.SYS_OPENAT:
 		return p.unsynced.open(c)
 	case unix.SYS_CLOSE:

@@ -29,6 +29,9 @@ var (
 // Available reports whether this program was built with the overlay.
 func Available() bool { return runInBubble != nil }
 
+// CannotSimulate is the exit code of a test that needs real processes.
+const CannotSimulate = 77
+
 var firstDay = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Kernel is all the machines and what lies between them. It is safe for concurrent use.

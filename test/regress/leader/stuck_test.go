@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/kernel"
 	"driftwood.example/driftwood/test/testkit"
 )
 
@@ -88,7 +90,7 @@ func TestHostsLeaveANodeWhoseBatchesCannotReachTheLeader(t *testing.T) {
 	w.keepPosting()
 	w.requireFlow(w.nodes[0])
 	leader, followers := w.leader()
-	w.narrow(1200, leader.addr, followers[0].addr)
+	harness.SetLinks(t, kernel.Link{Largest: 1200}, addrs(leader), addrs(followers[0]))
 	for range 5 {
 		w.requireFlow(followers[1])
 	}
@@ -162,9 +164,10 @@ func TestHostsLeaveANodeThatLostThemBeforeAnyPong(t *testing.T) {
 	w.addAuthors(6)
 	w.keepPosting()
 	w.requireFlow(w.nodes[0])
-	reader := w.someCallerOf(w.authors[0].addr)
+	callers := harness.Callers(t, w.authors[0].addr)
+	reader := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return slices.Contains(callers, n.Machine(t)) })]
 	for _, a := range w.authors {
-		w.cut(a.addr, reader)
+		w.cut(a.addr, reader.addr)
 	}
 	w.requireFlow(w.nodes[0])
 }

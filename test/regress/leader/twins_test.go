@@ -4,8 +4,6 @@ package leader
 
 import (
 	"os"
-	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,8 +19,8 @@ func TestOfTwoNodesOnCopiesOfOneFolderOnlyOneRuns(t *testing.T) {
 	w.requireFlow(w.nodes[0])
 	leader, followers := w.leader()
 	original, twin := followers[0], &node{Node: harness.NewNode(t, w.directory.URL)}
-	twin.addr, twin.Join = w.proxy(twin.ClusterAddr), original.Join
-	twin.flags = slices.Concat([]string{"--advertise", twin.addr}, original.flags[2:])
+	twin.addr, twin.Join = twin.ClusterAddr, original.Join
+	twin.flags = original.flags
 	requireRefusal := func(n *node) {
 		n.AwaitEnd(t)
 		require.Contains(t, n.Output(), refusal)
@@ -36,10 +34,10 @@ func TestOfTwoNodesOnCopiesOfOneFolderOnlyOneRuns(t *testing.T) {
 	requireRefusal(twin)
 	w.awaitHealth(w.nodes...)
 
-	require.NoError(t, syscall.Kill(original.Pid(), syscall.SIGSTOP))
+	resume := original.Pause()
 	w.start(twin)
 	w.awaitHealth(twin)
-	require.NoError(t, syscall.Kill(original.Pid(), syscall.SIGCONT))
+	resume()
 	requireRefusal(original)
 	w.start(original)
 	requireRefusal(original)

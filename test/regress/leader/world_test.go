@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -28,7 +27,7 @@ const allRoles = "ingest,store,sequencer,edge"
 
 // world is a cluster whose links can fail, and hosts with one account each.
 type world struct {
-	*network
+	t         *testing.T
 	directory *harness.Directory
 	nodes     []*node
 	authors   []*author
@@ -52,12 +51,12 @@ type author struct {
 // newWorld starts a node for each set of roles.
 func newWorld(t *testing.T, roles []string, flags ...string) *world {
 	t.Parallel()
-	w := &world{network: newNetwork(t), directory: harness.NewDirectory(t)}
+	w := &world{t: t, directory: harness.NewDirectory(t)}
 	var join []string
 	for _, role := range roles {
 		n := &node{Node: harness.NewNode(t, w.directory.URL)}
-		n.addr = w.proxy(n.ClusterAddr)
-		n.flags = append([]string{"--advertise", n.addr, "--roles", role}, flags...)
+		n.addr = n.ClusterAddr
+		n.flags = append([]string{"--roles", role}, flags...)
 		w.nodes, join = append(w.nodes, n), append(join, n.addr)
 	}
 	for _, n := range w.nodes {
@@ -69,12 +68,15 @@ func newWorld(t *testing.T, roles []string, flags ...string) *world {
 	return w
 }
 
+func (w *world) cut(addr string, others ...string) { harness.Cut(w.t, addr, others...) }
+
+func (w *world) mend() { harness.Mend(w.t) }
+
 func alike(count int) []string { return slices.Repeat([]string{allRoles}, count) }
 
 func (w *world) start(nodes ...*node) {
 	for _, n := range nodes {
 		n.Start(w.t, n.flags...)
-		w.own(n.addr, n.Pid())
 	}
 }
 
@@ -89,14 +91,14 @@ func (w *world) addAuthors(count int) {
 	for range count {
 		a := &author{Account: atptest.NewAccount(fmt.Sprint("author", len(w.authors))), host: harness.NewHost(w.t)}
 		a.host.Deaf.Store(w.deafHosts)
-		a.addr = w.proxy(a.host.Name)
+		a.addr = a.host.Name
 		w.directory.Publish(a.DID, a.Document("http://"+a.name()))
 		harness.Await(w.t, func() error { return w.nodes[0].RequestCrawl(w.t.Context(), a.name()) })
 		w.authors = append(w.authors, a)
 	}
 }
 
-func (a *author) name() string { return strings.Replace(a.addr, "127.0.0.1", "localhost", 1) }
+func (a *author) name() string { return a.host.Name }
 
 func (a *author) post(t *testing.T) harness.Event {
 	a.mu.Lock()

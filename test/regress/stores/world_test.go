@@ -39,6 +39,7 @@ type world struct {
 	author    *atptest.Account
 	env       []string
 	first     *harness.Node
+	nodes     []*harness.Node
 	// unconditional is set if the bucket refuses conditional writes.
 	unconditional bool
 }
@@ -62,6 +63,7 @@ func (w *world) withBucket() *fakebucket.Server {
 func (w *world) add(env ...string) *harness.Node {
 	n := harness.NewNode(w.T, w.directory.URL)
 	n.Env, w.first = slices.Concat(n.Env, w.env, env), cmp.Or(w.first, n)
+	w.nodes = append(w.nodes, n)
 	n.Join = []string{w.first.ClusterAddr}
 	n.Start(w.T)
 	if n == w.first {
@@ -111,8 +113,22 @@ func (w *world) save(count, size int) harness.History {
 func (w *world) awaitSegments() {
 	w.await(func(c wire.Cluster) bool {
 		segments := (c.Window.Bytes - c.Window.ArchivedBytes) * 11 / 10
-		return c.Window.Rewritten == c.Head && c.UnderReplicated == 0 && !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool { return n.Stored > segments })
+		// The status trails the disks.
+		return c.Window.Rewritten == c.Head && c.UnderReplicated == 0 && !slices.ContainsFunc(c.Nodes, func(n wire.Node) bool {
+			return n.Stored > segments || n.Up && w.storedAt(n.Addr) > segments
+		})
 	})
+}
+
+func (w *world) storedAt(addr string) (total int64) {
+	for _, n := range w.nodes {
+		if n.ClusterAddr == addr {
+			for _, name := range files(n) {
+				total += size(name)
+			}
+		}
+	}
+	return total
 }
 
 func (w *world) await(met func(wire.Cluster) bool) (status wire.Cluster) {
