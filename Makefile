@@ -55,7 +55,7 @@ interop:
 # The seeded simulations, the built program from outside, and the staged faults behind fixed bugs.
 REGRESS ?= $(LONG_TESTS) ./test/regress/...
 regress:
-	go test -tags regress -count=1 -parallel 8 -timeout 30m $(REGRESS)
+	test/simulate -count=1 -timeout 30m $(REGRESS)
 
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:
