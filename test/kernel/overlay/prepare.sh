@@ -1,7 +1,7 @@
 # Sourced from the repository's root. It sets GOROOT and GOFLAGS so that go builds with a standard library
 # whose goroutines can belong to the simulated processes of test/kernel. Go's own files are left as they are.
 overlay=$PWD/test/kernel/overlay
-work=$PWD/bin/overlay-$({ go version; go env GOROOT; echo "$PWD"; cat "$overlay"/*; } | cksum | cut -d' ' -f1)
+work=$PWD/bin/_overlay-$({ go version; go env GOROOT; echo "$PWD"; cat "$overlay"/*; } | cksum | cut -d' ' -f1)
 src=$work/go/src
 
 # edit FILE SCRIPT... applies sed scripts to a copy of a file. Each must change something.
