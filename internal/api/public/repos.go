@@ -11,9 +11,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// maxEmptyPages bounds the search for an account to list. Some clients take an empty page for the last one.
-const maxEmptyPages = 10
-
 type repo struct {
 	DID    string `json:"did"`
 	Head   string `json:"head,omitempty"`
@@ -38,14 +35,11 @@ func describeRepo(a *model.Account) repo {
 }
 
 func listRepos(c *web.Call) any {
-	query := c.AccountQuery()
-	var page *control.AccountPage
-	for range maxEmptyPages {
-		page = web.Ask(c, control.ListAccounts, query)
+	query := c.RepoQuery()
+	page := web.Ask(c, control.ListAccounts, query)
+	for len(page.Accounts) == 0 && page.Next != "" { // some clients take an empty page for the last one
 		query.After = page.Next
-		if len(page.Accounts) > 0 || page.Next == "" {
-			break
-		}
+		page = web.Ask(c, control.ListAccounts, query)
 	}
 	list := repoList{Cursor: page.Next, Repos: make([]repo, len(page.Accounts))}
 	for i := range page.Accounts {

@@ -97,6 +97,14 @@ func (c *Call) AccountQuery() control.Page {
 	return control.Page{After: cursor, Limit: c.Number("limit", 500, 1, control.MaxPage)}
 }
 
+// RepoQuery is AccountQuery for listRepos, whose cursor may also be a number.
+func (c *Call) RepoQuery() control.Page {
+	if _, err := strconv.ParseUint(c.Query("cursor"), 10, 63); err != nil {
+		return c.AccountQuery()
+	}
+	return control.Page{After: c.Query("cursor"), Limit: c.Number("limit", 500, 1, control.MaxPage)}
+}
+
 // HostQuery reads the limit and cursor of a list of hosts.
 func (c *Call) HostQuery() control.HostQuery {
 	after, err := strconv.ParseUint(cmp.Or(c.Query("cursor"), "0"), 10, 31)

@@ -115,6 +115,8 @@ type Suspicion struct {
 	Host   model.HostID
 	DIDs   []string
 	Reason string
+	// Listed has what the host's list shows of the first of them. It needs Version6.
+	Listed []model.Listed `cbor:",omitempty"`
 }
 
 // Comparison names a host's epoch.

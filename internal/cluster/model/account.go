@@ -1,7 +1,6 @@
 package model
 
 import (
-	"strings"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/cid"
@@ -52,23 +51,30 @@ type Account struct {
 	DownWith []string `cbor:",omitempty"`
 	// Held is set while the account is beyond its host's limit.
 	Held bool `cbor:",omitempty"`
+	// StatusUnknown is set from its host's restore, or the end of its hold, until the host has spoken. Consumers then keep the status that they were Told.
+	StatusUnknown bool   `cbor:",omitempty"`
+	Told          Status `cbor:",omitzero"`
+	Hint          Hint   `cbor:",omitzero"`
+	// Shown is the highest rev that the host has shown, if that is neither relayed nor parked.
+	Shown tid.TID `cbor:",omitempty"`
 	// Rewound is set while the host's head is older than ours.
 	Rewound bool
-	// Refused is set from a refused event of its own host's until the next accepted commit.
-	Refused bool `cbor:",omitempty"`
-	// Unheard, while it has no head, is the lowest recent rev of a commit that was refused or parked.
-	Unheard tid.TID `cbor:",omitempty"`
+	// Stalled is since when its stream has failed to bring the head that the host names.
+	Stalled time.Time `cbor:",omitzero"`
+	// Refused is set while its host's last commit is one that was refused, of RefusedRev.
+	Refused    bool    `cbor:",omitempty"`
+	RefusedRev tid.TID `cbor:",omitempty"`
 	// OwesSync and OwesIdentity are set while consumers are yet to get such an event.
 	OwesSync, OwesIdentity bool `cbor:",omitempty"`
-	// Rereading is set while its host is to bring again the parked commits that were lost. It needs Version5.
+	// Rereading is set while its host is to bring again the parked commits that were lost.
 	Rereading bool `cbor:",omitempty"`
-	// Returned is set while its parked commits may be from when it was at another host. It needs Version5.
-	Returned bool `cbor:",omitempty"`
-	// Moved is set if it has had another host. It needs Version5.
-	Moved bool `cbor:",omitempty"`
-	// Unasked is set from its host's restore until that has answered for it. It needs Version5.
-	Unasked bool `cbor:",omitempty"`
-	// Miscounted is set if it was deleted before Version2, and its host's count still has it.
+	// Returned is set while its commits above Vouched may be from when it was at another host.
+	Returned bool    `cbor:",omitempty"`
+	Vouched  tid.TID `cbor:",omitempty"`
+	// Moved is set if it has had another host, and Settling is when, until the new one has shown it as active.
+	Moved    bool      `cbor:",omitempty"`
+	Settling time.Time `cbor:",omitzero"`
+	// Miscounted is set if it was gone before Version3, and its host's count still has it.
 	Miscounted bool `cbor:",omitempty"`
 	// Mark is nonzero while the account awaits a check, and changes with each
 	// new cause for one.
@@ -77,10 +83,21 @@ type Account struct {
 	// ParkedRev is the highest rev among them.
 	Parked    uint32
 	ParkedRev tid.TID
-	// Trouble is the last cause of a mark. It outlives the mark.
+	// Trouble is the last cause of a mark, for operators. It outlives the mark.
 	Trouble   string
 	TroubleAt time.Time
 }
+
+// Hint is a status that something other than the host's word speaks for: its list, a new commit or a move.
+// If it is Firm, it counts where the host gives no status of its own. The zero value is none.
+type Hint struct {
+	Status Status
+	Listed int64 // the Unix time at which a list first showed it, if one did
+	Firm   bool
+}
+
+// ListStands is how long a host's list, which may be cached, must show a status before that counts.
+const ListStands = time.Minute
 
 // Relayed is how far an account's commits have been taken from a host's stream. It only moves forward.
 type Relayed struct {
@@ -106,9 +123,12 @@ func (a *Account) Status() Status {
 		return Status{Inactive: true, Reason: "deleted"}
 	case a.Held:
 		return Throttled
-	case a.Listed.Rev != 0 && a.StatusSeq == 0:
+	case a.HostStatus.Inactive:
+	case a.StatusUnknown:
+		return a.Told
+	case a.Listed.Status.Inactive && a.StatusSeq == 0:
 		return a.Listed.Status
-	case a.Rewound && !a.HostStatus.Inactive:
+	case a.Rewound || !a.Stalled.IsZero():
 		return Desynchronized
 	}
 	return a.HostStatus
@@ -125,15 +145,32 @@ func (a *Account) TakenDownWith() []string {
 // Finding is the outcome of checking a marked account against its host. It
 // applies only if what it was based on still holds.
 type Finding struct {
-	Kind FindingKind
-	// Basis is the account as it was read before the host was asked.
-	Basis Account
+	Kind  FindingKind
+	Basis Basis
 	// Status is set for StatusDiffers.
 	Status Status
 	// Head and Frame are set for Resynced: the verified head, and a payload
 	// that holds its #sync. With no Frame, parked commits alone go out, up to Head.Rev.
 	Head  Head
 	Frame Payload
+	// Stands is set for Named if the host has kept to that head, so that it has none of the commits above it.
+	Stands bool `cbor:",omitempty"`
+}
+
+// Basis is the account as it was read before the host was asked.
+type Basis struct {
+	DID       string
+	Identity  Identity
+	Head      Head
+	StatusSeq Seq
+	Mark      uint64
+	Parked    uint32
+	ParkedRev tid.TID
+}
+
+// Basis is what a finding needs of the account.
+func (a Account) Basis() Basis {
+	return Basis{DID: a.DID, Identity: a.Identity, Head: a.Head, StatusSeq: a.StatusSeq, Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev}
 }
 
 // FindingKind says what a check found.
@@ -153,27 +190,19 @@ const (
 	// Resynced: the repository was fetched and verified. The parked commits go
 	// out, each run of them starting with a #sync, or else a #sync of that head.
 	Resynced
-	// Unannounced: the stream has had its turn, and brought no #identity. The mark stays. It needs Version3.
-	Unannounced
+	_ // used up to Version5
 	// Named: the host of an account that has Returned is at Head.Rev. The parked commits that lead there go out. The mark stays.
 	Named
+	// Stalled: the host is at Head.Rev, and its stream neither brings that nor shows it lost. Consumers are told. The mark stays.
+	Stalled
 )
-
-// MovedTo, followed by the new host, is the Trouble of an account that has moved.
-const MovedTo = "moved to "
-
-// MovedWithin reports whether the account moved less than d before now, and
-// nothing has marked it since.
-func (a *Account) MovedWithin(d time.Duration, now time.Time) bool {
-	return strings.HasPrefix(a.Trouble, MovedTo) && now.Sub(a.TroubleAt) < d
-}
 
 var (
 	// Deleted is the status of an account that its host or the directory has said is deleted. Consumers purge it.
 	Deleted = Status{Inactive: true, Reason: "deleted"}
 	// Absent is that of an account that its host does not have. The host may be on the wrong disk, so it gives no reason.
 	Absent = Status{Inactive: true}
-	// Desynchronized is that of an active account whose host has gone back.
+	// Desynchronized is that of an active account that consumers cannot be brought in step with for now.
 	Desynchronized = Status{Reason: "desynchronized"}
 	// Throttled is that of an account that is held over its host's limit.
 	Throttled = Status{Inactive: true, Reason: "throttled"}
@@ -182,8 +211,21 @@ var (
 // Gone reports whether the account's repository may no longer exist.
 func (s Status) Gone() bool { return s == Deleted || s == Absent }
 
+// Plain drops the reason "active", which some hosts give and which says nothing.
+func (s Status) Plain() Status {
+	if s.Reason == "active" {
+		s.Reason = ""
+	}
+	return s
+}
+
+// AddsNothingTo reports whether a host's status is ours, or ours without its reason.
+func (s Status) AddsNothingTo(ours Status) bool {
+	return s.Plain() == ours.Plain() || ours.Inactive && s.Plain() == Absent
+}
+
 // Listed is a host's word on an account that has no head here. It is shown in the
-// sync API, and no rule of the feed reads it. The zero value is none.
+// sync API. The zero value is none.
 type Listed struct {
 	_      struct{} `cbor:",toarray"`
 	Rev    tid.TID

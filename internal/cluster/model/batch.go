@@ -36,6 +36,8 @@ type Batch struct {
 	Ops []byte `cbor:",omitempty"`
 	// Piece is set, from Version6 on, if the payload is one piece of a repository entry. There are then no claims.
 	Piece Piece `cbor:",omitzero"`
+	// Sizes has the KiB of each claim's event, rounded up. It needs Version6.
+	Sizes []uint16 `cbor:",omitempty"`
 }
 
 // HostProgress moves a host's cursor, after the claims of the same batch.

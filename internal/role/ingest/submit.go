@@ -92,8 +92,21 @@ func (s *submitter) run(ctx context.Context, id model.Session) error {
 func (s *submitter) pack(batch *triage.Batch) *submission {
 	sub := &submission{batch: batch, message: model.Batch{Node: s.config.Self, Progress: batch.Progress}}
 	sub.message.Ops = countOps(batch.Items, s.config.Control.View().Reached(model.Version3))
+	if s.config.Control.View().Reached(model.Version6) {
+		sub.message.Sizes = sizesOf(batch.Items)
+	}
 	sub.message.Claims, sub.payload = s.packItems(batch.Items, s.config.Control.View().SyncCopies > 1)
 	return sub
+}
+
+func sizesOf(items []*triage.Item) []uint16 {
+	sizes := make([]uint16, len(items))
+	for i, it := range items {
+		if it.Err == nil {
+			sizes[i] = uint16(len(*it.Frame)>>10 + 1) // a frame has a few MiB at most
+		}
+	}
+	return sizes
 }
 
 // countOps counts the messages that each event is on the records feed. Before Version3, a #sync can have no ops.

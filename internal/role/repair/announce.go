@@ -12,8 +12,8 @@ import (
 
 // fetchHead is the finding for a host that gives no export. A signed head is then enough, and a parked commit is one.
 func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
-	if a := &j.facts.Current; a.Parked > 0 && j.config.Control.View().Reached(model.Version3) {
-		return model.Finding{Kind: model.Resynced, Basis: *a, Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
+	if a := &j.facts.Current; a.Parked > 0 {
+		return model.Finding{Kind: model.Resynced, Basis: a.Basis(), Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
 	}
 	var block []byte
 	err := j.call(ctx, j.attempt(), func(ctx context.Context) error {
@@ -42,7 +42,7 @@ func (j *job) fetchHead(ctx context.Context) (model.Finding, error) {
 
 func (j *job) resynced(head verify.Head, block []byte) model.Finding {
 	return model.Finding{
-		Kind: model.Resynced, Basis: j.facts.Current, Head: model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root},
+		Kind: model.Resynced, Basis: j.facts.Current.Basis(), Head: model.Head{Rev: head.Rev, Commit: head.Commit, Root: head.Root},
 		Frame: model.Payload(nil).Append(event.NewSync(j.did, head.Rev, block), j.config.Control.Now()),
 	}
 }

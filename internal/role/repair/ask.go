@@ -22,12 +22,8 @@ var inactiveErrors = map[string]model.Status{
 	"RepoSuspended":   {Inactive: true, Reason: "suspended"},
 }
 
-var (
-	// errNoHead comes with an answer that has only a status.
-	errNoHead = errors.New("the host names no head for the account")
-	// errNoAnswer comes with one that has nothing, though its zero status reads as active.
-	errNoAnswer = errors.New("the host refuses every call about the account")
-)
+// errNoAnswer comes with an answer that has nothing, though its zero status reads as active.
+var errNoAnswer = errors.New("the host refuses every call about the account")
 
 // call makes a small request within the limits of the host and the node.
 func (h *host) call(ctx context.Context, try attempt, request func(context.Context) error) error {
@@ -40,57 +36,74 @@ func (h *host) call(ctx context.Context, try attempt, request func(context.Conte
 	})
 }
 
-// askAssuming gets an account's status and head. Any of the three methods is enough. Assumed gives the status if the host names only a head.
-func (h *host) askAssuming(ctx context.Context, did string, assumed func(context.Context) (model.Status, error)) (policy.Answer, error) {
-	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
-	repo.Status = policy.Plain(repo.Status)
+// ask gets an account's status and head. Any of the three methods is enough, but only getRepoStatus, or an error that names one, gives a status.
+func (h *host) ask(ctx context.Context, a *model.Account) (policy.Answer, error) {
+	repo, err := h.config.Outbound.RepoStatus(ctx, h.name, a.DID)
+	repo.Status = repo.Status.Plain()
 	if status, ok := inactiveErrors[outbound.Refusal(err).Name]; ok {
 		return policy.Answer{Status: status}, nil
 	}
 	if repo.Status.Inactive || err != nil && !isRefused(err) && !errors.Is(err, outbound.ErrNoStatus) {
 		return policy.Answer{Status: repo.Status}, err
 	}
-	statusKnown := err == nil
-	rev, commit, err := h.config.Outbound.LatestCommit(ctx, h.name, did)
-	status, inactive := inactiveErrors[outbound.Refusal(err).Name]
-	switch {
-	case inactive && !statusKnown:
-		return policy.Answer{Status: status}, nil
-	case err == nil && !statusKnown:
-		if status, err := assumed(ctx); err != nil || status.Inactive {
-			return policy.Answer{Status: status}, err
-		}
-		return policy.Answer{Rev: rev, Commit: commit}, nil
-	case inactive || !isRefused(err):
+	statusKnown, denied := err == nil, deniesAccount(err)
+	rev, commit, err := h.config.Outbound.LatestCommit(ctx, h.name, a.DID)
+	switch status, inactive := inactiveErrors[outbound.Refusal(err).Name]; {
+	case statusKnown && (inactive || !isRefused(err)):
 		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
-	case repo.Rev != 0:
+	case statusKnown && repo.Rev != 0:
 		return policy.Answer{Status: repo.Status, Rev: repo.Rev}, nil
-	}
-	switch listed, err := h.askList(ctx, did); {
-	case listed.Rev != 0:
-		return listed, nil
-	case err != nil:
-		return policy.Answer{Status: repo.Status}, err
 	case statusKnown:
-		return policy.Answer{Status: repo.Status}, errNoHead
+		listed, err := h.askList(ctx, a)
+		return policy.Answer{Status: repo.Status, Rev: listed.Rev, Commit: listed.Commit}, err
+	case inactive:
+		return policy.Answer{Status: status}, nil
+	case err != nil && !isRefused(err):
+		return policy.Answer{}, err
 	}
-	return policy.Answer{Status: repo.Status}, errNoAnswer
+	if a.Hint.Listed != 0 && !a.Hint.Firm {
+		h.locked(func() { h.sweeps.Confirm(time.Now()) })
+	}
+	if status := policy.Assumed(a); status.Inactive {
+		return policy.Answer{Status: status}, nil
+	} else if err == nil {
+		return policy.Answer{Status: status, Rev: rev, Commit: commit}, nil
+	}
+	return h.askListAlone(ctx, a, denied || deniesAccount(err))
 }
 
-// askList reads only the first page, since hosts that lack the other methods are small. A refusal is an empty answer.
-func (h *host) askList(ctx context.Context, did string) (policy.Answer, error) {
+// askListAlone is for a host that refuses both calls about an account which may be active. If it has those methods, and denies only the account, its list revives none.
+func (h *host) askListAlone(ctx context.Context, a *model.Account, denied bool) (policy.Answer, error) {
+	if denied && a.HostStatus.Inactive && a.Parked == 0 {
+		return policy.Answer{Status: a.HostStatus}, nil
+	}
+	listed, err := h.askList(ctx, a)
+	if err == nil && (listed.Rev == 0 || a.HostStatus.Inactive && (denied || listed.Status.Inactive)) {
+		err = errNoAnswer
+	}
+	return policy.Answer{Status: policy.Assumed(a), Rev: listed.Rev, Commit: listed.Commit}, err
+}
+
+// deniesAccount tells a refusal that may be about the account from that of a method which the host lacks.
+func deniesAccount(err error) bool {
+	refusal := outbound.Refusal(err)
+	return refusal.Status == http.StatusBadRequest && refusal.Name != "MethodNotImplemented" && refusal.Name != "XRPCNotSupported"
+}
+
+// askList looks for a head on the first page, since hosts that lack the other methods are small. Beyond that it has what a sweep has shown.
+func (h *host) askList(ctx context.Context, a *model.Account) (policy.Answer, error) {
 	repos, _, err := h.config.Outbound.ListRepos(ctx, h.name, "")
-	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == did }); i >= 0 {
+	if i := slices.IndexFunc(repos, func(r outbound.Repo) bool { return r.DID == a.DID }); i >= 0 {
 		return answerOf(repos[i]), nil
 	}
 	if isRefused(err) {
 		err = nil
 	}
-	return policy.Answer{}, err
+	return policy.Answer{Rev: a.Shown}, err
 }
 
 func answerOf(repo outbound.Repo) policy.Answer {
-	return policy.Answer{Status: policy.Plain(repo.Status), Rev: repo.Rev, Commit: repo.Commit}
+	return policy.Answer{Status: repo.Status.Plain(), Rev: repo.Rev, Commit: repo.Commit}
 }
 
 // isRefused reports an answer that asking again will not change.

@@ -14,8 +14,6 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-const listDiffers = "the host's list of accounts differs from ours"
-
 // comparison is one pass over a host's list.
 type comparison struct {
 	*pass
@@ -48,6 +46,9 @@ func (c *comparison) run() {
 	}
 	if c.persist(c.markDiffering) && whole {
 		c.persist(c.markUnlisted)
+	}
+	if c.record.Swept {
+		c.persist(c.lookUpWeb)
 	}
 }
 
@@ -110,7 +111,7 @@ func (c *comparison) markDiffering() error {
 	if slices.ContainsFunc(unanswered, func(did string) bool { return !strings.HasPrefix(did, "did:web:") }) {
 		c.locked(func() { c.sweeps.Unfinished(time.Now()) })
 	}
-	err := c.suspect(didsOf(c.differing, nil))
+	err := c.suspect(didsOf(c.differing, nil), c.differing)
 	if err == nil {
 		c.differing = nil
 	}
@@ -173,7 +174,7 @@ func (c *comparison) markAbsent(accounts []model.Account) error {
 	if err := c.noteListed(gone); err != nil {
 		return err
 	}
-	return c.suspect(missing)
+	return c.suspect(missing, nil)
 }
 
 func (c *comparison) believed() (believed bool) {
@@ -181,9 +182,33 @@ func (c *comparison) believed() (believed bool) {
 	return believed
 }
 
-func (h *host) suspect(dids []string) (err error) {
+// suspect has accounts checked. Entries, if given, are theirs.
+func (h *host) suspect(dids []string, entries []entry) (err error) {
+	suspicion := control.Suspicion{Host: h.id, DIDs: dids, Reason: "the host's list of accounts differs from ours"}
+	for _, e := range entries {
+		suspicion.Listed = append(suspicion.Listed, e.listed.Listed())
+	}
 	if len(dids) > 0 {
-		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &control.Suspicion{Host: h.id, DIDs: dids, Reason: listDiffers})
+		_, err = control.Call(h.ctx, h.config.Control, control.Suspect, &suspicion)
 	}
 	return err
+}
+
+// lookUpWeb resolves the host's did:web accounts, whose moves no change feed shows, and neither host need announce.
+func (c *comparison) lookUpWeb() error {
+	for request := (control.AccountsOfHost{Host: c.id, After: "did:web:", Limit: control.MaxPage}); ; {
+		accounts, err := callSparingly(c.host, control.Hosted, &request)
+		if err != nil {
+			return err
+		}
+		var dids []string
+		for _, a := range *accounts {
+			if request.After = a.DID; !a.TakenDown && !a.Held {
+				dids = append(dids, a.DID)
+			}
+		}
+		if c.lookUpAll(c.ctx, dids); len(*accounts) < request.Limit {
+			return nil
+		}
+	}
 }

@@ -33,7 +33,7 @@ func TestAHostsLargeExportsWaitBeyondItsTotal(t *testing.T) {
 		require.NoError(t, small.admit(smallExport))
 		err := small.admit(1)
 		require.Equal(t, errLargeWaits, err)
-		require.False(t, small.job.givesUpOnExport(downloadError{err}, time.Now().Add(-time.Hour)), "a wait is no reason to go by the signed head")
+		require.False(t, small.job.givesUpOnExport(err, time.Now().Add(-time.Hour)), "a wait is no reason to go by the signed head")
 
 		require.Zero(t, fetch(large, maxExport*3/4)+fetch(large, maxExport*3/4))
 		require.InEpsilon(t, maxExport/2/hostLargeRate, fetch(greedy, 1).Seconds(), 0.01)

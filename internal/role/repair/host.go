@@ -52,6 +52,7 @@ type host struct {
 	strangers int
 	jobs      map[string]*job
 	catchUp   policy.CatchUp
+	outage    outage
 }
 
 func newHost(r *Repairer, state model.Host) *host {
@@ -88,17 +89,11 @@ func (h *host) accounts() (count int) {
 	return count
 }
 
-func (h *host) connected() bool {
-	progress, ok := h.config.Streams().Progress(h.id)
-	return ok && progress.Connected
-}
-
-// checkMarked goes round the host's marked accounts for as long as it has any. Nothing
-// can be decided while the stream is down, so then it asks nobody anything.
+// checkMarked goes round the host's marked accounts for as long as it has any.
 func (h *host) checkMarked() {
 	var fruitless policy.Spell
 	for marked := true; marked; {
-		if h.connected() && h.startChecks() {
+		if h.reachable() && h.startChecks() {
 			fruitless = policy.Spell{}
 		}
 		if !wait.Sleep(h.ctx, fruitless.Again(time.Now(), mostRest)) {
@@ -126,7 +121,7 @@ func (h *host) startChecks() (started bool) {
 				started = true
 			}
 		}
-		if len(*page) < markedPage || !wait.Sleep(h.ctx, tick) || !h.connected() {
+		if len(*page) < markedPage || !wait.Sleep(h.ctx, tick) || !h.reachable() {
 			return started
 		}
 	}
@@ -135,6 +130,9 @@ func (h *host) startChecks() (started bool) {
 func (h *host) due(account *model.Account) bool {
 	running := h.job(account.DID) != nil // read first: a job stores its history before it ends
 	past := h.historyOf(account.DID)
+	if !past.Changed(account) && policy.AwaitsStream(account, h.config.Control.Now()) && !h.connected() {
+		return false
+	}
 	return !running && past.Due(account, time.Now())
 }
 

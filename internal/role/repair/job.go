@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +25,7 @@ var errGone = errors.New("the account is no longer marked at this host")
 
 var outcomes = map[model.FindingKind]string{
 	model.InStep: "in_step", model.StatusDiffers: "status_corrected", model.HostRewound: "rewound", model.Resynced: "resynced",
-	model.Unannounced: "identity_announced", model.Named: "returned",
+	model.Named: "returned", model.Stalled: "stalled",
 }
 
 // job is one attempt to bring an account in step. Other goroutines may read its atomic fields.
@@ -86,7 +85,14 @@ func (j *job) check(ctx context.Context) error {
 	case decision.Action == policy.Resync:
 		return j.resync(ctx)
 	case decision.Action == policy.Postpone:
+		if j.facts.Current.Parked > 0 {
+			j.past.Failed(time.Now())
+		}
 		return errors.New(decision.Reason)
+	}
+	// Events that were set aside may be what the host's head is to vouch for.
+	if progress, _ := j.config.Streams().Progress(j.id); decision.Finding == model.Named && !j.judged(ctx, j.did, progress) {
+		return errors.New("the account's events have yet to be judged")
 	}
 	return j.conclude(ctx, j.facts.Finding(decision.Finding))
 }
@@ -97,25 +103,19 @@ func (j *job) question(ctx context.Context) (err error) {
 		return err
 	}
 	j.facts.Basis = j.facts.Current
-	j.facts.Answer, err = j.askAssuming(ctx, j.did, j.assumedStatus)
+	began := time.Now()
+	if j.facts.Answer, err = j.ask(ctx, &j.facts.Basis); err != nil {
+		j.past.Failed(began)
+	}
 	// Parked commits stand in for a head, and never for a status.
-	if basis := &j.facts.Basis; basis.Parked > 0 && (errors.Is(err, errNoHead) || errors.Is(err, errNoAnswer) && !basis.HostStatus.Inactive) {
-		j.facts.Answer.Rev, err = basis.ParkedRev, nil
+	switch basis, answer := &j.facts.Basis, &j.facts.Answer; {
+	case basis.Parked == 0:
+	case err == nil && answer.Rev == 0 && !answer.Status.Inactive:
+		answer.Rev = basis.ParkedRev
+	case err != nil && !basis.HostStatus.Inactive && (errors.Is(err, errNoAnswer) || j.past.Exhausted(time.Now())):
+		*answer, err = policy.Answer{Status: basis.HostStatus, Rev: basis.ParkedRev}, nil
 	}
 	return err
-}
-
-// assumedStatus is the host's last word, which a head alone takes back only if something else speaks against it.
-func (j *job) assumedStatus(ctx context.Context) (model.Status, error) {
-	a := &j.facts.Basis
-	if a.Trouble == listDiffers && a.HostStatus.Inactive { // a list may be cached, so it alone deactivates no account
-		listed, err := j.askList(ctx, j.did)
-		return listed.Status, err
-	}
-	if a.HostStatus == model.Absent || a.Parked > 0 || strings.HasPrefix(a.Trouble, model.MovedTo) {
-		return model.Status{}, nil
-	}
-	return a.HostStatus, nil
 }
 
 func (j *job) attempt() attempt { return j.past.Problem != "" }
@@ -144,10 +144,8 @@ func (j *job) decide(ctx context.Context) (policy.Decision, error) {
 		case policy.AskAgain:
 			wait.Sleep(ctx, time.Until(asked.Add(policy.StatusStands)))
 			err = j.call(ctx, firstTry, func(ctx context.Context) error {
-				again, err := j.askAssuming(ctx, j.did, j.assumedStatus)
-				if facts.Again = &again; errors.Is(err, errNoHead) {
-					return nil
-				}
+				again, err := j.ask(ctx, &facts.Basis)
+				facts.Again = &again
 				return err
 			})
 		default:
@@ -171,10 +169,10 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	switch finding.Kind {
 	case model.StatusDiffers:
 		applied = account.HostStatus == finding.Status
-	case model.Unannounced:
-		applied = !account.OwesIdentity
+	case model.Stalled:
+		applied = !account.Stalled.IsZero()
 	case model.Named:
-		applied = !account.Returned || account.ParkedRev != finding.Basis.ParkedRev
+		applied = !account.Returned || account.Vouched != j.facts.Basis.Vouched || account.ParkedRev != finding.Basis.ParkedRev
 	case model.Resynced:
 		applied = account.Head.Rev >= finding.Head.Rev || account.Head != finding.Basis.Head
 	}
@@ -191,7 +189,7 @@ func (j *job) conclude(ctx context.Context, finding model.Finding) error {
 	}
 	j.metrics.checks.WithLabelValues(outcomes[finding.Kind]).Inc()
 	if finding.Kind != model.InStep {
-		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", finding.Basis.Trouble)
+		j.log.Info("checked an account against its host", "did", j.did, "host", j.name, "outcome", outcomes[finding.Kind], "cause", j.facts.Basis.Trouble)
 	}
 	return nil
 }

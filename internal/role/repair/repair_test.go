@@ -2,13 +2,11 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +20,6 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 	"driftwood.example/driftwood/internal/system/work"
 	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestBusyHost(t *testing.T) { eachKindOfCheck(t, newWorld(t)) }
@@ -300,11 +297,12 @@ func TestHostWithNoExportIsResyncedAtItsSignedHead(t *testing.T) {
 
 func TestFailingDownloadsGiveWayToTheSignedHead(t *testing.T) {
 	j := newJob(newHost(New(Config{}), model.Host{}), "")
-	broken, longAgo := downloadError{&outbound.StatusError{Status: 500}}, time.Now().Add(-exportPatience)
+	broken, longAgo := &outbound.StatusError{Status: 500}, time.Now().Add(-policy.FailurePatience)
 	require.False(t, j.givesUpOnExport(broken, time.Now()))
-	require.False(t, j.givesUpOnExport(errors.New("it does not verify"), longAgo))
-	require.False(t, j.givesUpOnExport(downloadError{&outbound.StatusError{Status: 400, Name: "RepoTakendown"}}, longAgo))
+	require.False(t, j.givesUpOnExport(errLargeWaits, longAgo))
+	require.False(t, j.givesUpOnExport(&outbound.StatusError{Status: 400, Name: "RepoTakendown"}, longAgo))
 	require.True(t, j.givesUpOnExport(broken, time.Now()))
+	require.True(t, j.givesUpOnExport(export.ErrIncomplete, time.Now()), "R126")
 	require.True(t, j.givesUpOnExport(errCrowded, time.Now()))
 }
 
@@ -321,7 +319,7 @@ func TestAStaleExportIsGivenUpLikeAFailedOne(t *testing.T) {
 	defer file.Close()
 	_, err = j.complete(t.Context(), file)
 	require.ErrorContains(t, err, "older than the head")
-	require.True(t, j.givesUpOnExport(err, time.Now().Add(-exportPatience)))
+	require.True(t, j.givesUpOnExport(err, time.Now().Add(-policy.FailurePatience)))
 }
 
 func TestADownloadOutlivesItsHostsMove(t *testing.T) {
@@ -432,19 +430,19 @@ func TestAHeadAloneTakesBackNoStatusInASweep(t *testing.T) {
 	require.Equal(t, []uint64{0, 1}, []uint64{down.Mark, absent.Mark})
 }
 
-func TestAHostWhoseStreamIsGoneForGoodIsRepaired(t *testing.T) {
+func TestConsumersAreToldOfAHostWhoseStreamIsGone(t *testing.T) {
 	w := newWorld(t)
-	_, account := w.add("alice", 1)
+	repo, _ := w.add("alice", 1)
 	w.do(func() { w.progress.Connected = false })
 	w.repairer.Watch(w.host)
-	w.await(func() bool { return w.looks >= 3 })
-	var behind error
-	w.do(func() {
-		if account.Mark != 0 && len(w.calls) == 0 {
-			behind = errors.New("the host is asked nothing")
-		}
+	h := w.repairer.host(w.host.ID)
+	h.locked(func() {
+		h.catchUp = policy.CatchUp{}
+		h.catchUp.Observe(model.StreamProgress{}, time.Now().Add(-policy.StallAfter))
 	})
-	testkit.OpenBug(t, "K44", behind)
+	w.await(func() bool { return len(w.findings) > 0 })
+	require.Equal(t, model.Stalled, w.findings[0].Kind)
+	require.Equal(t, repo.Head.Rev, w.findings[0].Head.Rev)
 }
 
 func TestAHeadAloneTakesBackNoStatusInACheck(t *testing.T) {
@@ -452,89 +450,61 @@ func TestAHeadAloneTakesBackNoStatusInACheck(t *testing.T) {
 	repo, down := w.add("down", 0)
 	_, listed := w.add("listed as active", 0)
 	down.HostStatus = model.Status{Inactive: true, Reason: "takendown"}
-	listed.HostStatus, listed.Trouble = down.HostStatus, listDiffers
+	listed.HostStatus, listed.Hint = down.HostStatus, model.Hint{Listed: 1, Firm: true}
 	w.methods["getRepoStatus"] = http.NotFound
 	w.repairer.Watch(w.host)
 	w.requireEnd(repo, model.InStep)
 	w.await(func() bool { return !listed.HostStatus.Inactive })
 }
 
-func TestAHeadAloneDoesNotOverruleItsHostsList(t *testing.T) {
-	w := newWorld(t)
-	repo, account := w.add("down", 0)
-	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "takendown"}, listDiffers
+func TestAListsStatusCountsOnlyOnceItHasStood(t *testing.T) {
+	w, takenDown := newWorld(t), model.Status{Inactive: true, Reason: "takendown"}
+	repo, stale := w.add("listed once", 0)
+	_, lost := w.add("listed for long", 0)
+	stale.Hint, lost.Hint = model.Hint{Status: takenDown, Listed: 1}, model.Hint{Status: takenDown, Listed: 1, Firm: true}
 	w.methods["getRepoStatus"] = http.NotFound
-	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":"takendown"}]}`, repo.DID)
+	w.repairer.Watch(w.host)
+	w.requireEnd(repo, model.InStep)
+	w.await(func() bool { return lost.HostStatus == takenDown })
+	w.do(func() { require.Zero(t, w.calls["listRepos"]) })
+	h := w.repairer.host(w.host.ID)
+	h.locked(func() { require.True(t, h.sweeps.Due(time.Now().Add(model.ListStands)), "the list is read again") })
+}
+
+func TestAListRevivesNoAccountThatItsHostDenies(t *testing.T) {
+	w := newWorld(t)
+	repo, deleted := w.add("half deleted", 0)
+	deleted.HostStatus, deleted.Hint = model.Deleted, model.Hint{Listed: 1, Firm: true}
+	deny := func(out http.ResponseWriter, _ *http.Request) {
+		http.Error(out, `{"error":"NotFound"}`, http.StatusBadRequest)
 	}
+	w.methods["getRepoStatus"], w.methods["getLatestCommit"] = deny, deny
 	w.repairer.Watch(w.host)
 	w.requireEnd(repo, model.InStep)
 }
 
-func TestAHeadAloneDoesNotOverruleALaterPageOfItsHostsList(t *testing.T) {
+func TestParkedCommitsGoOutOnceEveryCallHasLongFailed(t *testing.T) {
 	w := newWorld(t)
-	repo, account := w.add("down", 0)
-	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "takendown"}, listDiffers
-	w.methods["getRepoStatus"] = http.NotFound
-	w.methods["listRepos"] = func(out http.ResponseWriter, r *http.Request) {
-		if r.FormValue("cursor") == "" {
-			fmt.Fprintf(out, `{"cursor":"2","repos":[{"did":%q,"active":false}]}`, atptest.NewAccount("other").DID)
-			return
-		}
-		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":"takendown"}]}`, repo.DID)
+	repo, account := w.add("behind a proxy", 2)
+	account.Parked, account.ParkedRev = 1, repo.Head.Rev
+	for _, method := range []string{"getRepoStatus", "getLatestCommit", "listRepos", "getRepo", "getBlocks"} {
+		w.methods[method] = func(out http.ResponseWriter, _ *http.Request) { fmt.Fprint(out, "<html>") }
 	}
+	w.repairer.histories.Add(hosted{w.host.ID, repo.DID}, policy.History{Problem: "a page", FailingSince: time.Now().Add(-policy.FailurePatience)})
 	w.repairer.Watch(w.host)
 	w.await(func() bool { return len(w.findings) > 0 })
-	var wrong error
-	w.do(func() {
-		if !account.HostStatus.Inactive {
-			wrong = errors.New("the account is called active")
-		}
-	})
-	testkit.OpenBug(t, "G24", wrong)
+	require.Equal(t, model.Finding{Kind: model.Resynced, Basis: w.findings[0].Basis, Head: model.Head{Rev: repo.Head.Rev}}, w.findings[0])
 }
 
-func TestAListThatFailsInACheckIsAskedAgain(t *testing.T) {
+func TestASweepResolvesWebAccounts(t *testing.T) {
 	w := newWorld(t)
-	_, account := w.add("back", 0)
-	account.HostStatus, account.Trouble = model.Status{Inactive: true, Reason: "deactivated"}, listDiffers
-	w.methods["getRepoStatus"] = http.NotFound
-	var failed atomic.Bool
-	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
-		if !failed.Swap(true) {
-			out.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":true}]}`, account.DID)
-	}
+	repo, web := w.add("web", 0)
+	delete(w.accounts, repo.DID)
+	delete(w.repos, repo.DID)
+	repo.DID, web.DID, web.Mark = "did:web:a.example.com", "did:web:a.example.com", 0
+	w.accounts[web.DID], w.repos[web.DID] = web, repo
+	w.host.Marked, w.host.Swept = 0, true
 	w.repairer.Watch(w.host)
-	w.await(func() bool { return account.Mark == 0 })
-	w.do(func() { require.False(t, account.HostStatus.Inactive) })
-}
-
-// staleOrLost checks an active account, for which a host with no getRepoStatus names a head and lists a status.
-func staleOrLost(t *testing.T, status string) (found model.Status) {
-	w := newWorld(t)
-	repo, account := w.add("active", 0)
-	account.Trouble = listDiffers
-	w.methods["getRepoStatus"] = http.NotFound
-	w.methods["listRepos"] = func(out http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(out, `{"repos":[{"did":%q,"active":false,"status":%q}]}`, repo.DID, status)
-	}
-	w.repairer.Watch(w.host)
-	w.await(func() bool { return account.Mark == 0 })
-	w.do(func() { found = account.HostStatus })
-	return found
-}
-
-func TestAListAloneDeactivatesNoAccountThatHasAHead(t *testing.T) {
-	require.False(t, staleOrLost(t, "deactivated").Inactive)
-}
-
-func TestALostTakedownIsFoundInTheListAlone(t *testing.T) {
-	var wrong error
-	if !staleOrLost(t, "takendown").Inactive {
-		wrong = errors.New("the account stays active")
-	}
-	testkit.OpenBug(t, "G24", wrong)
+	w.do(func() { w.progress.Epoch = 1 })
+	w.await(func() bool { return !web.Resolved.IsZero() })
 }

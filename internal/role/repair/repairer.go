@@ -123,6 +123,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, sweepScanGap) {
 		for _, h := range r.watched() {
 			if progress, ok := r.config.Streams().Progress(h.id); ok {
+				h.probeIfDown(time.Now())
 				h.sweepIfDue(progress, time.Now())
 			}
 		}

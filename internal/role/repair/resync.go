@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/export"
@@ -20,27 +21,18 @@ import (
 
 const (
 	maxRounds = 12
-	// exportPatience is how long downloads may fail before a signed head is enough.
-	exportPatience = 2 * time.Minute
-	// So are this many parked commits, since the oldest would soon be dropped to make room.
+	// With so many parked commits a signed head is enough, since the oldest would soon be dropped to make room.
 	crowded = model.MaxParked / 2
 )
 
 var (
 	errCrowded  = errors.New("the account's parked commits cannot wait for the export")
+	errChanged  = errors.New("the account changed while it waited to be fetched")
 	errUnwanted = errors.New("another node is further on with the export, or it is no longer needed")
 )
 
-// downloadError is a failure to get an export, as against one that does not verify.
-type downloadError struct{ error }
-
-func (e downloadError) Unwrap() error { return e.error }
-
 // resync brings the account to its host's head.
 func (j *job) resync(ctx context.Context) error {
-	if j.facts.Current.Parked > 0 && !j.config.Control.View().Reached(model.Version3) {
-		return errors.New("its parked commits wait until every node has been upgraded")
-	}
 	began := time.Now()
 	finding, err := j.fetchInTurn(ctx)
 	if j.givesUpOnExport(err, began) {
@@ -71,14 +63,15 @@ func (j *job) holdBack(ctx context.Context, finding *model.Finding) (err error) 
 	return err
 }
 
+// givesUpOnExport goes by how long the exports have failed, in whatever way, unless it is plain that none will come in time.
 func (j *job) givesUpOnExport(err error, began time.Time) bool {
-	if _, failed := errors.AsType[downloadError](err); !failed || errors.Is(err, errLargeWaits) {
-		j.past.NoExportSince = time.Time{}
-		return errors.Is(err, errCrowded)
+	if err == nil || slices.ContainsFunc([]error{errLargeWaits, errUnwanted, errChanged, errGone, context.Canceled}, func(ours error) bool { return errors.Is(err, ours) }) {
+		j.past.FailingSince = time.Time{}
+		return false
 	}
-	j.past.NoExportSince = cmp.Or(j.past.NoExportSince, began)
+	j.past.Failed(began)
 	_, inactive := inactiveErrors[outbound.Refusal(err).Name]
-	return !inactive && (isRefused(err) || errors.Is(err, export.ErrTooLarge) || time.Since(j.past.NoExportSince) >= exportPatience)
+	return !inactive && (errors.Is(err, errCrowded) || isRefused(err) || errors.Is(err, export.ErrTooLarge) || j.past.Exhausted(time.Now()))
 }
 
 // fetchInTurn fetches the repository, in the lane for its size, and returns what it proves.
@@ -151,7 +144,7 @@ func (j *job) fetch(ctx context.Context) (model.Finding, error) {
 	}
 	j.facts.Now = j.config.Control.Latest()
 	if policy.Judge(&j.facts).Action != policy.Resync {
-		return model.Finding{}, errors.New("the account changed while it waited to be fetched")
+		return model.Finding{}, errChanged
 	}
 	if !j.fetchWanted(ctx) {
 		return model.Finding{}, errUnwanted
@@ -172,11 +165,11 @@ func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Fi
 	var since tid.TID
 	for range maxRounds {
 		if err := j.download(ctx, repo, since); err != nil {
-			return model.Finding{}, downloadError{err}
+			return model.Finding{}, err
 		}
 		head, hasHead := repo.Head()
 		if hasHead && !j.facts.Answer.ReachedBy(head) {
-			return model.Finding{}, downloadError{errors.New("the host's export is older than the head that it named")}
+			return model.Finding{}, errors.New("the host's export is older than the head that it named")
 		}
 		if hasHead && !policy.Advances(&j.facts.Current, head) {
 			return j.imported(head)
@@ -195,11 +188,11 @@ func (j *job) complete(ctx context.Context, repo *export.Repo) (finding model.Fi
 func (j *job) imported(head verify.Head) (model.Finding, error) {
 	switch {
 	case j.facts.Current.Parked > 0:
-		return model.Finding{}, downloadError{errors.New("the host's export is older than commits that it has sent")}
+		return model.Finding{}, errors.New("the host's export is older than commits that it has sent")
 	case head.Commit == j.facts.Current.Head.Commit:
-		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
+		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis.Basis()}, nil
 	}
-	return model.Finding{Kind: model.HostRewound, Basis: j.facts.Current}, nil
+	return model.Finding{Kind: model.HostRewound, Basis: j.facts.Current.Basis()}, nil
 }
 
 func (j *job) prove(ctx context.Context, repo *export.Repo) (model.Finding, error) {

@@ -38,7 +38,7 @@ func (h *host) sweepIfDue(progress model.StreamProgress, now time.Time) {
 	state := h.state
 	h.sweeps.Observe(progress, now)
 	switch {
-	case h.sweeping || !progress.Connected:
+	case h.sweeping || !progress.Connected && !h.outage.answers:
 	case state.Position.Epoch > state.Compared, h.sweeps.Due(now) && h.sweepStarts.AllowN(now, 1):
 		h.sweeping = true
 		h.tasks.Go(func() { h.sweep(state) })
@@ -80,7 +80,7 @@ func (h *host) sweep(state model.Host) {
 	h.locked(func() { h.state.Compared, h.sweeping = max(h.state.Compared, state.Position.Epoch), false })
 }
 
-// persist repeats a step while the host is connected, until it succeeds or the host is forgotten.
+// persist repeats a step while the host is reachable, until it succeeds or the host is forgotten.
 func (h *host) persist(step func() error) bool { return h.persistUntil(h.ctx, step) }
 
 func (p *pass) persist(step func() error) bool { return p.persistUntil(p.ctx, step) }
@@ -88,7 +88,7 @@ func (p *pass) persist(step func() error) bool { return p.persistUntil(p.ctx, st
 func (h *host) persistUntil(ctx context.Context, step func() error) bool {
 	for failing := (policy.Spell{}); ctx.Err() == nil; {
 		pause := mostRest
-		if h.connected() {
+		if h.reachable() {
 			err := step()
 			if err == nil {
 				return true

@@ -38,7 +38,7 @@ func (a *asking) note(err error) {
 		a.heard, a.unanswered, a.failure = true, 0, nil
 		return
 	}
-	if !errors.Is(err, errNoAnswer) && !errors.Is(err, errNoHead) { // of such a host, a lost commit shows only at the account's next one
+	if !errors.Is(err, errNoAnswer) { // of such a host, a lost commit shows only at the account's next one
 		a.failure = err
 	}
 	if a.unanswered++; a.unanswered >= askedTogether {
@@ -91,17 +91,15 @@ func (c *comparison) askAbout(accounts []model.Account, note func(error)) (answe
 	for _, a := range accounts {
 		_, listed := c.ours[maphash.String(c.seed, a.DID)]
 		unknown := a.Head.Rev == 0 && a.Listed.Rev == 0
-		if listed || unknown || a.Mark != 0 || a.TakenDown || a.Held || a.HostStatus == model.Deleted || !wait.Sleep(c.ctx, askedPause) {
+		if listed || unknown || a.TakenDown || a.Held || a.HostStatus == model.Deleted || !wait.Sleep(c.ctx, askedPause) {
 			continue
-		}
-		// A head alone shows that an account is there, and not that its host has taken back its word.
-		var assumed model.Status
-		if a.HostStatus != model.Absent {
-			assumed = a.HostStatus
 		}
 		var answer policy.Answer
 		err := c.call(c.ctx, firstTry, func(ctx context.Context) (err error) {
-			answer, err = c.askAssuming(ctx, a.DID, func(context.Context) (model.Status, error) { return assumed, nil })
+			answer, err = c.ask(ctx, &a)
+			if err == nil && answer == (policy.Answer{}) {
+				err = errNoAnswer
+			}
 			return err
 		})
 		if note(err); err == nil {

@@ -122,7 +122,9 @@ func handle[Q, A any](w *world, network *rpc.Network, method rpc.Method[Q, A], s
 }
 
 func (w *world) serveControl(network *rpc.Network) {
-	handle(w, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply { return control.HeartbeatReply{Term: 1, Leading: true} })
+	handle(w, network, control.Beat, func(control.Heartbeat) control.HeartbeatReply {
+		return control.HeartbeatReply{Term: 1, Leading: true, View: &model.View{Version: 1, ClusterVersion: model.NewestVersion}}
+	})
 	handle(w, network, control.Accounts, func(dids []string) (accounts []model.Account) {
 		for _, did := range dids {
 			accounts = append(accounts, *w.accounts[did])

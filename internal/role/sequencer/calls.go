@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -32,7 +33,6 @@ func (s *Service) handleCalls() {
 	serve(s, control.Hosted, query(s.state.Hosted))
 	serve(s, control.Conclude, (*leadership).conclude)
 	serve(s, control.Fetching, (*leadership).fetching)
-	serve(s, firstParked, (*leadership).firstParked)
 	serveCommand(s, control.NoteListed, func(r *control.Listing) *state.Command { return &state.Command{Listing: r} })
 	serveCommand(s, control.Suspect, func(r *control.Suspicion) *state.Command { return &state.Command{Suspect: r} })
 	serveCommand(s, control.Compared, func(r *control.Comparison) *state.Command { return &state.Command{Compared: r} })
@@ -99,14 +99,16 @@ func (o *leadership) assignments(ctx context.Context, r *control.AssignmentsRequ
 }
 
 func (o *leadership) conclude(ctx context.Context, f *model.Finding) (*model.Account, error) {
-	f.Basis.Unheard = 0 // no rule reads it, and a voter before Version5 would refuse the command
+	if !o.state.Summary().View.Reached(model.Version6) {
+		return nil, errors.New("accounts are repaired once every node has been upgraded")
+	}
 	if err := o.confirm(ctx, f); err != nil {
 		return nil, err
 	}
-	result, err := o.commit(ctx, &state.Command{Conclude: f})
+	result, err := o.commit(ctx, &state.Command{Finding: f})
 	for err == nil && result.More > 0 { // also if the caller hangs up
 		wait.Sleep(o.ctx, o.pressure.pauseAfter(result.More))
-		result, err = o.commit(o.ctx, &state.Command{Conclude: f})
+		result, err = o.commit(o.ctx, &state.Command{Finding: f})
 	}
 	if err != nil {
 		return nil, err

@@ -164,7 +164,7 @@ func TestWithNoFeedNoStoredIdentityServes(t *testing.T) {
 	require.True(t, r.beatReply().Unfollowed)
 	require.Empty(t, r.beatReply().DirectoryProblem)
 
-	finding := model.Finding{Kind: model.StatusDiffers, Basis: r.account(alice), Status: model.Status{Inactive: true}}
+	finding := model.Finding{Kind: model.StatusDiffers, Basis: r.account(alice).Basis(), Status: model.Status{Inactive: true}}
 	r.directory.cache(alice, newHost)
 	require.Zero(t, call(r, control.Conclude, finding).HostStatus, "the old host's word was taken")
 }

@@ -74,7 +74,7 @@ func (p *pressure) pauseAfter(bytes int) time.Duration {
 	const least, fanOut = 20 * time.Millisecond, 1.2e9
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(least, time.Duration(float64(bytes*p.audience.Consumers)/fanOut*float64(time.Second)))
+	return max(least, time.Duration(float64(bytes)*p.audience.FanOut/fanOut*float64(time.Second)))
 }
 
 func (o *leadership) measurePressure() error {

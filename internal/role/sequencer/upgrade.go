@@ -1,13 +1,9 @@
 package sequencer
 
 import (
-	"context"
-	"errors"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
@@ -49,15 +45,4 @@ func (o *leadership) upgrade() error {
 	}
 	o.Log.Info("the cluster has moved to a new version", "version", common)
 	return nil
-}
-
-// firstParked is what a node of Version2 asks before each resync. The empty answer says that nothing is parked.
-var firstParked = rpc.Method[string, control.None]{Name: "sequencer.FirstParked"}
-
-func (o *leadership) firstParked(_ context.Context, did *string) (*control.None, error) {
-	accounts, err := o.state.Accounts([]string{*did})
-	if err == nil && accounts[0].Parked > 0 {
-		err = errors.New("the account has parked commits, so its resync waits until every node is upgraded")
-	}
-	return &control.None{}, err
 }

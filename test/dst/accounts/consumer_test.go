@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
@@ -192,7 +193,7 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 		return "is still changing"
 	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):
 		return ""
-	case r.status.Inactive && stored.MovedWithin(time.Hour, w.clock()):
+	case r.status.Inactive && policy.Settling(stored, w.clock()):
 		return ""
 	case heard.status.Inactive != r.status.Inactive:
 		return fmt.Sprintf("is %+v on the feed, and %+v at its host", heard.status, r.status)

@@ -72,6 +72,7 @@ func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	entry := consensus.Entry{Index: uint64(len(l.log) + 1), Data: c.Encode()}
 	l.log, entry.Local = append(l.log, entry), c
 	must(l.Apply([]consensus.Entry{entry}))
+	must(l.Violation())
 	l.world.consumer.read(asked)
 	return c.Result
 }
@@ -170,7 +171,7 @@ func (l *leader) conclude(f model.Finding) (account model.Account) {
 			_, _ = l.lookUp(a.did) // an answer releases what a dispute has parked
 		}
 		for more := true; more; more = more && term == l.term {
-			result := l.apply(&state.Command{Conclude: &f}, asked)
+			result := l.apply(&state.Command{Finding: &f}, asked)
 			account, more = result.Account, result.More > 0
 			w.sleep(20 * ms)
 		}

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,6 +20,7 @@ const repairTick = 100 * ms
 
 var (
 	errGone    = errors.New("no longer marked here")
+	errChanged = errors.New("it changed while it waited")
 	errOffline = errors.New("the host is down")
 )
 
@@ -164,7 +164,13 @@ func (j *job) check() error {
 	case decision.Action == policy.Resync:
 		return j.resync()
 	case decision.Action == policy.Postpone:
+		if j.facts.Current.Parked > 0 {
+			j.past.Failed(j.clock())
+		}
 		return errors.New(decision.Reason)
+	}
+	if decision.Finding == model.Named && !j.judged(j.did) {
+		return errors.New("its events have yet to be judged")
 	}
 	j.conclude(j.facts.Finding(decision.Finding))
 	return nil
@@ -173,7 +179,8 @@ func (j *job) check() error {
 func (j *job) decide() (decision policy.Decision, err error) {
 	facts, asked := &j.facts, j.clock()
 	j.past.Heard(facts, asked)
-	q := j.ask(facts.Answer.Rev)
+	facts.Now = j.clock()
+	q := j.ask(facts.Awaited())
 	for err == nil {
 		facts.Now = j.clock()
 		switch decision = policy.Judge(facts); decision.Action {
@@ -193,14 +200,14 @@ func (j *job) decide() (decision policy.Decision, err error) {
 }
 
 var findingNames = map[model.FindingKind]string{
-	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced", model.Unannounced: "unannounced",
-	model.Named: "named",
+	model.InStep: "in step", model.StatusDiffers: "status differs", model.HostRewound: "rewound", model.Resynced: "resynced",
+	model.Named: "named", model.Stalled: "stalled",
 }
 
 func (j *job) conclude(f model.Finding) model.Account {
 	after := j.leader.conclude(f)
 	j.tally["finding: "+findingNames[f.Kind]]++
-	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, f.Basis.Trouble, after.Mark)
+	j.tracef("finding on %s at %s: %s; its mark was %d (%s), and is %d", j.account(j.did), j.host.name, findingNames[f.Kind], f.Basis.Mark, j.facts.Basis.Trouble, after.Mark)
 	if f.Kind == model.StatusDiffers && after.HostStatus.Gone() {
 		j.sweeps.Lost(j.clock())
 	}
@@ -211,7 +218,13 @@ func (j *job) conclude(f model.Finding) model.Account {
 }
 
 func (j *job) resync() error {
+	began := j.clock()
 	finding, err := j.fetch()
+	if a := &j.facts.Current; err != nil && !errors.Is(err, errGone) && !errors.Is(err, errChanged) {
+		if j.past.Failed(began); j.past.Exhausted(j.clock()) && a.Parked > 0 {
+			finding, err = model.Finding{Kind: model.Resynced, Basis: a.Basis(), Head: model.Head{Rev: max(j.facts.Answer.Rev, a.ParkedRev)}}, nil
+		}
+	}
 	if err == nil && j.facts.Outruns(&finding) {
 		err = j.holdBack(&finding)
 	}
@@ -241,7 +254,7 @@ func (j *job) fetch() (model.Finding, error) {
 	basis, began := &j.facts.Current, j.now
 	j.facts.Now = j.clock()
 	if policy.Judge(&j.facts).Action != policy.Resync {
-		return model.Finding{}, errors.New("it changed while it waited")
+		return model.Finding{}, errChanged
 	}
 	var exported repo
 	err := j.call(func() { exported = *j.host.repos[j.did] })
@@ -253,14 +266,11 @@ func (j *job) fetch() (model.Finding, error) {
 	case !j.facts.Answer.ReachedBy(verify.Head{Rev: head.Rev, Commit: head.Commit}):
 		return model.Finding{}, errors.New("an old export")
 	case basis.Parked > 0 && !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
-		if j.past.NoExportSince = cmp.Or(j.past.NoExportSince, j.clock()); j.clock().Sub(j.past.NoExportSince) < 2*time.Minute {
-			return model.Finding{}, errors.New("an export from before its parked commits")
-		}
-		return model.Finding{Kind: model.Resynced, Basis: *basis, Head: model.Head{Rev: basis.ParkedRev}}, nil
+		return model.Finding{}, errors.New("an export from before its parked commits")
 	case head.Commit == basis.Head.Commit && !basis.OwesSync:
-		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis}, nil
+		return model.Finding{Kind: model.InStep, Basis: j.facts.Basis.Basis()}, nil
 	case !policy.Advances(basis, verify.Head{Rev: head.Rev, Commit: head.Commit}):
-		return model.Finding{Kind: model.HostRewound, Basis: *basis}, nil
+		return model.Finding{Kind: model.HostRewound, Basis: basis.Basis()}, nil
 	case head.key != basis.Identity.Key:
 		if fresh, err := j.leader.lookUp(j.did); err == nil && fresh.Host == j.host.name {
 			basis.Identity = fresh
@@ -274,7 +284,7 @@ func (j *job) fetch() (model.Finding, error) {
 }
 
 func (j *job) resynced(c *commit) model.Finding {
-	return model.Finding{Kind: model.Resynced, Basis: j.facts.Current, Head: c.Head, Frame: model.Payload(nil).Append(event.NewSync(j.did, c.Rev, []byte(c.block)), j.clock())}
+	return model.Finding{Kind: model.Resynced, Basis: j.facts.Current.Basis(), Head: c.Head, Frame: model.Payload(nil).Append(event.NewSync(j.did, c.Rev, []byte(c.block)), j.clock())}
 }
 
 // listed is an entry of a host's list, with what the relay had when it was read.
@@ -310,9 +320,10 @@ func (p *repairer) sweepIfDue() {
 			return !policy.StillSuspect(&l.before, new(p.read(l.before.DID)), l.Answer, record)
 		})
 	}
-	suspects := p.unlisted(list)
+	var suspects []string
+	var shown []model.Listed
 	for _, l := range differing {
-		suspects = append(suspects, l.before.DID)
+		suspects, shown = append(suspects, l.before.DID), append(shown, l.Listed())
 		if l.before.Identity.Host == record.Name {
 			continue
 		}
@@ -323,10 +334,10 @@ func (p *repairer) sweepIfDue() {
 			a.leftToSweep = true
 		}
 	}
-	if len(suspects) > 0 {
+	if suspects = append(suspects, p.unlisted(list)...); len(suspects) > 0 {
 		p.tracef("the list of %s differs: %.9q", record.Name, suspects)
 		p.tally["differing list"]++
-		p.leader.commit(&state.Command{Suspect: &control.Suspicion{Host: record.ID, DIDs: suspects, Reason: "the list differs"}})
+		p.leader.commit(&state.Command{Suspect: &control.Suspicion{Host: record.ID, DIDs: suspects, Reason: "the list differs", Listed: shown}})
 	}
 	if p.progress().HasSettled(record.Position.Epoch) {
 		p.leader.commit(&state.Command{Compared: &control.Comparison{Host: record.ID, Epoch: record.Position.Epoch}})

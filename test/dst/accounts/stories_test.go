@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
@@ -37,6 +38,29 @@ func TestStories(t *testing.T) {
 			w.takeDown(a, time.Minute)
 			a.home.write(a)
 			a.home.reset()
+		},
+		"a dropped backlog, a takedown and a tombstone hide every commit": func(w *world, a *account) {
+			w.spawn(w.life, func() { _, _ = w.leader.lookUp(a.did) })
+			w.runUntil(w.now + 2*time.Second)
+			w.post(a, 1)
+			w.leader.apply(w.dropBacklog(a.home), w.now)
+			w.publish(a, model.Identity{}, 0)
+			w.runUntil(w.now + 2*time.Second)
+			w.takeDown(a, 5*time.Second)
+			w.runUntil(w.now + 64*time.Second)
+			w.publish(a, a.identity(), 0)
+		},
+		"a host loses an account's events during its check": func(w *world, a *account) {
+			w.postAndWait(a)
+			h := a.home
+			lost := h.write(a)
+			lost.invalid = true
+			h.sendCommit(a, lost)
+			w.runUntil(w.now + 2*time.Second) // the host has answered
+			h.write(a)
+			h.reset()
+			w.runUntil(w.now + 20*time.Second)
+			h.send(event.Event{Kind: event.Sync, DID: a.did, Rev: lost.Rev, Blocks: []byte(lost.block)})
 		},
 		"commits that come a little late need no resync": func(w *world, a *account) {
 			a.faulty = false

@@ -62,7 +62,7 @@ func (l *leader) open() {
 		Conclude: func(f *model.Finding) error {
 			l.concluding.Lock()
 			defer l.concluding.Unlock()
-			for l.apply(state.Command{Conclude: f}).More > 0 {
+			for l.apply(state.Command{Finding: f}).More > 0 {
 			}
 			return nil
 		},

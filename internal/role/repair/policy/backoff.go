@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -12,6 +13,8 @@ const (
 	// An account is checked again within the first after a new cause, and within the second without one.
 	mostPauseAfterChange = time.Minute
 	mostPause            = time.Hour
+	// FailurePatience is how long checks may fail, in whatever way, before a signed head is enough. With the pause after it, that is under two minutes.
+	FailurePatience = 90 * time.Second
 )
 
 // Spell is a run of trouble. Pauses grow to a quarter of its age, so the work of
@@ -39,9 +42,9 @@ type History struct {
 	BadSigning, Forked Signing
 	// Large says that the last export outgrew the room for small ones.
 	Large bool
-	// NoExportSince is when the downloads began to fail.
-	NoExportSince time.Time
-	NextTry       time.Time
+	// FailingSince is when the host began to give nothing of use.
+	FailingSince time.Time
+	NextTry      time.Time
 
 	nextAfterChange, forgetAt time.Time
 	identity                  model.Identity
@@ -53,8 +56,7 @@ type History struct {
 
 // Due reports whether a marked account may be checked now.
 func (h *History) Due(a *model.Account, now time.Time) bool {
-	changed := a.Mark != h.mark || a.Identity != h.identity
-	return !now.Before(h.NextTry) || (changed && !now.Before(h.nextAfterChange))
+	return !now.Before(h.NextTry) || (h.Changed(a) && !now.Before(h.nextAfterChange))
 }
 
 // Begin starts a check, and a new spell if the account has been well for a while.
@@ -71,8 +73,19 @@ func (h *History) Heard(c *Case, now time.Time) {
 		h.answer, h.answered = c.Answer, now
 	}
 	c.Repeated, c.Changed, c.BadSigning = now.Sub(h.answered) >= StreamLag, h.changed, h.BadSigning
-	c.Forked = h.Forked
+	c.Forked, c.Exhausted = h.Forked, h.Exhausted(now)
 }
+
+// Failed notes an attempt, begun at a moment, in which the host gave nothing of use.
+func (h *History) Failed(began time.Time) { h.FailingSince = cmp.Or(h.FailingSince, began) }
+
+// Exhausted reports whether that has gone on for FailurePatience.
+func (h *History) Exhausted(now time.Time) bool {
+	return !h.FailingSince.IsZero() && now.Sub(h.FailingSince) >= FailurePatience
+}
+
+// Changed reports a new cause for a check since the last.
+func (h *History) Changed(a *model.Account) bool { return a.Mark != h.mark || a.Identity != h.identity }
 
 // End closes a check that began from basis, and spent fetching on a download.
 func (h *History) End(basis *model.Account, problem string, fetching time.Duration, now time.Time) {
@@ -82,6 +95,6 @@ func (h *History) End(basis *model.Account, problem string, fetching time.Durati
 	h.nextAfterChange = now.Add(max(min(pause, mostPauseAfterChange), rest))
 	h.forgetAt = h.nextAfterChange.Add(mostPauseAfterChange / 2)
 	if problem == "" {
-		h.answered = time.Time{}
+		h.answered, h.FailingSince = time.Time{}, time.Time{}
 	}
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
@@ -13,6 +14,8 @@ const (
 	patience  = model.StreamPatience
 	// overdue is the patience for an event that the host is known to have.
 	overdue = 2 * patience
+	// StallAfter is how long a stream may be down, or bring nothing that has a date, before consumers are told of what it lacks.
+	StallAfter = 100 * time.Second
 	// mostLag is the most that a silent stream is believed to run late. Beyond that, its clock is wrong.
 	mostLag = 12 * time.Hour
 	// skewMemory outlasts the usual time between sweeps, which renew it.
@@ -29,6 +32,10 @@ const (
 	Behind Evidence = iota
 	// MovedOn: what closely followed the events read by then has been read too.
 	MovedOn
+	// Stalled: it has long brought only events that do not show how late it runs, and so may yet bring anything.
+	Stalled
+	// Down is the same for a stream that has long had no connection.
+	Down
 	// CaughtUp: all that the host had done by then has been read, or will never come.
 	CaughtUp
 )
@@ -37,10 +44,11 @@ const (
 type Question struct {
 	asked time.Time
 	// named is the time of the rev in the answer, by the host's clock.
-	named time.Time
-	clock time.Time
-	epoch uint32
-	read  int64
+	named  time.Time
+	clock  time.Time
+	epoch  uint32
+	read   int64
+	waited time.Duration
 }
 
 // CatchUp tells a host's backlog, and its lateness, from its gaps. The zero value is ready.
@@ -60,11 +68,14 @@ type CatchUp struct {
 	// The host's clock was at most slow behind ours at sighted, for it named a rev of that time.
 	slow    time.Duration
 	sighted time.Time
+	// waited is all the time on an idle socket, of which waitedAtCommit came before the last commit.
+	waited, waitedAtCommit time.Duration
+	downSince              time.Time
 }
 
 // Ask begins the wait for what a host had done when it named a rev, or none. Observe comes first.
 func (c *CatchUp) Ask(named tid.TID) Question {
-	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, epoch: c.progress.Epoch, read: c.progress.Read}
+	q := Question{asked: c.now, named: named.Time(), clock: c.progress.Clock, epoch: c.progress.Epoch, read: c.progress.Read, waited: c.waited}
 	c.Named(named, c.now)
 	return q
 }
@@ -88,6 +99,15 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 	if !c.trial.After(c.drained) || !c.trial.After(p.Advanced) {
 		c.trial, c.earlierOnTrial = p.Opened, 0
 	}
+	if p.Connected && !p.IdleSince.IsZero() {
+		c.waited += min(now.Sub(p.IdleSince), now.Sub(c.now))
+	}
+	if !p.Clock.Equal(c.progress.Clock) {
+		c.waitedAtCommit = c.waited
+	}
+	if c.downSince = cmp.Or(c.downSince, now); p.Connected {
+		c.downSince = time.Time{}
+	}
 	c.progress, c.now = p, now
 	if p.Connected || redialled {
 		c.idle = 0
@@ -99,6 +119,9 @@ func (c *CatchUp) Observe(p model.StreamProgress, now time.Time) {
 		c.drained, c.echoless = c.trial, !p.Begun
 	}
 }
+
+// IsDown reports a stream that has had no connection for StallAfter.
+func (c *CatchUp) IsDown() bool { return !c.downSince.IsZero() && c.now.Sub(c.downSince) >= StallAfter }
 
 func (c *CatchUp) listening() bool { return c.progress.Connected && !c.progress.IdleSince.IsZero() }
 
@@ -122,6 +145,10 @@ func (c *CatchUp) Since(q Question) Evidence {
 		return CaughtUp
 	case silent && c.now.After(turn) && (c.reached(q) || c.silentFor(overdue) && c.now.Sub(c.due(q)) >= overdue):
 		return CaughtUp
+	case c.IsDown():
+		return Down
+	case advancing && c.now.Sub(p.Advanced) < overdue && c.waited-max(q.waited, c.waitedAtCommit) >= StallAfter+c.lateness():
+		return Stalled
 	case silent, advancing && (p.Clock.After(q.clock.Add(StreamLag)) || p.Epoch == q.epoch && p.Read-q.read >= farEnough):
 		return MovedOn
 	}
@@ -130,10 +157,10 @@ func (c *CatchUp) Since(q Question) Evidence {
 
 // Explains is Since for a sweep, which only has accounts checked. A stream that has nothing more for now is enough for that.
 func (c *CatchUp) Explains(q Question) Evidence {
-	if c.silentFor(StreamLag) {
-		return CaughtUp
+	if evidence := c.Since(q); evidence < Stalled && !c.silentFor(StreamLag) {
+		return evidence
 	}
-	return c.Since(q)
+	return CaughtUp
 }
 
 func (c *CatchUp) reached(q Question) bool { return !c.progress.Clock.Before(q.named) }

@@ -16,6 +16,9 @@ import (
 // inactive, or not at all, before consumers are told so.
 const settlingIn = time.Hour
 
+// A stalled stream may yet bring its commits, so a #sync passes over them only after so long: the first while it brings other events, the second while it is down.
+const stalledPatience, downPatience = time.Hour, model.ReplayWindow
+
 // StatusStands is how long a host must keep to a status that its stream has not brought, since its calls can trail that.
 const StatusStands = 10 * time.Second
 
@@ -49,7 +52,9 @@ type Case struct {
 	// Repeated says that the host gave the same answer at least StreamLag earlier,
 	// and Changed that it has named another rev before.
 	Repeated, Changed bool
-	HostAdded         time.Time
+	// Exhausted says that the checks have failed for so long that what is signed must do.
+	Exhausted bool
+	HostAdded time.Time
 	// BadSigning is the last export that failed for its signature.
 	BadSigning Signing
 	// Forked is the last head that was found to be a rewind.
@@ -94,15 +99,15 @@ func Judge(c *Case) Decision {
 	switch {
 	case c.Current.Mark == 0 || c.Current.TakenDown || c.Current.Identity != c.Basis.Identity:
 		return overtaken
-	case c.Current.OwesIdentity && c.Evidence < CaughtUp && c.Current.Parked == 0:
-		return waitForStream // for the host's own #identity, unless commits wait behind it
-	case c.Current.OwesIdentity:
-		return conclude(model.Unannounced)
-	case !SameStatus(told(&c.Current), c.Answer.Status):
+	case !c.Answer.Status.AddsNothingTo(c.Current.HostStatus):
 		return c.judgeStatus()
 	case c.Answer.Status.Inactive:
 		return conclude(model.InStep)
-	case c.Current.Returned && c.Current.Parked > 0:
+	case c.Current.StatusUnknown:
+		return conclude(model.StatusDiffers) // from what consumers have
+	case c.Answer.Rev == 0:
+		return postpone("the host names no head for the account")
+	case inDoubt(&c.Current):
 		return c.judgeReturn()
 	case c.Current.Parked > 0 && c.Current.ParkedRev > c.Current.Head.Rev:
 		return c.judgeGap() // signed commits outweigh any head that the host names
@@ -127,21 +132,32 @@ func Advances(a *model.Account, head verify.Head) bool {
 // Outruns reports whether a finding's #sync is of a head that the stream has not been shown to lack.
 func (c *Case) Outruns(f *model.Finding) bool {
 	named := f.Head.Rev <= c.Answer.Rev || f.Head.Commit == c.Answer.Commit
-	return f.Frame != nil && f.Head.Rev > max(c.Basis.ParkedRev, c.Basis.Head.Rev) && (!named || c.Evidence < CaughtUp)
+	return f.Frame != nil && f.Head.Rev > max(c.Basis.ParkedRev, c.Basis.Head.Rev) && (!named || c.Evidence < CaughtUp) && !c.givesUpOnStream()
 }
 
-// Plain drops the reason "active", which some hosts give and which says nothing.
-func Plain(status model.Status) model.Status {
-	if status.Reason == "active" {
-		status.Reason = ""
+// givesUpOnStream reports a stream that has been stalled for too long to be waited for.
+func (c *Case) givesUpOnStream() bool {
+	return c.Evidence == Stalled && stalledFor(&c.Current, stalledPatience, c.Now) || c.Evidence == Down && stalledFor(&c.Current, downPatience, c.Now)
+}
+
+func stalledFor(a *model.Account, d time.Duration, now time.Time) bool {
+	return !a.Stalled.IsZero() && now.Sub(a.Stalled) >= d
+}
+
+// AwaitsStream reports an account for which no more is to be done while its host's stream is down.
+func AwaitsStream(a *model.Account, now time.Time) bool {
+	return !a.Stalled.IsZero() && !stalledFor(a, downPatience, now)
+}
+
+// Assumed is the status of an account for which its host names a head and gives no status. A head shows only that the account is there.
+func Assumed(a *model.Account) model.Status {
+	switch {
+	case a.Hint.Firm:
+		return a.Hint.Status
+	case a.HostStatus == model.Absent:
+		return model.Status{}
 	}
-	return status
-}
-
-// SameStatus reports whether a host's status adds nothing to ours.
-func SameStatus(ours, theirs model.Status) bool {
-	ours, theirs = Plain(ours), Plain(theirs)
-	return ours == theirs || (ours.Inactive && theirs == model.Status{Inactive: true})
+	return a.HostStatus
 }
 
 // hostIsAt trusts the commit over the rev, which a host may make up for an imported repository.
@@ -156,16 +172,19 @@ func (c *Case) hostIsAt(head model.Head) bool {
 // to have been on the stream: whatever marked it was not its own commit. A head
 // that changes is not old, whatever its rev says.
 func (c *Case) dormant() bool {
-	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && !c.Changed && !leftListed(&c.Current, c.Answer) && !mayBeNew(&c.Current, c.Answer) &&
+	return c.Current.Head.Rev == 0 && c.Current.ParkedRev == 0 && c.Current.Shown == 0 && !c.Changed && !leftListed(&c.Current, c.Answer) && !mayBeNew(&c.Current, c.Answer) &&
 		c.HostAdded.Sub(c.Answer.Rev.Time()) > model.ReplayWindow
 }
 
 // stillAsListed reports an account that consumers have only from our list, and that has not written since it came to its host, or that to us.
 func (c *Case) stillAsListed() bool {
 	a := &c.Current
-	silent := a.MovedWithin(settlingIn, c.Now) || !a.Refused && (a.Moved || c.Answer.Rev.Time().Before(c.HostAdded))
-	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && !leftListed(a, c.Answer) && silent
+	silent := !a.Refused && (a.Moved || c.Answer.Rev.Time().Before(c.HostAdded))
+	return a.Listed.Rev != 0 && !a.Listed.Status.Inactive && a.ParkedRev == 0 && a.Shown == 0 && !leftListed(a, c.Answer) && silent
 }
+
+// Settling reports an account whose new host still has time to activate it.
+func Settling(a *model.Account, now time.Time) bool { return now.Sub(a.Settling) < settlingIn }
 
 func (c *Case) judgeStatus() Decision {
 	a := &c.Current
@@ -175,9 +194,9 @@ func (c *Case) judgeStatus() Decision {
 		return overtaken
 	case c.Answer.Status.Inactive && !relayed:
 		return conclude(model.InStep)
-	case c.Answer.Status.Inactive && a.MovedWithin(settlingIn, c.Now):
+	case c.Answer.Status.Inactive && Settling(a, c.Now):
 		return postpone("the account has moved, and its new host has not activated it yet")
-	case c.Evidence < CaughtUp && (!a.Unasked || !c.Answer.Status.Inactive): // consumers have such an account as inactive already
+	case c.Evidence < Stalled && (!a.StatusUnknown || !c.Answer.Status.Inactive): // consumers have such an account as inactive already
 		return waitForStream
 	case c.Again == nil:
 		return Decision{Action: AskAgain}
@@ -208,7 +227,7 @@ func (c *Case) judgeRewind() Decision {
 		return conclude(model.HostRewound)
 	case !c.Repeated:
 		return postpone("the host's head is older than ours")
-	case c.Evidence < CaughtUp:
+	case c.Evidence < Stalled:
 		return waitForStream // which may bring a higher rev, or our head under a new signature
 	case maySignAgain && c.Again != nil && *c.Again == c.Answer:
 		return Decision{Action: Resync} // which shows whether that is our tree
@@ -216,17 +235,21 @@ func (c *Case) judgeRewind() Decision {
 	return c.onceItStands(model.HostRewound)
 }
 
+func inDoubt(a *model.Account) bool {
+	return a.Returned && a.Parked > 0 && a.ParkedRev > max(a.Vouched, a.Head.Rev)
+}
+
 // judgeReturn lets the host say which of the parked commits are in the account's history.
 func (c *Case) judgeReturn() Decision {
-	switch named := c.Answer.Rev; {
-	case c.Basis.Parked == 0:
-		return overtaken
-	case named < c.Basis.ParkedRev:
-		return c.onceItStands(model.Named)
-	case named > c.Current.ParkedRev && c.Evidence < CaughtUp:
+	switch named, a := c.Answer.Rev, &c.Current; {
+	case named > a.ParkedRev && c.Evidence < Stalled:
 		return waitForStream
+	case named > max(a.Vouched, a.Head.Rev):
+		return conclude(model.Named)
+	case !inDoubt(&c.Basis):
+		return overtaken
 	}
-	return conclude(model.Named)
+	return c.onceItStands(model.Named)
 }
 
 // onceItStands concludes from an answer that is older than what the stream has brought, if the host keeps to it.
@@ -242,9 +265,9 @@ func (c *Case) onceItStands(kind model.FindingKind) Decision {
 
 // Finding is what a decision to conclude reports.
 func (c *Case) Finding(kind model.FindingKind) model.Finding {
-	f := model.Finding{Kind: kind, Basis: c.Basis, Status: c.Answer.Status}
-	if kind == model.Named {
-		f.Head.Rev = c.Answer.Rev
+	f := model.Finding{Kind: kind, Basis: c.Basis.Basis(), Status: c.Answer.Status}
+	if kind == model.Named || kind == model.Stalled {
+		f.Head.Rev, f.Stands = c.Answer.Rev, c.Again != nil && *c.Again == c.Answer
 	}
 	return f
 }
@@ -266,13 +289,19 @@ func (c *Case) badlySigned() bool {
 func (c *Case) judgeGap() Decision {
 	streamIsPastGap := c.Evidence >= MovedOn && c.Current.Head == c.Basis.Head && c.Basis.ParkedRev > c.Basis.Head.Rev && !c.Current.Rereading
 	switch {
-	case c.isFuture():
+	case c.isFuture() && (!c.Exhausted || c.Current.Parked == 0):
 		return postpone("the host's clock is wrong: its head has a rev in the future")
-	case c.badlySigned():
+	case c.badlySigned() && (!c.Exhausted || c.Current.Parked == 0):
 		return postpone("the host's head is not signed with the directory's key")
-	case c.Evidence < CaughtUp && c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
+	case c.Evidence == CaughtUp || streamIsPastGap || c.givesUpOnStream():
+	case c.Basis.ParkedRev <= c.Basis.Head.Rev && c.Current.ParkedRev > c.Current.Head.Rev:
 		return overtaken // a new check has the parked commit as its proof
-	case c.Evidence < CaughtUp && !streamIsPastGap:
+	case c.Evidence >= Stalled && c.Answer.Rev <= c.Current.Head.Rev && c.Current.Parked == 0: // the #sync passes over nothing
+	case c.Evidence >= Stalled && c.Current.Stalled.IsZero():
+		return conclude(model.Stalled)
+	case c.Evidence == Down:
+		return postpone("the host's stream is down, and may yet bring the commits")
+	default:
 		return waitForStream
 	}
 	return Decision{Action: Resync}

@@ -39,20 +39,24 @@ func reaches(n int) tweak { return since(func(a *model.Account) { a.Head = head(
 
 func TestJudge(t *testing.T) {
 	var (
-		movedOn      tweak = func(c *Case) { c.Evidence = MovedOn }
-		caughtUp     tweak = func(c *Case) { c.Evidence, c.Again = CaughtUp, &c.Answer }
-		repeated     tweak = func(c *Case) { c.Repeated = true }
-		stands       tweak = func(c *Case) { c.Again = &c.Answer }
-		returned           = both(func(a *model.Account) { a.Returned = true })
-		badlySig     tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
-		later        tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
-		park               = func(a *model.Account) { a.ParkedRev = head(7).Rev }
-		commits            = both(func(a *model.Account) { a.Parked = 1 })
-		inactive           = both(func(a *model.Account) { a.HostStatus = deactivated })
-		headless           = both(func(a *model.Account) { a.Head = model.Head{} })
-		moved              = both(func(a *model.Account) { a.Trouble, a.TroubleAt = model.MovedTo+home.Host, epoch })
-		owesIdentity       = both(func(a *model.Account) { a.OwesIdentity = true })
-		newKey             = func(a *model.Account) { a.Identity.Key = sig.Key{2} }
+		movedOn   tweak = func(c *Case) { c.Evidence = MovedOn }
+		caughtUp  tweak = func(c *Case) { c.Evidence, c.Again = CaughtUp, &c.Answer }
+		stalls    tweak = func(c *Case) { c.Evidence = Stalled }
+		down      tweak = func(c *Case) { c.Evidence = Down }
+		exhausted tweak = func(c *Case) { c.Exhausted = true }
+		daysLater tweak = func(c *Case) { c.Now = c.Now.Add(model.ReplayWindow) }
+		announced       = both(func(a *model.Account) { a.Stalled = epoch })
+		repeated  tweak = func(c *Case) { c.Repeated = true }
+		stands    tweak = func(c *Case) { c.Again = &c.Answer }
+		returned        = both(func(a *model.Account) { a.Returned = true })
+		badlySig  tweak = func(c *Case) { c.BadSigning = Signing{head(7).Commit, home.Key} }
+		later     tweak = func(c *Case) { c.Now = c.Now.Add(2 * time.Hour) }
+		park            = func(a *model.Account) { a.ParkedRev = head(7).Rev }
+		commits         = both(func(a *model.Account) { a.Parked = 1 })
+		inactive        = both(func(a *model.Account) { a.HostStatus = deactivated })
+		headless        = both(func(a *model.Account) { a.Head = model.Head{} })
+		moved           = both(func(a *model.Account) { a.Moved, a.Settling = true, epoch })
+		newKey          = func(a *model.Account) { a.Identity.Key = sig.Key{2} }
 
 		inStep, differs, rewound = conclude(model.InStep), conclude(model.StatusDiffers), conclude(model.HostRewound)
 		wait, resync, postponed  = Decision{Action: Wait}, Decision{Action: Resync}, Decision{Action: Postpone}
@@ -103,13 +107,24 @@ func TestJudge(t *testing.T) {
 		"bad export, then a write":           {hostAt(8), []tweak{caughtUp, badlySig}, resync},
 		"bad export, then a new key":         {hostAt(7), []tweak{caughtUp, badlySig, both(newKey)}, resync},
 		"identity changed meanwhile":         {hostAt(7), []tweak{caughtUp, since(newKey)}, postponed},
-		"the #identity may yet come":         {hostAt(5), []tweak{owesIdentity, movedOn}, wait},
-		"the #identity never came":           {hostAt(5), []tweak{owesIdentity, caughtUp}, conclude(model.Unannounced)},
-		"commits came in its place":          {hostAt(7), []tweak{owesIdentity, since(func(a *model.Account) { a.Parked = 1 })}, conclude(model.Unannounced)},
+		"only notices come":                  {hostAt(7), []tweak{stalls}, conclude(model.Stalled)},
+		"only notices, and that is told":     {hostAt(7), []tweak{stalls, announced}, wait},
+		"only notices for hours":             {hostAt(7), []tweak{stalls, announced, later}, resync},
+		"only notices behind a gap":          {hostAt(7), []tweak{stalls, both(park), commits}, resync},
+		"the stream is down":                 {hostAt(7), []tweak{down}, conclude(model.Stalled)},
+		"down for hours":                     {hostAt(7), []tweak{down, announced, later}, postponed},
+		"down for days":                      {hostAt(7), []tweak{down, announced, daysLater}, resync},
+		"down, and deleted":                  {Answer{Status: model.Deleted}, []tweak{down, stands}, differs},
+		"back with a backlog, days later":    {hostAt(7), []tweak{announced, daysLater}, wait},
+		"a bad head holds parked commits":    {hostAt(7), []tweak{caughtUp, badlySig, both(park), commits}, postponed},
+		"but not for ever":                   {hostAt(7), []tweak{caughtUp, badlySig, both(park), commits, exhausted}, resync},
+		"restored, and active at its host":   {Answer{}, []tweak{both(func(a *model.Account) { a.StatusUnknown = true })}, differs},
+		"no head is no rewind":               {Answer{}, []tweak{repeated, caughtUp}, postponed},
+		"a commit went by in a takedown":     {hostAt(-1e6), []tweak{headless, caughtUp, both(func(a *model.Account) { a.Shown = 1 })}, resync},
 		"both inactive":                      {Answer{Status: deactivated}, []tweak{inactive}, inStep},
 		"both inactive, no reason given":     {Answer{Status: model.Status{Inactive: true}}, []tweak{inactive}, inStep},
 		"deactivation may be backlog":        {Answer{Status: deactivated}, []tweak{both(park), movedOn}, wait},
-		"restored, and inactive at its host": {Answer{Status: deactivated}, []tweak{both(func(a *model.Account) { a.Unasked = true }), stands}, differs},
+		"restored, and inactive at its host": {Answer{Status: deactivated}, []tweak{both(func(a *model.Account) { a.StatusUnknown = true }), stands}, differs},
 		"lost deactivation":                  {Answer{Status: deactivated}, []tweak{caughtUp}, differs},
 		"a status is asked for again":        {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = nil }}, Decision{Action: AskAgain}},
 		"the status only trailed":            {Answer{Status: deactivated}, []tweak{caughtUp, func(c *Case) { c.Again = new(hostAt(5)) }}, postponed},
@@ -147,7 +162,7 @@ func TestSuspect(t *testing.T) {
 		"behind":                        {known, hostAt(3), true},
 		"other status":                  {known, Answer{Status: deactivated}, true},
 		"both inactive":                 {model.Account{Identity: home, Head: head(5), HostStatus: deactivated}, Answer{Status: deactivated}, false},
-		"already marked":                {model.Account{Identity: home, Head: head(5), Mark: 1}, hostAt(6), false},
+		"already marked":                {model.Account{Identity: home, Head: head(5), Mark: 1}, hostAt(6), true},
 		"moved away":                    {model.Account{Identity: model.Identity{Host: "new.example"}, Head: head(5)}, hostAt(6), false},
 		"a did:web may have moved here": {model.Account{DID: "did:web:a.example", Identity: model.Identity{Host: "old.example"}, Head: head(5)}, hostAt(6), true},
 		"unknown, and long quiet":       {model.Account{}, hostAt(3), false},

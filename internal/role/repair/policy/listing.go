@@ -6,21 +6,15 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Suspect reports whether a host's listing of an account calls for a check. An
-// account with no head here matters only if it wrote after the host was added, or has changed since we listed it.
+// Suspect reports whether a host's listing of an account calls for a check. One that is under way does not make up for it, since its answer may be older.
+// An account with no head here matters only if it wrote after the host was added, or has changed since we listed it.
 func Suspect(a *model.Account, listed Answer, host model.Host) bool {
-	switch {
-	case a.Mark != 0 || a.TakenDown && (a.Identity.Exists() || !a.Resolved.IsZero()): // only one whose host is known is checked when it is restored
-		return false
-	case a.Held && a.Head.Rev == 0 && a.Listed.Rev == 0: // no check is made while it is held, so it is listed instead
-		return false
-	case onlyListed(a) && a.Identity.Host == host.Name && (!SameStatus(a.Listed.Status, listed.Status) || leftListed(a, listed)):
-		return true
-	case a.Head.Rev == 0 && a.StatusSeq == 0:
-		return !listed.Status.Inactive && wroteAt(host, a, listed)
-	case a.Identity.Host != host.Name: // no change feed shows the move of a did:web
+	switch isHome := a.Identity.Host == host.Name; {
+	case a.Head.Rev == 0 && a.StatusSeq == 0 && (a.Listed.Rev == 0 || !isHome):
+		return !a.Held && !listed.Status.Inactive && wroteAt(host, a, listed) // one that is held is listed instead
+	case !isHome: // no change feed shows the move of a did:web
 		return strings.HasPrefix(a.DID, "did:web:") && !listed.Status.Inactive && listed.Rev > a.Head.Rev
-	case !SameStatus(a.HostStatus, listed.Status):
+	case !listed.Status.AddsNothingTo(a.HostStatus) || a.Hint.Listed != 0:
 		return true
 	case listed.Status.Inactive:
 		return false
@@ -43,24 +37,13 @@ func wroteAt(host model.Host, a *model.Account, listed Answer) bool {
 
 // Missing reports whether an account's absence from its host's list calls for a check.
 func Missing(a *model.Account) bool {
-	return a.Mark == 0 && !a.TakenDown && !told(a).Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0)
-}
-
-// onlyListed reports an account that consumers know from our listRepos alone.
-func onlyListed(a *model.Account) bool { return a.Listed.Rev != 0 && a.StatusSeq == 0 }
-
-// told is the host's status, as consumers have it.
-func told(a *model.Account) model.Status {
-	if onlyListed(a) {
-		return a.Listed.Status
-	}
-	return a.HostStatus
+	return !a.HostStatus.Inactive && (a.Head.Rev != 0 || a.StatusSeq != 0 || a.Listed.Rev != 0)
 }
 
 // mayBeNew reports a head whose rev tells no age, of an account that we first heard of from its host's stream.
 // A refused commit with a clock's rev cannot have been that head, or have come before it.
 func mayBeNew(a *model.Account, now Answer) bool {
-	refusedIt := a.Refused && (a.Unheard == 0 || model.IsCounter(a.Unheard))
+	refusedIt := a.Refused && model.IsCounter(a.RefusedRev)
 	return model.IsCounter(now.Rev) && a.Listed.Rev == 0 && (a.StatusSeq != 0 || refusedIt)
 }
 

@@ -24,7 +24,8 @@ type Sweeps struct {
 	phase    uint64
 
 	next, doubted, emptySince time.Time
-	unechoed                  int64 // the last cursor that has caused a sweep
+	confirm                   time.Time // when a list is to be read again, to see whether it stands
+	unechoed                  int64     // the last cursor that has caused a sweep
 }
 
 // NewSweeps plans a host's sweeps. One that has never had any is due at once.
@@ -54,11 +55,18 @@ func (s *Sweeps) Observe(p model.StreamProgress, now time.Time) {
 }
 
 // Due reports whether a sweep should begin.
-func (s *Sweeps) Due(now time.Time) bool { return !s.next.IsZero() && !now.Before(s.next) }
+func (s *Sweeps) Due(now time.Time) bool {
+	return !s.next.IsZero() && !now.Before(s.next) || !s.confirm.IsZero() && !now.Before(s.confirm)
+}
+
+// Confirm has the list read again once it has had time to stand, for a host that gives a status nowhere else.
+func (s *Sweeps) Confirm(now time.Time) { s.confirm = cmp.Or(s.confirm, now.Add(model.ListStands)) }
 
 // Ended plans the next sweep. While the host is in doubt that comes early, after ever longer pauses.
 func (s *Sweeps) Ended(began, now time.Time) {
-	s.next = s.turnAfter(now)
+	if s.next = s.turnAfter(now); !began.Before(s.confirm) {
+		s.confirm = time.Time{}
+	}
 	pause := max(leastFollowUp, now.Sub(s.doubted)/4, 4*now.Sub(began))
 	if s.doubted.IsZero() || pause >= cmp.Or(s.interval, mostPause) {
 		s.doubted = time.Time{}

@@ -70,9 +70,9 @@ func TestEmptyListIsBelievedOnlyIfItLasts(t *testing.T) {
 
 func TestActiveAsAStatusSaysNothing(t *testing.T) {
 	spelled := model.Status{Reason: "active"}
-	require.True(t, SameStatus(model.Status{}, spelled))
-	require.True(t, SameStatus(spelled, model.Status{}))
-	require.False(t, SameStatus(model.Deleted, spelled))
+	require.True(t, spelled.AddsNothingTo(model.Status{}))
+	require.True(t, model.Status{}.AddsNothingTo(spelled))
+	require.False(t, spelled.AddsNothingTo(model.Deleted))
 }
 
 func TestAHostThatDoesNotRepeatOurLastEventIsSweptOnce(t *testing.T) {

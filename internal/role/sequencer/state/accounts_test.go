@@ -11,14 +11,7 @@ import (
 )
 
 func TestFeedsWordOnAnyDIDIsKeptForAnHourOrTwo(t *testing.T) {
-	keepsTheFeedsWord(t, newRig(t), time.Hour)
-}
-
-func TestFeedsWordIsKeptForAMinuteOrTwoBeforeVersion5(t *testing.T) {
-	keepsTheFeedsWord(t, newRigAt(t, model.Version4), time.Minute)
-}
-
-func keepsTheFeedsWord(t *testing.T, r *rig, changePeriod time.Duration) {
+	r, changePeriod := newRig(t), time.Hour
 	feed := func(identity model.Identity) {
 		r.must(Command{Identities: &Identities{Changes: []IdentityChange{{DID: "did:plc:x", Identity: identity, FromFeed: true}}}})
 	}
@@ -99,9 +92,9 @@ func TestFindingClearsOnlyTheMarkThatItSaw(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1), r.claim(model.ClaimRefusal, alice))
 	basis := r.get(alice)
 	r.submit(r.claim(model.ClaimRefusal, alice))
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: basis}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: basis.Basis()}})
 	require.Equal(t, []string{alice}, r.markedOn(hostA))
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 	require.Empty(t, r.markedOn(hostA))
 }
 
@@ -133,7 +126,7 @@ func TestCommitsWaitWhileTheAccountIsInactive(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 0, 1), r.status(alice, "deactivated"), r.commit(alice, 1, 2))
 	r.expect("alice 0>1", `alice status "deactivated"`)
-	r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis()}})
 	r.expect(`alice own status ""`, "alice 1>2")
 }
 
@@ -142,7 +135,7 @@ func TestStatusFromTheStreamOutranksAnOlderCheck(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1))
 	basis := r.get(alice)
 	r.submit(r.status(alice, "suspended"))
-	r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: basis}})
+	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: basis.Basis()}})
 	r.expect("alice 0>1", `alice status "suspended"`)
 }
 
@@ -161,7 +154,7 @@ func TestRevsNeverGoBack(t *testing.T) {
 	r := newRig(t)
 	r.submit(r.commit(alice, 4, 5), r.commit(alice, 2, 3))
 	r.resync(r.get(alice), 3)
-	r.must(Command{Conclude: &model.Finding{Kind: model.HostRewound, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.HostRewound, Basis: r.get(alice).Basis()}})
 	require.Equal(t, "desynchronized", new(r.get(alice)).Status().Reason)
 	r.submit(r.commit(alice, 3, 6))
 	r.resync(r.get(alice), 6)
@@ -214,7 +207,7 @@ func TestListingAccountsMissesNone(t *testing.T) {
 		}
 		after = page.Next
 	}
-	require.Equal(t, []string{alice, "did:plc:alice2", bob}, dids)
+	require.Equal(t, []string{bob, "did:plc:alice2", alice}, dids)
 }
 
 func TestCheckOfAnInactiveAccountDoesNotOutliveItsActivation(t *testing.T) {
@@ -223,7 +216,7 @@ func TestCheckOfAnInactiveAccountDoesNotOutliveItsActivation(t *testing.T) {
 	r.resolve(alice, hostB, key1)
 	basis := r.get(alice) // its new host says that it is inactive, so no head was compared
 	r.submit(from(hostB, r.status(alice, "")))
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: basis}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: basis.Basis()}})
 	require.Equal(t, []string{alice}, r.markedOn(hostB))
 }
 

@@ -20,7 +20,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
-	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -77,7 +77,7 @@ func TestATinyCacheGivesNoOldRowToRacingReaders(t *testing.T) {
 	r.endPreload()
 	require.NoError(t, r.ledger.Cache.Close())
 	var err error
-	r.ledger.Cache, err = kv.NewCache(1, accounts.PlaceOf)
+	r.ledger.Cache, err = kv.NewCache(1, table.PlaceOf)
 	require.NoError(t, err)
 	for _, did := range dids {
 		r.resolve(did, hostA, key1)

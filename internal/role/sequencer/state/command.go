@@ -8,6 +8,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/legacy"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 	"driftwood.example/driftwood/internal/role/sequencer/state/members"
@@ -24,7 +25,8 @@ type Command struct {
 	OpenExtent   *OpenExtent          `cbor:",omitempty"`
 	Identities   *Identities          `cbor:",omitempty"`
 	Suspect      *control.Suspicion   `cbor:",omitempty"`
-	Conclude     *model.Finding       `cbor:",omitempty"`
+	Conclude     *legacy.Finding      `cbor:",omitempty"` // up to Version5
+	Finding      *model.Finding       `cbor:",omitempty"` // needs Version6
 	Compared     *control.Comparison  `cbor:",omitempty"`
 	Listing      *control.Listing     `cbor:",omitempty"`
 	Copies       *control.StoreReport `cbor:",omitempty"`

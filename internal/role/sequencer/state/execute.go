@@ -21,7 +21,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Batch != nil:
 		isNext, err := m.members.TakeBatch(c.Batch)
 		if r.Receipt.Number, r.Err = c.Batch.Number, err; isNext {
-			r.Receipt.Refused = m.accounts.Judge(c.Batch)
+			r.Receipt.Refused = m.rules.Judge(c.Batch)
 		}
 		if c.Batch.HasPiece() && err == nil {
 			r.Receipt.Debtor = m.debts.Judge(c.Batch, !isNext)
@@ -31,15 +31,17 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.OpenExtent != nil:
 		r.Extent, r.Err = m.members.OpenExtent(c.OpenExtent)
 	case c.Identities != nil:
-		m.accounts.InstallIdentities(c.Identities)
+		m.rules.InstallIdentities(c.Identities)
 	case c.Suspect != nil:
-		m.accounts.Suspect(c.Suspect)
-	case c.Conclude != nil:
-		r.Account, r.More = m.accounts.Conclude(c.Conclude)
+		m.rules.Suspect(c.Suspect)
+	case c.Conclude != nil && !m.ledger.Reached(model.Version6):
+		r.More = m.frozen.Conclude(c.Conclude)
+	case c.Finding != nil:
+		r.Account, r.More = m.accounts.Take(c.Finding)
 	case c.Compared != nil:
 		m.hosts.NoteCompared(c.Compared)
 	case c.Listing != nil:
-		m.accounts.NoteListed(c.Listing)
+		m.rules.NoteListed(c.Listing)
 	case c.Copies != nil:
 		m.storage.NoteCopies(c.Copies)
 	case c.Place != nil:
@@ -71,7 +73,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 		r.Segment, r.Err = m.storage.ChangeSegment(c.Segment)
 	case c.Redact != nil:
 		m.storage.Redact(*c.Redact)
-		m.accounts.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
+		m.rules.Redact(c.Redact.DIDs) // so the notices come after the events that it covers
 	case c.Erased != 0:
 		m.ledger.Totals.Redactions.Erased = max(m.ledger.Totals.Redactions.Erased, c.Erased)
 		m.ledger.Totals.Rivalled = false
@@ -84,7 +86,7 @@ func (m *Machine) execute(c *Command) (r Result) {
 	case c.Import != nil:
 		r.Added = m.importSettings(c.Import)
 	case c.TakeDown != nil:
-		r.Added = m.accounts.TakeDownWithHost(c.TakeDown)
+		r.Added = m.rules.TakeDownWithHost(c.TakeDown)
 	case c.Drop != nil:
 		r.Err = m.hosts.DropThrough(c.Drop)
 	case c.Hosts != nil:
@@ -99,7 +101,7 @@ func (m *Machine) tick(t *Tick, undated bool) {
 	m.ledger.Totals.Now += t.Elapsed
 	m.accounts.ExpireChanges(m.ledger.Totals.Now - t.Elapsed)
 	if !undated {
-		m.accounts.PayOwed()
+		m.rules.PayOwed()
 		m.debts.Review()
 	}
 	m.members.ReviewRetention(t.Elapsed)
@@ -117,13 +119,13 @@ func (m *Machine) changeHosts(changes *HostChanges) {
 	if changes.Rate != nil {
 		m.ledger.Totals.LiveRate = *changes.Rate
 	}
-	m.accounts.Release(changes.Release)
+	m.rules.Release(changes.Release)
 	if changes.Mend != nil {
-		m.accounts.Mend(changes.Mend)
+		m.rules.Mend(changes.Mend)
 	}
 	for _, expiry := range changes.Expire {
 		if h := m.hosts.Named(expiry.Name); h != nil {
-			m.accounts.Evict(h, expiry.DIDs)
+			m.rules.Evict(h, expiry.DIDs)
 			m.hosts.Expire(h)
 		}
 	}
@@ -135,7 +137,7 @@ func (m *Machine) moderate(mod *control.Moderation) error {
 	}
 	switch mod.Action {
 	case control.TakeDownAccount:
-		m.accounts.TakeDown(mod.Subject, !mod.Undo)
+		m.rules.TakeDown(mod.Subject, !mod.Undo)
 	case control.CloseCrawl:
 		m.ledger.Policy.CrawlClosed, m.ledger.PolicyChanged = !mod.Undo, true
 	case control.BanDomain:
@@ -160,7 +162,7 @@ func (m *Machine) importSettings(c *control.Import) (added int) {
 		m.hosts.BanDomain(domain, true)
 	}
 	for _, did := range c.Takedowns {
-		m.accounts.TakeDown(did, true)
+		m.rules.TakeDown(did, true)
 	}
 	return m.hosts.Import(c.Hosts)
 }
@@ -176,7 +178,10 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	from := m.ledger.ClusterVersion()
 	m.ledger.Totals.ClusterVersion, m.ledger.Totals.ViewVersion = to, m.ledger.Totals.Applied
 	if from < model.Version5 && to >= model.Version5 {
-		m.accounts.Recount()
+		m.frozen.Recount()
+	}
+	if from < model.Version6 && to >= model.Version6 {
+		m.accounts.BeginArrivals()
 	}
 	if from < model.Version6 && to >= model.Version6 {
 		m.storage.SpaceOps()

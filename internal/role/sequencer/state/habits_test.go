@@ -69,7 +69,7 @@ func TestDeletedAccountsDoNotCount(t *testing.T) {
 	expect(1, 0)
 	r.submit(from(hostB, r.status(alice, "")))
 	expect(1, 1)
-	r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(bob), Status: model.Deleted}})
+	r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(bob).Basis(), Status: model.Deleted}})
 	expect(0, 1)
 }
 
@@ -102,13 +102,13 @@ func TestAResyncReleasesParkedCommitsInStepsAndLaterOnesQueueBehindThem(t *testi
 	for rev := tid.TID(3); rev <= last; rev++ {
 		r.submit(r.commit(alice, rev-1, rev))
 	}
-	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
-	first := r.must(Command{Conclude: finding})
+	finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: head(3), Frame: model.Payload(nil).Append(event.NewSync(alice, 3, []byte{0xa0}), start)}
+	first := r.must(Command{Finding: finding})
 	require.Positive(t, first.More)
 	require.Equal(t, head(2+accounts.ReleaseStep), first.Account.Head)
 
 	r.submit(r.commit(alice, last, last+1))
-	second := r.must(Command{Conclude: finding})
+	second := r.must(Command{Finding: finding})
 	require.Zero(t, second.More)
 	require.Equal(t, head(last+1), second.Account.Head)
 	require.EqualValues(t, last, r.Summary().Bounds.Head, "every rev but the second has one event")
@@ -124,9 +124,9 @@ func TestLargeParkedCommitsAreReleasedOneAtATimeFromVersion4(t *testing.T) {
 			batch.Location.Length, r.offset = size, batch.Location.Offset+size
 			r.must(Command{Batch: batch})
 		}
-		finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(5), Frame: model.Payload(nil).Append(event.NewSync(alice, 5, []byte{0xa0}), start)}
+		finding := &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: head(5), Frame: model.Payload(nil).Append(event.NewSync(alice, 5, []byte{0xa0}), start)}
 		for _, more := range want {
-			require.Equal(t, more, r.must(Command{Conclude: finding}).More)
+			require.Equal(t, more, r.must(Command{Finding: finding}).More)
 		}
 		require.EqualValues(t, 4, r.Summary().Bounds.Head, "every rev but the second has one event")
 		require.Zero(t, r.get(alice).Mark)

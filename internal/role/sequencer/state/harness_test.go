@@ -17,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/legacy"
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
@@ -83,8 +84,14 @@ func (r *rig) do(c Command) Result {
 	if c.At.IsZero() {
 		c.At = cmp.Or(r.now, start)
 	}
+	if f := c.Finding; f != nil && !r.Summary().View.Reached(model.Version6) {
+		b := f.Basis
+		basis := legacy.Basis{DID: b.DID, Identity: b.Identity, Head: b.Head, StatusSeq: b.StatusSeq, Mark: b.Mark, ParkedRev: b.ParkedRev}
+		c.Finding, c.Conclude = nil, &legacy.Finding{Kind: f.Kind, Basis: basis, Status: f.Status, Head: f.Head, Frame: f.Frame}
+	}
 	r.log = append(r.log, c.Encode())
 	require.NoError(r.t, r.Apply([]consensus.Entry{{Index: uint64(len(r.log)), Data: r.log[len(r.log)-1], Local: &c}}))
+	require.NoError(r.t, r.Violation())
 	return c.Result
 }
 
@@ -114,6 +121,12 @@ func (r *rig) claim(kind model.ClaimKind, did string) model.Claim {
 func (r *rig) commit(did string, since, rev tid.TID) model.Claim {
 	c := r.claim(model.ClaimCommit, did)
 	c.Since, c.PrevData, c.Head = since, head(since).Root, head(rev)
+	return c
+}
+
+func (r *rig) sync(did string, rev tid.TID) model.Claim {
+	c := r.claim(model.ClaimSync, did)
+	c.Head = head(rev)
 	return c
 }
 
@@ -221,7 +234,7 @@ func (r *rig) markedOn(host model.HostID) (dids []string) {
 func (r *rig) resync(basis model.Account, rev tid.TID) {
 	frame := model.Payload(nil).Append(event.NewSync(basis.DID, rev, []byte{0xa0}), start)
 	for more := true; more; {
-		more = r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: basis, Head: head(rev), Frame: frame}}).More > 0
+		more = r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: basis.Basis(), Head: head(rev), Frame: frame}}).More > 0
 	}
 }
 

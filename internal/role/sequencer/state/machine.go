@@ -24,6 +24,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/kv"
 	"driftwood.example/driftwood/internal/role/sequencer/state/accounts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/table"
 	"driftwood.example/driftwood/internal/role/sequencer/state/debts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
@@ -60,10 +61,15 @@ type Machine struct {
 	ledger     *ledger.Ledger
 	accounts   *accounts.Machine
 	debts      *debts.Machine
+	frozen     accounts.Frozen
+	rules      accounts.Rules // one of those two, for the entries being applied
 	hosts      *hosts.Machine
 	members    *members.Machine
 	storage    *storage.Machine
 	writeBytes int
+
+	log          *slog.Logger
+	logViolation sync.Once
 
 	preloading  sync.WaitGroup
 	stopPreload context.CancelFunc
@@ -71,7 +77,7 @@ type Machine struct {
 
 // Open opens or creates the state in dir.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
-	cache, err := kv.NewCache(int(memory.Shares().Accounts), accounts.PlaceOf)
+	cache, err := kv.NewCache(int(memory.Shares().Accounts), table.PlaceOf)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +85,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	if err != nil {
 		return nil, errors.Join(err, cache.Close())
 	}
-	m := &Machine{stopPreload: func() {}}
+	m := &Machine{stopPreload: func() {}, log: log}
 	m.ledger = &ledger.Ledger{DB: db, Cache: cache, Flush: m.flush}
 	m.hosts, m.hostQueries = hosts.New(m.ledger)
 	m.storage, m.storageQueries = storage.New(m.ledger)
@@ -88,6 +94,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Machine, error) {
 	m.Quiet = quiet.New(m.ledger)
 	m.accounts, m.accountQueries = accounts.New(m.ledger, m.hosts, m.storage, func() *ledger.Totals { return &m.Summary().Totals })
 	m.debts, m.debtQueries = debts.New(m.ledger, m.hosts, m.storage, nil)
+	m.frozen = m.accounts.Frozen()
 	if err := m.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", dir, err), m.Close())
 	}
@@ -137,6 +144,9 @@ func (m *Machine) Close() error {
 	return errors.Join(m.flush(), m.ledger.DB.Close(), m.ledger.Cache.Close())
 }
 
+// Violation is the first of the accounts' invariants that was found broken. It must not be called during an Apply.
+func (m *Machine) Violation() error { return m.accounts.Violation() }
+
 // Short reports whether the disk is down to its reserve.
 func (m *Machine) Short() bool { return m.ledger.DB.Short() }
 
@@ -149,7 +159,7 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	// An upgrade may read whole tables, so the store must have all that came before it.
+	// An upgrade may read whole tables, so the store must have all that came before it. Other rules may apply after it.
 	from := 0
 	for i, c := range commands {
 		if c == nil || c.Upgrade == 0 {
@@ -161,7 +171,10 @@ func (m *Machine) Apply(entries []consensus.Entry) error {
 		if err := m.flush(); err != nil {
 			return err
 		}
-		from = i
+		if err := m.apply(entries[i:i+1], commands[i:i+1]); err != nil {
+			return err
+		}
+		from = i + 1
 	}
 	return m.apply(entries[from:], commands[from:])
 }
@@ -176,7 +189,10 @@ func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
 			dids = c.appendDIDs(dids)
 		}
 	}
-	if err := m.accounts.Prefetch(dids); err != nil {
+	if m.rules = m.accounts; !m.Summary().View.Reached(model.Version6) {
+		m.rules = m.frozen
+	}
+	if err := m.rules.Prefetch(dids); err != nil {
 		return err
 	}
 
@@ -201,7 +217,12 @@ func (m *Machine) apply(entries []consensus.Entry, commands []*Command) error {
 	if m.ledger.Failure != nil {
 		return m.ledger.Failure
 	}
-	unflushed := m.accounts.Share()
+	unflushed := m.rules.Share()
+	if err := m.accounts.Violation(); err != nil {
+		m.logViolation.Do(func() {
+			m.log.Error("an account is in a state that no rule should leave: please report this", "problem", err)
+		})
+	}
 	m.storage.FileChanges()
 	m.publish()
 	if unflushed >= maxUnflushedAccounts || m.writeBytes >= maxUnflushedBytes {

@@ -54,7 +54,7 @@ func randomHistory(t *rapid.T, r *rig) {
 		case 10:
 			r.resync(r.get(alice), rev)
 		case 11:
-			r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+			r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 		default:
 			r.submit(from(anyHost.Draw(t, "host"), r.commit(alice, rev-1, rev)))
 		}

@@ -10,7 +10,6 @@ import (
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/test/atptest"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func minute(n int) tid.TID { return atptest.RevAt(start.Add(time.Duration(n) * time.Minute)) }
@@ -29,7 +28,8 @@ func returnsAfterAnHour(t *testing.T, dated bool) *rig {
 	} else {
 		r.moveTo(alice, hostNames[hostA])
 	}
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
+	r.tickFor(time.Minute)
 	r.feed()
 	return r
 }
@@ -55,15 +55,15 @@ func TestAReturnThatIsHeardOfLateDropsNoCommit(t *testing.T) {
 			sync.Head = head(minute(4))
 			r.feed()
 			r.submit(first, second)
-			require.Equal(t, name == "with no date", r.get(alice).Parked > 0)
 			r.submit(sync)
+			r.named(r.get(alice), minute(4))
 			r.expect("alice own identity", label(first), label(second), label(sync))
 		})
 	}
 }
 
 func (r *rig) named(basis model.Account, rev tid.TID) {
-	r.must(Command{Conclude: &model.Finding{Kind: model.Named, Basis: basis, Head: model.Head{Rev: rev}}})
+	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: basis.Basis(), Head: model.Head{Rev: rev}, Stands: true}})
 }
 
 func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.T) {
@@ -83,10 +83,11 @@ func TestACommitMadeWhileTheAccountWasAwayIsNotRelayedAfterItsReturn(t *testing.
 			early := []model.Claim{r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))}
 			r.submit(early...)
 			r.submit(r.status(alice, ""))
-			r.resync(r.get(alice), minute(2))
 			require.Len(t, r.feed(), 1, "only the status")
 			later := c.word(r)
-			r.submit(later...)
+			if r.submit(later...); later != nil {
+				r.named(r.get(alice), later[0].Head.Rev)
+			}
 			var want []string
 			for _, claim := range append(early[:kept], later...) {
 				want = append(want, label(claim))
@@ -127,9 +128,64 @@ func TestAFirstMoveMakesNoCommitWait(t *testing.T) {
 
 func TestAFastClockHidesNoCommitFromWhileTheAccountWasAway(t *testing.T) {
 	r := awayForAnHour(t)
-	r.submit(r.commit(alice, minute(0), minute(61)))
-	feed := r.feed()
-	testkit.OpenBug(t, "K119", unless(len(feed) == 0, feed))
+	stray, valid := r.commit(alice, minute(0), minute(63)), r.commit(alice, minute(0), minute(61))
+	r.submit(stray, valid)
+	r.must(Command{Finding: &model.Finding{Kind: model.Named, Basis: r.get(alice).Basis(), Head: head(minute(61))}})
+	r.expect(label(valid))
+	r.named(r.get(alice), minute(61))
+	r.resync(r.get(alice), minute(61))
+	r.expect()
+	require.Empty(t, r.markedOn(hostA))
+}
+
+func TestAStraySyncDoesNotGoOut(t *testing.T) {
+	r := awayForAnHour(t)
+	r.submit(r.sync(alice, minute(30)))
+	r.named(r.get(alice), minute(0))
+	r.expect()
+	require.Zero(t, r.get(alice).Parked)
+}
+
+func TestAHeadFromBeforeTheDepartureEndsNoDoubt(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, minute(0)))
+	r.awayBetween(10, 60)
+	valid := r.commit(alice, minute(0), minute(1))
+	r.submit(valid)
+	r.named(r.get(alice), minute(1))
+	r.submit(r.commit(alice, minute(1), minute(30)))
+	r.expect(label(valid))
+}
+
+// awayBetween has the feed give two moves of alice as one change.
+func (r *rig) awayBetween(left, back int) {
+	r.now = start.Add(2 * time.Hour)
+	change := IdentityChange{DID: alice, Identity: r.get(alice).Identity, FromFeed: true}
+	r.must(Command{Identities: &Identities{
+		Changes: []IdentityChange{change}, WasAway: []int{0}, Left: []int64{minute(left).Time().UnixMilli()}, Since: []int64{minute(back).Time().UnixMilli()},
+	}})
+	r.tickFor(time.Minute)
+	r.feed()
+}
+
+func TestWithNoWordFromTheHostOnlyCommitsFromTheAbsenceAreDropped(t *testing.T) {
+	for name, then := range map[string]func(*rig) model.Claim{
+		"a #sync":        func(r *rig) model.Claim { return r.sync(alice, minute(70)) },
+		"a deactivation": func(r *rig) model.Claim { return r.status(alice, "deactivated") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.submit(r.commit(alice, 0, minute(0)))
+			r.awayBetween(10, 60)
+			first, second := r.commit(alice, minute(0), minute(1)), r.commit(alice, minute(1), minute(2))
+			r.submit(first, second, r.commit(alice, minute(2), minute(30)))
+			last := then(r)
+			if r.submit(last); last.Kind == model.ClaimSync {
+				r.named(r.get(alice), minute(70))
+			}
+			r.expect(label(first), label(second), label(last))
+		})
+	}
 }
 
 func TestAGapAfterAReturnWithNoDateIsMended(t *testing.T) {
@@ -160,5 +216,5 @@ func TestAParkedCommitHidesNoReturnIfBothMovesAreReadAtOnce(t *testing.T) {
 		return unless(!slices.Contains(feed, label(stray)), feed)
 	}
 	require.NoError(t, relaysStray(false))
-	testkit.OpenBug(t, "G25", relaysStray(true))
+	require.NoError(t, relaysStray(true))
 }

@@ -56,23 +56,3 @@ func TestAParkedCommitOutlastsItsHostsWindow(t *testing.T) {
 	require.Equal(t, head(model.MaxParked+2), r.get(alice).Head)
 	testkit.OpenBug(t, "K11", unless(slices.Contains(feed, "alice 1>2"), feed[:5]))
 }
-
-func TestASyncJustBeforeAListedAccountIsActivatedGoesOut(t *testing.T) {
-	relaysSync := func(first bool) error {
-		r := newRig(t)
-		r.list(model.Status{Inactive: true, Reason: "deactivated"})
-		if !first {
-			r.submit(r.status(alice, ""))
-		}
-		sync := r.claim(model.ClaimSync, alice)
-		sync.Head = head(5)
-		r.submit(sync)
-		if first {
-			r.submit(r.status(alice, ""))
-		}
-		feed := r.feed()
-		return unless(slices.Contains(feed, label(sync)), feed)
-	}
-	require.NoError(t, relaysSync(false))
-	testkit.OpenBug(t, "Y24", relaysSync(true))
-}

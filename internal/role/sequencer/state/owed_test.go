@@ -18,7 +18,7 @@ func TestAResyncSendsEveryParkedCommit(t *testing.T) {
 	r.expect("alice 0>1", "alice 2>3 as sync", "alice 4>5 as sync", "alice 5>6", "alice own sync 8", "alice 8>9")
 	require.Equal(t, []string{alice}, r.markedOn(hostA), "a commit is still parked")
 
-	r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: model.Head{Rev: 12}}})
+	r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: model.Head{Rev: 12}}})
 	r.expect("alice 10>11 as sync")
 	require.Equal(t, []string{alice}, r.markedOn(hostA), "the host is further on")
 }
@@ -26,7 +26,7 @@ func TestAResyncSendsEveryParkedCommit(t *testing.T) {
 func TestAnAccountThatConsumersDroppedReturnsWithASync(t *testing.T) {
 	gone := func(status model.Status) func(*rig) {
 		return func(r *rig) {
-			r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: status}})
+			r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: status}})
 			r.submit(r.status(alice, ""))
 		}
 	}
@@ -127,7 +127,7 @@ func TestAChangeOfIdentityIsAnnouncedOnce(t *testing.T) {
 	r.resolve(alice, hostB, key2)
 	r.submit(from(hostB, r.claim(model.ClaimIdentity, alice)), next(hostB, 3))
 	r.resolve(alice, hostB, key2)
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 	r.expect("alice identity", "alice 3>4")
 
 	newHandle := IdentityChange{DID: alice, Identity: r.get(alice).Identity, FromFeed: true}

@@ -92,7 +92,7 @@ func TestNeitherAnAnswerNorALookupDropsAParkedCommit(t *testing.T) {
 	r.submit(r.commit(alice, 0, 1), r.commit(alice, 1, 2), r.commit(alice, 1, 3), r.commit(alice, 3, 4))
 	r.resolve(alice, hostA, key1)
 	for _, kind := range []model.FindingKind{model.InStep, model.HostRewound} {
-		r.must(Command{Conclude: &model.Finding{Kind: kind, Basis: r.get(alice)}})
+		r.must(Command{Finding: &model.Finding{Kind: kind, Basis: r.get(alice).Basis()}})
 	}
 	r.resync(r.get(alice), 4)
 	r.expect("alice 0>1", "alice 1>2", "alice 1>3 as sync", "alice 3>4")
@@ -159,7 +159,7 @@ func TestAHostsOwnEventsDoNotOvertakeWhatAResyncIsLettingOut(t *testing.T) {
 			r.submit(r.commit(alice, rev-1, rev))
 		}
 		r.feed()
-		require.Positive(t, r.must(Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: head(last)}}).More)
+		require.Positive(t, r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: head(last)}}).More)
 		next := r.status(alice, "deleted")
 		if kind == model.ClaimSync {
 			next = r.commit(alice, 0, last+1)
@@ -168,4 +168,52 @@ func TestAHostsOwnEventsDoNotOvertakeWhatAResyncIsLettingOut(t *testing.T) {
 		r.submit(next)
 		require.Len(t, r.feed(), last-2+1, "every parked commit, and then the event")
 	}
+}
+
+func TestAHostsSyncPassesNoParkedCommit(t *testing.T) {
+	r := newRig(t)
+	r.submit(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4), r.commit(alice, 5, 6), r.sync(alice, 8), r.commit(alice, 8, 9))
+	r.expect("alice 0>1", "alice 2>3 as sync", "alice 3>4", "alice 5>6 as sync", "alice sync 8", "alice 8>9")
+}
+
+func TestAParkedCommitGetsNoSeqWhileItsStoresAreDown(t *testing.T) {
+	const store = node + 1
+	for name, hostHasIt := range map[string]bool{"its host brings it again": true, "its stores return": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			setStore := func(down bool) {
+				r.must(Command{SetNodes: []model.Node{{ID: node, Roles: model.AllRoles}, {ID: store, Roles: model.AllRoles, Down: down}}})
+			}
+			setStore(false)
+			r.stream(r.commit(alice, 0, 1))
+			r.extent, r.offset = r.must(Command{OpenExtent: &OpenExtent{Node: node, Session: r.session, Stores: []model.NodeID{store}}}).Extent.ID, 0
+			parked := r.commit(alice, 2, 3)
+			r.stream(parked)
+			r.nextExtent()
+			setStore(true)
+			r.stream(r.commit(alice, 1, 2), r.sync(alice, 5))
+			for range 2 {
+				r.resync(r.get(alice), 5)
+			}
+			r.expect("alice 0>1", "alice 1>2")
+			require.Equal(t, parked.HostSeq-1, r.cursor())
+			if hostHasIt {
+				r.stream(parked)
+			} else {
+				setStore(false)
+				r.resync(r.get(alice), 5)
+			}
+			r.expect("alice 2>3", "alice sync 5")
+		})
+	}
+}
+
+func TestAParkedCommitCountsAsItsOwnSizeAndNotItsBatchs(t *testing.T) {
+	r := newRig(t)
+	batch := r.batch(r.commit(alice, 0, 1), r.commit(alice, 2, 3), r.commit(alice, 3, 4), r.commit(alice, 4, 5), r.commit(alice, 5, 6))
+	batch.Location.Length, batch.Sizes = 1<<20, []uint16{5, 5, 5, 900, 5}
+	r.must(Command{Batch: batch})
+	step := r.must(Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: head(6)}})
+	require.Equal(t, 910<<10, step.More)
+	require.Equal(t, head(5), step.Account.Head)
 }

@@ -15,7 +15,7 @@ import (
 func TestConsumersAreToldOfAnAccountThatIsOnlyListed(t *testing.T) {
 	find := func(status model.Status) func(*rig) {
 		return func(r *rig) {
-			r.must(Command{Conclude: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice), Status: status}})
+			r.must(Command{Finding: &model.Finding{Kind: model.StatusDiffers, Basis: r.get(alice).Basis(), Status: status}})
 		}
 	}
 	for name, c := range map[string]struct {
@@ -32,9 +32,10 @@ func TestConsumersAreToldOfAnAccountThatIsOnlyListed(t *testing.T) {
 			r.resync(r.get(alice), 7)
 		}, want: []string{"alice 6>7 as sync"}},
 		"a made-up rev": {change: func(r *rig) { r.submit(r.commit(alice, 2, 6)) }, want: []string{"alice 2>6"}},
+		"a rewind":      {change: func(r *rig) { r.submit(r.commit(alice, 2, 6)); r.resync(r.get(alice), 6) }, want: []string{"alice 2>6", "alice own sync 6"}},
 		"a move": {change: func(r *rig) {
 			r.resolve(alice, hostB, key1)
-			require.True(r.t, new(r.get(alice)).MovedWithin(time.Hour, start), "its new host has time to activate it")
+			require.NotZero(r.t, r.get(alice).Settling, "its new host has time to activate it")
 		}},
 		"a swap":        {change: func(r *rig) { r.submit(r.commit(alice, 6, 7), r.commit(alice, 5, 6)) }, want: []string{"alice 5>6", "alice 6>7"}},
 		"a deletion":    {change: find(model.Deleted), want: []string{`alice own status "deleted"`}},
@@ -88,7 +89,7 @@ func TestAnIdentityFromDuringATakedownIsMadeUp(t *testing.T) {
 	r.submit(r.claim(model.ClaimIdentity, alice))
 	r.must(Command{Tick: &Tick{Elapsed: time.Minute, Retention: time.Hour}})
 	r.moderate(control.TakeDownAccount, alice, true)
-	r.must(Command{Conclude: &model.Finding{Kind: model.InStep, Basis: r.get(alice)}})
+	r.must(Command{Finding: &model.Finding{Kind: model.InStep, Basis: r.get(alice).Basis()}})
 	r.expect("alice 0>1", `alice own status "takendown"`, `alice own status ""`, "alice own identity")
 }
 
@@ -191,7 +192,7 @@ func TestAHeadThatIsSignedAgainGoesOutAfterItsCheck(t *testing.T) {
 	again := head(1)
 	again.Commit = head(2).Commit
 	frame := model.Payload(nil).Append(event.NewSync(alice, 1, []byte{0xa0}), start)
-	finding := Command{Conclude: &model.Finding{Kind: model.Resynced, Basis: r.get(alice), Head: again, Frame: frame}}
+	finding := Command{Finding: &model.Finding{Kind: model.Resynced, Basis: r.get(alice).Basis(), Head: again, Frame: frame}}
 	r.must(finding)
 	r.must(finding)
 	r.expect("alice 0>1", "alice own sync 1")
@@ -207,4 +208,11 @@ func TestASyncOfItsListedHeadMakesNoAccountActive(t *testing.T) {
 	r.submit(sync)
 	r.expect()
 	require.Equal(t, takenDown, new(r.get(alice)).Status())
+}
+
+func TestASyncJustBeforeAListedAccountIsActivatedGoesOut(t *testing.T) {
+	r := newRig(t)
+	r.list(model.Status{Inactive: true, Reason: "deactivated"})
+	r.submit(r.sync(alice, 5), r.status(alice, ""))
+	r.expect(`alice status ""`, "alice sync 5")
 }

@@ -68,7 +68,7 @@ func (l *Leader) Free() error {
 // is resynced at those commits, which are signed, so it loses only what its host had left out. Call it every second.
 func (l *Leader) Unpark() error {
 	l.unmoved.Store(new(l.reparkForErasure()))
-	if !l.State.Summary().View.Reached(model.Version3) {
+	if !l.State.Summary().View.Reached(model.Version6) {
 		return nil
 	}
 	extents := l.State.Overstayed(l.reparkForRoom())
@@ -91,7 +91,7 @@ func (l *Leader) Unpark() error {
 		}
 		a.Mark = 0 // the mark stays, since its host has not been asked
 		resyncs.Go(func() error {
-			return l.Conclude(&model.Finding{Kind: model.Resynced, Basis: a, Head: model.Head{Rev: revs[a.DID]}})
+			return l.Conclude(&model.Finding{Kind: model.Resynced, Basis: a.Basis(), Head: model.Head{Rev: revs[a.DID]}})
 		})
 	}
 	err = resyncs.Wait()

@@ -1,8 +1,9 @@
 package accounts
 
 import (
-	"bytes"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -14,15 +15,19 @@ import (
 // time in which it came and for the next. That outlasts a cache in front of the
 // directory. No rule reads these rows, so a replica that lacks some does not diverge.
 
-// The period is an hour, and before Version5 a minute. Hours are numbered above all minutes.
-func minuteOf(now time.Duration) uint64 { return uint64(now / time.Minute) }
-func hourOf(now time.Duration) uint64   { return 1<<32 + uint64(now/time.Hour) }
+// periodOf numbers the hours above all the minutes that were periods before Version5.
+func periodOf(now time.Duration) uint64 { return 1<<32 + uint64(now/time.Hour) }
 
-func (m *Machine) periodOf(now time.Duration) uint64 {
-	if m.Reached(model.Version5) {
-		return hourOf(now)
-	}
-	return minuteOf(now)
+// unflushedChanges holds the rows that the store lacks, by key, for those who read without the ledger's lock.
+type unflushedChanges struct {
+	sync.RWMutex
+	rows map[string][]byte
+}
+
+func (u *unflushedChanges) clear() {
+	u.Lock()
+	defer u.Unlock()
+	clear(u.rows)
 }
 
 func changeKey(period uint64, did string) []byte {
@@ -30,35 +35,33 @@ func changeKey(period uint64, did string) []byte {
 }
 
 func (m *Machine) noteChange(change *IdentityChange) {
-	key, row := changeKey(m.periodOf(m.Totals.Now), change.DID), codec.Marshal(&change.Identity)
+	key, row := changeKey(periodOf(m.Totals.Now), change.DID), codec.Marshal(&change.Identity)
 	m.Write.Blind.Set(key, row)
-	m.unflushed.Lock()
-	defer m.unflushed.Unlock()
-	m.unflushed.changes[string(key)] = row
+	m.changes.Lock()
+	defer m.changes.Unlock()
+	m.changes.rows[string(key)] = row
 }
 
 func (m *Machine) ExpireChanges(before time.Duration) {
-	if period := m.periodOf(m.Totals.Now); period > m.periodOf(before) {
+	if period := periodOf(m.Totals.Now); period > periodOf(before) {
 		m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(period-1))
 	}
 }
 
 // forgetChanges lets lookups correct what the directory has lost.
 func (m *Machine) forgetChanges() {
-	m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(hourOf(m.Totals.Now)+1))
-	m.unflushed.Lock()
-	defer m.unflushed.Unlock()
-	clear(m.unflushed.changes)
+	m.Write.Blind.DeleteRange(ledger.Changes.Key(), ledger.Changes.ByNumber(periodOf(m.Totals.Now)+1))
+	m.changes.clear()
 }
 
 // RecentChange returns the change feed's last word on a DID, or nil if it has had none for a period or two.
 func (q Queries) RecentChange(did string) (identity *model.Identity, err error) {
 	now := q.m.published().Now
-	for _, period := range []uint64{hourOf(now), hourOf(now) - 1, minuteOf(now), minuteOf(now) - 1} {
+	for _, period := range []uint64{periodOf(now), periodOf(now) - 1} {
 		key := changeKey(period, did)
-		q.m.unflushed.RLock()
-		row := q.m.unflushed.changes[string(key)]
-		q.m.unflushed.RUnlock()
+		q.m.changes.RLock()
+		row := q.m.changes.rows[string(key)]
+		q.m.changes.RUnlock()
 		if row != nil {
 			err = codec.Unmarshal(row, &identity)
 		} else {
@@ -87,22 +90,11 @@ func (q Queries) RecentlyChanged() ([]string, error) {
 
 // ResolvedSince looks through some accounts after a DID for those that the directory has stated since a moment, and returns where to go on from.
 func (q Queries) ResolvedSince(moment time.Time, after string) (dids []string, next string, err error) {
-	if err := q.m.Flush(); err != nil {
-		return nil, after, err
-	}
-	seen := 0
-	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(did, value []byte) (bool, error) {
-		var a account
-		if err := a.decode(value); err != nil {
-			return false, err
+	next, err = q.scan(after, func(did string, a *account) bool {
+		if a.Resolved > max(moment.Unix(), imported) && strings.HasPrefix(did, "did:plc:") {
+			dids = append(dids, did)
 		}
-		if a.Resolved > max(moment.Unix(), imported) && bytes.HasPrefix(did, []byte("did:plc:")) {
-			dids = append(dids, string(did))
-		}
-		if seen++; seen >= maxSkipped {
-			next = string(did)
-		}
-		return next == "", nil
+		return true
 	})
 	return dids, next, err
 }

@@ -1,34 +1,45 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
 // imported, as account.Resolved, marks an identity that only the import has stated. While
 // the import runs it may be years old, so nobody is shown it.
 const imported = 1
 
+// identityGrace is how long an account's host has to send the #identity for a change in the directory.
+const identityGrace = 5 * time.Second
+
+// paidPerTick keeps a directory's backlog from holding up live events.
+const paidPerTick = 2048
+
 // Identities installs what the directory said, and moves its change feed's cursor if one is given.
 type Identities struct {
 	Changes []IdentityChange
-	// Repeats has the indexes, in rising order, of changes from the feed that may have been applied before. It needs Version5.
+	// Repeats has the indexes, in rising order, of changes from the feed that may have been applied before.
 	Repeats []int `cbor:",omitempty"`
-	// Since, if set, has for each change the Unix milliseconds from which the directory has named its host, or 0. It needs Version5.
+	// Since, if set, has for each change the Unix milliseconds from which the directory has named its host, or 0.
 	Since []int64 `cbor:",omitempty"`
-	// WasAway has the indexes, in rising order, of changes that stand for operations of which one named another host. It needs Version5.
+	// WasAway has the indexes, in rising order, of changes that stand for operations of which one named another host.
 	WasAway []int `cbor:",omitempty"`
-	// Kept is set if the directory may have lost the changes after that Unix time, and Rechecked once they have been looked up. They need Version5.
+	// Left, if set, has for each change the Unix milliseconds of the first such operation, or 0. It needs Version6.
+	Left []int64 `cbor:",omitempty"`
+	// Kept is set if the directory may have lost the changes after that Unix time, and Rechecked once they have been looked up.
 	Kept      int64 `cbor:",omitempty"`
 	Rechecked bool  `cbor:",omitempty"`
 	Cursor    string
 	// Import is set if the changes are a page of the import. Its zero value leaves the progress as it is.
 	Import *ledger.Import `cbor:",omitempty"`
-	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account. It needs Version5.
+	// Refused goes with a single change. It is the rev of a commit that the host sent before the directory knew the account.
 	Refused tid.TID `cbor:",omitempty"`
 }
 
@@ -41,8 +52,28 @@ type IdentityChange struct {
 	FromFeed bool // it comes from the change feed
 }
 
-func (m *Machine) InstallIdentities(ids *Identities) {
-	resolved := m.At.Unix()
+// fullChange is a change with all that Identities says of it.
+type fullChange struct {
+	*IdentityChange
+	repeats, wasAway bool
+	since, left      int64
+}
+
+func (ids *Identities) change(i int) fullChange {
+	c := fullChange{IdentityChange: &ids.Changes[i]}
+	_, c.repeats = slices.BinarySearch(ids.Repeats, i)
+	_, c.wasAway = slices.BinarySearch(ids.WasAway, i)
+	if i < len(ids.Since) {
+		c.since = ids.Since[i]
+	}
+	if i < len(ids.Left) {
+		c.left = ids.Left[i]
+	}
+	return c
+}
+
+// noteProgress takes what is not about an account's row. It serves every version.
+func (m *Machine) noteProgress(ids *Identities) {
 	if ids.Cursor != "" {
 		m.Totals.DirectoryCursor = ids.Cursor
 	}
@@ -53,57 +84,90 @@ func (m *Machine) InstallIdentities(ids *Identities) {
 	if ids.Rechecked {
 		m.Totals.DirectoryKept = 0
 	}
-	if ids.Import != nil {
-		resolved = imported
-		if *ids.Import != (ledger.Import{}) {
-			m.Totals.Import = *ids.Import
-		}
+	if ids.Import != nil && *ids.Import != (ledger.Import{}) {
+		m.Totals.Import = *ids.Import
 	}
 	for i := range ids.Changes {
-		change := &ids.Changes[i]
-		if change.FromFeed {
-			m.noteChange(change)
-		}
-		a := m.account(change.DID)
-		// A mirror keeps tombstones too, so that the import does not undo one.
-		create := change.Create && (change.Identity.Exists() || change.FromFeed && m.Upgraded())
-		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
-			continue
-		}
-		// An operation that leaves host and key alone has changed something else, such as the handle.
-		_, repeats := slices.BinarySearch(ids.Repeats, i)
-		changed := change.FromFeed && !repeats || change.Identity != a.Identity
-		if _, wasAway := slices.BinarySearch(ids.WasAway, i); wasAway && !repeats && a.Home != 0 && a.Parked == 0 && change.Identity.Host == a.Identity.Host {
-			m.noteReturn(a)
-		}
-		m.setIdentity(a, change.Identity, resolved, changed)
-		if i < len(ids.Since) {
-			m.dateReturn(a, ids.Since[i])
-		}
-		if ids.Refused != 0 && !a.hasHead() {
-			m.noteUnheard(a, &model.Claim{Head: model.Head{Rev: ids.Refused}})
+		if ids.Changes[i].FromFeed {
+			m.noteChange(&ids.Changes[i])
 		}
 	}
 }
 
-func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, changed bool) {
-	moved := a.Identity.Host != identity.Host || a.Identity.Deleted() != identity.Deleted()
-	m.change(a)
-	a.Identity, a.Resolved = identity, resolved
-	if changed && (a.relayed() && m.Reached(model.Version3) || m.onlyListed(a)) {
+func (m *Machine) InstallIdentities(ids *Identities) {
+	m.noteProgress(ids)
+	resolved := m.At.Unix()
+	if ids.Import != nil {
+		resolved = imported
+	}
+	for i := range ids.Changes {
+		c := ids.change(i)
+		a := m.account(c.DID)
+		// A mirror keeps tombstones too, so that the import does not undo one.
+		create := c.Create && (c.Identity.Exists() || c.FromFeed)
+		if a.Resolved == 0 && !create || ids.Import != nil && a.Resolved > imported {
+			continue
+		}
+		m.setIdentity(a, c, resolved)
+		if !a.hasHead() {
+			m.noteUnheard(a, ids.Refused)
+		}
+		m.resume(a)
+		m.settle(a)
+	}
+}
+
+func (m *Machine) setIdentity(a open, c fullChange, resolved int64) {
+	was := a.Identity
+	m.change(a).Identity, a.Resolved = c.Identity, resolved
+	// An operation that leaves host and key alone has changed something else, such as the handle.
+	if (c.FromFeed && !c.repeats || c.Identity != was) && a.known() {
 		m.oweIdentity(a)
 	}
-	if moved && (a.Home != 0 || a.relayed() || a.Missed && m.Upgraded() || m.onlyListed(a)) {
-		m.followMove(a)
+	switch {
+	case was.Host != c.Identity.Host || was.Deleted() != c.Identity.Deleted():
+		if a.Place.Home != 0 || a.known() || a.Seen.Question != 0 || a.Seen.HeadHidden {
+			m.followMove(a)
+		}
+	case c.wasAway && !c.repeats && a.Place.Home != 0:
+		m.noteReturn(a, revAtMilli(c.left))
+		a.Move.Since, a.Move.Dated = revAt(m.At), false
+		m.ask(a, "it has been at another host")
 	}
-	if changed && a.OwesIdentity && a.Mark == 0 && !m.Reached(model.Version5) {
-		m.mark(a, "its identity has changed")
+	m.dateMove(a, c.since)
+}
+
+func (m *Machine) oweIdentity(a open) {
+	if !a.Told.OldIdentity {
+		m.scheduleIdentity(a)
 	}
-	if a.TakenDown {
-		m.announce(a)
+	m.change(a).Told.OldIdentity = true
+}
+
+func (m *Machine) scheduleIdentity(a open) {
+	m.Write.Visible.Set(append(ledger.Owed.ByNumber(uint64(m.Totals.Now+identityGrace)), a.did...), nil)
+}
+
+// PayOwed sends the identities that no host has sent in time. An account that is taken down or held pays once it is let through.
+func (m *Machine) PayOwed() {
+	var due [][]byte
+	now := ledger.Number(uint64(m.Totals.Now))
+	m.Check(m.Write.Scan(ledger.Owed.Key(), nil, func(key, _ []byte) (bool, error) {
+		isDue := bytes.Compare(key[:len(now)], now) <= 0
+		if isDue {
+			due = append(due, bytes.Clone(key))
+		}
+		return isDue && len(due) < paidPerTick, nil
+	}))
+	for _, key := range due {
+		m.Write.Visible.Delete(append(ledger.Owed.Key(), key...))
+		m.payIdentity(m.account(string(key[len(now):])))
 	}
-	if m.Upgraded() && !a.status().Inactive {
-		m.releaseParked(a)
+}
+
+func (m *Machine) payIdentity(a open) {
+	if a.Told.OldIdentity && !a.barred() {
+		m.tellIdentity(a, storage.Spot{})
 	}
 }
 

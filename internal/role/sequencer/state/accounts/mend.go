@@ -1,45 +1,12 @@
 package accounts
 
 import (
-	"bytes"
-	"cmp"
-
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
-	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
-// Before Version5 a host's row could go to another host with accounts in it, which also spoiled
-// its tally, and a takedown did not say which host it went with. This file mends such states.
-
-// Recount has each host's tally follow from the tables, and mends the marked accounts
-// at once, since the wrong host would be asked about them. The store must be up to date.
-func (m *Machine) Recount() {
-	tallies, marked := map[model.HostID]*hosts.Tally{}, &Mending{}
-	of := func(host model.HostID) *hosts.Tally {
-		tallies[host] = cmp.Or(tallies[host], new(hosts.Tally))
-		return tallies[host]
-	}
-	each := func(table ledger.Table, visit func(key []byte)) {
-		m.Check(m.DB.Scan(table.Key(), nil, func(key, _ []byte) (bool, error) { visit(key); return true, nil }))
-	}
-	each(ledger.Marks, func(key []byte) {
-		host, did := ledger.CutHost(key)
-		of(host).Marked++
-		marked.DIDs = append(marked.DIDs, did)
-	})
-	each(ledger.Held, func(key []byte) {
-		host, _ := ledger.CutHost(key)
-		of(host).Held++
-	})
-	each(ledger.Parked, func(key []byte) {
-		did, _, _ := bytes.Cut(key, []byte{0})
-		of(m.account(string(did)).Home).Parked++
-	})
-	m.hosts.Recount(func(host model.HostID) hosts.Tally { return *of(host) })
-	m.Mend(marked)
-}
+// Before Version5 a host's row could go to another host with accounts in it, and a takedown
+// did not say which host it went with. The leader looks through such a state once, and has it mended.
 
 // Mending is a page of the accounts that Unmended found.
 type Mending struct {
@@ -55,51 +22,43 @@ func (m *Machine) Mend(page *Mending) {
 		if m.astray(a.account) {
 			m.followMove(a)
 		}
+		m.settle(a)
 	}
 	m.Totals.HomesMended = m.Totals.HomesMended || page.Last
 }
 
 func (m *Machine) astray(a *account) bool {
-	return a.Home != 0 && m.hosts.ByID(a.Home).Name != a.Identity.Host
+	return a.Place.Home != 0 && m.hosts.ByID(a.Place.Home).Name != a.Identity.Host
 }
+
+func (b *ban) unnamed() bool { return b.WithHost && len(b.Hosts) == 0 }
 
 // nameTakedown prefers a host that is still banned: that of the account's row, or else that of its
 // last commit, since none is relayed after a takedown.
 func (m *Machine) nameTakedown(a open) {
-	if !a.WithHost || len(a.DownWith) > 0 {
+	if !a.Ban.unnamed() {
 		return
 	}
 	name := a.Identity.Host
-	for _, id := range []model.HostID{a.LastCommit.Host, a.Home} {
+	for _, id := range []model.HostID{a.Seen.LastCommit.Host, a.Place.Home} {
 		if h := m.hosts.ByID(id); h != nil && (h.Banned || name == "") {
 			name = h.Name
 		}
 	}
 	if name != "" {
-		m.change(a).DownWith = []string{name}
+		m.change(a).Ban.Hosts = []string{name}
 	}
 }
 
 // Unmended looks through the accounts after a DID, and returns where to go on from.
 func (q Queries) Unmended(after string) (page Mending, next string, err error) {
-	if err := q.m.Flush(); err != nil {
-		return page, after, err
-	}
-	seen := 0
-	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(did, value []byte) (bool, error) {
-		var a account
-		if err := a.decode(value); err != nil {
-			return false, err
-		}
+	next, err = q.scan(after, func(did string, a *account) bool {
 		q.m.Mu.RLock()
 		defer q.m.Mu.RUnlock()
-		if q.m.astray(&a) || a.WithHost && len(a.DownWith) == 0 {
-			page.DIDs = append(page.DIDs, string(did))
+		if q.m.astray(a) || a.Ban.unnamed() {
+			page.DIDs = append(page.DIDs, did)
 		}
-		if seen++; seen >= maxSkipped || len(page.DIDs) >= control.MaxPage {
-			next = string(did)
-		}
-		return next == "", nil
+		return len(page.DIDs) < control.MaxPage
 	})
 	page.Last = next == ""
 	return page, next, err

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
 )
 
@@ -10,35 +9,15 @@ import (
 type HostTakedown struct {
 	DIDs []string
 	Undo bool   `cbor:",omitempty"`
-	Host string `cbor:",omitempty"` // it needs Version5
+	Host string `cbor:",omitempty"`
 }
 
+// TakeDown is for an operator who names the account, and so need not wait for its host.
 func (m *Machine) TakeDown(did string, down bool) {
 	a := m.account(did)
-	if a.WithHost {
-		m.change(a).WithHost, a.DownWith = false, nil
-	}
-	if a.TakenDown == down {
-		m.endWait(a) // an operator who names the account need not wait for its host
-		return
-	}
-	m.change(a).TakenDown = down
-	if down {
-		m.adoptListed(a)
-		m.Write.Blind.Set(ledger.Takedowns.ByName(did), nil)
-		a.Missed, a.Unasked = a.Missed || a.Mark != 0, false
-		m.unmark(a)
-	} else {
-		m.Write.Blind.Delete(ledger.Takedowns.ByName(did))
-	}
-	// A DID that was never resolved may be mistyped. It is announced if it turns up.
-	if a.Resolved != 0 {
-		m.announce(a)
-	}
-	// Nothing was checked meanwhile, and lists were compared without it.
-	if h := m.hosts.Named(a.Identity.Host); !down && a.Mark == 0 && h != nil && m.Upgraded() {
-		m.moveHome(a, h)
-		m.mark(a, "its takedown was reversed")
+	if a.Ban.TakenDown || down || a.Seen.StatusUnknown {
+		m.change(a).Seen.StatusUnknown = false
+		m.setBan(a, ban{TakenDown: down})
 	}
 }
 
@@ -46,29 +25,24 @@ func (m *Machine) TakeDown(did string, down bool) {
 func (m *Machine) TakeDownWithHost(t *HostTakedown) (changed int) {
 	for _, did := range t.DIDs {
 		a := m.account(did)
-		if a.TakenDown && !a.WithHost || !a.TakenDown && t.Undo {
+		if a.Ban.TakenDown && !a.Ban.WithHost || !a.Ban.TakenDown && t.Undo {
 			continue
 		}
-		var downWith []string
-		if t.Host != "" {
-			m.nameTakedown(a)
-			if downWith = model.Without(a.DownWith, t.Host); !t.Undo {
-				downWith = append(downWith, t.Host)
-			}
+		m.nameTakedown(a)
+		names := model.Without(a.Ban.Hosts, t.Host)
+		if !t.Undo {
+			names = append(names, t.Host)
 		}
-		if a.TakenDown && (!t.Undo || len(downWith) > 0) {
-			m.change(a).DownWith = downWith
-			continue
+		down := len(names) > 0
+		if down != a.Ban.TakenDown {
+			changed++
 		}
-		if t.Undo && t.Host != "" && a.Identity.Host == t.Host {
-			m.awaitHost(a)
-		}
-		m.TakeDown(did, !t.Undo)
-		a.WithHost, a.DownWith = !t.Undo, downWith
-		if a.WithHost && a.Parked > 0 {
+		if down {
 			m.dropParked(a)
+		} else if a.Identity.Host == t.Host && m.hosts.Named(t.Host) != nil { // its backlog was dropped
+			a.Seen.StatusUnknown = true
 		}
-		changed++
+		m.setBan(a, ban{TakenDown: down, WithHost: down, Hosts: names})
 	}
 	return changed
 }
@@ -76,62 +50,26 @@ func (m *Machine) TakeDownWithHost(t *HostTakedown) (changed int) {
 // Redact takes accounts down, and drops what they have parked.
 func (m *Machine) Redact(dids []string) {
 	for _, did := range dids {
-		m.TakeDown(did, true)
 		a := m.account(did)
-		m.oweSync(a)
-		if a.Parked > 0 {
-			m.dropParked(a)
+		m.breakChain(a)
+		m.dropParked(a)
+		m.setBan(a, ban{TakenDown: true})
+	}
+}
+
+func (m *Machine) setBan(a open, b ban) {
+	was := a.Ban.TakenDown
+	switch m.change(a).Ban = b; {
+	case b.TakenDown && !was:
+		m.Write.Blind.Set(ledger.Takedowns.ByName(a.did), nil)
+	case was && !b.TakenDown:
+		m.Write.Blind.Delete(ledger.Takedowns.ByName(a.did))
+		if h := m.hosts.Named(a.Identity.Host); h != nil {
+			m.moveHome(a, h)
 		}
+		m.ask(a, "its takedown was reversed") // its events were dropped meanwhile
+		m.resume(a)
+		m.payIdentity(a)
 	}
-}
-
-// Evict stops counting accounts under a host that has not passed its admission.
-func (m *Machine) Evict(h *hosts.Row, dids []string) {
-	for _, did := range dids {
-		if a := m.account(did); h.IsCandidate() && a.Home == h.ID {
-			m.moveHome(a, nil)
-		}
-	}
-}
-
-// setHeld counts the account under its home, which it must have.
-func (m *Machine) setHeld(a open, held bool) {
-	if a.Held == held {
-		return
-	}
-	h := m.hosts.ByID(a.Home)
-	m.change(a).Held = held
-	if held {
-		m.hosts.CountHeld(h, +1)
-		m.Write.Blind.Set(ledger.Held.ByHost(h.ID, a.did), nil)
-	} else {
-		m.hosts.CountHeld(h, -1)
-		m.Write.Blind.Delete(ledger.Held.ByHost(h.ID, a.did))
-	}
-}
-
-// judgeHeld drops an event, and notes that the account must be checked once it is released.
-func (m *Machine) judgeHeld(a open, c *model.Claim) model.Verdict {
-	skipped := a.OwesSync || c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync
-	if !a.Missed || skipped != a.OwesSync {
-		m.change(a).Missed, a.OwesSync = true, skipped
-	}
-	if c.Kind == model.ClaimRefusal {
-		return model.Noted
-	}
-	return model.OverLimit
-}
-
-// Release lets held accounts through, as far as their hosts have room.
-func (m *Machine) Release(dids []string) {
-	for _, did := range dids {
-		if a := m.account(did); a.Held && !m.hosts.ByID(a.Home).Full() {
-			m.setHeld(a, false)
-			m.letListedThrough(a)
-			if a.Missed {
-				a.Missed = false
-				m.mark(a, "it was held over its host's limit of accounts")
-			}
-		}
-	}
+	m.settle(a)
 }

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -17,44 +16,40 @@ import (
 const rememberedNotices = 16
 
 func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Verdict {
-	last, isStatus := a.LastNotice, c.Kind == model.ClaimAccount
+	last := a.Seen.LastNotice
 	if last.sameStream(c) && c.HostSeq <= last.Seq {
 		return model.Replayed
 	}
 	if m.mayBeOld(a, c) {
-		if isStatus && c.Status != a.HostStatus {
-			m.mark(a, "the host sent a status that is older than its last one")
+		if c.Kind == model.ClaimAccount && c.Status != a.Seen.Status {
+			m.ask(a, "the host sent a status that is older than its last one")
 		}
 		return model.Replayed
 	}
 	m.noteNotice(a, c)
 	switch {
-	case !isStatus && a.TakenDown:
-		if m.Reached(model.Version5) {
-			m.oweIdentity(a)
-		}
+	case c.Kind == model.ClaimAccount:
+		return m.judgeStatus(a, c, at, last)
+	case a.Ban.TakenDown:
+		m.oweIdentity(a)
 		return model.TakenDown
-	case !isStatus:
-		m.storage.Sequence(at)
-		m.change(a).OwesIdentity = false
-		return model.Sequenced
 	}
+	m.tellIdentity(a, at)
+	return model.Sequenced
+}
+
+func (m *Machine) judgeStatus(a open, c *model.Claim, at storage.Spot, last sighting) model.Verdict {
 	switch {
 	case last.Host != c.Host:
 	case last.Epoch != c.Epoch:
-		m.mark(a, "the host sent a status after it reset its stream")
-	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.HostStatus.Inactive && m.Upgraded():
-		m.mark(a, "the host sent a status that may be a replay of its last one")
+		m.ask(a, "the host sent a status after it reset its stream")
+	case c.Time != 0 && c.Time == last.Time && c.Status.Inactive != a.Seen.Status.Inactive:
+		m.ask(a, "the host sent a status that may be a replay of its last one")
 	}
-	m.setHostStatus(a, c.Status)
-	if a.TakenDown {
+	if m.setStatus(a, c.Status); a.Ban.TakenDown {
 		return model.TakenDown
 	}
-	a.StatusSeq = m.storage.Sequence(at)
-	m.passOn(a, c.Status)
-	if m.hearHost(a); a.Rewound && m.Reached(model.Version5) {
-		m.tell(a)
-	}
+	m.passOn(a, c.Status, at)
 	m.resume(a)
 	return model.Sequenced
 }
@@ -62,9 +57,8 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot) model.Ver
 // mayBeOld reports a notice that was relayed before, or a status that a reset stream may
 // have brought back. For such a status the host is asked.
 func (m *Machine) mayBeOld(a open, c *model.Claim) bool {
-	switch last := a.LastNotice; {
-	case !m.Upgraded():
-		return last.predates(c, m.At)
+	last := a.Seen.LastNotice
+	switch {
 	case last.Host != c.Host || c.Time == 0:
 		return false
 	case c.Time == last.Time: // in one stream, two events of the same instant
@@ -73,8 +67,8 @@ func (m *Machine) mayBeOld(a open, c *model.Claim) bool {
 		return true
 	}
 	earlier := m.earlierNotices(a)
-	forgotten := len(earlier) == rememberedNotices && c.Time < slices.Min(earlier) && m.Reached(model.Version5)
-	return slices.Contains(earlier, c.Time) || forgotten && a.LastNotice.resetAndOlder(c)
+	forgotten := len(earlier) == rememberedNotices && c.Time < slices.Min(earlier)
+	return slices.Contains(earlier, c.Time) || forgotten && last.resetAndOlder(c)
 }
 
 func (s sighting) resetAndOlder(c *model.Claim) bool {
@@ -82,12 +76,12 @@ func (s sighting) resetAndOlder(c *model.Claim) bool {
 }
 
 func (m *Machine) noteNotice(a open, c *model.Claim) {
-	earlier := c.Time
+	last, earlier := &m.change(a).Seen.LastNotice, c.Time
 	// One that may belong to a replay leaves the doubt on the statuses behind it.
-	if !m.Upgraded() || !a.LastNotice.resetAndOlder(c) {
-		earlier, m.change(a).LastNotice = a.LastNotice.Time, sightingOf(c)
+	if !last.resetAndOlder(c) {
+		earlier, *last = last.Time, sightingOf(c)
 	}
-	if m.Upgraded() && earlier != 0 && earlier != a.LastNotice.Time {
+	if earlier != 0 && earlier != last.Time {
 		times := append(m.earlierNotices(a), earlier)
 		m.Write.Visible.Set(ledger.Notices.ByName(a.did), codec.Marshal(times[max(0, len(times)-rememberedNotices):]))
 	}
@@ -96,18 +90,4 @@ func (m *Machine) noteNotice(a open, c *model.Claim) {
 func (m *Machine) earlierNotices(a open) (times []int64) {
 	m.Check(m.Write.Get(ledger.Notices.ByName(a.did), ledger.Into(&times)))
 	return times
-}
-
-// predates is the rule of Version1, which went by the host's clock.
-func (s sighting) predates(c *model.Claim, now time.Time) bool {
-	const clockSlack = int64(time.Second / time.Microsecond)
-	switch future := now.UnixMicro() + clockSlack; {
-	case s.Host != c.Host || c.Time == 0:
-		return false
-	case s.Time > future && c.Time <= future:
-		return false
-	case s.Epoch != c.Epoch:
-		return c.Time <= s.Time
-	}
-	return c.Time < s.Time-clockSlack
 }

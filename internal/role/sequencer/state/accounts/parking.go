@@ -1,7 +1,9 @@
 package accounts
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
@@ -10,171 +12,135 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
 )
 
-// Over either limit the account's oldest parked commit makes room.
-const (
-	maxParkedPerHost  = 1 << 16
-	version1MaxParked = 1024
-)
+// Over this limit, or model.MaxParked, the account's oldest parked commit makes room.
+const maxParkedPerHost = 1 << 16
 
-// ReleaseStep is the most parked commits that a finding releases each time it is applied.
-// Live events would wait behind thousands, at the stores and on every consumer's link.
-// A claim does not tell its size, so a commit from a largeBatch counts as all of that, and ends the step.
-const ReleaseStep, stepBytes, largeBatch = 32, 32 * 5500, 512 << 10
-
-func (m *Machine) maxParked() uint32 {
-	if m.Upgraded() {
-		return model.MaxParked
-	}
-	return version1MaxParked
+// parking sums up an account's parked commits.
+type parking struct {
+	Count uint32
+	Rev   tid.TID // the highest, also if that has since been lost
+	From  tid.TID // none has a lower place
+	// Sync is the rev of the host's newest parked #sync. Those before it need wait for no gap to close.
+	Sync    tid.TID
+	Mislaid mislaid
 }
 
-// parkedCommit is a valid commit, already stored, that does not chain yet.
+func (k *parking) include(c *model.Claim) {
+	if k.Rev = max(k.Rev, c.Head.Rev); c.Kind == model.ClaimSync {
+		k.Sync = max(k.Sync, c.Head.Rev)
+	}
+}
+
+// parkedCommit is a valid commit or #sync, already stored, that cannot go out yet.
 type parkedCommit struct {
 	Claim model.Claim
 	At    storage.Spot
 
-	// place ends its key. It is the commit's since, or the highest that a missing or impossible one can be.
-	place tid.TID
+	// suffix ends its key: its place, and from Version6 on its rev and kind, so that no commit displaces another.
+	suffix []byte
 }
 
-// park keeps a commit until the head that releases it. A #sync cannot wait
-// that way: the mark brings one from the host if it is needed.
-func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
-	m.parkWithin(a, c, at, true)
-}
-
-func (m *Machine) parkingFull(a open) bool {
-	return a.Parked >= m.maxParked() || m.hosts.ByID(a.Home).Parked >= maxParkedPerHost
-}
-
-// parkBehindGap parks a commit that only a gap holds back. Over a limit, the oldest makes room by going out as a #sync.
-func (m *Machine) parkBehindGap(a open, c *model.Claim, at storage.Spot) {
-	if !m.Reached(model.Version5) || !m.parkingFull(a) {
-		m.park(a, c, at)
-		return
-	}
-	m.parkWithin(a, c, at, false)
-	oldest := m.takeParked(a, func(*parkedCommit) bool { return true })
-	if !m.releasable(a.account, oldest) {
-		m.noteMislaid(a, &oldest.Claim)
-		return
-	}
-	a.OwesSync = a.OwesSync || !m.chains(a, &oldest.Claim)
-	m.accept(a, &oldest.Claim, oldest.At)
-	m.releaseParked(a)
-}
-
-func (m *Machine) parkWithin(a open, c *model.Claim, at storage.Spot, bounded bool) {
-	m.noteUnheard(a, c) // it may never be released
-	m.change(a).ParkedRev = max(a.ParkedRev, c.Head.Rev)
-	if c.Kind != model.ClaimCommit {
-		return
-	}
-	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
-	for i := 0; i < 2 && m.Reached(model.Version3); i++ {
-		if p := m.takeParked(a, func(p *parkedCommit) bool { return m.storage.Row(p.At.Location.Extent) == nil }); p != nil {
-			m.noteMislaid(a, &p.Claim)
-		}
-	}
-	place := c.Since
-	if m.fillsSince(c) || place >= c.Head.Rev && m.Reached(model.Version5) {
-		place = c.Head.Rev - 1
-	}
-	if twin := m.firstParked(a, place); twin != nil && twin.place == place {
-		m.unpark(a, twin)
-	} else if bounded && m.parkingFull(a) {
-		oldest := m.firstParked(a, a.ParkedFrom)
-		if oldest == nil {
-			m.noteMislaid(a, c)
-			return
-		}
-		m.noteMislaid(a, &oldest.Claim)
-		m.unpark(a, oldest)
-		a.ParkedFrom = oldest.place
-	}
-	if a.Parked == 0 || place < a.ParkedFrom {
-		a.ParkedFrom = place
-	}
-	m.Write.Visible.Set(parkedKey(a.did, place), codec.Marshal(&parkedCommit{Claim: *c, At: at}))
-	m.countParked(a, at, +1)
-}
-
-func (m *Machine) unpark(a open, p *parkedCommit) {
-	m.Write.Visible.Delete(parkedKey(a.did, p.place))
-	m.countParked(a, p.At, -1)
-}
-
-func (m *Machine) countParked(a open, at storage.Spot, delta int) {
-	m.change(a).Parked += uint32(delta)
-	m.hosts.CountParked(m.hosts.ByID(a.Home), int64(delta))
-	m.storage.Pin(at.Location.Extent, delta)
-}
-
-// firstParked returns the account's parked commit with the lowest place at or above from.
-func (m *Machine) firstParked(a open, from tid.TID) (first *parkedCommit) {
-	if a.Parked > 0 {
-		m.Check(ledger.EachRow(m.Write.Reader, parkedPrefix(a.did), ledger.Number(uint64(from)), func(place []byte, p *parkedCommit) bool {
-			first, p.place = p, tid.TID(binary.BigEndian.Uint64(place))
-			return false
-		}))
-	}
-	return first
-}
-
-// takeParked unparks and returns the first commit, if it is due.
-func (m *Machine) takeParked(a open, due func(*parkedCommit) bool) *parkedCommit {
-	p := m.firstParked(a, a.ParkedFrom)
-	if p == nil || !due(p) {
-		return nil
-	}
-	m.unpark(a, p)
-	a.ParkedFrom = p.place
-	return p
-}
-
-// releaseParked accepts the parked commits that now chain, and drops those that
-// never can. The account is active, and a move has already dropped what its old
-// host sent.
-func (m *Machine) releaseParked(a open) { m.releaseSome(a, model.MaxParked) }
-
-// releaseSome accepts no more than limit, and returns stepBytes if that stopped it.
-func (m *Machine) releaseSome(a open, limit int) (more int) {
-	due := func(p *parkedCommit) bool {
-		if m.Reached(model.Version5) { // the others are left to the account's check
-			return outdated(a.account, p) || a.Returned == 0 && m.releasable(a.account, p) && m.chains(a, &p.Claim)
-		}
-		return p.place <= a.Head.Rev || m.chains(a, &p.Claim)
-	}
-	for a.Parked > 0 && limit > 0 {
-		p := m.takeParked(a, due)
-		if p == nil {
-			return 0
-		}
-		if m.releasable(a.account, p) && m.chains(a, &p.Claim) {
-			m.accept(a, &p.Claim, p.At)
-			limit--
-		}
-	}
-	return stepBytes * int(min(a.Parked, 1))
-}
-
-func (m *Machine) releasable(a *account, p *parkedCommit) bool {
-	e := m.storage.Row(p.At.Location.Extent)
-	return !outdated(a, p) && e != nil && !e.Unconfirmed()
-}
-
-func outdated(a *account, p *parkedCommit) bool {
-	return p.Claim.Head.Rev <= a.Head.Rev || p.Claim.Key != a.Identity.Key
-}
-
-func (m *Machine) dropParked(a open) {
-	for m.takeParked(a, func(*parkedCommit) bool { return true }) != nil {
-	}
-	m.change(a).ParkedRev, a.Mislaid = 0, mislaid{}
-}
+// place is the commit's since, or the highest that a missing or impossible one can be.
+func (p *parkedCommit) place() tid.TID { return tid.TID(binary.BigEndian.Uint64(p.suffix)) }
 
 func parkedPrefix(did string) []byte { return append(ledger.Parked.ByName(did), 0) }
 
-func parkedKey(did string, since tid.TID) []byte {
-	return append(parkedPrefix(did), ledger.Number(uint64(since))...)
+func (p *parkedCommit) key() []byte { return append(parkedPrefix(p.Claim.DID), p.suffix...) }
+
+func (m *Machine) park(a open, c *model.Claim, at storage.Spot) {
+	m.noteUnheard(a, c.Head.Rev) // it may never be released
+	if m.change(a); c.Kind == model.ClaimCommit && a.Seen.Status.Inactive {
+		a.Seen.Hint = hintOfActivity(a.Seen.Status)
+	}
+	// Rows whose bytes are gone would otherwise stay for as long as the account is stuck.
+	for range 2 {
+		if p := m.firstParked(a); p != nil && m.storage.Row(p.At.Location.Extent) == nil {
+			m.mislay(a, p)
+		}
+	}
+	place := c.Since
+	if c.Kind == model.ClaimSync || c.LacksSince() || place >= c.Head.Rev {
+		place = c.Head.Rev - 1
+	}
+	byPlace := ledger.Number(uint64(place))
+	p := &parkedCommit{Claim: *c, At: at, suffix: slices.Concat(byPlace, ledger.Number(uint64(c.Head.Rev)), []byte{byte(c.Kind)})}
+	for _, suffix := range [][]byte{p.suffix, byPlace} { // a commit that is read again replaces its row
+		twin := &parkedCommit{Claim: model.Claim{DID: a.did}, suffix: suffix}
+		if m.Check(m.Write.Get(twin.key(), ledger.Into(twin))); twin.Claim.Head.Rev == c.Head.Rev && twin.Claim.Kind == c.Kind {
+			m.unpark(a, twin)
+		}
+	}
+	if a.Parked.Count == 0 || place < a.Parked.From {
+		a.Parked.From = place
+	}
+	a.Parked.include(c)
+	m.Write.Visible.Set(p.key(), codec.Marshal(p))
+	m.countParked(a, at, +1)
+	if a.Parked.Count > model.MaxParked || m.hosts.ByID(a.Place.Home).Parked > maxParkedPerHost {
+		m.makeRoom(a)
+	}
+}
+
+// makeRoom has the oldest parked commit go out, as a #sync if need be. If it cannot, its host is to bring it again.
+func (m *Machine) makeRoom(a open) {
+	if a.flows() {
+		m.judgeByDate(a)
+	}
+	switch oldest := m.firstParked(a); {
+	case oldest == nil:
+	case a.flows() && !a.outdated(oldest) && m.readable(oldest):
+		m.take(a, oldest)
+		m.accept(a, &oldest.Claim, oldest.At)
+		m.release(a)
+	default:
+		m.mislay(a, oldest)
+	}
+}
+
+func (m *Machine) unpark(a open, p *parkedCommit) {
+	m.Write.Visible.Delete(p.key())
+	m.countParked(a, p.At, -1)
+}
+
+// take unparks the first commit.
+func (m *Machine) take(a open, first *parkedCommit) {
+	m.unpark(a, first)
+	switch {
+	case a.Parked.Count == 0:
+		a.Parked.From, a.Parked.Sync = 0, 0
+	case !a.Move.Returned: // otherwise it may have been taken from behind one that is in doubt
+		a.Parked.From = first.place()
+	}
+}
+
+func (m *Machine) countParked(a open, at storage.Spot, delta int) {
+	m.change(a).Parked.Count += uint32(delta)
+	m.hosts.CountParked(m.hosts.ByID(a.Place.Home), int64(delta))
+	m.storage.Pin(at.Location.Extent, delta)
+}
+
+// eachParked visits the account's parked commits from a place on.
+func (m *Machine) eachParked(a open, from tid.TID, visit func(*parkedCommit) bool) {
+	if a.Parked.Count > 0 {
+		m.eachParkedRow(a.did, from, visit)
+	}
+}
+
+func (m *Machine) eachParkedRow(did string, from tid.TID, visit func(*parkedCommit) bool) {
+	m.Check(ledger.EachRow(m.Write.Reader, parkedPrefix(did), ledger.Number(uint64(from)), func(suffix []byte, p *parkedCommit) bool {
+		p.suffix = bytes.Clone(suffix)
+		return visit(p)
+	}))
+}
+
+func (m *Machine) firstParked(a open) (first *parkedCommit) {
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { first = p; return false })
+	return first
+}
+
+func (m *Machine) dropParked(a open) {
+	for p := m.firstParked(a); p != nil; p = m.firstParked(a) {
+		m.take(a, p)
+	}
+	m.change(a).Parked = parking{}
 }

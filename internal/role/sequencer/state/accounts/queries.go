@@ -16,41 +16,35 @@ type Queries struct{ m *Machine }
 // Accounts returns accounts in the order asked. An unknown one has only its DID.
 func (q Queries) Accounts(dids []string) ([]model.Account, error) {
 	progress := q.m.published().Import
-	stored, err := q.m.readAccounts(dids)
-	accounts := make([]model.Account, len(stored))
+	stored, accounts := make([]account, len(dids)), make([]model.Account, len(dids))
+	err := q.m.Read(dids, func(i int, row []byte) error { return stored[i].decode(row) })
 	for i := range stored {
 		accounts[i] = stored[i].export(dids[i])
-		accounts[i].Miscounted = stored[i].deletedAtHome() && !stored[i].Uncounted
 		date(&accounts[i], progress)
 	}
 	return accounts, err
 }
 
-// maxSkipped bounds the work for one page when most accounts have no commit yet.
-const maxSkipped = 20_000
+// maxScanned bounds the work for one page when few accounts are of interest.
+const maxScanned = 20_000
 
-// ListAccounts pages through the accounts that have a head, of their own or as their host lists it, by DID.
-func (q Queries) ListAccounts(page *control.Page) (reply control.AccountPage, err error) {
+// scan visits some accounts after a DID, until visit returns false. It returns where to go on from, or nothing at the end.
+func (q Queries) scan(after string, visit func(did string, a *account) bool) (next string, err error) {
 	if err := q.m.Flush(); err != nil {
-		return reply, err
+		return after, err
 	}
-	skipped := 0
-	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(page.After), func(did, value []byte) (bool, error) {
+	scanned := 0
+	err = q.m.DB.Scan(ledger.Accounts.Key(), justAfter(after), func(key, row []byte) (bool, error) {
 		var a account
-		if err := a.decode(value); err != nil {
+		if err := a.decode(row); err != nil {
 			return false, err
 		}
-		if a.hasHead() || a.Listed.Rev != 0 {
-			reply.Accounts = append(reply.Accounts, a.export(string(did)))
-		} else {
-			skipped++
+		if scanned++; !visit(string(key), &a) || scanned >= maxScanned {
+			next = string(key)
 		}
-		if len(reply.Accounts) >= control.PageLimit(page.Limit) || skipped >= maxSkipped {
-			reply.Next = string(did)
-		}
-		return reply.Next == "", nil
+		return next == "", nil
 	})
-	return reply, err
+	return next, err
 }
 
 // Marked pages through a host's marked accounts.

@@ -2,12 +2,11 @@ package accounts
 
 import (
 	"driftwood.example/driftwood/internal/atproto/tid"
-	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// A parked commit can lose its place to a bound, and its bytes to a restore or a lack of room. Its host
-// probably still has it, so that stream is read again from there, once, before a #sync stands in for it.
+// A parked commit can lose its place to a bound, and its bytes to a restore, a lack of room or stores that are down.
+// Its host probably still has it, so that stream is read again from there, once, before a #sync stands in for it.
 
 // farthestBack bounds, in seqs, what a host's other accounts wait for meanwhile.
 const farthestBack = 100_000
@@ -21,34 +20,32 @@ type mislaid struct {
 	Reread tid.TID
 }
 
-func (l *mislaid) pack(p *codec.Packer) {
-	codec.Number(p, &l.Rev)
-	codec.Number(p, &l.Epoch)
-	codec.Number(p, &l.Seq)
-	codec.Number(p, &l.Reread)
+// mislay drops the first parked commit.
+func (m *Machine) mislay(a open, first *parkedCommit) {
+	m.noteMislaid(a, &first.Claim)
+	m.take(a, first)
 }
 
+// noteMislaid leaves out a #sync, for which the relay's own does as well.
 func (m *Machine) noteMislaid(a open, c *model.Claim) {
-	l := &a.Mislaid
-	if m.Reached(model.Version5) && c.Head.Rev > max(a.Head.Rev, l.Reread) && (l.Rev <= a.Head.Rev || c.Head.Rev < l.Rev) {
-		m.change(a)
+	l, told := &m.change(a).Parked.Mislaid, a.Told.Head.Rev
+	if c.Kind == model.ClaimCommit && c.Head.Rev > max(told, l.Reread) && (l.Rev <= told || c.Head.Rev < l.Rev) {
 		l.Rev, l.Epoch, l.Seq = c.Head.Rev, c.Epoch, c.HostSeq
 	}
 }
 
 // readAgain reports whether the account's host has been set back, to bring a mislaid commit again.
 func (m *Machine) readAgain(a open) bool {
-	if !m.Reached(model.Version5) {
+	if p := m.nextParked(a); p != nil && !m.readable(p) {
+		if id := p.At.Location.Extent; m.storage.Missing(id) || !m.storage.Row(id).Unconfirmed() {
+			m.noteMislaid(a, &p.Claim)
+		}
+	}
+	l, h := a.Parked.Mislaid, m.hosts.ByID(a.Place.Home)
+	if l.Rev <= a.Told.Head.Rev {
 		return false
 	}
-	if p := m.firstParked(a, a.ParkedFrom); p != nil && m.storage.Missing(p.At.Location.Extent) {
-		m.noteMislaid(a, &p.Claim)
-	}
-	l, h := a.Mislaid, m.hosts.ByID(a.Home)
-	if l.Rev <= a.Head.Rev {
-		return false
-	}
-	m.change(a).Mislaid = mislaid{Reread: a.ParkedRev}
+	m.change(a).Parked.Mislaid = mislaid{Reread: a.Parked.Rev}
 	if l.Seq <= 0 || l.Epoch != h.Position.Epoch || h.Position.Cursor-l.Seq > farthestBack {
 		return false
 	}

@@ -1,94 +1,130 @@
 package accounts
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
 )
 
 // A host can write while its account is elsewhere, and be read only after the account's return. Such a stray commit
-// verifies, and may chain. So each commit that is dated before a return is parked, until the host names a rev of
-// the account's history: as the since of a later commit, in a #sync, or to a check. A slow clock costs only that wait.
+// verifies, may chain, and may bear any date. So after a return every commit is parked until the host names a head,
+// which shows which of them are in the account's history. Dates decide only where that leaves it open.
 
-// dated, in account.Returned, says that the directory has told the moment. Otherwise it is only when we heard of the return, which may be long after.
-const dated = 1
+// move is the account's last change of host. Its moments are revs, so that they compare with those of commits.
+type move struct {
+	Former model.HostID
+	// Since is when the directory began to name the present host if Dated, and otherwise when we heard of that, which may be long after.
+	Since tid.TID
+	Dated bool
+	// Settling lasts until the new host has shown the account as active.
+	Settling bool
 
-// noteMove comes before the account's home changes. Nothing is kept before Version5.
+	// Returned is set while the host's stream may bring commits from after the account Left it. Those up to Vouched have been judged.
+	Returned      bool
+	Left, Vouched tid.TID
+}
+
+func revAtMilli(millis int64) tid.TID { return revAt(time.UnixMilli(millis)) }
+
+// noteMove comes before the account's home changes.
 func (m *Machine) noteMove(a open, to *hosts.Row) {
-	if !m.Reached(model.Version5) || to == m.hosts.ByID(a.Home) {
-		return
-	}
-	m.change(a).Returned = 0
-	if to != nil && (to.ID == a.Former || to.ID == a.LastCommit.Host) {
-		m.noteReturn(a)
-	}
-	if a.Home != 0 && !a.Held {
-		a.Former = a.Home
-	}
-}
-
-func (m *Machine) noteReturn(a open) { m.change(a).Returned = tid.TID(m.At.UnixMicro()) << 10 }
-
-// dateReturn takes the Unix milliseconds from which the directory has named the account's host.
-func (m *Machine) dateReturn(a open, millis int64) {
-	if a.Returned == 0 || a.Returned&dated != 0 || millis <= 0 {
-		return
-	}
-	if m.change(a).Returned = min(a.Returned, tid.TID(millis*1000)<<10) | dated; a.Head.Rev >= a.Returned {
-		a.Returned = 0
-	}
-}
-
-// mayBeStray reports a claim that must wait for the host's word. Any other is that word for those that wait.
-func (m *Machine) mayBeStray(a open, c *model.Claim) bool {
-	early := c.Head.Rev < a.Returned
+	last := a.Move
+	m.change(a).Move = move{Former: last.Former, Since: revAt(m.At)}
 	switch {
-	case a.Returned == 0:
-	case c.Kind == model.ClaimSync:
-		m.bearOut(a, c.Head.Rev, early)
-	case early && !m.parkingFull(a):
-		return true
-	case early || c.LacksSince():
-		m.bearOut(a, a.ParkedRev, false)
-	default:
-		m.bearOut(a, c.Since, false)
+	case to == nil:
+	case to.ID == last.Former:
+		m.noteReturn(a, last.Since)
+	case to.ID == a.Seen.LastCommit.Host:
+		m.noteReturn(a, 0)
 	}
-	return false
-}
-
-func (m *Machine) concludeNamed(a open, f *model.Finding) {
-	switch named := f.Head.Rev; {
-	case a.Returned == 0:
-	case f.Basis.ParkedRev <= named && named <= a.ParkedRev: // the stream has come as far as the host's present head
-		m.bearOut(a, a.ParkedRev, false)
-	case a.ParkedRev == f.Basis.ParkedRev:
-		// With no date, a rev beyond them all drops none. Any that do not chain are then behind a plain gap.
-		m.bearOut(a, named, named < a.ParkedRev || a.Returned&dated != 0)
+	if a.Place.Home != 0 && !a.Place.Held {
+		a.Move.Former = a.Place.Home
 	}
 }
 
-// bearOut releases the parked commits up to a rev that the host has named, and drops the others.
-// A rev beyond them all speaks for none, and so drops those that are known to be dated before the return.
-func (m *Machine) bearOut(a open, named tid.TID, moreMayCome bool) {
-	if named > a.ParkedRev && a.Returned&dated != 0 {
-		named = 0
+func (m *Machine) noteReturn(a open, left tid.TID) {
+	if v := &m.change(a).Move; v.Returned {
+		v.Left, v.Vouched = min(v.Left, left), 0
+	} else {
+		v.Returned, v.Left = true, left
 	}
-	m.change(a).ParkedRev = 0
-	for p := m.firstParked(a, a.ParkedFrom); p != nil; p = m.firstParked(a, p.place+1) {
-		if p.Claim.Head.Rev > named {
-			m.unpark(a, p)
+}
+
+// dateMove takes the Unix milliseconds from which the directory has named the account's host.
+func (m *Machine) dateMove(a open, millis int64) {
+	if v := &a.Move; v.Since != 0 && !v.Dated && millis > 0 {
+		m.change(a)
+		v.Since, v.Dated = min(v.Since, revAtMilli(millis)), true
+	}
+}
+
+// doubts reports whether a commit must wait for the host's word.
+func (a *account) doubts(rev tid.TID) bool {
+	return a.Move.Returned && rev > max(a.Move.Vouched, a.Told.Head.Rev)
+}
+
+// vouch takes the head that the host has named, once its stream has come as far. Asked is the highest rev that was parked when it was asked.
+func (m *Machine) vouch(a open, named, asked tid.TID, stands bool) {
+	if !a.Move.Returned {
+		return
+	}
+	v := &m.change(a).Move
+	if stands {
+		m.dropStrays(a, named, asked)
+	} else {
+		m.dropStrays(a, named, 0)
+	}
+	// The first head may be from before the account left. A later one was made here, after every stray.
+	if v.Vouched != 0 && named > v.Vouched && (stands || asked <= named) {
+		v.Returned, v.Left, v.Vouched = false, 0, 0
+	} else {
+		v.Vouched = max(v.Vouched, named, 1)
+	}
+}
+
+// judgeByDate is for when the parked commits can wait no longer for the host's word.
+func (m *Machine) judgeByDate(a open) {
+	if highest := a.Parked.Rev; a.doubts(highest) {
+		m.dropStrays(a, highest+1, 0)
+		a.Move.Vouched = max(a.Move.Vouched, a.Parked.Rev)
+	}
+}
+
+// dropStrays follows the history back from a named head, and drops the parked commits that are beside it, or above it up to a rev.
+// Where it has a gap, those are dropped that are dated between the account's departure and its return.
+func (m *Machine) dropStrays(a open, named, denied tid.TID) {
+	var parked []*parkedCommit
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
+	slices.SortStableFunc(parked, func(p, q *parkedCommit) int { return cmp.Compare(q.Claim.Head.Rev, p.Claim.Head.Rev) })
+	k, v := &m.change(a).Parked, &a.Move
+	k.Rev, k.Sync = 0, 0
+	child := &model.Claim{Kind: model.ClaimCommit, Since: named} // the oldest that is known to be in the history
+	for _, p := range parked {
+		c, keep := &p.Claim, true
+		switch rev := c.Head.Rev; {
+		case rev > named:
+			keep = rev > denied
+		case rev == child.Head.Rev: // a #sync of the same head
+		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
+			child = c
+		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && child.PrevData == a.Told.Head.Root):
+			keep = false
+		default:
+			if keep = !v.Dated || rev <= v.Left || rev >= v.Since; keep {
+				child = c
+			}
+		}
+		if keep {
+			k.include(c)
 		} else {
-			a.ParkedRev = max(a.ParkedRev, p.Claim.Head.Rev)
+			m.unpark(a, p)
 		}
 	}
-	if a.Mislaid.Rev > named {
-		a.Mislaid = mislaid{}
-	}
-	returned := a.Returned
-	if a.Returned = 0; !a.status().Inactive {
-		m.releaseParked(a)
-	}
-	if moreMayCome && a.Head.Rev < returned {
-		a.Returned = returned
+	if k.Mislaid.Rev > named && k.Mislaid.Rev <= denied {
+		k.Mislaid = mislaid{}
 	}
 }

@@ -1,143 +1,83 @@
 package accounts
 
 import (
-	"strings"
-	"time"
+	"fmt"
 
-	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/codec"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/accounts/legacy"
 )
 
-// account is the stored form of model.Account.
-type account struct {
-	Identity model.Identity
-	Resolved int64 // Unix seconds
-	// Home is the host that counts the account, and under which it is marked;
-	// 0 until that host has spoken for it.
-	Home   model.HostID
-	Head   model.Head
-	Listed model.Listed
-	// Unheard is a recent rev from before its chain began: a refused commit's, and later the since of its first.
-	Unheard tid.TID
-	// LastCommit and LastNotice are the host's newest events of each sort.
-	LastCommit, LastNotice sighting
-	HostStatus             model.Status
-	Announced              model.Status // what consumers were last told
-	StatusSeq              model.Seq
-	TakenDown              bool
-	Rewound                bool
-	Missed                 bool         // commits may have gone by while it was inactive
-	Refused                bool         // its host's last commit was
-	Uncounted              bool         // it is deleted, and left out of Home's count
-	Held                   bool         // it turned up while Home had its limit of accounts
-	OwesSync               bool         // consumers may lack something, so its chain goes on with a #sync
-	OwesIdentity           bool         // its identity has changed since its last #identity
-	WithHost               bool         // it was taken down with its whole host
-	DownWith               []string     // the names of those hosts, from Version5 on
-	Unasked                bool         // it was restored with its host, and consumers have yet to hear that it is active
-	Former                 model.HostID // its last home
-	Returned               tid.TID      // when it came back to a former home, until a later commit
-	Mark                   uint64
-	Parked                 uint32
-	Mislaid                mislaid
-	Paused                 bool // it is announced as inactive with no reason on its host's own event, and so is not absent
-	ParkedRev              tid.TID
-	ParkedFrom             tid.TID // no parked commit has a lower since
-	Trouble                string
-	TroubleAt              int64 // Unix seconds
-}
-
-// sighting places an event in a host's stream.
-type sighting struct {
-	Host  model.HostID
-	Epoch uint32
-	Seq   int64
-	Time  int64
-}
-
-func (a *account) hasHead() bool { return !a.Head.Commit.IsZero() }
-
-// relayed reports whether consumers have heard of the account.
-func (a *account) relayed() bool { return a.hasHead() || a.StatusSeq != 0 || a.LastNotice.Host != 0 }
-
-// status is what consumers should have been told, but for a rewind.
-func (a *account) status() model.Status {
-	return (&model.Account{Identity: a.Identity, HostStatus: a.HostStatus, TakenDown: a.TakenDown}).Status()
-}
-
-func (a *account) export(did string) model.Account {
-	return model.Account{
-		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved), Head: a.Head,
-		Relayed: model.Relayed{Host: a.LastCommit.Host, Epoch: a.LastCommit.Epoch, Seq: a.LastCommit.Seq, Rev: a.Head.Rev},
-		Listed:  a.Listed, HostStatus: a.HostStatus, StatusSeq: a.StatusSeq, TakenDown: a.TakenDown, WithHost: a.WithHost, DownWith: a.DownWith, Held: a.Held, Rewound: a.Rewound, Refused: a.Refused, Unheard: a.Unheard,
-		Moved: a.Former != 0, Unasked: a.Unasked, Returned: a.Returned != 0, Rereading: a.Mislaid.Reread > a.Head.Rev, OwesSync: a.OwesSync, OwesIdentity: a.OwesIdentity,
-		Mark: a.Mark, Parked: a.Parked, ParkedRev: a.ParkedRev, Trouble: a.Trouble, TroubleAt: unixOrZero(a.TroubleAt),
-	}
-}
-
-func unixOrZero(seconds int64) time.Time {
-	if seconds == 0 {
-		return time.Time{}
-	}
-	return time.Unix(seconds, 0).UTC()
-}
-
-// The rows that change with every event are packed. The others are CBOR.
+// rowFormat stands where the rows of Version5 and before have a zero.
+const rowFormat = 6
 
 func (a *account) appendTo(dst []byte) []byte {
-	p := codec.Packing(dst)
-	a.pack(&p)
+	p, format := codec.Packing(dst), uint8(rowFormat)
+	a.packStart(&p, &format)
+	a.packRest(&p)
 	return p.Packed()
 }
 
-func (a *account) decode(value []byte) error {
-	p := codec.Unpacking(value)
-	a.pack(&p)
-	return p.End()
+func (a *account) decode(row []byte) error {
+	p, format := codec.Unpacking(row), uint8(0)
+	switch a.packStart(&p, &format); format {
+	case rowFormat:
+		a.packRest(&p)
+		return p.End()
+	case 0:
+		var old legacy.Row
+		err := old.Decode(row)
+		*a = converted(&old)
+		return err
+	}
+	return fmt.Errorf("an account's row has format %d, and this program reads up to %d: run a newer driftwood", format, rowFormat)
 }
 
-func (a *account) pack(p *codec.Packer) {
+func (a *account) packStart(p *codec.Packer, format *uint8) {
 	p.Text(&a.Identity.Host)
 	p.Fixed(a.Identity.Key[:])
 	codec.Number(p, &a.Resolved)
-	codec.Number(p, new(int64)) // a place that no release has used
-	codec.Number(p, &a.Home)
-	a.Head.Pack(p)
-	a.LastCommit.pack(p)
-	a.LastNotice.pack(p)
-	a.HostStatus.Pack(p)
-	a.Announced.Pack(p)
-	codec.Number(p, &a.StatusSeq)
-	listed, unheard, named := a.Listed.Rev != 0, a.Unheard != 0, len(a.DownWith) > 0
-	hasMislaid, moved := a.Mislaid != mislaid{}, a.Former != 0 || a.Returned != 0
-	p.Flags(&a.TakenDown, &a.Rewound, &a.Missed, &a.Refused, &a.Uncounted, &listed, &a.Held, &a.OwesSync, &a.WithHost, &a.OwesIdentity, &unheard, &named, &a.Paused, &hasMislaid, &a.Unasked, &moved)
-	if moved {
-		codec.Number(p, &a.Former)
-		codec.Number(p, &a.Returned)
-	}
-	if hasMislaid {
-		a.Mislaid.pack(p)
-	}
-	if named {
-		names := strings.Join(a.DownWith, " ")
-		p.Text(&names)
-		a.DownWith = strings.Fields(names)
-	}
-	if unheard {
-		codec.Number(p, &a.Unheard)
-	}
+	codec.Number(p, format)
+}
+
+// packRest leaves out the parts that a healthy account has no use for.
+func (a *account) packRest(p *codec.Packer) {
+	told, seen := &a.Told, &a.Seen
+	listed, parked, moved, noted := told.Listed.Rev != 0, a.Parked != parking{}, a.Move != move{}, a.Note != note{}
+	banned := a.Ban.TakenDown || a.Ban.WithHost || len(a.Ban.Hosts) > 0
+	troubled := seen.Question != 0 || seen.Rev|seen.Refused != 0 || seen.Course != following || seen.StalledAt != 0 || seen.Hint != model.Hint{}
+	p.Flags(&listed, &noted, &moved, &troubled, &a.Place.Due, &seen.HeadHidden, &a.Place.Uncounted,
+		&parked, &banned, &a.Place.Held, &told.Paused, &told.Broken, &told.OldIdentity, &seen.StatusUnknown)
+	codec.Number(p, &a.Place.Home)
+	codec.Number(p, &a.Place.Arrival)
+	told.Head.Pack(p)
+	told.Status.Pack(p)
+	codec.Number(p, &told.StatusSeq)
+	codec.Number(p, &told.Unheard)
+	seen.Status.Pack(p)
+	seen.LastCommit.pack(p)
+	seen.LastNotice.pack(p)
 	if listed {
-		codec.Number(p, &a.Listed.Rev)
-		p.Fixed(a.Listed.Commit[:])
-		a.Listed.Status.Pack(p)
+		codec.Number(p, &told.Listed.Rev)
+		p.Fixed(told.Listed.Commit[:])
+		told.Listed.Status.Pack(p)
 	}
-	codec.Number(p, &a.Mark)
-	codec.Number(p, &a.Parked)
-	codec.Number(p, &a.ParkedRev)
-	codec.Number(p, &a.ParkedFrom)
-	p.Text(&a.Trouble)
-	codec.Number(p, &a.TroubleAt)
+	if troubled {
+		seen.packTrouble(p)
+	}
+	if parked {
+		a.Parked.pack(p)
+	}
+	if moved {
+		a.Move.pack(p)
+	}
+	if banned {
+		a.Ban.pack(p)
+	}
+	if noted {
+		p.Text(&a.Note.Text)
+		codec.Number(p, &a.Note.At)
+	}
 }
 
 func (s *sighting) pack(p *codec.Packer) {
@@ -145,4 +85,42 @@ func (s *sighting) pack(p *codec.Packer) {
 	codec.Number(p, &s.Epoch)
 	codec.Number(p, &s.Seq)
 	codec.Number(p, &s.Time)
+}
+
+func (s *seen) packTrouble(p *codec.Packer) {
+	codec.Number(p, &s.Question)
+	codec.Number(p, &s.Rev)
+	codec.Number(p, &s.Refused)
+	codec.Number(p, &s.Course)
+	codec.Number(p, &s.StalledAt)
+	s.Hint.Status.Pack(p)
+	codec.Number(p, &s.Hint.Listed)
+	p.Flags(&s.Hint.Firm)
+}
+
+func (k *parking) pack(p *codec.Packer) {
+	codec.Number(p, &k.Count)
+	codec.Number(p, &k.Rev)
+	codec.Number(p, &k.From)
+	codec.Number(p, &k.Sync)
+	codec.Number(p, &k.Mislaid.Rev)
+	codec.Number(p, &k.Mislaid.Epoch)
+	codec.Number(p, &k.Mislaid.Seq)
+	codec.Number(p, &k.Mislaid.Reread)
+}
+
+func (v *move) pack(p *codec.Packer) {
+	codec.Number(p, &v.Former)
+	codec.Number(p, &v.Since)
+	codec.Number(p, &v.Left)
+	codec.Number(p, &v.Vouched)
+	p.Flags(&v.Dated, &v.Settling, &v.Returned)
+}
+
+func (b *ban) pack(p *codec.Packer) {
+	p.Flags(&b.TakenDown, &b.WithHost)
+	codec.Length(p, &b.Hosts)
+	for i := range b.Hosts {
+		p.Text(&b.Hosts[i])
+	}
 }

@@ -3,68 +3,54 @@ package accounts
 import (
 	"time"
 
-	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-// Restored accounts wait for their host's first answer for answerGrace. After that they wait
-// while it goes on answering, with pauses that outlast the reference host's rate limit.
-const answerGrace, nextAnswerGrace = 2 * time.Minute, 10 * time.Minute
-
-// tell sends the relay's own #account, if consumers have another status.
-func (m *Machine) tell(a open) {
-	status := a.status()
-	if a.Rewound && !status.Inactive && m.Reached(model.Version5) {
-		status = model.Desynchronized
+// setStatus takes the host's word on the account's status, from its stream or from a check. The caller tells consumers.
+func (m *Machine) setStatus(a open, status model.Status) {
+	if status.Inactive && a.flows() {
+		m.judgeByDate(a) // an inactive account's host names no head
+		m.release(a)
 	}
-	if status != a.Announced && (status.Inactive || !a.Unasked) {
-		m.setAnnounced(a, status)
-		a.StatusSeq = m.storage.SequenceOwn(model.Payload(nil).Append(event.NewAccount(a.did, !status.Inactive, status.Reason), m.At))
+	seen := &m.change(a).Seen
+	seen.Status, seen.StatusUnknown, seen.Hint = status, false, model.Hint{}
+	switch {
+	case status.Inactive:
+		seen.HeadHidden = seen.HeadHidden || a.hasHead()
+	case seen.HeadHidden:
+		seen.HeadHidden = false
+		m.ask(a, "active again, and commits may have been missed")
 	}
+	a.Move.Settling = a.Move.Settling && status.Inactive
 }
 
-// setRewound tells consumers by a status, since no #sync can take them to a lower rev.
-func (m *Machine) setRewound(a open, rewound bool) {
-	if a.Rewound || rewound {
-		if m.change(a).Rewound = rewound; m.Reached(model.Version5) {
-			m.tell(a)
-		}
-	}
-}
-
-// awaitHost keeps an account from being called active on the word of a host that has not been read since its takedown.
-func (m *Machine) awaitHost(a open) {
-	if h := m.hosts.Named(a.Identity.Host); h != nil && m.Reached(model.Version5) {
-		m.change(a).Unasked = true
-		m.hosts.Await(h, answerGrace)
-		m.Write.Visible.Set(m.owedKey(a, answerGrace), []byte{1})
-	}
-}
-
-// giveUpOnHost ends that wait, unless a later restore or an answer has prolonged it.
-func (m *Machine) giveUpOnHost(a open) {
-	if h := m.hosts.Named(a.Identity.Host); a.Unasked && h != nil && h.AwaitedUntil > m.Totals.Now {
-		m.Write.Visible.Set(m.owedKey(a, h.AwaitedUntil-m.Totals.Now), []byte{1})
-		return
-	}
-	m.endWait(a)
-}
-
-// hearHost takes the host's word on an account.
-func (m *Machine) hearHost(a open) {
-	if !a.Unasked {
-		return
-	}
-	if h := m.hosts.Named(a.Identity.Host); h != nil {
-		m.hosts.Await(h, nextAnswerGrace)
-	}
-	m.endWait(a)
-}
-
-// endWait announces the status that the host last gave.
-func (m *Machine) endWait(a open) {
-	if a.Unasked {
-		m.change(a).Unasked = false
+// hearActivity takes a head that is about to be told as the host's word that the account is active.
+func (m *Machine) hearActivity(a open) {
+	m.change(a).Seen.Hint, a.Move.Settling = model.Hint{}, false
+	if a.Seen.StatusUnknown {
+		a.Seen.StatusUnknown = false
 		m.tell(a)
 	}
+}
+
+// hintOfActivity is for a new commit or a new host, either of which outdates an inactive status.
+func hintOfActivity(last model.Status) model.Hint { return model.Hint{Firm: last.Inactive} }
+
+// hint takes a status from the host's list. That may be cached, so it counts only once it has stood, with no event between.
+func (m *Machine) hint(a open, listed model.Status) {
+	switch hint, now := &m.change(a).Seen.Hint, m.At.Unix(); {
+	case hint.Firm && hint.Listed == 0:
+	case listed.AddsNothingTo(a.Seen.Status):
+		*hint = model.Hint{}
+	case hint.Listed == 0 || hint.Status != listed:
+		*hint = model.Hint{Status: listed, Listed: now}
+	default:
+		hint.Firm = now-hint.Listed >= int64(model.ListStands/time.Second)
+	}
+}
+
+// resume tells consumers what has changed for an account that may flow again, and lets out what has waited.
+func (m *Machine) resume(a open) {
+	m.tell(a)
+	m.release(a)
 }

@@ -64,6 +64,8 @@ type Totals struct {
 	Head, Trimmed   model.Seq
 	SealedThrough   model.Seq // order records up to here are in the stores, rewritten or trimmed
 	LastMark        uint64
+	LastArrival     uint64 `cbor:",omitempty"` // the last place in listRepos
+	Unnumbered      bool   `cbor:",omitempty"` // there are accounts from before Version6
 	LastSession     model.Session
 	LastExtent      model.ExtentID
 	OrderExtents    []model.ExtentID // open, for sealing order records
@@ -145,6 +147,7 @@ type Table byte
 
 const (
 	Accounts     Table = 'a' // DID: account
+	Arrivals     Table = 'A' // number: DID
 	HostProgress Table = 'c' // host id: hostProgress
 	DebtReviews  Table = 'b' // log time, DID: nothing
 	Debts        Table = 'd' // DID: the records that it owes to consumers
@@ -159,7 +162,7 @@ const (
 	Nodes        Table = 'n' // node id: nodeRow
 	Owed         Table = 'j' // log time, DID: nothing; an #identity is due then
 	Order        Table = 'o' // last seq: model.OrderRecord
-	Parked       Table = 'p' // DID, 0, since: parkedCommit
+	Parked       Table = 'p' // DID, 0, since, rev, kind: parkedCommit
 	PolicyRow    Table = 'q' // policy
 	QuietSpans   Table = 'Q' // model.FilterID: its model.QuietSpans
 	Redactions   Table = 'r' // number: model.Redaction

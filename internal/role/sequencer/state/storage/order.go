@@ -18,7 +18,8 @@ import (
 type Spot struct {
 	Location model.Location
 	Index    uint32
-	Width    uint8 `cbor:",omitempty"` // how many ops it has; 0 if they were not counted
+	Width    uint8  `cbor:",omitempty"` // how many ops it has; 0 if they were not counted
+	KiB      uint16 `cbor:",omitempty"` // its size; 0 before Version6
 }
 
 // Tick advances log time, trims the log through a seq, and expires extents.

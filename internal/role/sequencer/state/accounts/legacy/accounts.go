@@ -1,4 +1,4 @@
-package accounts
+package legacy
 
 import (
 	"strings"
@@ -12,14 +12,17 @@ import (
 // maxTrouble bounds a note, which can quote a host.
 const maxTrouble = 200
 
+// MovedTo, followed by the new host, is the Trouble of an account that has moved.
+const MovedTo = "moved to "
+
 // open is an account that the current write may change, after a call to change.
 type open struct {
-	*account
+	*Row
 	did string
 }
 
 func (m *Machine) change(a open) open {
-	m.dirty[a.did] = a.account
+	m.Change(a.did, a.Row)
 	return a
 }
 
@@ -116,7 +119,7 @@ func (m *Machine) followMove(a open) {
 	case h == nil:
 		a.Missed = a.Missed || owed && m.Upgraded()
 	case a.hasHead() || a.HostStatus.Inactive || a.OwesSync || owed || m.onlyListed(a):
-		m.mark(a, model.MovedTo+h.Name)
+		m.mark(a, MovedTo+h.Name)
 	}
 }
 
@@ -165,7 +168,7 @@ func (m *Machine) setHostStatus(a open, status model.Status) {
 	m.recount(a)
 }
 
-func (a *account) deletedAtHome() bool { return a.Home != 0 && a.HostStatus == model.Deleted }
+func (a *Row) deletedAtHome() bool { return a.Home != 0 && a.HostStatus == model.Deleted }
 
 // recount leaves a deleted account out of its host's count, and puts it back if it returns.
 func (m *Machine) recount(a open) {

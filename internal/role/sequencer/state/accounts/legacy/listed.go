@@ -1,4 +1,4 @@
-package accounts
+package legacy
 
 import "driftwood.example/driftwood/internal/cluster/model"
 

@@ -1,4 +1,4 @@
-package accounts
+package legacy
 
 import (
 	"driftwood.example/driftwood/internal/cluster/control"
@@ -16,13 +16,13 @@ func (m *Machine) Suspect(s *control.Suspicion) {
 }
 
 // Conclude returns 0 unless the same finding would release more parked commits, and else about how many bytes it has.
-func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
+func (m *Machine) Conclude(f *Finding) (more int) {
 	a, basis := m.account(f.Basis.DID), &f.Basis
 	if !a.Identity.Exists() || a.Identity != basis.Identity || a.TakenDown || a.Held {
-		return a.export(a.did), 0
+		return 0
 	}
 	sameMark, sameStatus := a.Mark != 0 && a.Mark == basis.Mark, a.StatusSeq == basis.StatusSeq
-	if f.Kind != model.StatusDiffers && f.Kind != model.Unannounced {
+	if f.Kind != model.StatusDiffers && f.Kind != unannounced {
 		m.hearHost(a)
 	}
 	m.payIdentity(a)
@@ -64,12 +64,12 @@ func (m *Machine) Conclude(f *model.Finding) (_ model.Account, more int) {
 	case f.Kind == model.Resynced && m.Upgraded() && a.Head.Rev >= f.Head.Rev && a.Parked > 0 && !a.HostStatus.Inactive:
 		more = m.releaseAfterResync(a, sameMark)
 	}
-	return a.export(a.did), more
+	return more
 }
 
 // resync takes an account to a verified head. Each parked commit up to there goes out, as a #sync if it
 // does not chain. It may stop short, so as not to hold up live events.
-func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
+func (m *Machine) resync(a open, f *Finding, sameMark bool) (more int) {
 	if a.HostStatus.Inactive {
 		return 0
 	}
@@ -88,7 +88,7 @@ func (m *Machine) resync(a open, f *model.Finding, sameMark bool) (more int) {
 		case unconfirmed:
 			return 0
 		case p != nil:
-			if chains := m.chains(a, &p.Claim); m.releasable(a.account, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
+			if chains := m.chains(a, &p.Claim); m.releasable(a.Row, p) && (chains || p.Claim.Head.Rev <= f.Head.Rev) {
 				a.OwesSync = a.OwesSync || !chains
 				m.accept(a, &p.Claim, p.At)
 				if size := int(p.At.Location.Length); size > largeBatch && m.Reached(model.Version4) {

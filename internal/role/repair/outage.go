@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/repair/policy"
+)
+
+// outage is what is known of a host whose stream has long been down. Most such hosts are gone, so one is
+// asked a single question now and then, and its accounts are checked and swept only while it answers that.
+type outage struct {
+	policy.Spell
+	answers, probing bool
+	nextProbe        time.Time
+}
+
+const leastProbePause, mostProbePause = time.Minute, time.Hour
+
+func (h *host) connected() bool {
+	progress, ok := h.config.Streams().Progress(h.id)
+	return ok && progress.Connected
+}
+
+// reachable reports whether there is any use in asking the host. Repairs wait until the cluster has reached Version6.
+func (h *host) reachable() (reachable bool) {
+	h.locked(func() { reachable = h.outage.answers })
+	return (reachable || h.connected()) && h.config.Control.View().Reached(model.Version6)
+}
+
+// probeIfDown is called every second.
+func (h *host) probeIfDown(now time.Time) {
+	h.observe(func(c *policy.CatchUp) {
+		switch o := &h.outage; {
+		case o.probing:
+		case !c.IsDown():
+			*o = outage{}
+		case h.state.Accounts+h.state.Marked > 0 && !now.Before(o.nextProbe) && h.sweepStarts.AllowN(now, 1):
+			o.probing, o.nextProbe = true, now.Add(max(leastProbePause, o.Again(now, mostProbePause)))
+			h.tasks.Go(h.probe)
+		}
+	})
+}
+
+func (h *host) probe() {
+	accounts, err := callSparingly(h, control.Hosted, &control.AccountsOfHost{Host: h.id, Limit: 1})
+	answers := err == nil && len(*accounts) > 0 && h.call(h.ctx, firstTry, func(ctx context.Context) error {
+		_, err := h.ask(ctx, &model.Account{DID: (*accounts)[0].DID})
+		return err
+	}) == nil
+	h.locked(func() { h.outage.answers, h.outage.probing = answers, false })
+}

@@ -1,0 +1,158 @@
+package accounts
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// account is the stored form of model.Account. Its invariants are in settle.go.
+type account struct {
+	Identity model.Identity
+	Resolved int64 // Unix seconds
+
+	Told   told
+	Seen   seen
+	Parked parking
+	Place  place
+	Ban    ban
+	Move   move
+	Note   note
+}
+
+// told is what consumers have, from the feed or from listRepos.
+type told struct {
+	Head model.Head
+	// Listed is what listRepos shows until there is a Head.
+	Listed    model.Listed
+	Status    model.Status
+	StatusSeq model.Seq // 0 until an #account has told the status
+	// Paused says that Status looks like model.Absent only because its host gave no reason.
+	Paused bool
+	// Broken says that they may lack something of Head, so the chain goes on with a #sync.
+	Broken      bool
+	OldIdentity bool
+	// Unheard is a recent rev from before the chain began: a refused commit's, and later the since of its first.
+	Unheard tid.TID
+}
+
+// seen is what the host that the directory names has shown.
+type seen struct {
+	// Question is nonzero while the rest may be out of date. Each cause gives it a new number, and only an answer to that number ends it.
+	Question uint64
+	Status   model.Status
+	// StatusUnknown says that the host has not been read for a time, so Status may keep the account inactive, but not call it active.
+	StatusUnknown bool
+	Hint          model.Hint
+	// HeadHidden says that the host has shown the account as inactive, and so with no head, since that was last compared.
+	HeadHidden bool
+	// Rev is the highest that it has shown and that is neither told nor parked, and Refused that of its last event, if that was refused.
+	Rev, Refused tid.TID
+	Course       course
+	StalledAt    int64 // Unix seconds
+	// LastCommit and LastNotice are its newest events of each sort that were relayed.
+	LastCommit, LastNotice sighting
+}
+
+// course says whether consumers can be taken to the host's head. If not, they are told that the account is desynchronized.
+type course uint8
+
+const (
+	following course = iota
+	// stalled: the host's stream does not bring its head, and may yet.
+	stalled
+	// rewound: the host's head is not above the one that was told.
+	rewound
+)
+
+// sighting places an event in a host's stream.
+type sighting struct {
+	Host  model.HostID
+	Epoch uint32
+	Seq   int64
+	Time  int64
+}
+
+// place says how the account is counted and indexed.
+type place struct {
+	Home      model.HostID // 0 until the host that the directory names has spoken for it
+	Held      bool         // it turned up while Home had its limit of accounts
+	Uncounted bool         // it is gone, and left out of Home's count
+	Due       bool         // it is among Home's marks
+	Arrival   uint64       // its place in listRepos; 0 if it has none
+}
+
+type ban struct {
+	TakenDown bool
+	WithHost  bool
+	Hosts     []string // with which it went down
+}
+
+// note is for operators. No rule reads it.
+type note struct {
+	Text string
+	At   int64 // Unix seconds
+}
+
+func (a *account) hasHead() bool { return !a.Told.Head.Commit.IsZero() }
+
+// relayed reports whether the feed has had an event of the account.
+func (a *account) relayed() bool {
+	return a.hasHead() || a.Told.StatusSeq != 0 || a.Seen.LastNotice.Host != 0
+}
+
+// onlyListed reports an account whose head and status consumers have from listRepos alone.
+func (a *account) onlyListed() bool { return a.Told.Listed.Rev != 0 && a.Told.StatusSeq == 0 }
+
+func (a *account) listable() bool { return a.hasHead() || a.Told.Listed.Rev != 0 }
+
+// known reports whether consumers may have heard of the account.
+func (a *account) known() bool { return a.relayed() || a.listable() }
+
+func (a *account) barred() bool { return a.Ban.TakenDown || a.Place.Held }
+
+// flows reports whether the account's commits may go out.
+func (a *account) flows() bool { return !a.barred() && a.Identity.Exists() && !a.Seen.Status.Inactive }
+
+// status is what consumers should have been told.
+func (a *account) status() model.Status {
+	return (&model.Account{
+		Identity: a.Identity, TakenDown: a.Ban.TakenDown, Held: a.Place.Held, HostStatus: a.Seen.Status,
+		Rewound: a.Seen.Course != following, StatusUnknown: a.Seen.StatusUnknown, Told: a.Told.Status,
+	}).Status()
+}
+
+func (a *account) export(did string) model.Account {
+	told, seen := &a.Told, &a.Seen
+	exported := model.Account{
+		DID: did, Identity: a.Identity, Resolved: unixOrZero(a.Resolved),
+		Head: told.Head, Listed: told.Listed, StatusSeq: told.StatusSeq, OwesSync: told.Broken, OwesIdentity: told.OldIdentity,
+		Relayed:    model.Relayed{Host: seen.LastCommit.Host, Epoch: seen.LastCommit.Epoch, Seq: seen.LastCommit.Seq, Rev: told.Head.Rev},
+		HostStatus: seen.Status, StatusUnknown: seen.StatusUnknown, Hint: seen.Hint, Shown: seen.Rev,
+		Refused: seen.Refused != 0, RefusedRev: seen.Refused, Rewound: seen.Course == rewound, Stalled: unixOrZero(seen.StalledAt),
+		TakenDown: a.Ban.TakenDown, WithHost: a.Ban.WithHost, DownWith: a.Ban.Hosts, Held: a.Place.Held, Miscounted: a.gone() != a.Place.Uncounted,
+		Moved: a.Move.Former != 0, Returned: a.Move.Returned, Vouched: a.Move.Vouched,
+		Parked: a.Parked.Count, ParkedRev: a.Parked.Rev, Rereading: a.Parked.Mislaid.Reread > told.Head.Rev,
+		Trouble: a.Note.Text, TroubleAt: unixOrZero(a.Note.At),
+	}
+	if a.Place.Due {
+		exported.Mark = seen.Question
+	}
+	if seen.StatusUnknown {
+		exported.Told = told.Status
+	}
+	if a.Move.Settling {
+		exported.Settling = a.Move.Since.Time()
+	}
+	return exported
+}
+
+func unixOrZero(seconds int64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
+}
+
+func revAt(moment time.Time) tid.TID { return tid.TID(moment.UnixMicro()) << 10 }

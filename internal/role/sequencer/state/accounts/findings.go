@@ -1,0 +1,135 @@
+package accounts
+
+import (
+	"cmp"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// Take applies a finding. It returns 0 unless the same finding would release more parked commits, and else about how many bytes it has.
+func (m *Machine) Take(f *model.Finding) (_ model.Account, more int) {
+	a := m.account(f.Basis.DID)
+	if a.Identity.Exists() && a.Identity == f.Basis.Identity && !a.barred() && a.Place.Home != 0 {
+		switch m.change(a); f.Kind {
+		case model.InStep:
+			m.takeInStep(a, &f.Basis)
+		case model.StatusDiffers:
+			m.takeStatus(a, f)
+		case model.HostRewound:
+			m.takeRewind(a, &f.Basis)
+		case model.Stalled:
+			m.takeStall(a, f)
+		case model.Named:
+			m.vouch(a, f.Head.Rev, f.Basis.ParkedRev, f.Stands)
+			m.release(a)
+		case model.Resynced:
+			more = m.resync(a, f)
+		}
+		m.settle(a)
+	}
+	return a.export(a.did), more
+}
+
+// answers reports whether nothing has put the account in question since its host was asked.
+func (a *account) answers(basis *model.Basis) bool {
+	return basis.Mark != 0 && basis.Mark == a.Seen.Question && basis.StatusSeq == a.Told.StatusSeq
+}
+
+// answer ends the question: the host has nothing that consumers lack, but for what is parked.
+func (m *Machine) answer(a open) {
+	a.Seen.Question, a.Seen.Rev = 0, 0
+	if a.Parked.Count == 0 {
+		a.Parked = parking{}
+	}
+	if a.Told.OldIdentity { // a row from before Version5 has waited for its check
+		m.scheduleIdentity(a)
+	}
+}
+
+func (m *Machine) takeInStep(a open, basis *model.Basis) {
+	seen := &a.Seen
+	if !a.answers(basis) || a.flows() && a.Parked.Count > 0 { // a host's answer drops no commit that it has signed
+		return
+	}
+	m.answer(a)
+	seen.follow()
+	// One with no head may be inactive too, since that is not announced.
+	seen.StatusUnknown, seen.HeadHidden = false, seen.Status.Inactive || !a.hasHead()
+	if a.hasHead() {
+		seen.Refused = 0
+	}
+	if a.flows() && a.listable() {
+		a.Move.Settling = false
+		m.vouch(a, max(a.Told.Head.Rev, a.Told.Listed.Rev), 0, false)
+	}
+}
+
+func (m *Machine) takeStatus(a open, f *model.Finding) {
+	if a.Told.StatusSeq == f.Basis.StatusSeq {
+		m.setStatus(a, f.Status)
+		m.resume(a)
+	}
+}
+
+func (m *Machine) takeRewind(a open, basis *model.Basis) {
+	if a.Told.Head != basis.Head || a.Parked.Count > 0 {
+		return
+	}
+	if a.answers(basis) { // a check's own dial can bring a new question each time
+		m.answer(a)
+	}
+	a.Seen.Course, a.Seen.StalledAt = rewound, 0
+}
+
+func (m *Machine) takeStall(a open, f *model.Finding) {
+	if seen := &a.Seen; f.Head.Rev > a.Told.Head.Rev && a.flows() {
+		seen.Rev, seen.Course, seen.StalledAt = f.Head.Rev, stalled, cmp.Or(seen.StalledAt, m.At.Unix())
+	}
+}
+
+// resync takes an account to a signed head. Each parked commit up to there goes out, as a #sync if it
+// does not chain. It may stop short, so as not to hold up live events.
+func (m *Machine) resync(a open, f *model.Finding) (more int) {
+	if !a.flows() {
+		return 0
+	}
+	if f.Frame == nil {
+		m.judgeByDate(a)
+	} else if a.doubts(f.Head.Rev) {
+		m.vouch(a, f.Head.Rev, f.Basis.ParkedRev, false)
+	}
+	for steps := 0; steps < ReleaseStep && more < stepBytes; steps++ {
+		if m.readAgain(a) {
+			return 0
+		}
+		if p := m.releaseOne(a, f.Head.Rev); p != nil {
+			more += p.size()
+		} else if !m.passOver(a, f) {
+			return 0
+		}
+	}
+	return max(more, 1)
+}
+
+// passOver takes a resync a step on when no parked commit can go out, and reports whether there may be more to do.
+func (m *Machine) passOver(a open, f *model.Finding) bool {
+	head, next := a.Told.Head, m.nextParked(a)
+	switch {
+	case next != nil && (m.lost(next) || next.place() <= head.Rev && !a.chains(&next.Claim) && next.Claim.Head.Rev > f.Head.Rev && f.Frame != nil):
+		m.take(a, next) // it is gone, or on a branch that the host has left
+		return true
+	case next != nil && next.Claim.Head.Rev <= f.Head.Rev: // no #sync passes a commit whose stores may return
+		return false
+	}
+	// With nothing parked, a head that has moved shows that the stream may yet bring the rest.
+	stuck := head == f.Basis.Head || a.Parked.Count > 0
+	if stuck && f.Frame != nil && (f.Head.Rev > head.Rev || a.Told.Broken && f.Head == head || f.Head.SignsAgain(head)) {
+		m.sync(a, f.Head, f.Frame)
+		return true
+	}
+	reached := head == f.Head || head != f.Basis.Head && head.Rev >= f.Head.Rev
+	if reached && f.Basis.Mark != 0 && f.Basis.Mark == a.Seen.Question && a.Parked.Rev == 0 {
+		m.answer(a)
+	}
+	return false
+}

@@ -1,0 +1,128 @@
+package accounts
+
+import (
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+	"driftwood.example/driftwood/internal/role/sequencer/state/ledger"
+)
+
+// moveHome counts the account under another host, or under none. What the old host has shown and we have not relayed is dropped.
+func (m *Machine) moveHome(a open, h *hosts.Row) {
+	old, wasHeld := m.hosts.ByID(a.Place.Home), a.Place.Held
+	if old == h {
+		return
+	}
+	if old != nil {
+		m.dropParked(a)
+		a.Seen.Refused = 0
+		m.setDue(a, false)
+		m.setHeld(a, false)
+		if !a.Place.Uncounted {
+			m.hosts.CountAccounts(old, -1)
+		}
+		m.hosts.MoveOut(old, a.did)
+	}
+	m.change(a).Place.Home, a.Place.Uncounted = 0, false
+	if h == nil {
+		return
+	}
+	a.Place.Home = h.ID
+	movesIn := a.onlyListed() && a.Move.Former != 0 && !wasHeld
+	m.setHeld(a, h.Full() && !a.relayed() && !movesIn)
+	m.hosts.CountAccounts(h, +1)
+	m.hosts.MoveIn(h, a.did)
+	if !a.Place.Held && a.Told.Status == model.Throttled && a.onlyListed() {
+		m.letThrough(a)
+	}
+}
+
+// followMove crawls the account's new host, and checks that nothing was lost on the way.
+func (m *Machine) followMove(a open) {
+	var h *hosts.Row
+	if a.Identity.Exists() {
+		h = m.hosts.Discover(a.Identity.Host)
+	}
+	if h != m.hosts.ByID(a.Place.Home) {
+		m.noteMove(a, h)
+	}
+	m.moveHome(a, h)
+	seen := &a.Seen
+	if h != nil && (a.listable() || seen.Status.Inactive || a.Told.Broken || seen.Question != 0 || seen.HeadHidden || seen.Rev != 0) {
+		m.ask(a, "moved to "+h.Name)
+		a.Move.Settling, seen.Hint = true, hintOfActivity(seen.Status)
+	}
+}
+
+func (a *account) gone() bool { return a.Place.Home != 0 && a.Seen.Status.Gone() }
+
+// recount leaves an account that is gone out of its host's count, and puts it back if it returns.
+func (m *Machine) recount(a open) {
+	if a.gone() == a.Place.Uncounted {
+		return
+	}
+	if m.change(a).Place.Uncounted = a.gone(); a.gone() {
+		m.hosts.CountAccounts(m.hosts.ByID(a.Place.Home), -1)
+	} else {
+		m.hosts.CountAccounts(m.hosts.ByID(a.Place.Home), +1)
+	}
+}
+
+// Evict stops counting accounts under a host that has not passed its admission.
+func (m *Machine) Evict(h *hosts.Row, dids []string) {
+	for _, did := range dids {
+		if a := m.account(did); h.IsCandidate() && a.Place.Home == h.ID {
+			m.moveHome(a, nil)
+			m.settle(a)
+		}
+	}
+}
+
+// setHeld counts the account under its home, which it must have.
+func (m *Machine) setHeld(a open, held bool) {
+	if a.Place.Held == held {
+		return
+	}
+	m.change(a).Place.Held = held
+	if key, h := ledger.Held.ByHost(a.Place.Home, a.did), m.hosts.ByID(a.Place.Home); held {
+		m.hosts.CountHeld(h, +1)
+		m.Write.Blind.Set(key, nil)
+	} else {
+		m.hosts.CountHeld(h, -1)
+		m.Write.Blind.Delete(key)
+	}
+}
+
+// judgeHeld drops an event. A flood of them changes the row once.
+func (m *Machine) judgeHeld(a open, c *model.Claim) model.Verdict {
+	if a.Seen.Question == 0 {
+		m.ask(a, "it was held over its host's limit of accounts")
+	}
+	if (c.Kind == model.ClaimCommit || c.Kind == model.ClaimSync) && !a.Told.Broken {
+		m.change(a).Told.Broken = true
+	}
+	if c.Kind == model.ClaimRefusal {
+		return model.Noted
+	}
+	return model.OverLimit
+}
+
+// Release lets held accounts through, as far as their hosts have room.
+func (m *Machine) Release(dids []string) {
+	for _, did := range dids {
+		if a := m.account(did); a.Place.Held && !m.hosts.ByID(a.Place.Home).Full() {
+			m.setHeld(a, false)
+			m.letThrough(a)
+			m.settle(a)
+		}
+	}
+}
+
+// letThrough follows the end of a hold, in which the account's events were dropped, and consumers could not fetch it.
+func (m *Machine) letThrough(a open) {
+	if a.known() {
+		m.breakChain(a)
+		m.ask(a, "it was held over its host's limit of accounts")
+		a.Seen.StatusUnknown = true
+		m.payIdentity(a)
+	}
+}

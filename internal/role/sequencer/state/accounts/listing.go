@@ -1,0 +1,62 @@
+package accounts
+
+import (
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+)
+
+// NoteListed takes the heads that a host lists for accounts that have none here. Consumers can have them from our listRepos.
+func (m *Machine) NoteListed(listing *control.Listing) {
+	h := m.hosts.ByID(listing.Host)
+	for _, entry := range listing.Accounts {
+		a := m.account(entry.DID)
+		// A check goes by what consumers have been shown.
+		if h != nil && a.Identity.Host == h.Name && !a.hasHead() && (a.Told.Listed.Rev == 0 || !a.Place.Due) {
+			m.list(a, h, entry.Listed)
+		}
+		m.settle(a)
+	}
+}
+
+func (m *Machine) list(a open, h *hosts.Row, listed model.Listed) {
+	if listed.Rev == 0 {
+		listed = model.Listed{}
+	}
+	if m.change(a).Told.Listed = listed; a.Told.StatusSeq == 0 {
+		a.Seen.Status, a.Told.Status = listed.Status, listed.Status
+	}
+	if !a.known() && !a.Place.Due {
+		h = nil
+	}
+	m.moveHome(a, h)
+}
+
+// leaveList forgets a listed status for a commit from before the listing, since the stream that brings it will bring the statuses too.
+func (m *Machine) leaveList(a open, c *model.Claim) {
+	if listed := a.Told.Listed.Rev; a.onlyListed() && !a.Seen.StatusUnknown && (c.Head.Rev < listed || c.Head.Rev == listed && c.Kind == model.ClaimCommit) {
+		m.change(a).Seen.Status, a.Told.Status = model.Status{}, model.Status{}
+		a.Told.Listed.Status = model.Status{}
+	}
+}
+
+// Suspect has accounts checked, and takes what their host's list shows of them.
+func (m *Machine) Suspect(s *control.Suspicion) {
+	h := m.hosts.ByID(s.Host)
+	for i, did := range s.DIDs {
+		a := m.account(did)
+		if h == nil || a.Identity.Host != h.Name {
+			continue
+		}
+		m.moveHome(a, h)
+		m.ask(a, s.Reason)
+		if i < len(s.Listed) {
+			listed := &s.Listed[i]
+			m.hint(a, listed.Status)
+			if a.hasHead() && listed.Rev > a.Told.Head.Rev && listed.Commit != a.Told.Head.Commit {
+				a.Seen.Rev = listed.Rev
+			}
+		}
+		m.settle(a)
+	}
+}

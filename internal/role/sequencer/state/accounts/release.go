@@ -1,0 +1,85 @@
+package accounts
+
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// ReleaseStep is the most parked commits that a finding releases each time it is applied, and it stops sooner at stepBytes.
+// Live events would wait behind thousands, at the stores and on every consumer's link.
+const ReleaseStep, stepBytes = 32, 32 * 5500
+
+// release lets out all the parked commits that need no resync.
+func (m *Machine) release(a open) {
+	for a.Parked.Count > 0 && m.releaseOne(a, 0) != nil {
+	}
+}
+
+// releaseOne takes the first parked commit and returns it, unless it must wait. Up to a rev, a gap before it is no reason to.
+func (m *Machine) releaseOne(a open, through tid.TID) *parkedCommit {
+	if !a.flows() {
+		return nil
+	}
+	p := m.nextParked(a)
+	if p == nil {
+		return nil
+	}
+	if a.Parked.Mislaid.Rev <= a.Told.Head.Rev && !a.doubts(a.Parked.Sync) {
+		through = max(through, a.Parked.Sync)
+	}
+	c := &p.Claim
+	follows := c.Kind == model.ClaimCommit && a.chains(c)
+	switch {
+	case a.outdated(p):
+		m.take(a, p)
+	case !follows && c.Head.Rev > through || !m.readable(p):
+		return nil
+	default:
+		m.take(a, p)
+		m.accept(a, c, p.At)
+	}
+	return p
+}
+
+// nextParked is the first parked commit that is not in doubt.
+func (m *Machine) nextParked(a open) (next *parkedCommit) {
+	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool {
+		if !a.doubts(p.Claim.Head.Rev) || a.outdated(p) {
+			next = p
+		}
+		return next == nil && !a.doubts(p.place()+1)
+	})
+	return next
+}
+
+func (a *account) outdated(p *parkedCommit) bool {
+	return p.Claim.Head.Rev <= a.Told.Head.Rev || p.Claim.Key != a.Identity.Key
+}
+
+// readable reports whether a store that is up has a parked commit. No edge could pass the seq of one that none has.
+func (m *Machine) readable(p *parkedCommit) bool {
+	e := m.storage.Row(p.At.Location.Extent)
+	serves := func(id model.NodeID) bool { n := m.storage.Node(id); return n != nil && n.Serves() }
+	switch {
+	case e == nil || e.Unconfirmed():
+		return false
+	case slices.ContainsFunc(e.Whole, serves):
+		return true
+	case e.Sealed && e.ReportsDue == 0: // its stores are no longer those that it was written to
+		return false
+	}
+	// Only so many of them need have synced it.
+	return model.Count(e.Stores, serves) > max(0, len(e.Stores)-max(m.Totals.SyncCopies, 1))
+}
+
+// lost reports a parked commit for which no store can still turn up.
+func (m *Machine) lost(p *parkedCommit) bool {
+	e := m.storage.Row(p.At.Location.Extent)
+	return e == nil || len(e.Holders()) == 0 || e.Unconfirmed() && !m.storage.AwaitsStores()
+}
+
+// size is about how many bytes a parked commit has. One from before Version6 counts as its whole batch.
+func (p *parkedCommit) size() int { return cmp.Or(int(p.At.KiB)<<10, int(p.At.Location.Length)) }

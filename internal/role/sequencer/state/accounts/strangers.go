@@ -1,0 +1,64 @@
+package accounts
+
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/tid"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
+)
+
+// judgeStranger refuses an event from a host that the directory does not name.
+func (m *Machine) judgeStranger(h *hosts.Row, a open, c *model.Claim) model.Verdict {
+	if a.Identity.Exists() && a.Seen.Question == 0 {
+		m.note(a, "refused an event from "+h.Name+", which the directory does not name")
+	}
+	if c.Kind == model.ClaimRefusal {
+		if m.mayBeFormerHosts(a, c) {
+			m.noteUnheard(a, c.Head.Rev)
+		}
+		return model.Noted
+	}
+	m.noteUnheard(a, c.Head.Rev)
+	// Its first commit was on its way when it moved. Ingest has verified that, so it is not a stranger's word.
+	if c.Head.Rev != 0 && a.Resolved != 0 && !a.hasHead() && !a.Place.Due {
+		m.ask(a, "its first commit was on its way when it moved")
+		m.followMove(a)
+	}
+	return model.WrongHost
+}
+
+// mayBeFormerHosts reports whether to believe the rev of a commit that was refused, unverified, from a host that the directory does not name.
+// Once the chain has begun, that must be the very commit that it builds on, and the identity so new that a move may have come between them.
+func (m *Machine) mayBeFormerHosts(a open, c *model.Claim) bool {
+	return !a.hasHead() || c.Head.Rev == a.Told.Unheard && m.At.Sub(time.Unix(a.Resolved, 0)) < time.Hour
+}
+
+// noteUnheard takes a commit that was refused or parked. If the account's chain begins behind it, there is no break to
+// show that. The refusal and the first commit can come in either order, since they may be from two hosts.
+// Any host can send such a commit, so it only counts where the first commit's own since bears it out.
+func (m *Machine) noteUnheard(a open, rev tid.TID) {
+	switch unheard := a.Told.Unheard; {
+	case a.Resolved == 0 || !m.recent(rev):
+	case !a.hasHead() && (unheard == 0 || rev < unheard):
+		m.change(a).Told.Unheard = rev
+	case a.hasHead() && rev <= unheard:
+		m.ask(a, "a commit from before its first was refused")
+		a.Told.Broken = true
+	}
+}
+
+// beginChain reports whether a claim is the account's first, and builds on a commit that was refused.
+func (m *Machine) beginChain(a open, c *model.Claim) (broken bool) {
+	if told := &a.Told; !a.hasHead() {
+		broken, told.Unheard = told.Unheard != 0 && told.Unheard <= c.Since, 0
+		if m.recent(c.Since) {
+			told.Unheard = c.Since
+		}
+	}
+	return broken
+}
+
+func (m *Machine) recent(rev tid.TID) bool {
+	return rev.Time().After(m.At.Add(-model.ReplayWindow)) || model.IsCounter(rev)
+}

@@ -1,0 +1,165 @@
+package accounts
+
+import (
+	"cmp"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/state/storage"
+)
+
+// Every event of an account gets its seq in this file.
+
+// Telling is an event that has just been given its seq.
+type Telling struct {
+	DID  string
+	Kind event.Kind // as consumers get it, so a commit that goes out as a #sync is event.Sync
+	Seq  model.Seq
+	Home model.HostID
+	// Head and Status are what consumers have now, and Was and WasStatus what they had before.
+	Head, Was         model.Head
+	Status, WasStatus model.Status
+	// Broken says that they may have lacked something of Was, so that a #sync matters even if the tree is the same.
+	Broken bool
+	// Own is set if the relay wrote the event, which is otherwise stored At.
+	Own bool
+	At  storage.Spot
+}
+
+// Observer follows what consumers are told. It must not keep the Telling.
+type Observer interface{ Told(*Telling) }
+
+// Standing is what consumers were last told of an account.
+func (m *Machine) Standing(did string) model.Standing {
+	a := m.account(did)
+	return model.Standing{Home: a.Place.Home, Head: a.Told.Head, Active: !a.Told.Status.Inactive}
+}
+
+// observe comes after an event has its seq, and before the account shows it.
+func (m *Machine) observe(a open, kind event.Kind, head model.Head, status model.Status, at storage.Spot) {
+	if m.Observer != nil {
+		m.telling = Telling{
+			DID: a.did, Kind: kind, Seq: m.Totals.Head, Home: a.Place.Home, Head: head, Was: a.Told.Head,
+			Status: status, WasStatus: a.Told.Status, Broken: a.Told.Broken, Own: at == storage.Spot{}, At: at,
+		}
+		m.Observer.Told(&m.telling)
+	}
+}
+
+func (m *Machine) sequenceOwn(ev *event.Event) {
+	m.storage.SequenceOwn(model.Payload(nil).Append(ev, m.At))
+}
+
+// accept relays a commit or a #sync. A commit that does not chain goes out as a #sync.
+func (m *Machine) accept(a open, c *model.Claim, at storage.Spot) {
+	m.hearActivity(a)
+	m.payIdentity(a)
+	chains, listed, kind := a.chains(c), a.Told.Listed.Rev, event.Sync
+	a.Told.Broken = m.beginChain(a, c) || a.Told.Broken
+	switch {
+	case c.Kind == model.ClaimCommit && (a.Told.Broken || !chains):
+		at.Width = cmp.Or(at.Width, event.MaxOps) + 1 // the records feed gives its ops and then the break
+		m.storage.SequenceWithSince(at, model.AsPlainSync)
+	case c.Kind == model.ClaimSync && at.Width > 1: // ingest made it of a commit
+		m.storage.SequenceWithSince(at, model.AsPlainSync)
+	case c.Kind == model.ClaimSync:
+		m.storage.Sequence(at)
+	case c.LacksSince() && a.hasHead():
+		kind = event.Commit
+		m.storage.SequenceWithSince(at, a.Told.Head.Rev)
+	default:
+		kind = event.Commit
+		m.storage.Sequence(at)
+	}
+	if listed != 0 { // a sweep found it first
+		m.arrivals[a.Place.Home]++
+	}
+	m.setHead(a, kind, c.Head, at)
+	if last := &a.Seen.LastCommit; !last.sameStream(c) || c.HostSeq > last.Seq {
+		*last = sightingOf(c)
+	}
+}
+
+// sync sends the relay's own #sync.
+func (m *Machine) sync(a open, head model.Head, frame model.Payload) {
+	m.hearActivity(a)
+	m.payIdentity(a)
+	m.storage.SequenceOwn(frame)
+	m.setHead(a, event.Sync, head, storage.Spot{})
+}
+
+func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.Spot) {
+	m.observe(a, kind, head, a.Told.Status, at)
+	told, seen := &m.change(a).Told, &a.Seen
+	told.Head, told.Listed, told.Broken, seen.Refused = head, model.Listed{}, false, 0
+	if kind == event.Sync {
+		told.Unheard = 0
+	}
+	if seen.Rev <= head.Rev {
+		seen.Rev = 0
+	}
+	if seen.Course == rewound || seen.Rev == 0 {
+		seen.follow()
+	}
+	if a.Parked.Rev <= head.Rev {
+		a.Parked = parking{Count: a.Parked.Count, From: a.Parked.From}
+	}
+}
+
+func (s *seen) follow() { s.Course, s.StalledAt = following, 0 }
+
+// tell sends the relay's own #account, if consumers have another status.
+func (m *Machine) tell(a open) {
+	switch status := a.status(); {
+	case status == a.Told.Status:
+	case a.Resolved == 0: // the DID may be mistyped
+	case a.Ban.TakenDown || a.Told.StatusSeq != 0:
+		m.announce(a, status)
+	case a.Place.Held && !a.Identity.Deleted():
+		if a.listable() { // and so shown as throttled
+			m.change(a).Told.Status = status
+		}
+	case a.known() || !a.Identity.Deleted():
+		m.announce(a, status)
+	}
+}
+
+func (m *Machine) announce(a open, status model.Status) {
+	m.sequenceOwn(event.NewAccount(a.did, !status.Inactive, status.Reason))
+	m.setToldStatus(a, status, storage.Spot{})
+}
+
+// passOn relays a host's own #account. The lexicon lets that leave out the reason, which then looks like model.Absent.
+func (m *Machine) passOn(a open, status model.Status, at storage.Spot) {
+	paused := status == model.Absent && (a.Told.Paused || !a.Told.Status.Gone())
+	m.storage.Sequence(at)
+	m.setToldStatus(a, status, at)
+	a.Told.Paused = paused
+}
+
+func (m *Machine) setToldStatus(a open, status model.Status, at storage.Spot) {
+	m.observe(a, event.Account, a.Told.Head, status, at)
+	if a.Told.Status.Gone() && !a.Told.Paused && !status.Gone() {
+		m.breakChain(a)
+	}
+	told := &m.change(a).Told
+	told.Status, told.StatusSeq, told.Paused = status, m.Totals.Head, false
+}
+
+// breakChain records that consumers may have dropped what they had of the account.
+func (m *Machine) breakChain(a open) {
+	if a.listable() {
+		m.change(a).Told.Broken = true
+	}
+}
+
+// tellIdentity sends the host's #identity, or with a zero Spot the relay's own.
+func (m *Machine) tellIdentity(a open, at storage.Spot) {
+	if at == (storage.Spot{}) {
+		m.sequenceOwn(&event.Event{Kind: event.Identity, DID: a.did})
+	} else {
+		m.storage.Sequence(at)
+	}
+	m.observe(a, event.Identity, a.Told.Head, a.Told.Status, at)
+	m.change(a).Told.OldIdentity = false
+}
