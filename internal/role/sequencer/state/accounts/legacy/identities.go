@@ -60,4 +60,3 @@ func (m *Machine) setIdentity(a open, identity model.Identity, resolved int64, c
 		m.releaseParked(a)
 	}
 }
-

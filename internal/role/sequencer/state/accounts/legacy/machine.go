@@ -45,19 +45,19 @@ const unannounced model.FindingKind = 5
 
 // Basis has every field that an entry may hold, though the rules read few.
 type Basis struct {
-	DID                                                                  string
-	Identity                                                             model.Identity
-	Head                                                                 model.Head
-	Relayed                                                              model.Relayed
-	Listed                                                               model.Listed
-	HostStatus                                                           model.Status
-	StatusSeq                                                            model.Seq
-	DownWith                                                             []string
-	Unheard, ParkedRev                                                   tid.TID
-	Mark                                                                 uint64
-	Parked                                                               uint32
-	Trouble                                                              string
-	Resolved, TroubleAt                                                  time.Time
+	DID                                                                 string
+	Identity                                                            model.Identity
+	Head                                                                model.Head
+	Relayed                                                             model.Relayed
+	Listed                                                              model.Listed
+	HostStatus                                                          model.Status
+	StatusSeq                                                           model.Seq
+	DownWith                                                            []string
+	Unheard, ParkedRev                                                  tid.TID
+	Mark                                                                uint64
+	Parked                                                              uint32
+	Trouble                                                             string
+	Resolved, TroubleAt                                                 time.Time
 	TakenDown, WithHost, Held, Rewound, Refused, OwesSync, OwesIdentity bool
-	Rereading, Returned, Moved, Unasked, Miscounted                      bool
+	Rereading, Returned, Moved, Unasked, Miscounted                     bool
 }

@@ -71,4 +71,3 @@ func (m *Machine) nameTakedown(a open) {
 		m.change(a).DownWith = []string{name}
 	}
 }
-
