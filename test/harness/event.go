@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	comatproto "github.com/bluesky-social/indigo/api/atproto"
@@ -76,6 +77,10 @@ func Decode(frame []byte) (Event, error) {
 		err = m.UnmarshalCBOR(body)
 		e.Seq, e.Content = m.Seq, Content{DID: m.Did, Active: m.Active, Status: text(m.Status)}
 	default:
+		var m comatproto.SyncSubscribeRepos_Info
+		if header.T == "#info" && m.UnmarshalCBOR(body) == nil && (m.Name == "FeedHalted" || m.Name == "FeedResumed") {
+			return e, errHalt
+		}
 		return e, fmt.Errorf("not an event: %.200q", frame)
 	}
 	e.Type = header.T
@@ -87,6 +92,8 @@ func Decode(frame []byte) (Event, error) {
 
 // HasHead reports whether the event moves its account to a commit.
 func (c Content) HasHead() bool { return c.Type == Commit || c.Type == Sync }
+
+var errHalt = errors.New("not an event, but a notice of a halt or of its end")
 
 func readHead(blocks []byte) (Head, error) {
 	commit, cid, err := repo.LoadCommitFromCAR(context.Background(), bytes.NewReader(blocks))

@@ -47,6 +47,9 @@ func (f *Feed) read(conn io.ReadWriter) {
 
 // add takes an event, or the error that ends the feed.
 func (f *Feed) add(e Event, err error) (goesOn bool) {
+	if errors.Is(err, errHalt) {
+		return true
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ended = err; err == nil {
