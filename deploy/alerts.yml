@@ -120,7 +120,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A node's clock disagrees with its peers', so it reads no hosts.
+          summary: A node's clock disagrees with the proved time, so it reads no hosts.
 
       - alert: DriftwoodHostMintsAccounts
         expr: max by (job, host) (driftwood_cluster_host_new_accounts) >= 1000

@@ -58,7 +58,6 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 	for _, p := range c.TrustedProxies {
 		config.TrustedProxies = append(config.TrustedProxies, p.Prefix)
 	}
-	maxSeq := time.Now().UnixMicro()
 	switch {
 	case c.SweepInterval != 0 && c.SweepInterval < time.Second:
 		return config, errors.New("--sweep-interval must be 0, or at least 1s")
@@ -66,8 +65,8 @@ func (c *serveCommand) config(version Version) (config node.Config, err error) {
 		return config, errors.New("--retention must be at least 1s")
 	case c.RewriteAfter < time.Second || c.RewriteAfter > 10*time.Minute:
 		return config, errors.New("--rewrite-after must lie between 1s and 10m")
-	case c.FirstSeq < 0 || c.FirstSeq > maxSeq:
-		return config, fmt.Errorf("--first-seq must lie between 1 and %d, the time in microseconds", maxSeq)
+	case c.FirstSeq < 0:
+		return config, errors.New("--first-seq must lie between 1 and the microseconds since 2026 began")
 	case min(c.DirectoryLag, c.RepairAfter) < 0 || min(c.MaxConsumers, c.MaxPerAddress) < 0:
 		return config, errors.New("--directory-lag, --repair-after, --max-consumers and --max-per-address cannot be negative")
 	}

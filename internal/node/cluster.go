@@ -14,6 +14,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/founding"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -27,18 +28,16 @@ const (
 var hello = rpc.Method[introduction, greeting]{Name: "node.Hello"}
 
 type introduction struct {
-	Version   model.ClusterVersion
-	Restored  string `cbor:",omitempty"` // the caller's address, if its state is to found a group
-	ArchiveAt string `cbor:",omitempty"` // the same, if it has an --archive
+	Version  model.ClusterVersion
+	Restored string `cbor:",omitempty"` // the caller's address, if its state is to found a group
 }
 
 type greeting struct {
-	Node      model.Node
-	Cluster   uint64 // 0 for none yet
-	Version   model.ClusterVersion
-	FirstSeq  model.Seq `cbor:",omitempty"` // its flag
-	Standing  founding.Standing
-	ArchiveAt string `cbor:",omitempty"` // its address, if it has an --archive
+	Node     model.Node
+	Cluster  uint64 // 0 for none yet
+	Version  model.ClusterVersion
+	FirstSeq model.Seq `cbor:",omitempty"` // its flag
+	Standing founding.Standing
 	// Restored are the addresses of the restored nodes that it knows of, Seen is its highest seq, and Stores are those of its record. Only such a node is told them.
 	Restored []string           `cbor:",omitempty"`
 	Seen     model.Seq          `cbor:",omitempty"`
@@ -51,7 +50,7 @@ func (g greeting) failed() bool { return g.err != nil }
 // settleMode makes a lone node its own cluster, and refuses to run a member of a cluster alone.
 func (n *Node) settleMode() error {
 	record, clustered := n.dir.Record(), n.ClusterListen != ""
-	n.self = model.Node{ID: record.Node, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention, Zone: n.Zone}
+	n.self = model.Node{ID: record.Node, Fresh: record.Fresh, Succeeds: record.Succeeds, Addr: n.net.Addr(), Roles: n.Roles, Retention: n.Retention, Zone: n.Zone}
 	if !clustered && record.Clustered && record.Cluster != 0 && n.entrance.own.Kind != founding.Restored {
 		return fmt.Errorf("%s belongs to a member of a cluster: start it with --cluster-listen and --join, as before", n.Data)
 	}
@@ -81,8 +80,7 @@ func (n *Node) enter(cluster uint64, founders []model.Node) error {
 }
 
 func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, error) {
-	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq, ArchiveAt: n.archiveAt()}
-	n.entrance.noteArchiveAt(caller.ArchiveAt)
+	g := &greeting{Node: n.self, Cluster: n.cluster(), Version: model.NewestVersion, FirstSeq: n.FirstSeq}
 	var restored []string
 	if g.Standing, restored = n.standing(caller.Restored); caller.Restored != "" {
 		g.Restored, g.Seen, g.Stores = restored, n.highestSeen(), n.dir.Record().Stores
@@ -92,7 +90,7 @@ func (n *Node) answerHello(_ context.Context, caller *introduction) (*greeting, 
 
 // greetPeers says hello to every --join address.
 func (n *Node) greetPeers(ctx context.Context) []greeting {
-	return n.greet(ctx, n.Join, &introduction{Version: model.NewestVersion, ArchiveAt: n.archiveAt()})
+	return n.greet(ctx, n.Join, &introduction{Version: model.NewestVersion})
 }
 
 func (n *Node) greet(ctx context.Context, addrs []string, intro *introduction) []greeting {
@@ -200,9 +198,9 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	return n.enter(datadir.NewID(), founders)
 }
 
-// SkipRecovery lets this node's voter vote without hearing from the others.
+// SkipRecovery ends the wait that this node's health shows.
 func (n *Node) SkipRecovery() error {
-	if waits, err := n.entrance.skip(); waits {
+	if err := n.holds.Skip(); !errors.Is(err, hold.ErrNoWait) {
 		return err
 	}
 	service := n.sequencer.Load()
@@ -214,7 +212,9 @@ func (n *Node) SkipRecovery() error {
 }
 
 func (n *Node) heartbeat() control.Heartbeat {
-	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Run: n.run, Node: n.self}
+	beat := control.Heartbeat{Cluster: n.cluster(), Group: n.group(), Process: n.process, Node: n.self}
+	record := n.dir.Record()
+	beat.Node.Fresh, beat.Node.Succeeds = record.Fresh, record.Succeeds
 	beat.Node.Resting = n.resting.Load()
 	if n.store != nil {
 		usage := n.store.Usage()
@@ -223,8 +223,7 @@ func (n *Node) heartbeat() control.Heartbeat {
 	} else if n.formerStore != nil {
 		beat.Vitals.Stored = n.formerStore.Usage().Stored
 	}
-	reply, _ := n.control.LastReply()
-	beat.Vitals.Release, beat.Vitals.Version, beat.Vitals.MayBeOld = n.Version, model.NewestVersion, !reply.Leading && !n.founded.Load()
+	beat.Vitals.Release, beat.Vitals.Version = n.Version, model.NewestVersion
 	if n.Roles.ReadsWindow() {
 		beat.Vitals.Archive = n.archive.Access()
 	}
@@ -257,8 +256,8 @@ func (n *Node) answerBeat(_ context.Context, beat *control.Heartbeat) (*control.
 	if beat.Node.ID == n.self.ID && beat.Node.Addr != n.self.Addr {
 		return nil, errors.New("a heartbeat from a copy of this node")
 	}
-	if at := n.hearRun(beat.Node.ID, beat.Run, beat.Node.Addr); at != "" {
-		return &control.HeartbeatReply{ReplacedAt: at}, nil
+	if later, _ := n.hear(beat.Node.ID, beat.Process); later != nil {
+		return &control.HeartbeatReply{ReplacedBy: later}, nil
 	}
 	beatReply, view := control.HeartbeatReply{}, n.control.View()
 	if service := n.sequencer.Load(); service != nil {

@@ -19,8 +19,8 @@ func (n *Node) watchLog(ctx context.Context) error {
 		}
 		beatReply, led := n.control.LastReply()
 		switch {
-		case n.control.ReplacedAt() != "":
-			return n.leaveToTwin(n.control.ReplacedAt())
+		case n.control.ReplacedBy() != nil:
+			return n.leaveTo(*n.control.ReplacedBy())
 		case n.control.Removed():
 			wait.Sleep(ctx, time.Second) // in case the operator's command came through this node
 			return errors.New("this node was removed from its cluster: empty its data folder, and it can join as a new node")

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/clock"
 )
 
 // Health returns an error while the node cannot serve, and a warning while it serves with a caveat.
@@ -16,7 +14,9 @@ func (n *Node) Health() (warning string, err error) {
 	beatReply, recent := n.control.LastReply()
 	view := n.control.View()
 	self, member := view.Node(n.self.ID)
-	replaced := func(old model.Node) bool { return old.Voter && old.Addr == self.Addr && old.ID != self.ID }
+	replaced := func(old model.Node) bool {
+		return old.Voter && old.Addr == self.Addr && old.ID != self.ID && (old.WrittenOff || !old.Down)
+	}
 	switch {
 	case n.resting.Load():
 		return "", errors.New("the node is stopping")
@@ -52,12 +52,10 @@ func (n *Node) Health() (warning string, err error) {
 		warning = "this spare sequencer is stuck, and could take no voter's place, as " + n.whyStuck()
 	case self.Degraded != "":
 		warning = "the node is degraded, and keeps only the work that no other can take: " + self.Degraded
-	case time.Since(clock.Now()).Abs() > time.Minute:
-		warning = "this node's clock has leapt, and does not date events: correct it or, if it is right, restart the node"
 	case self.BadClock:
-		warning = "this node's clock disagrees with its peers', so it reads no hosts"
-	case !model.ClocksAgree(time.Now(), n.control.Now()):
-		warning = "this node's clock is wrong, going by its peers' or the directory's, and does not date events: correct it"
+		warning = "this node's clock is wrong, going by the proved time, so it reads no hosts: correct it"
+	case n.control.ClockIsWrong():
+		warning = "this node's clock is wrong, going by the proved time, and does not date events: correct it"
 	case view.LacksStores():
 		warning = "the feed has stopped, because too few stores are up and have room"
 	case beatReply.Archive.Warning != "":
@@ -122,9 +120,6 @@ func (n *Node) whyNoLeader() error {
 	}
 	if service := n.sequencer.Load(); service != nil && service.Waiting() != "" {
 		return fmt.Errorf("no leader: this voter has restarted, and waits for %s", service.Waiting())
-	}
-	if service := n.sequencer.Load(); service != nil && service.AwaitsTime() {
-		return errors.New("no leader: this voter is elected, but its clock may be wrong, and neither the directory nor a host has proved the time: set the clocks, or mend the network")
 	}
 	return errors.New("no leader can be reached: most voters must be up, and each one's /xrpc/_health says what it waits for")
 }

@@ -19,6 +19,7 @@ import (
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/node/datadir"
@@ -33,6 +34,7 @@ import (
 	"driftwood.example/driftwood/internal/role/store"
 	"driftwood.example/driftwood/internal/system/congestion"
 	"driftwood.example/driftwood/internal/system/files"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
@@ -63,21 +65,21 @@ type Node struct {
 
 	dir      *datadir.Dir
 	entrance entrance
-	run      uint64 // names this process
-	runs     control.Runs
+	holds    *hold.Board
+	process  incarnation.Process // set before any role starts
+	peers    *incarnation.Register
 	resting  atomic.Bool
-	founded  atomic.Bool // this process began the log, so there is no older copy of it
 }
 
 // Open claims the node's folder and ports. Run must follow.
 func Open(config Config) (n *Node, err error) {
-	n = &Node{Config: config, metrics: prometheus.NewRegistry(), run: datadir.NewID()}
+	n = &Node{Config: config, holds: &hold.Board{Log: config.Log}, metrics: prometheus.NewRegistry()}
 	n.hostSlots, n.consumerSlots = files.Shares().NewSlots()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{n.listen, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
+	for _, step := range []func() error{n.checkFirstSeq, n.openRegister, n.listen, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -149,7 +151,7 @@ func (n *Node) openRoles() (err error) {
 		})
 		n.ingest = ingest.New(ingest.Config{
 			Self: n.self.ID, Net: n.net, Control: n.control, Outbound: n.outbound, Verifier: verifier, Sockets: n.hostSlots,
-			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, DirectoryDate: n.directory.Date, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
+			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
 	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
@@ -162,18 +164,17 @@ func (n *Node) openRoles() (err error) {
 	}
 	control.Beat.Handle(n.net, n.answerBeat)
 	hello.Handle(n.net, n.answerHello)
-	highestCall.Handle(n.net, n.answerHighest)
+	control.NewestHistory.Handle(n.net, n.answerNewestHistory)
 	reserveCall.Handle(n.net, new(reservation).answer(n))
 	return nil
 }
 
 func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 	record := n.dir.Record()
-	n.founded.Store(record.Founders != nil)
 	service, err := sequencer.Open(sequencer.Config{
 		Dir: n.dir.Path(datadir.SequencerFolder), Self: n.self, Net: n.net, Control: n.control, Directory: n.directory, Peers: n.Join, LastVoters: n.lastVoters,
-		RunID: n.run, HearRun: n.hearRun,
-		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq), LaterHistory: n.entrance.later,
+		Process: n.process, Hear: n.hear, NewPeers: n.newPeers(),
+		Founders: record.Founders, ForceAlone: found, LastStores: record.Stores, FirstSeq: max(n.FirstSeq, record.FirstSeq), NewestHistory: n.historyReader(), Holds: n.holds,
 		DirectoryLag: n.DirectoryLag, FlowInOutage: n.DirectoryOutage == "flow", MirrorDirectory: n.DirectoryMirror,
 		DescribeHost: n.outbound.DescribeServer, AllowPrivate: n.AllowPrivate, DateOfHost: n.directory.DateAt,
 		RepairAfter: n.RepairAfter, RewriteAfter: n.RewriteAfter, Log: n.Log, Metrics: n.metrics,

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
@@ -30,24 +32,31 @@ func (n *Node) recordView(ctx context.Context) error {
 		for _, store := range view.Awaited { // the restore may be done again
 			stores = append(stores, consensus.Member{ID: store.ID, Addr: store.Addr})
 		}
-		err := n.dir.Update(func(r *datadir.Record) {
+		n.peers.KeepMembers(view)
+		n.note(func(r *datadir.Record) {
+			if self, member := view.Node(n.self.ID); member {
+				r.Fresh, r.Succeeds = false, cmp.Or(self.Succeeds, r.Succeeds)
+			}
 			if r.Format = max(r.Format, view.ClusterVersion); voters != nil {
 				r.Voters = voters
 			}
-			r.Stores = stores
+			r.Stores, r.Join, r.Peers = stores, n.Join, n.peers.Book()
 			for _, jump := range beatReply.Bounds.Jumps {
 				r.Jumped = max(r.Jumped, jump.Next)
 			}
 		})
-		if err != nil {
-			n.Log.Warn("cannot update the data folder's record", "problem", err)
-		}
 		return nil
 	})
 }
 
 // lastVoters names the voters as the node last knew them. It never waits for the disk.
 func (n *Node) lastVoters() []consensus.Member { return n.dir.Record().Voters }
+
+// newPeers are the --join addresses beside which this folder has never followed a leader, so that they may be younger than it.
+func (n *Node) newPeers() []string {
+	seen := n.dir.Record().Join
+	return slices.DeleteFunc(slices.Clone(n.Join), func(addr string) bool { return seen == nil || slices.Contains(seen, addr) })
+}
 
 // admit refuses a node whose program is too old for the cluster.
 func (n *Node) admit(version model.ClusterVersion) error {

@@ -59,13 +59,13 @@ func (n *Node) Run(ctx context.Context) error {
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
 	front.start(n.serveHTTP)
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
-	if err := n.refuseTwin(ctx); err != nil {
+	if err := n.incarnate(ctx); err != nil {
 		fail(err)
 	} else if err := n.awaitCluster(ctx); err != nil {
 		fail(err)
 	} else if found, err := n.awaitEntrance(ctx); err != nil {
 		fail(err)
-	} else if n.awaitLaterHistory(ctx); ctx.Err() == nil {
+	} else if ctx.Err() == nil {
 		n.startRoles(front, intake, core, found)
 	}
 

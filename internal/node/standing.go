@@ -3,12 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -16,7 +15,7 @@ import (
 	"driftwood.example/driftwood/internal/node/datadir"
 	"driftwood.example/driftwood/internal/node/founding"
 	"driftwood.example/driftwood/internal/role/sequencer"
-	"driftwood.example/driftwood/internal/system/wait"
+	"driftwood.example/driftwood/internal/system/hold"
 )
 
 // stampInterval is how much older than its folder a copy of a running sequencer's state can be unnoticed.
@@ -28,17 +27,11 @@ type entrance struct {
 	own      founding.Standing
 	restored map[string]bool // the addresses of nodes that have said so, here or to a peer
 	former   []string        // the members' addresses that the folder knows, which may be long gone
-	archives map[string]bool // the addresses of nodes that have an --archive
-	archived bool            // the state names an archive
-	step     founding.Step
-	reason   string          // why it waits, if it does
-	skipped  []founding.Step // the waits that an operator was shown, and has ended
-	later    model.Seq       // the history in the archive, if that is later than the folder's
 }
 
 // lookAtState compares the sequencer's folder with the rest of the data folder.
 func (n *Node) lookAtState() error {
-	n.entrance.own, n.entrance.restored, n.entrance.archives = founding.Standing{Kind: founding.Nothing}, map[string]bool{}, map[string]bool{}
+	n.entrance.own, n.entrance.restored = founding.Standing{Kind: founding.Nothing}, map[string]bool{}
 	if !n.Roles.Has(model.Sequencer) {
 		return nil
 	}
@@ -56,7 +49,6 @@ func (n *Node) lookAtState() error {
 		return nil
 	}
 	contents, err := sequencer.Inspect(folder, record.Node)
-	n.entrance.archived = contents.Archived
 	for _, member := range contents.Members {
 		n.entrance.former = append(n.entrance.former, member.Addr)
 	}
@@ -107,37 +99,28 @@ func (n *Node) standing(restoredCaller string) (own founding.Standing, restored 
 
 // awaitEntrance returns once the node may start its roles, and whether its sequencer is to found a group.
 func (n *Node) awaitEntrance(ctx context.Context) (found bool, err error) {
-	e := &n.entrance
 	own, _ := n.standing("")
 	self := founding.Peer{ID: n.self.ID, Addr: n.self.Addr, Standing: own}
-	if step, _ := founding.Decide(self, nil); step == founding.Start {
+	step, why := founding.Decide(self, nil)
+	if step == founding.Start {
 		return false, nil
 	}
-	complaints := rate.Sometimes{Interval: remindAfter}
-	for ; ctx.Err() == nil; wait.Sleep(ctx, helloInterval) {
-		peers, seen, stores := n.askPeers(ctx, own.Kind == founding.Restored)
-		step, reason := founding.Decide(self, peers)
-		if step == founding.Found || e.skips(step) {
-			archived, err := n.highestArchived(ctx)
-			if step, reason, seen = founding.Found, "", max(seen, archived); err != nil && !e.skips(founding.WaitForArchive) {
-				step, reason = founding.WaitForArchive, unlistedReason
-			}
-			if err != nil {
-				complaints.Do(func() { n.Log.Warn("cannot look for the highest seq in the archive", "problem", err) })
-			}
+	var seen model.Seq
+	var stores []consensus.Member
+	skipped, err := n.holds.Until(ctx, func(ctx context.Context) hold.Wait {
+		var peers []founding.Peer
+		peers, seen, stores = n.askPeers(ctx, own.Kind == founding.Restored)
+		if step, why = founding.Decide(self, peers); step == founding.Wait {
+			return why
 		}
-		changed := e.hold(step, reason)
-		switch {
-		case ctx.Err() != nil:
-		case step == founding.Start:
-			return false, nil
-		case step == founding.Found:
-			return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
-		case step == founding.Yield:
-			return false, n.yield(reason)
-		case changed:
-			n.Log.Warn(reason)
-		}
+		return hold.Wait{}
+	})
+	switch {
+	case err != nil: // the node is stopping
+	case step == founding.Found || skipped:
+		return true, n.dir.Update(func(r *datadir.Record) { r.FirstSeq, r.Voters, r.Stores = max(r.FirstSeq, seen+1), nil, stores })
+	case step == founding.Yield:
+		return false, n.yield(why.For)
 	}
 	return false, nil
 }
@@ -173,8 +156,7 @@ func (n *Node) askPeers(ctx context.Context, restored bool) (peers []founding.Pe
 			if g.Node.ID == n.self.ID || g.Cluster != 0 && g.Cluster != n.cluster() || g.failed() && !slices.Contains(awaited, addrs[i]) {
 				continue
 			}
-			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen, g.FirstSeq-1)
-			n.entrance.noteArchiveAt(g.ArchiveAt)
+			peers, seen = append(peers, founding.Peer{ID: g.Node.ID, Addr: addrs[i], Standing: g.Standing}), max(seen, g.Seen)
 			for _, store := range g.Stores {
 				stores = append(model.Without(stores, store), store)
 			}
@@ -208,7 +190,7 @@ func (n *Node) yield(reason string) error {
 	}
 	n.entrance.Lock()
 	defer n.entrance.Unlock()
-	n.entrance.own, n.entrance.reason = founding.Standing{Kind: founding.Nothing}, ""
+	n.entrance.own = founding.Standing{Kind: founding.Nothing}
 	return nil
 }
 
@@ -218,43 +200,16 @@ func (n *Node) whyNotStarted() error {
 	e.Lock()
 	defer e.Unlock()
 	service := n.sequencer.Load()
-	switch {
-	case e.reason != "":
-		return errors.New(e.reason)
+	switch waits := n.holds.Shown(); {
+	case waits != nil && service != nil:
+		return fmt.Errorf("no leader: this voter is elected, but %w", waits)
+	case waits != nil:
+		return waits
 	case service != nil && service.Empty() && e.own.Kind == founding.Nothing && !n.dir.Record().Used.IsZero():
 		return errors.New("no leader can be reached, and this node's sequencer/ is empty: start the voters or the restored node; " +
 			"if there are none, stop this node, and put sequencer/ back (is its disk mounted?) or run driftwood restore")
 	}
 	return nil
-}
-
-// hold shows a step and its reason, and reports whether that is news.
-func (e *entrance) hold(step founding.Step, reason string) (changed bool) {
-	e.Lock()
-	defer e.Unlock()
-	if !step.Skippable() { // the operator did not know of this
-		e.skipped = nil
-	}
-	changed, e.step, e.reason = e.reason != reason, step, reason
-	return changed
-}
-
-// skip ends the wait that is shown, and no other. It reports whether there is one, and why it must go on.
-func (e *entrance) skip() (waits bool, err error) {
-	e.Lock()
-	defer e.Unlock()
-	if e.step.Skippable() {
-		e.skipped = append(e.skipped, e.step)
-	} else if e.reason != "" {
-		err = errors.New(e.reason)
-	}
-	return e.reason != "", err
-}
-
-func (e *entrance) skips(step founding.Step) bool {
-	e.Lock()
-	defer e.Unlock()
-	return slices.Contains(e.skipped, step)
 }
 
 // stampState notes that the state is in use: once it has followed a leader, then at intervals, and as the node stops.

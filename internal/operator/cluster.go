@@ -22,7 +22,7 @@ type clusterCommands struct {
 	Drain        clusterDrain  `cmd:"" help:"Move a node's hosts, copies and vote to the others."`
 	Remove       clusterRemove `cmd:"" help:"Drain a node, dead or alive, and then drop it for good."`
 	SkipLost     skipLost      `cmd:"" help:"Let the rewriting of the log go on past events that no store has."`
-	SkipRecovery skipRecovery  `cmd:"" help:"Let a restarted voter vote without hearing from a dead one."`
+	SkipRecovery skipRecovery  `cmd:"" help:"End the wait that a starting node's health shows."`
 }
 
 // clusterConnection also works with the cluster secret alone, since the admin API may be off.
@@ -77,8 +77,8 @@ type skipRecovery struct {
 }
 
 func (*skipRecovery) Help() string {
-	return "This is safe only if the node at --url still has the disk that it stopped with. " +
-		"On a disk from a backup or a snapshot, events that consumers have seen can be lost."
+	return "The health of the node at --url says what it waits for, and what you must know to be so. A wait for other voters may be " +
+		"ended only if the node still has the disk that it stopped with. If you are wrong, events that consumers have seen can be lost."
 }
 
 func (c *skipRecovery) Run(ctx context.Context) error {

@@ -117,7 +117,7 @@ func TestNoCursorSuffersFromTheJumpOfARestart(t *testing.T) {
 	started := time.Now()
 	restart(t, n)
 	history := w.flow(n)
-	requireSeqOfAStart(t, history[len(before)].Seq, before.Last().Seq+1, started)
+	requireSeqOfAStart(t, history[len(before)].Seq, started)
 	require.Equal(t, 1, jumps(history))
 	for read := 1; read < len(history); read++ {
 		requireResumes(t, n, history, read)

@@ -50,7 +50,7 @@ func TestWrongFlagsSayWhatToDo(t *testing.T) {
 		"--retention 0s":                {"--retention must be at least"},
 		"--max-disk plenty":             {"--max-disk", "such as 500GB"},
 		"--first-seq=-1":                {"--first-seq must lie between"},
-		"--first-seq 8000000000000000":  {"--first-seq must lie between"},
+		"--first-seq 800000000000000":   {"--first-seq must lie between"},
 		"--max-consumers=-1":            {"--max-consumers", "negative"},
 		"--directory-outage panic":      {"--directory-outage", `"flow"`, `"hold"`},
 		"--log-level loud":              {"--log-level", "loud"},

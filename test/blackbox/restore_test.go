@@ -1,11 +1,9 @@
 package blackbox
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,28 +56,4 @@ func TestRestoreRefusesANodeWithNoLog(t *testing.T) {
 	output, err := harness.Run(t, nil, "restore", "--data", n.Data)
 	require.Error(t, err)
 	require.Contains(t, output+err.Error(), "run this on a node that was a voter")
-}
-
-func TestRestoreReusesNoSeqThoughTheClockIsBehindIt(t *testing.T) {
-	t.Parallel()
-	tomorrow := time.Now().Add(24 * time.Hour)
-	for name, first := range map[string]int64{
-		"an earlier release put it at the Unix time": time.Now().UnixMicro(),
-		"the clock went back by a day after a start": tomorrow.Sub(seqEpoch).Microseconds(),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t)
-			n := w.startRelay(1, "--first-seq", fmt.Sprint(first))[0]
-			saved := w.flow(n)
-			putBack := backUp(t, n)
-			n.Start(t)
-			lost := w.flow(n)
-			putBack()
-			_, err := harness.Run(t, nil, "restore", "--data", n.Data)
-			require.NoError(t, err)
-			n.Start(t)
-			w.requireJump(saved, lost, n)
-		})
-	}
 }

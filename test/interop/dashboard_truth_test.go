@@ -31,7 +31,7 @@ func TestDashboardCountsNoJumpAndClosesAStalledConsumer(t *testing.T) {
 	r.Do(t, "hosts", "add", r.host.Name)
 	r.AwaitCursor(t, r.host.URL, 100)
 	r.Stop(t)
-	r.Start(t, "--first-seq", "900000000000000")
+	r.Start(t, "--first-seq", "30000000000000")
 	harness.AwaitHealth(t, r.Node)
 	p := openDashboard(t, r.Node)
 	for _, action := range []string{"disconnect", "banConsumer"} {

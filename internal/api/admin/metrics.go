@@ -79,7 +79,7 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("cluster_nodes_full", "Members whose store takes no more data.", full, nil)
 	gauge("cluster_nodes_failing", "Members whose disk has not completed a write for long.", failing, nil)
 	gauge("cluster_nodes_degraded", "Members that lag behind their peers.", degraded, nil)
-	gauge("cluster_nodes_bad_clock", "Members whose clock disagrees with their peers'.", badClock, nil)
+	gauge("cluster_nodes_bad_clock", "Members whose clock disagrees with the proved time.", badClock, nil)
 }
 
 func oneIf(holds bool) float64 {

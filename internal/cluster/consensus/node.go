@@ -16,6 +16,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/consensus/wal"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
@@ -39,15 +40,18 @@ var (
 // heldUpAfter is a pause after which the other voters are about to elect another leader.
 const heldUpAfter = 200 * time.Millisecond
 
+// Hear is incarnation.Register.Hear.
+type Hear func(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{})
+
 // Config describes a node.
 type Config struct {
 	core.Config
 	Dir     string
 	Net     *rpc.Network
 	Machine Machine
-	// Run names this process. HearRun, if set, is told of each sender's, and has those ignored that it knows to be replaced.
-	Run     uint64
-	HearRun func(from model.NodeID, run uint64, addr string) (replacedAt string)
+	// Process is this one. Hear, if set, is given each sender of the same group.
+	Process incarnation.Process
+	Hear    Hear
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -70,8 +74,8 @@ type Node struct {
 	log     *slog.Logger
 	net     *rpc.Network
 	links   *links
-	run     uint64
-	hearRun func(model.NodeID, uint64, string) string
+	process incarnation.Process
+	hear    Hear
 	stopped chan struct{}
 	status  atomic.Pointer[Status]
 	// cramped is when a snapshot last found no room, unless one has since.
@@ -102,7 +106,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}), run: config.Run, hearRun: config.HearRun,
+		replica: replica, core: replica.Core, log: config.Log, net: config.Net, stopped: make(chan struct{}), process: config.Process, hear: config.Hear,
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -27,7 +28,9 @@ const (
 type packet struct {
 	Envelope core.Envelope
 	Raft     []byte `cbor:",omitempty"`
-	Run      uint64 `cbor:",omitempty"`
+	// Count and Draw are the sender's incarnation.
+	Count uint64 `cbor:",omitempty"`
+	Draw  uint64 `cbor:",omitempty"`
 }
 
 func messageStream(lane rpc.Lane) rpc.Stream[[]packet, struct{}] {
@@ -82,7 +85,14 @@ func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []p
 // fromReplaced leaves the nodes of another group to the core, since a restored copy is no successor.
 func (n *Node) fromReplaced(p packet) bool {
 	e := p.Envelope
-	return n.hearRun != nil && e.From.ID != 0 && (e.Group == 0 || e.Group == n.status.Load().Group) && n.hearRun(e.From.ID, p.Run, e.From.Addr) != ""
+	if n.hear == nil || e.From.ID == 0 || e.Group != 0 && e.Group != n.status.Load().Group {
+		return false
+	}
+	later, saved := n.hear(e.From.ID, incarnation.Process{Count: p.Count, Draw: p.Draw, Addr: e.From.Addr})
+	if saved != nil && e.Probe != nil {
+		<-saved
+	}
+	return later != nil
 }
 
 // Abstain has a node that is no sequencer say so, to sequencers that have it
@@ -121,12 +131,12 @@ type route struct {
 // peerStream is the ordered stream of one route.
 type peerStream struct {
 	route
-	net    *rpc.Network
-	run    uint64
-	queue  *wait.Queue[core.Envelope]
-	queued atomic.Int64
-	used   time.Time
-	stop   context.CancelFunc
+	net     *rpc.Network
+	process incarnation.Process
+	queue   *wait.Queue[core.Envelope]
+	queued  atomic.Int64
+	used    time.Time
+	stop    context.CancelFunc
 
 	pipe    *rpc.Pipe[[]packet, struct{}]
 	release context.CancelFunc
@@ -162,7 +172,7 @@ func (ls *links) start(r route) *peerStream {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &peerStream{route: r, net: ls.node.net, run: ls.node.run, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
@@ -181,7 +191,7 @@ func (ls *links) start(r route) *peerStream {
 func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (err error) {
 	packets := make([]packet, len(envelopes))
 	for i, e := range envelopes {
-		packets[i].Envelope, packets[i].Run = e, l.run
+		packets[i] = packet{Envelope: e, Count: l.process.Count, Draw: l.process.Draw}
 		if e.Raft != nil {
 			if packets[i].Raft, err = proto.Marshal(e.Raft); err != nil {
 				return err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -26,7 +25,7 @@ func (c *Client) Run(ctx context.Context) {
 	var unanswered sync.Map // by address, when the newest call began
 	for {
 		beat := c.heartbeat()
-		beat.Clock, beat.Believed, beat.ViewVersion = time.Now(), clock.Now(), c.View().Version
+		beat.Clock, beat.Node.BadClock, beat.ViewVersion = time.Now(), c.ClockIsWrong(), c.View().Version
 		addrs, pause := c.targets()
 		for _, addr := range addrs {
 			// A heartbeat waits for no other, but a slow voter is spared the extra ones of a search.
@@ -78,7 +77,7 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 	defer c.mu.Unlock()
 	changed := beatReply.Removed && !c.removed
 	c.removed = c.removed || beatReply.Removed
-	c.replacedAt = cmp.Or(c.replacedAt, beatReply.ReplacedAt)
+	c.replacedBy = cmp.Or(c.replacedBy, beatReply.ReplacedBy)
 	c.outlived = c.outlived || c.contradicts(&beatReply)
 	newest := beatReply.Leading && (c.leader == nil || beatReply.Term > c.leader.term || beatReply.Term == c.leader.term && !asked.Before(c.asked))
 	if view := beatReply.View; view != nil && c.takes(view, addr, newest) {
@@ -93,6 +92,9 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 			c.leader, changed = &leader{addr: addr, term: beatReply.Term, leading: leading, end: end}, true
 		}
 		c.beatReply, c.asked, c.heard = beatReply, asked, time.Now()
+		if c.heard.Sub(asked) <= beatTimeout { // or the reply may have lain unread
+			c.told.take(&beatReply, asked)
+		}
 	}
 	if changed {
 		close(c.changed)

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
-	"driftwood.example/driftwood/internal/system/clock"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
@@ -31,11 +31,10 @@ type Client struct {
 	heard      time.Time // from the leader
 	leader     *leader
 	removed    bool
-	replacedAt string
+	replacedBy *incarnation.Process
 	outlived   bool
 	changed    chan struct{}
-	// outside is the directory's time at toldAt.
-	outside, toldAt time.Time
+	told       toldTime
 }
 
 // leader is one node's term as leader. Calls to it are cancelled when it ends,
@@ -48,7 +47,7 @@ type leader struct {
 }
 
 // NewClient returns a client that finds the cluster through the seed addresses.
-// Heartbeat describes this node; the client fills in the clocks and ViewVersion.
+// Heartbeat describes this node; the client fills in Clock, Node.BadClock and ViewVersion.
 func NewClient(net *rpc.Network, seeds []string, heartbeat func() Heartbeat) *Client {
 	return &Client{net: net, seeds: seeds, heartbeat: heartbeat, view: &model.View{}, changed: make(chan struct{})}
 }
@@ -75,39 +74,6 @@ func (c *Client) LastHeard() time.Time {
 	return c.heard
 }
 
-// Now is the cluster's time, which this node's clock may be far from.
-func (c *Client) Now() time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.beatReply.Time.IsZero() {
-		return time.Now()
-	}
-	return c.beatReply.Time.Add(time.Since(c.heard))
-}
-
-// Latest is the time to judge revs by. A commit that is refused is lost, so that is this node's own if it is ahead of Now and may
-// be right: the cluster's is in doubt, or the leader may have yet to hear that this clock has leapt, as it does when a machine wakes.
-func (c *Client) Latest() time.Time {
-	beatReply, _ := c.LastReply()
-	now, wall := c.Now(), time.Now().Round(0)
-	if wall.After(now) && (!beatReply.TimeProved || !model.ClocksAgree(wall, clock.Now())) {
-		now = wall
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if outside := c.outside.Add(time.Since(c.toldAt)); !c.toldAt.IsZero() && outside.After(now) {
-		return outside
-	}
-	return now
-}
-
-// TellOutsideTime gives the directory's time, which Latest is then never before.
-func (c *Client) TellOutsideTime(t time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.outside, c.toldAt = t, time.Now()
-}
-
 // Leader is the member that last answered as leader, or 0.
 func (c *Client) Leader() model.NodeID {
 	c.mu.Lock()
@@ -127,11 +93,11 @@ func (c *Client) Removed() bool {
 	return c.removed
 }
 
-// ReplacedAt is where another process has taken this node's place, or "".
-func (c *Client) ReplacedAt() string {
+// ReplacedBy is the process that has taken this one's place, or nil.
+func (c *Client) ReplacedBy() *incarnation.Process {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.replacedAt
+	return c.replacedBy
 }
 
 // Changed returns a channel that is closed when the view or the leader next changes.

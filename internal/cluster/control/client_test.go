@@ -125,11 +125,12 @@ func TestTheLeadersViewReplacesOneFromALostLog(t *testing.T) {
 	require.EqualValues(t, 8, client.View().Version)
 }
 
-func TestOnlyAProvedTimeOverrulesALaterClockAboutRevs(t *testing.T) {
-	slow := time.Now().Round(0).Add(-time.Hour)
-	for proved, want := range map[bool]time.Time{true: slow, false: time.Now()} {
-		client := NewClient(nil, nil, nil)
-		client.absorb("leader", time.Now(), HeartbeatReply{Term: 1, Leading: true, Time: slow, TimeProved: proved})
-		require.WithinDuration(t, want, client.Latest(), 10*time.Minute)
-	}
+func TestAReplyThatHasLainUnreadSetsNoTime(t *testing.T) {
+	client, slow := NewClient(nil, nil, nil), time.Now().Round(0).Add(-time.Hour)
+	client.absorb("leader", time.Now().Add(-time.Hour), HeartbeatReply{Term: 1, Leading: true, Time: slow, TimeProved: true})
+	require.False(t, client.ClockIsWrong())
+
+	client.absorb("leader", time.Now().Add(time.Hour), HeartbeatReply{Term: 1, Leading: true, Time: slow, TimeProved: true}) // however slowly the test runs
+	require.True(t, client.ClockIsWrong())
+	require.WithinDuration(t, slow, client.Now(), 10*time.Minute)
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -14,18 +15,19 @@ const HeartbeatInterval = 100 * time.Millisecond
 // a new leader knows at once who is gone.
 var Beat = rpc.Method[Heartbeat, HeartbeatReply]{Name: "sequencer.Beat"}
 
+// NewestHistory has a store or an edge read its archive. One that has none gives zero.
+var NewestHistory = rpc.Method[None, model.History]{Name: "node.NewestHistory", Lane: rpc.Bulk}
+
 // Heartbeat is a node's account of itself.
 type Heartbeat struct {
 	Cluster uint64
 	// Group names the history of the node's log, if it has one. A restore begins another.
-	Group uint64 `cbor:",omitempty"`
-	// Run names the process.
-	Run uint64 `cbor:",omitempty"`
-	// Node's ID, Addr, Roles, Zone, Retention, Resting, Full and Failing
+	Group   uint64              `cbor:",omitempty"`
+	Process incarnation.Process `cbor:",omitzero"`
+	// Node's ID, Addr, Roles, Zone, Retention, Fresh, Succeeds, Resting, BadClock, Full and Failing
 	// are the node's to state. The leader admits a node that it does not know.
 	Node        model.Node
 	Clock       time.Time
-	Believed    time.Time `cbor:",omitzero"` // Clock without its leaps
 	ViewVersion uint64
 	Vitals      Vitals
 }
@@ -35,8 +37,6 @@ type Vitals struct {
 	// Release names the node's program, and Version is the highest that it can apply.
 	Release string
 	Version model.ClusterVersion
-	// MayBeOld is set until a leader has answered the node, since its folder may be an older copy. Version5 has no use for it.
-	MayBeOld bool
 	// Short is set by a sequencer whose disk is down to its reserve.
 	Short bool `cbor:",omitempty"`
 	// Stuck says why a sequencer does none of its work, and Hears is how many nodes call it.
@@ -79,17 +79,17 @@ type HeartbeatReply struct {
 	Leading bool
 	View    *model.View // only if it is newer than the node's, or is the leader's and differs
 	Removed bool        // the node is no longer a member
-	// ReplacedAt is where a later process runs as the same node. Nothing else is then set.
-	ReplacedAt string `cbor:",omitempty"`
+	// ReplacedBy has started as the same node since. Nothing else is then set.
+	ReplacedBy *incarnation.Process `cbor:",omitempty"`
 
 	// The rest is set only by the leader.
 	Bounds Bounds
 	Formed bool // the first voters are in place
 	// History is zero before Version6.
 	History model.History `cbor:",omitzero"`
-	// Time is the cluster's. A leader of Version4 gives none.
+	// Time is the cluster's, or zero until that is known.
 	Time time.Time `cbor:",omitzero"`
-	// TimeProved is set while that has been borne out against every node's clock that differs.
+	// TimeProved is set once the outside has borne that out.
 	TimeProved bool `cbor:",omitempty"`
 	// Following is what ingest nodes set their budgets by.
 	Following model.Following

@@ -63,7 +63,7 @@ type Node struct {
 	Retention time.Duration // what the node was started with
 	Down      bool          // not heard from lately
 	Resting   bool          // it is handing its work over before it stops
-	BadClock  bool          // its clock disagrees with its peers', so it reads no hosts
+	BadClock  bool          // its clock disagrees with the proved time, so it reads no hosts
 	Full      bool          // its store takes no more data
 	Failing   bool          // its store's disk has not completed a write for long
 	Draining  bool          // an operator is emptying it
@@ -76,8 +76,16 @@ type Node struct {
 	Relieved Roles  `cbor:",omitempty"`
 	// FormerStore is set, from Version5 on, while a node without the role has files of events.
 	FormerStore bool `cbor:",omitempty"`
+	// Fresh is set while its folder has never been a member's, and Succeeds is the node that it then replaced. They need Version6.
+	Fresh    bool   `cbor:",omitempty"`
+	Succeeds NodeID `cbor:",omitempty"`
 	// Zone is in the view from Version6 on.
 	Zone Zone `cbor:",omitempty"`
+}
+
+// Replaces reports whether n, which joins, takes the place of a node that was last at an address. One that has only moved there does not.
+func (n Node) Replaces(id NodeID, addr string) bool {
+	return addr == n.Addr && id != n.ID && (n.Fresh || n.Succeeds == id)
 }
 
 // HasFiles reports whether the node is a store, or a former one that has not handed everything over.

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"driftwood.example/driftwood/internal/cluster/consensus"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/system/volume"
 )
@@ -49,8 +50,15 @@ type Record struct {
 	Voters []consensus.Member `json:"voters,omitempty"`
 	// Stores are the members that it last knew to have files. A backup may be from before they joined.
 	Stores []consensus.Member `json:"stores,omitempty"`
-	// ReplacedAt is where a process on a copy of this folder has taken this node's place.
-	ReplacedAt string `json:"replacedAt,omitempty"`
+	// Process is the last that started as this node, on this folder or on a copy.
+	Process incarnation.Process `json:"process,omitzero"`
+	// Peers are the last that started as the other nodes.
+	Peers incarnation.Book `json:"peers,omitzero"`
+	// Fresh and Succeeds are as in model.Node.
+	Fresh    bool         `json:"fresh,omitempty"`
+	Succeeds model.NodeID `json:"succeeds,string,omitempty"`
+	// Join is the --join with which the node last followed a leader.
+	Join []string `json:"join,omitempty"`
 	// Used is the last Stamp.Used that this node has stored.
 	Used time.Time `json:"used,omitzero"`
 	// Jumped is the highest seq that the node has seen its cluster jump to.
@@ -65,6 +73,7 @@ type Record struct {
 type Dir struct {
 	record atomic.Pointer[Record]
 	saving sync.Mutex
+	closed atomic.Bool
 	path   string
 	lock   io.Closer
 }
@@ -116,7 +125,7 @@ func (d *Dir) read() error {
 	d.record.Store(&r)
 	text, err := os.ReadFile(d.Path(recordName))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = d.Update(func(r *Record) { r.Format, r.Node = model.Version1, model.NodeID(NewID()) })
+		err = d.Update(func(r *Record) { r.Format, r.Node, r.Fresh = model.Version1, model.NodeID(NewID()), true })
 		return errors.Join(err, volume.SyncFolder(vfs.Default, filepath.Dir(filepath.Clean(d.path))))
 	}
 	if err == nil {
@@ -146,6 +155,9 @@ func (d *Dir) Record() *Record { return d.record.Load() }
 func (d *Dir) Update(change func(*Record)) error {
 	d.saving.Lock()
 	defer d.saving.Unlock()
+	if d.closed.Load() { // the folder may be another process's
+		return fs.ErrClosed
+	}
 	next := *d.Record()
 	if change(&next); reflect.DeepEqual(&next, d.Record()) {
 		return nil
@@ -166,4 +178,7 @@ func saveJSON(path string, value any) error {
 }
 
 // Close releases the folder.
-func (d *Dir) Close() error { return d.lock.Close() }
+func (d *Dir) Close() error {
+	d.closed.Store(true)
+	return d.lock.Close()
+}

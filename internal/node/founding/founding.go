@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/system/hold"
 )
 
 // Kind is what a node has. Nodes send it to each other.
@@ -48,13 +49,8 @@ type Peer struct {
 type Step uint8
 
 const (
-	// Wait asks again.
+	// Wait asks again. If an operator ends it, the state founds a group.
 	Wait Step = iota
-	// WaitForSilent is Wait, but an operator who knows those nodes to be lost may go on.
-	WaitForSilent
-	// WaitForArchive and WaitForHistory are like it, for a bucket that cannot be read, and a later history in one. The node decides these.
-	WaitForArchive
-	WaitForHistory
 	// Start opens the state as it is.
 	Start
 	// Found makes the state the only member of a new group.
@@ -63,31 +59,26 @@ const (
 	Yield
 )
 
-// Skippable reports whether an operator may end the wait.
-func (s Step) Skippable() bool {
-	return s == WaitForSilent || s == WaitForArchive || s == WaitForHistory
-}
-
 // Decide returns the next step of a node, and its reason, given all peers that it should have heard.
-func Decide(self Peer, peers []Peer) (Step, string) {
+func Decide(self Peer, peers []Peer) (Step, hold.Wait) {
 	switch self.Kind {
 	case Restored:
 		return decideRestored(self, peers)
 	case Outdated:
 		// Recovery then keeps it from voting for any log that is behind that voter's.
 		if addrsOf(peers, func(p Peer) bool { return p.Kind == Current }) == "" {
-			return Wait, "sequencer/ is an older copy than the rest of the data folder, and no other voter has a current one: " +
-				"stop the node, and put the right one back (is its disk mounted?) or, to go back to this one, run driftwood restore"
+			return Wait, hold.Wait{For: "sequencer/ is an older copy than the rest of the data folder, and no other voter has a current one: " +
+				"stop the node, and put the right one back (is its disk mounted?) or, to go back to this one, run driftwood restore"}
 		}
 	case Unusable:
-		return Wait, "sequencer/ belongs to another cluster, or a restore into it was cut short: " +
-			"stop the node, and put the right one back, run driftwood restore, or delete it if other voters have theirs"
+		return Wait, hold.Wait{For: "sequencer/ belongs to another cluster, or a restore into it was cut short: " +
+			"stop the node, and put the right one back, run driftwood restore, or delete it if other voters have theirs"}
 	}
-	return Start, ""
+	return Start, hold.Wait{}
 }
 
 // decideRestored lets a state found a group only once it is the only one left. Of two that were restored, the one that is behind yields.
-func decideRestored(self Peer, peers []Peer) (Step, string) {
+func decideRestored(self Peer, peers []Peer) (Step, hold.Wait) {
 	kept := addrsOf(peers, func(p Peer) bool { return p.Kind == Outdated || p.Kind == Follower || p.Kind == Current })
 	ahead := addrsOf(peers, func(p Peer) bool {
 		return p.Kind == Restored && cmp.Or(cmp.Compare(p.Entries, self.Entries), cmp.Compare(p.ID, self.ID)) > 0
@@ -96,17 +87,19 @@ func decideRestored(self Peer, peers []Peer) (Step, string) {
 	silent := addrsOf(peers, func(p Peer) bool { return p.Kind == Unstated })
 	switch {
 	case kept != "":
-		return Wait, fmt.Sprintf("this node was restored, but the cluster lives on at %s: stop every node there and delete its sequencer/ "+
-			"or, if this restore was a mistake, stop this node and delete its own", kept)
+		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, but the cluster lives on at %s: stop every node there and delete its sequencer/ "+
+			"or, if this restore was a mistake, stop this node and delete its own", kept)}
 	case ahead != "":
-		return Yield, fmt.Sprintf("%s was restored too, from a state that is no older", ahead)
+		return Yield, hold.Wait{For: fmt.Sprintf("%s was restored too, from a state that is no older", ahead)}
 	case rivals != "":
-		return Wait, fmt.Sprintf("this node was restored, and waits for %s, which was restored too, to set its state aside", rivals)
+		return Wait, hold.Wait{For: fmt.Sprintf("this node was restored, and waits for %s, which was restored too, to set its state aside", rivals)}
 	case silent != "":
-		return WaitForSilent, fmt.Sprintf("this node was restored, and waits to hear from %s that it has no state: start it with this program "+
-			"or, if it is lost for good, run driftwood cluster skip-recovery --yes here", silent)
+		return Wait, hold.Wait{
+			For:    fmt.Sprintf("this node was restored, and waits to hear from %s that it has no state: start it with this program", silent),
+			SkipIf: "that node is lost for good",
+		}
 	}
-	return Found, ""
+	return Found, hold.Wait{}
 }
 
 func addrsOf(peers []Peer, match func(Peer) bool) string {

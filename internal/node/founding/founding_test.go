@@ -24,7 +24,7 @@ func TestAtMostOneFoundsAndOnlyOnceNoOtherHasAState(t *testing.T) {
 			step, reason := Decide(self, others)
 			has := func(p Peer) bool { return p.Kind != Nothing && p.Kind != Unusable }
 			require.Equal(t, self.Kind == Restored && model.Count(others, has) == 0, step == Found, "%v among %v", self, others)
-			require.Equal(t, step == Start || step == Found, reason == "")
+			require.Equal(t, step == Start || step == Found, reason.For == "")
 			if self.Kind == Outdated {
 				require.Equal(t, others[0].Kind == Current || others[1].Kind == Current, step == Start)
 			}

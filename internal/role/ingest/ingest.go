@@ -50,8 +50,6 @@ type Config struct {
 	ExtentAge time.Duration
 	// DialDirectory probes the link to the outside.
 	DialDirectory func(context.Context) error
-	// DirectoryDate, if set, tells that server's time.
-	DirectoryDate func(context.Context) (time.Time, error)
 	// Memory bounds the bytes of hosts' events, and Sockets their connections. Both default to the process's.
 	Memory  int64
 	Sockets *files.Slots
@@ -77,8 +75,7 @@ type Ingest struct {
 	current atomic.Pointer[pipeline]
 	gauges  gauges
 
-	newcomers   newcomers
-	outsideTime outsideTime
+	newcomers newcomers
 	// These bound the lines that hosts can cause in the log. A host's status always has its latest problem and refusal.
 	problems, refusals *rate.Limiter
 }

@@ -19,9 +19,10 @@ func (s *Service) handleCalls() {
 	})
 	probeDirectory.Handle(s.Net, s.probeDirectory)
 	probeLookups.Handle(s.Net, s.probeLookups)
-	probeDate.Handle(s.Net, s.probeDate)
+	tellTime.Handle(s.Net, s.tellTime)
 
 	serve(s, control.BeginSession, (*leadership).beginSession)
+	serve(s, control.CheckTime, (*leadership).checkTime)
 	serve(s, control.Assignments, (*leadership).assignments)
 	serve(s, control.ReportHosts, (*leadership).reportHosts)
 	serve(s, control.Identities, (*leadership).storedIdentities)
@@ -63,7 +64,7 @@ func (s *Service) handleCalls() {
 }
 
 func (o *leadership) beginSession(ctx context.Context, node *model.NodeID) (*model.Session, error) {
-	if err := o.awaitClockForHosts(ctx); err != nil {
+	if err := o.awaitClock(ctx); err != nil {
 		return nil, err
 	}
 	// Until the first voters are seated, a seq would rest on one disk.

@@ -1,221 +1,241 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/outbound"
-	"driftwood.example/driftwood/internal/role/sequencer/plan"
-	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/internal/system/clock"
+	"driftwood.example/driftwood/internal/role/sequencer/clock"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	dateTimeout = 2 * time.Second
-	// dateInterval is how often the outside is asked while there is doubt, and dateRetry how often while something waits for that.
-	dateInterval, dateRetry = 5 * time.Second, 500 * time.Millisecond
-	// datePatience is how long events wait for a proof, if nothing is known against the clock.
-	datePatience = dateTimeout + 2*dateRetry
-	datePoll     = 5 * time.Millisecond
-	// arbiters is how many hosts are asked, if the directory's time is disputed or not to be had.
+	// roundTimeout allows for the directory, and then the hosts.
+	roundTimeout = 2*dateTimeout + time.Second
+	// The outside is asked every proveEvery, sooner after a leap of the wall clock, and never more often than proveAtMost.
+	proveEvery, proveAfterLeap, proveAtMost = time.Minute, 5 * time.Second, time.Second
+	// arbiters is how many hosts are asked.
 	arbiters = 3
 )
 
-// timekeeping is a leader's search for the right time.
+var waitForTime = hold.Wait{
+	For:    "the time is not proved, since no two of a voter's clock, the directory and the hosts agree: set the clocks, or mend the network",
+	SkipIf: "this node's clock is right",
+}
+
+// timekeeping is a leader's time.
 type timekeeping struct {
-	plan.Clock
-	wanted   atomic.Bool // something waits for a proof
-	asked    atomic.Bool // the outside has had its first chance
-	dateless atomic.Bool // the directory answers with no time, so no wait would end
-	excused  atomic.Bool // datePatience has run out since the last proof
+	clock.Clock
+	known chan struct{} // closed once events may be dated
+
+	asking sync.Mutex
+	began  time.Time // the last round
+	failed bool
 }
 
-// now dates commands, and so events and jumps. No wall clock can make it leap.
-func (o *leadership) now() time.Time { return o.clock.Now(time.Now()).UTC() }
-
-func (o *leadership) compareClocks() error {
-	summary, now := o.state.Summary(), time.Now()
-	log := summary.Clocks
-	log.Micros = cmp.Or(log.Micros, summary.NextMicros)
-	o.clock.Observe(plan.Face{Node: o.Self.ID, Wall: now.Round(0), Believed: clock.Now()}, o.contacts.Clocks(summary.View, now), log, now)
-	return nil
+// now dates commands, and so events and jumps.
+func (o *leadership) now() time.Time {
+	now, _ := o.clock.Now(time.Now())
+	return now.UTC()
 }
 
-// keepClock starts the tasks that look after the time.
-func (o *leadership) keepClock(tasks *sync.WaitGroup, vouched bool) {
-	if _ = o.compareClocks(); vouched && o.state.Summary().Clocks.Micros != 0 {
-		o.clock.Inherit(time.Now())
+func (o *leadership) mayDate() bool {
+	select {
+	case <-o.clock.known:
+		return true
+	default:
+		return false
 	}
-	tasks.Go(func() { o.every(watchInterval, o.compareClocks) })
-	tasks.Go(func() { o.every(lookupCheckInterval, o.compareDates) })
-	var began time.Time
+}
+
+// awaitClock comes before whatever dates an event, judges a rev or makes a jump.
+func (o *leadership) awaitClock(ctx context.Context) error {
+	if o.mayDate() {
+		return nil
+	}
+	_, err := wait.Receive(ctx, o.clock.known)
+	return err
+}
+
+// keepClock goes on from the last leader's time if most voters have run since. Otherwise this machine may have been standing still.
+func (o *leadership) keepClock(tasks *sync.WaitGroup, vouched bool) {
+	o.clock.known = make(chan struct{})
+	carried := o.Control.ProvedTime()
+	if vouched && !carried.IsZero() {
+		o.clock.Take(clock.Proof{Reading: ownIfSharp(carried)}, time.Now())
+		close(o.clock.known)
+	}
 	tasks.Go(func() {
+		if !o.mayDate() && !o.findTime() {
+			return
+		}
 		o.every(watchInterval, func() error {
-			if since := time.Since(began); o.clock.Doubts(time.Now()) && (since >= dateInterval || since >= dateRetry && o.clock.wanted.Swap(false)) {
-				began = time.Now()
-				o.askTheTime()
+			if o.clock.Leapt(time.Now()) {
+				o.proveTime(time.Now().Add(-proveAfterLeap))
 			}
+			o.proveTime(time.Now().Add(-proveEvery))
 			return nil
 		})
 	})
 }
 
-// askTheTime asks the directory, and hosts too if that is silent or disputed. Health says so if it is out of reach.
-func (o *leadership) askTheTime() {
-	defer o.clock.asked.Store(true)
-	ctx, cancel := context.WithTimeout(o.ctx, dateTimeout)
-	defer cancel()
-	var date, answered time.Time
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		var err error
-		if date, err = o.Directory.Date(ctx); err == nil || errors.Is(err, outbound.ErrNoDate) {
-			answered = time.Now()
-			o.clock.dateless.Store(err != nil)
+// ownIfSharp spares a time that came in a heartbeat's reply the delay of that.
+func ownIfSharp(carried model.Reading) model.Reading {
+	now := time.Now()
+	if now.Round(0).Sub(carried.On(now)).Abs() <= clock.Sharp {
+		return model.Read(now, now)
+	}
+	return carried
+}
+
+// findTime returns true once there is one.
+func (o *leadership) findTime() bool {
+	skipped, err := o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
+		o.proveTime(time.Now())
+		if _, standing := o.clock.Now(time.Now()); standing == clock.Unknown {
+			return waitForTime
 		}
-	}()
-	silent := true
-	select {
-	case <-done:
-		silent = date.IsZero()
-	case <-time.After(dateRetry):
+		return hold.Wait{}
+	})
+	if now := time.Now(); skipped {
+		o.clock.Take(clock.Proof{Reading: model.Read(now, now)}, now)
 	}
-	if silent && !o.clock.Proved(time.Now()) {
-		o.consult(time.Time{}, o.datesOfHosts(ctx))
+	if err != nil {
+		return false
 	}
-	if <-done; date.IsZero() {
+	if !model.ClocksAgree(time.Now(), o.now()) {
+		wait.Sleep(o.ctx, 2*control.HeartbeatInterval) // for the voters to hear of it, whose clocks may be as wrong
+	}
+	close(o.clock.known)
+	return true
+}
+
+// proveTime makes a round, unless one has begun since a moment. Other voters are asked last: one may have the right clock, or a way out.
+func (o *leadership) proveTime(since time.Time) {
+	c := &o.clock
+	c.asking.Lock()
+	defer c.asking.Unlock()
+	if c.began.After(since) || !wait.Sleep(o.ctx, time.Until(c.began.Add(proveAtMost))) {
 		return
 	}
-	var hosts []time.Time
-	if o.clock.Disputes(date.Add(time.Since(answered)), time.Now()) {
-		ctx, cancel := context.WithTimeout(o.ctx, dateTimeout)
-		defer cancel()
-		hosts = o.datesOfHosts(ctx)
+	c.began = time.Now()
+	proof, dateless := o.askOutside(o.ctx, c.failed)
+	if proof.IsZero() {
+		proof = o.askVoters(c.failed)
 	}
-	o.consult(date.Add(time.Since(answered)), hosts)
-}
-
-// consult logs what it finds at once, so that no next leader goes by a clock which was overruled.
-func (o *leadership) consult(directory time.Time, hosts []time.Time) {
-	before := o.now()
-	o.clock.Consult(directory, hosts, time.Now())
-	if record := o.clockRecord(); record != nil && !model.ClocksAgree(before, o.now()) {
-		o.propose(&state.Command{Clocks: record})
+	c.Take(proof, time.Now())
+	// Where a time has been proved before, the outside can do so again.
+	if c.failed = proof.IsZero(); dateless && o.state.Summary().Clocks.Micros == 0 {
+		c.Assume(time.Now())
 	}
 }
 
-func (o *leadership) clockRecord() *model.ClockRecord {
-	if view := o.state.Summary().View; view.Reached(model.Version5) {
-		return o.clock.Record(view, time.Now())
+// askOutside also reports that the directory has answered with no time, and that no host has told one.
+func (s *Service) askOutside(ctx context.Context, again bool) (_ clock.Proof, dateless bool) {
+	var voices clock.Voices
+	var err error
+	voices.Directory, err = readClock(ctx, dateTimeout, s.Directory.Date)
+	now := time.Now()
+	if voices.Own = model.Read(now, now); voices.Disputed(now) {
+		hosts := s.arbiters(again)
+		voices.Hosts = readClocks(ctx, dateTimeout, len(hosts), func(ctx context.Context, i int) (time.Time, error) { return s.DateOfHost(ctx, hosts[i].Name) })
 	}
-	return nil
+	return voices.Prove(time.Now()), errors.Is(err, outbound.ErrNoDate) && len(voices.Hosts) == 0
 }
 
-func (o *leadership) arbiters() []model.Host {
-	busiest := slices.DeleteFunc(slices.SortedFunc(o.state.Hosts(0), model.BusiestFirst), func(h model.Host) bool { return h.Banned })
-	return busiest[:min(len(busiest), arbiters)]
+// arbiters are the busiest hosts. If those have failed, any other may be up.
+func (s *Service) arbiters(again bool) []model.Host {
+	hosts := slices.DeleteFunc(slices.SortedFunc(s.state.Hosts(0), model.BusiestFirst), func(h model.Host) bool { return h.Banned })
+	if again && len(hosts) > arbiters {
+		return append(hosts[:arbiters], hosts[arbiters+rand.IntN(len(hosts)-arbiters)])
+	}
+	return hosts[:min(len(hosts), arbiters)]
 }
 
-func (o *leadership) datesOfHosts(ctx context.Context) []time.Time {
-	hosts := o.arbiters()
-	dates := make([]time.Time, len(hosts))
+// tellTime has a voter make a round of its own. It answers only with a proof.
+var tellTime = rpc.Method[bool, time.Time]{Name: "sequencer.TellTime"}
+
+func (s *Service) tellTime(ctx context.Context, again *bool) (*time.Time, error) {
+	proof, _ := s.askOutside(ctx, *again)
+	if proof.IsZero() {
+		return nil, waitForTime
+	}
+	return new(proof.On(time.Now())), nil
+}
+
+func (o *leadership) askVoters(again bool) clock.Proof {
+	voters := slices.DeleteFunc(slices.Clone(o.raft.Status().Voters), func(m consensus.Member) bool { return m.ID == o.Self.ID })
+	told := readClocks(o.ctx, roundTimeout, len(voters), func(ctx context.Context, i int) (time.Time, error) {
+		proved, err := tellTime.Call(ctx, o.Net, voters[i].Addr, &again)
+		if err != nil {
+			return time.Time{}, err
+		}
+		return *proved, nil
+	})
+	now := time.Now()
+	if len(told) == 0 || slices.ContainsFunc(told, func(r model.Reading) bool { return !model.ClocksAgree(r.On(now), told[0].On(now)) }) {
+		return clock.Proof{}
+	}
+	return clock.Proof{Reading: told[0], Within: clock.Sharp}
+}
+
+// readClock gives none for an answer that may have lain unread, as it does while this process is paused.
+func readClock(ctx context.Context, patience time.Duration, ask func(context.Context) (time.Time, error)) (model.Reading, error) {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	shown, err := ask(ctx)
+	if now := time.Now(); err == nil && now.Sub(asked) <= patience {
+		return model.Read(shown, now), nil
+	}
+	return model.Reading{}, err
+}
+
+// readClocks returns the readings of those that answer.
+func readClocks(ctx context.Context, patience time.Duration, n int, ask func(context.Context, int) (time.Time, error)) []model.Reading {
+	readings := make([]model.Reading, n)
 	var asking sync.WaitGroup
-	for i := range dates {
-		asking.Go(func() { dates[i], _ = o.DateOfHost(ctx, hosts[i].Name) }) // one that gives none has no voice
+	for i := range n {
+		asking.Go(func() {
+			readings[i], _ = readClock(ctx, patience, func(ctx context.Context) (time.Time, error) { return ask(ctx, i) })
+		})
 	}
 	asking.Wait()
-	return dates
+	return slices.DeleteFunc(readings, model.Reading.IsZero)
 }
 
-// timeSettled reports whether there is nothing more to learn of the time.
-func (o *leadership) timeSettled() bool {
-	if o.clock.Proved(time.Now()) && (!o.clock.Tied() || len(o.arbiters()) == 0) {
-		o.clock.excused.Store(false)
-		return true
+// checkTime answers control.CheckTime.
+func (o *leadership) checkTime(ctx context.Context, _ *control.None) (*control.HeartbeatReply, error) {
+	asked := time.Now()
+	if err := o.awaitClock(ctx); err != nil {
+		return nil, err
 	}
-	// Where a time has been proved before, the outside can do so again.
-	return o.clock.dateless.Load() && o.clock.asked.Load() && (o.state.Summary().Clocks.Micros == 0 || !o.clock.Discredited())
+	o.proveTime(asked)
+	reply := new(control.HeartbeatReply)
+	o.tellClock(reply)
+	return reply, nil
 }
 
-// mayDate reports whether an event may be given the present time.
-func (o *leadership) mayDate() bool {
-	return o.timeSettled() || o.clock.excused.Load() && !o.clock.Discredited()
+func (o *leadership) tellClock(reply *control.HeartbeatReply) {
+	if now, standing := o.clock.Now(time.Now()); standing != clock.Unknown {
+		reply.Time, reply.TimeProved = now.UTC(), standing == clock.Proved
+	}
 }
 
-// awaitTime has the outside asked often, until a condition holds.
-func (o *leadership) awaitTime(ctx context.Context, ready func(waited time.Duration) bool) error {
-	for began := time.Now(); !ready(time.Since(began)); {
-		if o.clock.wanted.Store(true); !wait.Sleep(ctx, datePoll) {
-			return ctx.Err()
-		}
+// clockRecord is nil unless the time is proved.
+func (o *leadership) clockRecord() *model.ClockRecord {
+	if now, standing := o.clock.Now(time.Now()); standing == clock.Proved && o.state.Summary().View.Reached(model.Version5) {
+		return &model.ClockRecord{Micros: now.UnixMicro()}
 	}
 	return nil
-}
-
-// awaitClock comes before an event is dated for one who has just heard from the outside.
-func (o *leadership) awaitClock(ctx context.Context) error {
-	return o.awaitTime(ctx, func(waited time.Duration) bool {
-		if waited > datePatience && !o.clock.Discredited() {
-			o.clock.excused.Store(true)
-		}
-		return o.mayDate()
-	})
-}
-
-// awaitCredit takes its place for an operator, whose takedown must not wait for an outage to end. After one try, only a clock that is known to be bad holds that.
-func (o *leadership) awaitCredit(ctx context.Context) error {
-	return o.awaitTime(ctx, func(time.Duration) bool { return o.timeSettled() || o.clock.asked.Load() && !o.clock.Discredited() })
-}
-
-func (o *leadership) clockHolds() bool { return o.clock.Discredited() && !o.timeSettled() }
-
-// proveClock comes before a jump. One by a wrong clock can never be taken back, so a clock that is in doubt waits for the outside.
-func (o *leadership) proveClock() error {
-	defer o.awaitsTime.Store(false)
-	warn := sync.OnceFunc(func() {
-		o.awaitsTime.Store(true)
-		o.Log.Warn("this node's clock is known to be wrong, behind the seq, or far from the log's last time, so it waits for the directory or hosts to tell the time")
-	})
-	err := o.awaitTime(o.ctx, func(waited time.Duration) bool {
-		if settled := o.timeSettled(); settled || !o.clock.asked.Load() {
-			return settled
-		}
-		if waited >= plan.PatienceForTheTime(o.state.Summary(), o.now(), o.clock.Discredited(), o.FlowInOutage || o.clock.MostAgree()) {
-			return true
-		}
-		warn()
-		return false
-	})
-	// Clocks that agree still differ, so the last jump may have been made a little ahead of this one.
-	for s := o.state.Summary(); err == nil && plan.Behind(s, o.now()) && !plan.Behind(s, o.now().Add(2*model.MaxSkew)); err = o.ctx.Err() {
-		wait.Sleep(o.ctx, control.HeartbeatInterval)
-	}
-	return err
-}
-
-// awaitClockForHosts keeps hosts from being read, and their revs judged, by an unproved clock.
-func (o *leadership) awaitClockForHosts(ctx context.Context) error {
-	if o.mayDate() {
-		return nil
-	}
-	before := o.now()
-	if !o.FlowInOutage {
-		if err := o.fence.pass(ctx, time.Now()); err != nil {
-			return err
-		}
-	}
-	err := o.awaitClock(ctx)
-	if !model.ClocksAgree(before, o.now()) {
-		wait.Sleep(ctx, 2*control.HeartbeatInterval) // for the nodes to hear of it
-	}
-	return err
 }

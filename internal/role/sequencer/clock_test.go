@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,21 +15,31 @@ import (
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 )
 
-func TestALeaderWhoseClockIsAYearFastDatesEventsByItsPeers(t *testing.T) {
-	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.date = func() time.Time { return time.Time{} } })
-	// A node that is known to have a bad clock is given no host, but keeps one that nobody else can take.
-	r.eventually(func() bool { return call(r, control.GetHost, oldHost).Node != 0 })
-	truth := func() time.Time { return time.Now().AddDate(-1, 0, 0) }
-	beat := func() {
-		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
-		r.Beat(&control.Heartbeat{Node: model.Node{ID: 3, Addr: "c:1", Roles: model.Edge}, Clock: truth()})
-	}
-	for until := time.Now().Add(tickInterval); time.Now().Before(until); time.Sleep(control.HeartbeatInterval) {
-		beat()
-	}
-	require.Equal(t, model.Sequenced, <-r.send())
-	records := call(r, control.ReadOrder, control.OrderRequest{}).Records
-	require.WithinDuration(t, truth(), time.UnixMicro(records[len(records)-1].Micros), time.Minute)
+// awaitHold returns once the node says that it waits for something, and requires that it serves nothing.
+func (r *rig) awaitHold(text string) {
+	r.t.Helper()
+	r.eventually(func() bool { waits := r.Holds.Shown(); return waits != nil && strings.Contains(waits.Error(), text) })
+	require.Nil(r.t, r.leadership.Load())
+}
+
+func (r *rig) head() model.Seq { return call(r, control.ConfirmBounds, control.None{}).Head }
+
+func (r *rig) requireDatedAt(truth func() time.Time) {
+	r.t.Helper()
+	head := r.head()
+	require.Equal(r.t, model.Sequenced, <-r.send())
+	records := call(r, control.ReadOrder, control.OrderRequest{After: head}).Records
+	require.WithinDuration(r.t, truth(), time.UnixMicro(records[0].Micros), time.Minute)
+}
+
+// hostsWith gives hosts a clock, which they show while tells is set.
+func hostsWith(truth func() time.Time, tells *atomic.Bool) Config {
+	return Config{FlowInOutage: true, DateOfHost: func(context.Context, string) (time.Time, error) {
+		if !tells.Load() {
+			return time.Time{}, outbound.ErrNoDate
+		}
+		return truth(), nil
+	}}
 }
 
 func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
@@ -37,78 +48,82 @@ func TestALeaderWhoseClockIsSecondsBehindTheLastJumpAddsNoStride(t *testing.T) {
 	_, err := r.leadership.Load().commit(t.Context(), ahead)
 	require.NoError(t, err)
 	r.restart()
-	head := call(r, control.ConfirmBounds, control.None{}).Head
-	require.Greater(t, head, ahead.FirstSeq-1)
-	require.Less(t, head, ahead.FirstSeq+time.Hour.Microseconds())
+	require.Greater(t, r.head(), ahead.FirstSeq-1)
+	require.Less(t, r.head(), ahead.FirstSeq+time.Hour.Microseconds())
 }
 
-func TestALeaderWhoseClockIsFastGoesByItsPeersAndTheDirectory(t *testing.T) {
+func TestOnlyAnOperatorLetsTheSeqRunAheadOfTheTime(t *testing.T) {
 	r := newRig(t, Config{})
-	truth := func() time.Time { return time.Now().Add(-time.Hour) }
-	r.directory.do(func() { r.directory.date = truth })
-	r.eventually(func() bool {
-		r.Beat(&control.Heartbeat{Node: model.Node{ID: 2, Addr: "b:1", Roles: model.Edge}, Clock: truth()})
-		return model.ClocksAgree(truth(), r.beatReply().Time)
-	})
-	r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) > 59*time.Minute })
+	ahead := plan.Resume(r.state.Summary(), 0, false, time.Now().Add(time.Hour))
+	_, err := r.leadership.Load().commit(t.Context(), ahead)
+	require.NoError(t, err)
+	r.restart()
+	r.awaitHold("the seq is ahead of the time until")
+	require.NoError(t, r.Holds.Skip())
+	require.Greater(t, r.head(), ahead.FirstSeq)
 }
 
-func TestAClockThatIsKnownToBeBadDatesNothingAfterARestartInAnOutage(t *testing.T) {
+// N92. It is the outside that is shifted here, which the node cannot tell from its own clock being wrong.
+func TestAWrongClockMakesNoJumpAndDatesNothing(t *testing.T) {
 	for name, shift := range map[string]time.Duration{"slow": 10 * time.Minute, "fast": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			truth := func() time.Time { return time.Now().Add(shift) }
-			var hostsAnswer atomic.Bool
-			config := Config{FlowInOutage: true, DateOfHost: func(context.Context, string) (time.Time, error) {
-				if !hostsAnswer.Load() {
-					return time.Time{}, outbound.ErrNoDate
-				}
-				return truth(), nil
-			}}
-			r := newRigWith(t, config, func(d *fakeDirectory) { d.date = truth })
-			r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) != 0 })
+			var hostsTell atomic.Bool
+			hostsTell.Store(true)
+			r := newRigWith(t, hostsWith(truth, &hostsTell), func(d *fakeDirectory) { d.date = truth })
+			r.requireDatedAt(truth)
+			r.eventually(r.Control.ClockIsWrong)
+			head := r.head()
+
 			r.directory.do(func() { r.directory.cut = true })
 			r.restart()
-			head := call(r, control.ConfirmBounds, control.None{}).Head // so history is served
-			require.True(t, r.beatReply().Halted)
+			r.awaitHold("the time is not proved")
+			require.Equal(t, head, r.state.Summary().Head)
 
-			takenDown := make(chan error)
-			go func() {
-				_, err := try(r, control.Moderate, control.Moderation{Action: control.TakeDownAccount, Subject: "did:web:bob.example.com"})
-				takenDown <- err
-			}()
-			select {
-			case err := <-takenDown:
-				t.Fatalf("a command that can make an event did not wait: %v", err)
-			case <-time.After(2 * dateRetry):
-			}
-			hostsAnswer.Store(true)
-			require.NoError(t, <-takenDown)
-			require.Equal(t, model.Sequenced, <-r.send())
-			records := call(r, control.ReadOrder, control.OrderRequest{After: head}).Records
-			require.WithinDuration(t, truth(), time.UnixMicro(records[0].Micros), time.Minute)
+			r.directory.do(func() { r.directory.cut = false })
+			require.InDelta(t, model.SeqAt(truth()), r.head(), float64(time.Minute.Microseconds()))
+			r.requireDatedAt(truth)
 		})
 	}
 }
 
-// Q53.
-func TestAnAnswerWithNoDateExcusesNoBadClock(t *testing.T) {
-	r := newRigWith(t, Config{}, func(d *fakeDirectory) { d.date = func() time.Time { return time.Now().Add(-time.Hour) } })
-	r.eventually(func() bool { return r.state.Summary().Clocks.Ahead(r.Self.ID) != 0 })
-	r.directory.do(func() { r.directory.date = func() time.Time { return time.Time{} } })
-	r.restart()
-	call(r, control.ConfirmBounds, control.None{})
-	require.False(t, r.leadership.Load().mayDate())
+func TestAHostOrAnOperatorBearsOutTheClockWhileTheDirectoryIsAway(t *testing.T) {
+	var hostsTell atomic.Bool
+	r := newRig(t, hostsWith(time.Now, &hostsTell))
+	r.directory.do(func() { r.directory.cut = true })
+	for _, bearOut := range []func(){func() { require.NoError(t, r.Holds.Skip()) }, func() { hostsTell.Store(true) }} {
+		r.restart()
+		r.awaitHold("the time is not proved")
+		bearOut()
+		r.requireDatedAt(time.Now)
+	}
 }
 
-// Q56.
-func TestALeaderThatWaitsForTheTimeSaysSo(t *testing.T) {
-	r := newRig(t, Config{})
-	_, err := r.leadership.Load().commit(t.Context(), plan.Resume(r.state.Summary(), 0, false, time.Now().Add(time.Hour)))
-	require.NoError(t, err)
-	r.directory.do(func() { r.directory.cut = true })
+// R133.
+func TestTheDirectoryAloneSetsNoTime(t *testing.T) {
+	var hostsTell atomic.Bool
+	r := newRig(t, hostsWith(time.Now, &hostsTell))
+	r.requireDatedAt(time.Now)
+	r.directory.do(func() { r.directory.date = func() time.Time { return time.Now().Add(time.Hour) } })
+	for _, tell := range []bool{false, true} {
+		hostsTell.Store(tell)
+		r.leadership.Load().proveTime(time.Now())
+		r.Control.CheckTimeFor(t.Context(), time.Now().Add(45*time.Minute))
+		require.WithinDuration(t, time.Now(), r.Control.Now(), time.Minute)
+	}
+}
+
+// Q53.
+func TestAClockCountsAloneOnlyWhereNobodyHasEverToldTheTime(t *testing.T) {
+	dateless := func() time.Time { return time.Time{} }
+	r := newRigWith(t, hostsWith(time.Now, new(atomic.Bool)), func(d *fakeDirectory) { d.date = dateless })
 	r.restart()
-	r.eventually(r.AwaitsTime)
-	r.directory.do(func() { r.directory.cut = false })
-	call(r, control.ConfirmBounds, control.None{})
-	require.False(t, r.AwaitsTime())
+	r.requireDatedAt(time.Now)
+
+	r.directory.do(func() { r.directory.date = time.Now })
+	r.leadership.Load().proveTime(time.Now())
+	r.eventually(func() bool { return r.state.Summary().Clocks.Micros != 0 })
+	r.directory.do(func() { r.directory.date = dateless })
+	r.restart()
+	r.awaitHold("the time is not proved")
 }

@@ -20,10 +20,9 @@ import (
 
 // Contents describes the folder of a stopped sequencer.
 type Contents struct {
-	Entries  uint64 // known to be committed; 0 if it is empty
-	Votes    bool   // its log names the node as a voter
-	Members  []model.Node
-	Archived bool // it names an archive
+	Entries uint64 // known to be committed; 0 if it is empty
+	Votes   bool   // its log names the node as a voter
+	Members []model.Node
 }
 
 // Inspect changes no state, and makes none.
@@ -42,7 +41,7 @@ func Inspect(dir string, self model.NodeID) (c Contents, err error) {
 	if err != nil {
 		return c, err
 	}
-	return Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: machine.Summary().View.Nodes, Archived: machine.Summary().Archive != 0}, machine.Close()
+	return Contents{Entries: stored.Committed(machine.Applied()), Votes: stored.Votes(self), Members: machine.Summary().View.Nodes}, machine.Close()
 }
 
 // Exists reports whether dir has a log or a state, which may be empty.

@@ -18,8 +18,8 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
-	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/store"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -42,7 +42,6 @@ type rig struct {
 	diskFull  atomic.Bool // the sequencer's
 	short     atomic.Bool // what its heartbeats say of that disk
 	refusals  atomic.Int64
-	beatsFrom time.Time // earlier heartbeats are lost
 
 	*Service
 	stop    func()
@@ -64,7 +63,7 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 		r.config.DescribeHost = func(context.Context, string) error { return nil }
 	}
 	if r.config.DateOfHost == nil {
-		r.config.DateOfHost = func(context.Context, string) (time.Time, error) { return time.Time{}, outbound.ErrNoDate }
+		r.config.DateOfHost = func(context.Context, string) (time.Time, error) { return time.Now(), nil }
 	}
 	r.config.Founders = []model.Node{r.config.Self}
 	r.config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -85,7 +84,7 @@ func newRigWith(t *testing.T, config Config, beforeStart func(*fakeDirectory)) *
 
 func (r *rig) start() {
 	c := r.config
-	c.Net, c.Metrics = rpc.NewLone(), prometheus.NewRegistry()
+	c.Net, c.Metrics, c.Holds = rpc.NewLone(), prometheus.NewRegistry(), &hold.Board{Log: quiet}
 	c.Control = control.NewClient(c.Net, []string{rpc.LoneAddr}, func() control.Heartbeat {
 		return control.Heartbeat{Node: c.Self, Vitals: control.Vitals{Short: r.short.Load()}}
 	})
@@ -95,9 +94,6 @@ func (r *rig) start() {
 	service, err := Open(c)
 	require.NoError(r.t, err)
 	control.Beat.Handle(c.Net, func(_ context.Context, beat *control.Heartbeat) (*control.HeartbeatReply, error) {
-		if time.Now().Before(r.beatsFrom) {
-			return nil, rpc.ErrUnreachable
-		}
 		return new(service.Beat(beat)), nil
 	})
 	extents, err := store.Open(store.Config{Dir: "/extents", FS: r.storeDisk, Self: c.Self.ID, Net: c.Net, Control: c.Control, Log: quiet})

@@ -118,23 +118,24 @@ func (s *Service) lead(ctx context.Context, term *consensus.Term) {
 
 // prepare records what must precede the first batch.
 func (o *leadership) prepare(tasks *sync.WaitGroup) error {
-	current := o.rollCall()
-	o.keepClock(tasks, current)
-	if plan.Resume(o.state.Summary(), o.leastSeq(current), current, o.now()) != nil {
-		if err := o.proveClock(); err != nil {
+	vouched := o.rollCall()
+	o.keepClock(tasks, vouched)
+	if !vouched || o.FirstSeq > o.state.Summary().Head+1 {
+		if err := o.awaitClock(o.ctx); err != nil {
 			return err
 		}
 	}
 	if err := o.upgrade(); err != nil {
 		return err
 	}
-	summary := o.state.Summary()
-	if len(summary.View.Nodes) == 0 {
-		if _, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)}); err != nil {
-			return err
-		}
+	if err := o.resumeSeq(vouched); err != nil {
+		return err
 	}
-	return o.resumeSeq(current)
+	if len(o.state.Summary().View.Nodes) > 0 {
+		return nil
+	}
+	_, err := o.commit(o.ctx, &state.Command{SetNodes: append([]model.Node{o.Self}, o.Founders...)})
+	return err
 }
 
 // every repeats a task until the term ends. A task that fails is tried again the next time.
@@ -169,15 +170,10 @@ func (p proposal) wait(ctx context.Context) (*state.Result, error) {
 }
 
 func (o *leadership) commit(ctx context.Context, c *state.Command) (*state.Result, error) {
-	var err error
-	switch {
-	case c.Conclude != nil, c.Identities != nil:
-		err = o.awaitClock(ctx)
-	case c.MayAnnounce():
-		err = o.awaitCredit(ctx)
-	}
-	if err != nil {
-		return nil, err
+	if c.Conclude != nil || c.Identities != nil || c.MayAnnounce() {
+		if err := o.awaitClock(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if c.RemoveNode != nil {
 		defer o.contacts.Forget(c.RemoveNode.ID)

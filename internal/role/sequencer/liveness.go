@@ -77,9 +77,7 @@ func (o *leadership) changedNodes(view *model.View) []model.Node {
 	for _, v := range o.raft.Status().Voters {
 		voters = append(voters, v.ID)
 	}
-	now := time.Now()
-	contacts, unheard := o.contacts.All(now)
-	o.clock.MarkPunctual(contacts, now)
+	contacts, unheard := o.contacts.All(time.Now())
 	return plan.Nodes(view, contacts, unheard, voters, &o.judge)
 }
 

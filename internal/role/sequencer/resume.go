@@ -1,31 +1,34 @@
 package sequencer
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"time"
 
-	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
 const (
 	// rollCallTime is how long a new leader waits for the first heartbeats of voters that have just started.
 	rollCallTime = time.Second
-	// wordTime is for a rolling upgrade. A leader that hands over and stops gives no word then, so the slowest voter's is needed.
-	wordTime     = 10 * time.Second
 	rollCallPoll = 5 * time.Millisecond
 )
 
 // resumeSeq makes the seq jump where the operator asks, and past all that a lost
 // part of the log can have used unless most voters vouch for this one.
 func (o *leadership) resumeSeq(vouched bool) error {
+	least, err := o.leastSeq(vouched)
+	if err != nil {
+		return err
+	}
 	summary := o.state.Summary()
-	if jump := plan.Resume(summary, o.leastSeq(vouched), vouched, o.now()); jump != nil {
-		jump.History = drawHistory(summary.View, jump.FirstSeq)
+	if jump := plan.Resume(summary, least, vouched, o.now()); jump != nil {
+		jump.History = drawHistory(summary.View, max(jump.FirstSeq, summary.History.Seq+1))
 		if _, err := o.commit(o.ctx, jump); err != nil {
 			return err
 		}
@@ -33,6 +36,33 @@ func (o *leadership) resumeSeq(vouched bool) error {
 	}
 	o.term.Settle()
 	return o.nameHistory()
+}
+
+// leastSeq returns the least that the next seq may be, once the time has passed that.
+func (o *leadership) leastSeq(vouched bool) (model.Seq, error) {
+	if vouched {
+		if limit := model.SeqAt(o.now()); o.FirstSeq > max(limit, o.state.Summary().Head+1) {
+			o.Log.Error("--first-seq is ahead of the time, so the seq jumps only as far as that", "limit", limit)
+			return limit, nil
+		}
+		return o.FirstSeq, nil
+	}
+	archived, err := o.awaitArchive()
+	if err != nil {
+		return 0, err
+	}
+	least := max(o.FirstSeq, archived.Seq+1, o.state.Summary().History.Seq+1)
+	_, err = o.Holds.Until(o.ctx, func(context.Context) hold.Wait {
+		due := plan.Due(o.state.Summary(), least, o.now())
+		if !due.After(o.now()) {
+			return hold.Wait{}
+		}
+		return hold.Wait{
+			For:    "the seq is ahead of the time until " + due.UTC().Format(time.DateTime) + " UTC, and a jump must pass it: correct the clocks, or wait",
+			SkipIf: "the time is right, and you will take a new backup and give up all earlier ones",
+		}
+	})
+	return least, err
 }
 
 // drawHistory is nil before Version6.
@@ -52,15 +82,7 @@ func (o *leadership) nameHistory() (err error) {
 	return err
 }
 
-// leastSeq leaves out LaterHistory if the log is whole, since it is then a part of that, or a copy's.
-func (o *leadership) leastSeq(vouched bool) model.Seq {
-	if vouched {
-		return o.FirstSeq
-	}
-	return max(o.FirstSeq, o.LaterHistory+1)
-}
-
-// rollCall reports whether most voters vouch for this leader's log. If not, it waits to hear the clocks of most members, for the jump.
+// rollCall reports whether most voters vouch for this leader's log. If not, it waits to hear most members, of which one may know the archive.
 func (o *leadership) rollCall() (vouched bool) {
 	began := time.Now()
 	o.contacts.BeginTerm(o.state.Summary().View, began)
@@ -71,25 +93,8 @@ func (o *leadership) rollCall() (vouched bool) {
 			return false
 		}
 		contacts, _ := o.contacts.All(time.Now())
-		patience := rollCallTime
-		if view := o.state.Summary().View; !view.Reached(model.Version5) {
-			if o.takeWord(roll, began); !roll.Decided() && plan.WordMayCome(view, contacts, roll.Vouches, roll.Voters) {
-				patience = wordTime
-			}
-		}
-		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || time.Since(began) > patience || !wait.Sleep(o.ctx, rollCallPoll) {
+		if roll.Decided() && (roll.Vouched() || plan.CountAlive(contacts) > members/2) || time.Since(began) > rollCallTime || !wait.Sleep(o.ctx, rollCallPoll) {
 			return roll.Vouched()
-		}
-	}
-}
-
-// takeWord lets a heartbeat of this term stand for a voter's testimony, since a node of Version4 neither gives one nor makes others sure.
-func (o *leadership) takeWord(roll core.Roll, began time.Time) {
-	for id, vouches := range roll.Vouches {
-		if vitals, heard := o.contacts.VitalsSince(id, began); heard {
-			roll.Vouches[id] = vouches || !vitals.MayBeOld
-		} else if !vouches {
-			delete(roll.Vouches, id)
 		}
 	}
 }

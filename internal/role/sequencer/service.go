@@ -23,11 +23,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/incarnation"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/directory"
 	"driftwood.example/driftwood/internal/role/sequencer/plan"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
+	"driftwood.example/driftwood/internal/system/hold"
 	"driftwood.example/driftwood/internal/system/memory"
 )
 
@@ -40,12 +42,13 @@ type Config struct {
 	Control   *control.Client
 	Directory *directory.Client
 	Peers     []string // addresses from --join
-	// LastVoters is as in core.Config.
+	// NewPeers and LastVoters are core.Config's NewSeeds and LastVoters.
+	NewPeers   []string
 	LastVoters func() []consensus.Member
 
-	// RunID and HearRun are as in consensus.Config.
-	RunID   uint64
-	HearRun func(from model.NodeID, run uint64, addr string) (replacedAt string)
+	// Process and Hear are as in consensus.Config.
+	Process incarnation.Process
+	Hear    consensus.Hear
 
 	// Founders are the first members, given to the node that creates the cluster.
 	Founders []model.Node
@@ -55,8 +58,10 @@ type Config struct {
 	LastStores []consensus.Member
 	// FirstSeq is the least that the next seq may be.
 	FirstSeq model.Seq
-	// LaterHistory is a seq that a lost part of the log may have jumped to.
-	LaterHistory model.Seq
+	// NewestHistory reads the archive, or gives zero if there is none. It is nil on a node that need not have been told of one.
+	NewestHistory func(context.Context) (model.History, error)
+	// Holds shows what a leader waits for before it serves.
+	Holds *hold.Board
 
 	// DirectoryLag is how old a round trip to the directory may be and still fence a batch.
 	DirectoryLag time.Duration
@@ -87,7 +92,6 @@ type Service struct {
 	judge            plan.Judge
 	metrics          *metrics
 	short            atomic.Bool
-	awaitsTime       atomic.Bool
 	longestRetention atomic.Int64 // of any voter that this process has seen before Version5
 	hears            atomic.Int64 // members
 	leadership       atomic.Pointer[leadership]
@@ -105,10 +109,10 @@ func Open(cfg Config) (*Service, error) {
 	}
 	raft, err := consensus.Open(consensus.Config{
 		Config: core.Config{
-			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, LastVoters: cfg.LastVoters, Log: cfg.Log,
+			Self: consensus.Member{ID: cfg.Self.ID, Addr: cfg.Self.Addr}, Seeds: cfg.Peers, NewSeeds: cfg.NewPeers, LastVoters: cfg.LastVoters, Log: cfg.Log,
 			Retention: core.DefaultRetention.Within(int(memory.Shares().Log)),
 		},
-		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Run: cfg.RunID, HearRun: cfg.HearRun,
+		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Hear: cfg.Hear,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(),
 	})
 	if err != nil {
@@ -154,9 +158,6 @@ func (s *Service) HandOver(ctx context.Context) error {
 // Waiting says whom this voter must hear from before it may vote, or "".
 func (s *Service) Waiting() string { return s.raft.Status().Waiting }
 
-// AwaitsTime reports whether this node has been elected, and serves nothing until the time is proved.
-func (s *Service) AwaitsTime() bool { return s.awaitsTime.Load() }
-
 // Measure fills in the figures of the sequencer role.
 func (s *Service) Measure(vitals *control.Vitals) {
 	vitals.Short, vitals.Stuck, vitals.Hears = s.Short(), s.Stuck(), int(s.hears.Load())
@@ -185,8 +186,7 @@ func (s *Service) Beat(beat *control.Heartbeat) control.HeartbeatReply {
 		beatReply.Term, beatReply.Leading, beatReply.Bounds = o.term.Number(), true, summary.Bounds
 		o.pressure.tell(&beatReply)
 		beatReply.Formed, beatReply.History = summary.Formed, summary.History
-		beatReply.TimeProved = o.clock.Proved(time.Now()) // first, so that no earlier time passes for proved
-		beatReply.Time = o.now()
+		o.tellClock(&beatReply)
 		beatReply.NoHosts, beatReply.OfflineHosts = o.noHosts.Load(), o.offlineHosts.Load()
 		beatReply.DirectoryProblem, beatReply.Halted = o.directoryProblem()
 		beatReply.Witnesses, beatReply.Unstored = *o.witnesses.Load(), *o.unstored.Load()

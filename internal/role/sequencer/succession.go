@@ -81,42 +81,14 @@ func (o *leadership) compareLookups() error {
 	return nil
 }
 
-// probeDate succeeds if the directory tells a voter the time.
-var probeDate = rpc.Method[control.None, control.None]{Name: "sequencer.ProbeDate"}
-
-func (s *Service) probeDate(ctx context.Context, _ *control.None) (*control.None, error) {
-	ctx, cancel := context.WithTimeout(ctx, dateTimeout)
-	defer cancel()
-	_, err := s.Directory.Date(ctx)
-	return &control.None{}, err
-}
-
-// compareDates is for a leader that serves nothing until the time is proved. It too tries its own last.
-func (o *leadership) compareDates() error {
-	for _, voter := range o.raft.Status().Voters {
-		if voter.ID == o.Self.ID || !o.AwaitsTime() {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(o.ctx, dateTimeout)
-		_, err := probeDate.Call(ctx, o.Net, voter.Addr, &control.None{})
-		if cancel(); err != nil {
-			continue
-		}
-		if _, err := o.probeDate(o.ctx, nil); err != nil && o.AwaitsTime() {
-			o.giveWay(voter.ID, "is told the time")
-		}
-	}
-	return nil
-}
-
 // directoryProblem says what is wrong with the change feed or else with lookups, and whether the feed waits for that.
 func (o *leadership) directoryProblem() (problem string, halted bool) {
 	problem, halted = o.fence.problem()
 	if lookups := o.lookupProblem.Load(); problem == "" && lookups != nil && o.Directory.LookupsFail() {
 		problem = *lookups
 	}
-	if o.clockHolds() {
-		return cmp.Or(problem, "it has not told the time") + ", and the nodes' clocks are known to be wrong", true
+	if waits := o.Holds.Shown(); waits != nil && !o.mayDate() {
+		return cmp.Or(problem, "it bears out no clock") + "; the leader, " + o.Self.Addr + ", says that " + waits.Error(), true
 	}
 	return problem, halted
 }

@@ -103,6 +103,8 @@ func TestAWrongClockThatAllNodesShareDatesNothing(t *testing.T) {
 			for _, n := range nodes {
 				n.Start(t, flow)
 			}
+			awaitElected(t, nodes...)
+			directoryUp.Store(true)
 			requireRightDate(nodes[0], "after a restart in it")
 		})
 	}
@@ -115,17 +117,18 @@ func TestANodeThatWasPausedWithItsClocksLosesNoCommit(t *testing.T) {
 	truth := func() time.Time { return time.Now().Add(time.Duration(lost.Load())) }
 	directory, host, alice := harness.NewDirectory(t), harness.NewHost(t), atptest.NewAccount("alice")
 	alice.Now = truth
-	directory.Publish(alice.DID, alice.Document(host.URL))
 	var up atomic.Bool
 	up.Store(true)
+	hostURL := strings.Replace(shifted(t, host.URL, truth, &up), "127.0.0.1", "localhost", 1)
+	directory.Publish(alice.DID, alice.Document(hostURL))
 	relay := harness.StartRelay(t, shifted(t, directory.URL, truth, &up), 1)[0]
-	require.NoError(t, relay.RequestCrawl(t.Context(), host.Name))
+	require.NoError(t, relay.RequestCrawl(t.Context(), strings.TrimPrefix(hostURL, "http://")))
 	host.Send(t, alice.Post().Frame(1), nil)
-	relay.AwaitCursor(t, host.Name, 1)
+	relay.AwaitCursor(t, hostURL, 1)
 
 	lost.Store(int64(10 * time.Minute))
 	sent := host.Send(t, alice.Post().Frame(2), nil)
-	relay.AwaitCursor(t, host.Name, 2)
+	relay.AwaitCursor(t, hostURL, 2)
 	require.NotContains(t, relay.Output(), "event refused")
 	require.NoError(t, harness.Subscribe(t, relay.URL, 0).AwaitHead(t, alice.DID, sent.Head.CID).Check())
 }
@@ -150,42 +153,34 @@ func TestADirectoryWithAWrongClockIsOutvoted(t *testing.T) {
 	}
 }
 
-// G13. The directory's time goes back, so that the log's is ahead of any that the nodes can believe.
-func TestALeaderThatWaitsForTheTimeGivesWayToOneThatIsToldIt(t *testing.T) {
+// G13.
+func TestALeaderThatIsNotToldTheTimeLearnsItFromAVoterThatIs(t *testing.T) {
 	w := newWorld(t, alike(3))
-	var shift atomic.Int64
-	truth := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
-	var hostUp atomic.Bool
-	hostUp.Store(true)
-	host := strings.Replace(shifted(t, harness.NewHost(t).URL, truth, &hostUp), "http://127.0.0.1", "localhost", 1)
-	require.NoError(t, w.nodes[0].RequestCrawl(t.Context(), host))
 	up := make([]atomic.Bool, len(w.nodes))
-	restartAll := func(ahead time.Duration, told bool) {
-		for i, n := range w.nodes {
-			n.Kill()
-			up[i].Store(told)
-			n.Directory = shifted(t, w.directory.URL, truth, &up[i])
-		}
-		shift.Store(int64(ahead))
-		hostUp.Store(told)
-		w.start(w.nodes...)
+	var nodes []*harness.Node
+	for i, n := range w.nodes {
+		n.Kill()
+		n.Directory, nodes = shifted(t, w.directory.URL, time.Now, &up[i]), append(nodes, n.Node)
 	}
-	for _, ahead := range []time.Duration{24 * time.Hour, 12 * time.Hour} {
-		restartAll(ahead, true)
-		w.awaitHealth(w.nodes...)
-	}
-	restartAll(12*time.Hour, false)
-	var elected int
-	harness.Await(t, func() error {
-		if elected = slices.IndexFunc(w.nodes, func(n *node) bool { return strings.Contains(fmt.Sprint(n.Health(t.Context())), "is elected") }); elected < 0 {
-			return errors.New("no node waits for the time")
-		}
-		return nil
-	})
+	w.start(w.nodes...)
+	elected := awaitElected(t, nodes...)
 	for i := range up {
 		up[i].Store(i != elected)
 	}
 	w.awaitHealth(w.nodes[(elected+1)%3])
+}
+
+// awaitElected returns the index of the node that would lead, and waits for the time.
+func awaitElected(t *testing.T, nodes ...*harness.Node) (elected int) {
+	harness.Await(t, func() error {
+		if elected = slices.IndexFunc(nodes, func(n *harness.Node) bool {
+			return strings.Contains(fmt.Sprint(n.Health(t.Context())), "is elected, but the time is not proved")
+		}); elected < 0 {
+			return errors.New("no node waits for the time")
+		}
+		return nil
+	})
+	return elected
 }
 
 // shifted serves a directory or a host with another clock, and cuts every connection until it is up.

@@ -5,6 +5,7 @@ package restore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -54,8 +55,8 @@ func TestACopyOfAFolderDeletesNothingOfAnIdleOriginals(t *testing.T) {
 	require.ErrorContains(t, err, rivalWarning)
 	w.awaitHealth(original, http.StatusOK, rivalWarning)
 
-	w.restart() // it was not lost, so it does not give way
 	twin.Kill()
+	w.awaitHistoryIn(server, 1) // the original takes the lease back
 	w.restart()
 	w.requireGoesOn(saved)
 	original.Do(t, "accounts", "redact", w.account.DID, "--yes")
@@ -84,7 +85,7 @@ func TestACopysRedactionChangesNoEventOfTheOriginals(t *testing.T) {
 			w.awaitStatus(twin, func(wire.Cluster) bool { return len(w.objects(server)) > own })
 			twin.Kill()
 
-			w.start(original)
+			w.startAfterACopy(original)
 			w.awaitStatus(original, func(c wire.Cluster) bool { return hasUnknown(c) && allArchived(c) })
 			w.requireGoesOn(saved)
 		})
@@ -108,6 +109,7 @@ func TestAnErasureThatACopyHeldUpReachesItsObjectsAfterARestart(t *testing.T) {
 	_, err := original.Try(t, "accounts", "redact", w.account.DID, "--yes")
 	require.ErrorContains(t, err, rivalWarning)
 
+	w.awaitHistoryIn(server, 1) // the original takes the lease back
 	w.restart()
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Erased == 1 })
 	for _, object := range w.objects(server) {
@@ -136,10 +138,7 @@ func TestAnOlderCopyThatIsToldToGoOnDeletesNothingOfABusyOriginals(t *testing.T)
 	w.awaitStatus(original, func(c wire.Cluster) bool { return c.Window.Archived > 1 })
 	needed := w.objects(server)
 
-	w.start(twin)
-	w.awaitWaiting(twin, "another history")
-	twin.Do(t, "cluster", "skip-recovery", "--yes")
-	harness.AwaitHealth(t, twin)
+	w.startAfterACopy(twin)
 	_, err := twin.Try(t, "accounts", "redact", atptest.NewAccount("stranger").DID, "--yes")
 	require.Subset(t, w.objects(server), needed)
 	require.ErrorContains(t, err, rivalWarning)
@@ -159,34 +158,22 @@ func TestALostRelayThatSharesOnlyTheBucketLeadsNoFeed(t *testing.T) {
 		require.NoError(t, w.restore(fresh, backup))
 		w.start(fresh)
 		w.requireGoesOn(saved)
-		w.awaitStatus(fresh, allArchived)
+		w.awaitHistoryIn(server, w.flow(fresh)[len(saved)].Seq)
 
 		w.start(lost...)
-		for _, n := range lost {
-			w.awaitWaiting(n, "another history")
-		}
-		w.awaitHealth(fresh, http.StatusOK, rivalWarning)
+		harness.Await(t, func() error {
+			if !slices.ContainsFunc(lost, func(n *harness.Node) bool {
+				return w.health(n, http.StatusServiceUnavailable, "names a later history") == nil
+			}) {
+				return errors.New("no lost node says why it waits")
+			}
+			return nil
+		})
 		w.requireGoesOn(saved)
 		for _, n := range lost {
 			require.NotContains(t, n.Output(), "leading")
 		}
 	})
-}
-
-func TestASnapshotOfAWholeFolderGoesOnWhenTheLaterHistoryIsOver(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, archiveEnv(fakebucket.Start(t))...).found()
-	n := w.nodes[0]
-	saved := w.flow(n)
-	w.stop(n)
-	older := w.copyOf(n.Data)
-	w.start(n)
-	w.flow(n)
-	w.awaitStatus(n, allArchived)
-	w.stop(n)
-	n.Data = older
-	w.start(n)
-	w.requireGoesOn(saved)
 }
 
 // The copy cannot be told from a relay that has been moved.

@@ -8,14 +8,18 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
+
+func highestFirstSeq() string {
+	return fmt.Sprint(time.Since(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)).Microseconds())
+}
 
 func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
 	t.Parallel()
@@ -23,7 +27,7 @@ func TestARestoreJumpsAboveEverySeqThatTheFoldersHaveSeen(t *testing.T) {
 	n := w.nodes[0]
 	saved, backup := w.flow(n), w.backup()
 	w.stop(n)
-	n.Start(t, "--first-seq", "1700000000000000")
+	n.Start(t, "--first-seq", highestFirstSeq())
 	lost := w.flow(n)
 	w.goBack(n, backup)
 	w.start(n)
@@ -38,7 +42,7 @@ func (w *world) goBackInANewFolder(settled func(wire.Cluster) bool, start func(.
 	w.awaitStatus(n, settled)
 	backup := w.backup()
 	w.stop(n)
-	n.Start(w.t, "--first-seq", "1700000000000000")
+	n.Start(w.t, "--first-seq", highestFirstSeq())
 	lost = w.flow(n).Last().Seq
 	w.awaitStatus(n, settled)
 	w.stop(n)
@@ -62,7 +66,7 @@ func TestARestoreWaitsForABucketThatIsDown(t *testing.T) {
 	startInOutage := func(nodes ...*harness.Node) {
 		server.SetFault(fakebucket.Refuse(http.StatusForbidden, "InvalidAccessKeyId"))
 		w.start(nodes...)
-		nodes[0].AwaitOutput(t, "cannot look for the highest seq")
+		nodes[0].AwaitOutput(t, "cannot read the archive's newest history")
 	}
 	lost, next := w.goBackInANewFolder(allArchived, func(nodes ...*harness.Node) {
 		startInOutage(nodes...)
@@ -73,7 +77,7 @@ func TestARestoreWaitsForABucketThatIsDown(t *testing.T) {
 	n := w.nodes[0]
 	w.goBack(n, w.backup())
 	startInOutage(n)
-	w.awaitWaiting(n, "waits to read the highest seq")
+	w.awaitWaiting(n, "the archive cannot be read")
 	n.Do(t, "cluster", "skip-recovery", "--yes")
 	w.awaitStatus(n, func(c wire.Cluster) bool { return c.Head > next })
 }
@@ -89,62 +93,77 @@ func TestSkippingALostVoterDoesNotSkipTheBucket(t *testing.T) {
 		w.start(n)
 		w.awaitWaiting(n, "waits to hear from")
 		n.Do(t, "cluster", "skip-recovery", "--yes")
-		w.awaitWaiting(n, "waits to read the highest seq")
+		w.awaitWaiting(n, "the archive cannot be read")
 		server.SetFault(nil)
 	})
 	require.Greater(t, next, lost)
 }
 
-// goBackToASnapshot is goBackInANewFolder for a folder that is put back whole, while the bucket has a fault.
-func goBackToASnapshot(t *testing.T, fault fakebucket.Fault) (lost, next int64) {
+// K21, K22.
+func TestASnapshotOfAWholeFolderWaitsForItsBucketAndThenForAnOperator(t *testing.T) {
+	t.Parallel()
 	server := fakebucket.Start(t)
 	w := newWorld(t, 1, archiveEnv(server)...).found()
 	n := w.nodes[0]
 	saved := w.flow(n)
+	w.awaitStatus(n, allArchived)
 	w.stop(n)
 	older := w.copyOf(n.Data)
-	n.Start(t, "--first-seq", "1700000000000000")
+	n.Start(t, "--first-seq", highestFirstSeq())
 	later := w.flow(n)
-	lost = later.Last().Seq
+	w.awaitHistoryIn(server, later[len(saved)].Seq)
+	w.stop(n)
+
+	n.Data = older
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(n)
+	w.awaitWaiting(n, "the archive cannot be read")
+	server.SetFault(nil)
+	w.awaitWaiting(n, "names a later history")
+	n.Do(t, "cluster", "skip-recovery", "--yes")
+	require.Greater(t, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head, later.Last().Seq)
+	w.requireGoesOn(saved)
+}
+
+func TestAStartInAnOutageOfTheBucketGoesOnWhenThatReturns(t *testing.T) {
+	t.Parallel()
+	server := fakebucket.Start(t)
+	w := newWorld(t, 1, archiveEnv(server)...).found()
+	n := w.nodes[0]
+	saved := w.flow(n)
 	w.awaitStatus(n, allArchived)
-	harness.Await(t, func() error { // no upload waits for the lease
-		if !server.Holds(t, fmt.Appendf(nil, `"history":"%d"`, later[len(saved)].Seq)) {
+	n.Kill()
+	server.SetFault(fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown"))
+	w.start(n)
+	w.awaitWaiting(n, "the archive cannot be read")
+	server.SetFault(nil)
+	w.requireGoesOn(saved)
+}
+
+// startAfterACopy is for a lone node whose bucket names a later history.
+func (w *world) startAfterACopy(n *harness.Node) {
+	w.start(n)
+	w.awaitWaiting(n, "names a later history")
+	n.Do(w.t, "cluster", "skip-recovery", "--yes")
+	harness.AwaitHealth(w.t, n)
+}
+
+// awaitHistoryIn returns once the lease names the history that begins at a seq.
+func (w *world) awaitHistoryIn(server *fakebucket.Server, first int64) {
+	harness.Await(w.t, func() error {
+		if !server.Holds(w.t, fmt.Appendf(nil, `"history":"%d"`, first)) {
 			return errors.New("the lease does not name the jump")
 		}
 		return nil
 	})
-	w.stop(n)
-	n.Data = older
-	server.SetFault(fault)
-	w.start(n)
-	return lost, w.awaitStatus(n, func(wire.Cluster) bool { return true }).Head + 1
 }
 
-func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInTheBucket(t *testing.T) {
-	t.Parallel()
-	lost, next := goBackToASnapshot(t, nil)
-	require.Greater(t, next, lost)
-}
-
-// The start cannot be told from any other while the bucket is down.
-func TestASnapshotOfAWholeFolderJumpsAboveTheHistoryInABucketThatIsDown(t *testing.T) {
-	t.Parallel()
-	var broken error
-	if lost, next := goBackToASnapshot(t, fakebucket.Refuse(http.StatusServiceUnavailable, "SlowDown")); next <= lost {
-		broken = fmt.Errorf("seq %d follows %d", next, lost)
-	}
-	testkit.OpenBug(t, "K22", broken)
-}
-
-// Neither a folder nor a bucket has a trace of the first seq.
+// K22. Neither a folder nor a bucket has a trace of the first seq.
 func TestARestoreFromNothingButABackupJumpsAboveALaterFirstSeq(t *testing.T) {
 	t.Parallel()
-	var broken error
 	w := newWorld(t, 1)
-	if lost, next := w.goBackInANewFolder(allRewritten, w.start); next <= lost {
-		broken = fmt.Errorf("seq %d follows %d", next, lost)
-	}
-	testkit.OpenBug(t, "K22", broken)
+	lost, next := w.goBackInANewFolder(allRewritten, w.start)
+	require.Greater(t, next, lost)
 }
 
 func TestTheFirstSeqOfAnyFounderCounts(t *testing.T) {
@@ -160,7 +179,7 @@ func TestARestoreJumpsAboveEverySeqThatAStoreOutsideItsListHasSeen(t *testing.T)
 	w.found().flow(head)
 	backup := w.backup()
 	w.stop(head, store)
-	head.Start(t, "--first-seq", "1700000000000000")
+	head.Start(t, "--first-seq", highestFirstSeq())
 	w.start(store)
 	lost := w.flow(head).Last().Seq
 	w.stop(store, head)
@@ -179,7 +198,7 @@ func TestASequencerWithNoArchiveJumpsAboveEverySeqInTheBucket(t *testing.T) {
 	w.awaitStatus(head, allArchived)
 	backup := w.backup()
 	w.stop(head, store)
-	head.Start(t, "--first-seq", "1700000000000000")
+	head.Start(t, "--first-seq", highestFirstSeq())
 	w.start(store)
 	lost := w.flow(store).Last().Seq
 	w.awaitStatus(head, allArchived)

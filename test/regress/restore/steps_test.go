@@ -5,7 +5,6 @@ package restore
 import (
 	"errors"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestTheStepsAreTakenAgainWithAnotherNode(t *testing.T) {
@@ -241,29 +239,6 @@ func TestALostOnlyVoterThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
 	w.deleteState(lost)
 	w.start(lost)
 	w.requireGoesOn(saved)
-}
-
-// With no bucket, nothing that the lost node can reach knows of the restore.
-func TestALostLoneNodeThatTurnsUpAfterARestoreLeadsNoFeed(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1).found()
-	lost, fresh := w.nodes[0], harness.NewNode(t, w.directory.URL)
-	w.flow(lost)
-	backup := w.backup()
-	w.stop(lost)
-	require.NoError(t, w.restore(fresh, backup))
-	w.start(fresh)
-	harness.AwaitHealth(t, fresh)
-	w.start(lost)
-	var broken error
-	harness.Await(t, func() error {
-		if w.health(lost, http.StatusOK, "") == nil {
-			broken = errors.New("both nodes lead a feed")
-			return nil
-		}
-		return w.health(lost, http.StatusServiceUnavailable, "another history")
-	})
-	testkit.OpenBug(t, "K21", broken)
 }
 
 func TestChangesAreLoggedAndANodeWithNoViewDeniesNoMember(t *testing.T) {

@@ -45,6 +45,9 @@ type Config struct {
 	// Seeds are addresses at which other voters may be. A node whose disk shows it as the only voter
 	// waits for all of them, and all the voters that they name, as the group may have grown since.
 	Seeds []string
+	// NewSeeds are those of them that the disk has never run beside. They may be voters that it knows nothing of, so a
+	// node that finds no leader waits for them. The others may be lost or unused, which must not stop a start after a power cut.
+	NewSeeds []string
 	// LastVoters, if set, names the voters as this node last heard of them, with or without its log. It must not block.
 	LastVoters func() []Member
 	// Seed must differ from run to run.

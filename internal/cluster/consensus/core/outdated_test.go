@@ -27,15 +27,23 @@ func TestFormerVotersThatAnswerFirstDoNotEndRecovery(t *testing.T) {
 	require.True(t, b.grants(4, 8, Position{7, 90}))
 }
 
-// The three cannot tell this from a power cut after which two --join addresses stay unused.
-func TestFormerVotersThatReachNoPresentOneElectNobody(t *testing.T) {
-	b := amongFormerVoters(t)
-	b.wait(4 * graceTicks)
-	var broken error
-	if b.grants(2, 9, Position{2, 2}) {
-		broken = errors.New("it votes in a membership that has been replaced")
+// K7.
+func TestFormerVotersWaitForThePeersThatTheirDisksHaveNeverSeen(t *testing.T) {
+	former := voters(1, 2, 3)
+	waiting := func(led bool, newSeeds ...string) *bench {
+		b := start(t, former, "addr2", "addr3", "addr4", "addr5")
+		b.NewSeeds = newSeeds
+		b.answer(2, 2, Position{2, 2}, former)
+		b.hear(3, Envelope{Answer: &Answer{Probe: Probe{Run: b.Seed, Via: "addr3"}, Term: 2, Last: Position{2, 2}, Memberships: []Membership{former}, Led: led}})
+		b.wait(4 * graceTicks)
+		return b
 	}
-	testkit.OpenBug(t, "K7", broken)
+	b := waiting(false, "addr4", "addr5")
+	require.Equal(t, "an answer from addr4, addr5", b.Status().Waiting)
+	require.False(t, b.grants(2, 9, Position{2, 2}), "the membership may have been replaced")
+
+	require.True(t, waiting(false).grants(2, 9, Position{2, 2}), "a power cut, with two addresses that have always been unused")
+	require.True(t, waiting(true, "addr4", "addr5").grants(2, 9, Position{2, 2}), "a restart with a longer --join")
 }
 
 // besideASilentSeed is an only voter, as its disk and one other node say.

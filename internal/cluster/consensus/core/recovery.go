@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -38,6 +39,8 @@ type Answer struct {
 	Addrs map[model.NodeID]string
 	// Voters are those that it last heard of, also if it is a spare or no sequencer.
 	Voters []Member `cbor:",omitempty"`
+	// Led is set while it has a leader.
+	Led bool `cbor:",omitempty"`
 	// Parting is what the asker's last run left with it.
 	Parting *Parting `cbor:",omitempty"`
 }
@@ -156,7 +159,7 @@ func (c *Core) answerProbe(from Member, probe Probe) {
 	c.advance()
 	answer := c.ownAnswer()
 	answer.Probe, answer.Addrs = probe, map[model.NodeID]string{}
-	answer.Parting = c.partingFor(from.ID, probe.Run)
+	answer.Parting, answer.Led = c.partingFor(from.ID, probe.Run), c.raft.BasicStatus().Lead != raft.None
 	if c.LastVoters != nil {
 		answer.Voters = c.LastVoters()
 	}
@@ -312,6 +315,8 @@ func (c *Core) heardEnough() bool {
 				return false
 			}
 		case c.forgotNothing(m):
+		case len(c.awaitedSeeds(m)) > 0:
+			return false
 		case count(others, c.answered) == len(others):
 			// They may all be out of date, which only a node outside that membership can say.
 			needsGrace = needsGrace || has(m.Voters, c.Self.ID) && len(c.silentSeeds()) > 0
@@ -355,6 +360,14 @@ func (c *Core) silentSeeds() (silent []string) {
 	return silent
 }
 
+// awaitedSeeds are the silent NewSeeds, if this node is to vote in a membership whose voters show no leader.
+func (c *Core) awaitedSeeds(m Membership) []string {
+	if len(c.NewSeeds) == 0 || !has(m.Voters, c.Self.ID) || slices.ContainsFunc(m.Voters, func(v Member) bool { return c.recovery.answers[v.ID].Led }) {
+		return nil
+	}
+	return slices.DeleteFunc(c.silentSeeds(), func(addr string) bool { return !slices.Contains(c.NewSeeds, addr) })
+}
+
 // waitingFor says what holds recovery up. It is empty for a node that has
 // recovered, or is in no group.
 func (c *Core) waitingFor() string {
@@ -377,6 +390,7 @@ func (c *Core) waitingFor() string {
 	var silent []string
 	for _, m := range best.Memberships {
 		needed := without(m.Voters, c.Self.ID)
+		silent = append(silent, c.awaitedSeeds(m)...)
 		if m.soleVoter(c.Self.ID) {
 			needed, silent = m.Learners, append(silent, c.silentSeeds()...)
 		}

@@ -21,11 +21,8 @@ const (
 type Contact struct {
 	Node    model.Node // as it describes itself
 	Silence time.Duration
-	Gone    bool          // its port has since refused a connection
-	Skew    time.Duration // its clock less the leader's
-	// Punctual is set, by the leader, if that clock shows the time that is proved.
-	Punctual bool
-	Vitals   control.Vitals
+	Gone    bool // its port has since refused a connection
+	Vitals  control.Vitals
 	// Ailing is how long its sequencer has been stuck, or short of room.
 	Ailing time.Duration
 }
@@ -38,21 +35,20 @@ type Heartbeats struct {
 	ran    time.Duration
 	since  time.Duration // from when a node with no heartbeat has had reason to call
 	last   map[model.NodeID]heartbeat
-	dials  map[model.NodeID]dial // which outlast a node's silence
 	// By address, when the last message of any kind came, and when a connection was last refused.
 	heard, refused map[string]time.Duration
 }
 
 type heartbeat struct {
 	*control.Heartbeat
-	at, skew time.Duration
+	at       time.Duration
 	well     time.Duration // when it was last heard not to ail
 	received time.Time
 }
 
 // NewHeartbeats begins to listen.
 func NewHeartbeats(now time.Time) *Heartbeats {
-	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, dials: map[model.NodeID]dial{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
+	return &Heartbeats{looked: now, last: map[model.NodeID]heartbeat{}, heard: map[string]time.Duration{}, refused: map[string]time.Duration{}}
 }
 
 func (h *Heartbeats) advance(now time.Time) time.Duration {
@@ -73,9 +69,7 @@ func (h *Heartbeats) Record(beat *control.Heartbeat, now time.Time) {
 		} else if away := at - last.at; away > staleAfter {
 			last.well += away // it has not been seen to ail meanwhile
 		}
-		d := h.dials[beat.Node.ID]
-		d.read(beat, now, at)
-		h.dials[beat.Node.ID], h.last[beat.Node.ID] = d, heartbeat{beat, at, d.wall.on(now).Sub(now.Round(0)), last.well, now}
+		h.last[beat.Node.ID] = heartbeat{beat, at, last.well, now}
 	}
 }
 
@@ -98,7 +92,6 @@ func (h *Heartbeats) Forget(id model.NodeID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.last, id)
-	delete(h.dials, id)
 }
 
 // Reset is for as long as this node is no voter. Nobody then calls it, so no silence means anything.
@@ -130,7 +123,7 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 	ran, all := h.advance(now), make(map[model.NodeID]Contact, len(h.last))
 	for id, last := range h.last {
 		alive := min(max(last.at, h.heard[last.Node.Addr]), last.at+staleAfter-DownAfter)
-		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Skew: last.skew, Vitals: last.Vitals, Ailing: last.at - last.well}
+		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: h.refused[last.Node.Addr] > alive, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
 	return all, ran - h.since - startGrace
 }
@@ -149,21 +142,4 @@ func (h *Heartbeats) VitalsSince(id model.NodeID, since time.Time) (_ control.Vi
 		return last.Vitals, true
 	}
 	return control.Vitals{}, false
-}
-
-// Clocks returns the present time of each node that is heard, and a zero Face for each other member.
-func (h *Heartbeats) Clocks(view *model.View, now time.Time) (faces []Face) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	unheard := len(view.Nodes)
-	for id, last := range h.last {
-		n, member := view.Node(id)
-		if now.Sub(last.received) < staleAfter {
-			if member {
-				unheard--
-			}
-			faces = append(faces, Face{id, h.dials[id].wall.on(now), h.dials[id].believed.on(now), n.BadClock})
-		}
-	}
-	return append(faces, make([]Face, unheard)...)
 }

@@ -131,15 +131,6 @@ func TestASoundSpareIsSeatedBeforeADemotedOne(t *testing.T) {
 	require.ElementsMatch(t, ids{2, 3, 4, 5, 6}, listed(Voters(view, lost)))
 }
 
-// Q54.
-func TestNoWordIsAwaitedOfAVoterThatIsDown(t *testing.T) {
-	view, words := cluster(3, 3), map[model.NodeID]bool{1: true, 2: false}
-	require.True(t, WordMayCome(view, nil, words, 3))
-	view.Nodes[2].Down = true
-	require.False(t, WordMayCome(view, nil, words, 3))
-	require.True(t, WordMayCome(view, map[model.NodeID]Contact{3: {}}, words, 3), "it is back")
-}
-
 // Q55.
 func TestSparesThatDoNotAnswerAreTriedInTurn(t *testing.T) {
 	view, lost := cluster(7, 5), map[model.NodeID]bool{1: true}

@@ -2,25 +2,20 @@ package plan
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
 )
 
-const (
-	// seqEpoch is the start of 2026, in Unix microseconds.
-	seqEpoch = 1_767_225_600_000_000
-	// seqStride divides seqEpoch, so that a seq which an earlier release put at the Unix time stays there.
-	seqStride = seqEpoch / 16
-)
+// seqStride divides model.SeqEpoch, so that a seq which an earlier release put at the Unix time stays there.
+const seqStride = model.SeqEpoch / 16
 
 // Resume returns the command with which a term begins, or nil if the seq goes on as it is.
 //
-// Unless the log is vouched for, the seq jumps above all that can have followed from this state: to the
-// microseconds since seqEpoch, which rise faster than any feed, plus some strides. A head or a first seq
-// above that adds strides, and nothing takes one away, so every later copy of the state jumps higher on a later day.
+// Unless the log is vouched for, the seq jumps above all that can have followed from this state: to model.SeqAt a proved
+// time, plus the strides that the state has. Earlier releases added those for a seq that was ahead of the time. Earlier
+// copies of the state lack a new one, and would jump lower, so the caller waits until Due unless an operator says otherwise.
 func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *state.Command {
 	next, strides := s.Bounds.Head+1, stridesOf(s, now)
 	if vouched && first <= next {
@@ -29,7 +24,7 @@ func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *sta
 	next = max(next, first)
 	strides = max(strides, stridesAbove(next-1, now.UnixMicro()))
 	if !vouched {
-		next = max(next, clockSeq(now.UnixMicro())+strides*seqStride)
+		next = max(next, model.SeqAt(now)+strides*seqStride)
 	}
 	command := &state.Command{FirstSeq: next}
 	if s.View.Reached(model.Version5) {
@@ -38,39 +33,17 @@ func Resume(s *state.Summary, first model.Seq, vouched bool, now time.Time) *sta
 	return command
 }
 
-// Behind reports whether a jump at a time would need another stride, which earlier copies of the state would lack.
-func Behind(s *state.Summary, now time.Time) bool {
-	return stridesAbove(s.Bounds.Head, now.UnixMicro()) > stridesOf(s, now)
+// Due is the time from which a jump to at least a seq needs no new stride.
+func Due(s *state.Summary, least model.Seq, now time.Time) time.Time {
+	return time.UnixMicro(model.SeqEpoch + max(least, s.Bounds.Head+1) - stridesOf(s, now)*seqStride)
 }
-
-// PatienceForTheTime is how long a leader whose time is not proved waits for the outside, before it jumps. A clock that goes on
-// where the log left off is right. After a power cut one often is not, and the network is not far behind. A hurried leader does not wait on that account.
-func PatienceForTheTime(s *state.Summary, now time.Time, discredited, hurried bool) time.Duration {
-	logged := max(s.NextMicros, s.Clocks.Micros)
-	for _, j := range s.Bounds.Jumps {
-		logged = max(logged, j.UntilMicros)
-	}
-	switch far := !near(now, logged); {
-	case Behind(s, now), far && discredited:
-		return math.MaxInt64
-	case far && logged != 0 && !hurried:
-		return time.Minute
-	}
-	return 0
-}
-
-func near(t time.Time, unixMicros int64) bool {
-	return t.Sub(time.UnixMicro(unixMicros)).Abs() <= 2*model.MaxSkew
-}
-
-func clockSeq(unixMicros int64) model.Seq { return max(0, unixMicros-seqEpoch) }
 
 // stridesAbove is how many strides take the clock's seq above another.
 func stridesAbove(seq model.Seq, unixMicros int64) int64 {
 	if seq == 0 {
 		return 0
 	}
-	return max(0, seq-clockSeq(unixMicros)+seqStride) / seqStride
+	return max(0, seq-model.SeqAt(time.UnixMicro(unixMicros))+seqStride) / seqStride
 }
 
 // stridesOf works the number out for a state that does not record it, from each seq whose time is known.

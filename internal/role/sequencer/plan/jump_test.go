@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,7 +10,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 var newYear = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -35,7 +32,7 @@ func TestNoCopyOfAnyEarlierStateJumpsToASeqThatWasUsed(t *testing.T) {
 	for i := range 600 {
 		now, version := newYear, model.Version4+model.ClusterVersion(i%2)
 		// The clock soon overtakes the third of these.
-		first := 2 + random.Int64N(1e10) + []model.Seq{0, 5e14, clockSeq(now.UnixMicro())}[i%3]
+		first := 2 + random.Int64N(1e10) + []model.Seq{0, 5e14, model.SeqAt(now)}[i%3]
 		copies, used := []state.Summary{resumed(stateAt(version, 0), first, true, now)}, first
 		for range 20 {
 			now = now.Add(time.Millisecond << random.IntN(30))
@@ -60,40 +57,32 @@ func TestAJumpStaysAtTheUnixTime(t *testing.T) {
 
 func TestOneCopyJumpsHigherEachTimeThoughTheClockIsBehindIt(t *testing.T) {
 	ahead := resumed(stateAt(model.Version5, 7), 0, false, newYear.Add(time.Hour))
-	require.True(t, Behind(&ahead, newYear))
-	require.False(t, Behind(&ahead, newYear.Add(2*time.Hour)))
+	require.True(t, Due(&ahead, 0, newYear).Equal(newYear.Add(time.Hour)))
 	first := resumed(ahead, 0, false, newYear)
 	require.Greater(t, first.Bounds.Head, ahead.Bounds.Head)
 	require.Equal(t, first.Bounds.Head+1e6, resumed(ahead, 0, false, newYear.Add(time.Second)).Bounds.Head)
 	require.Greater(t, resumed(first, 0, false, newYear.Add(2*time.Hour)).Bounds.Head, first.Bounds.Head)
 }
 
-func TestAClockInDoubtWaitsForTheDirectoryBeforeAJump(t *testing.T) {
-	const forEver = time.Duration(math.MaxInt64)
-	s := resumed(stateAt(model.Version5, 7), 0, false, newYear)
-	s.NextMicros = newYear.Add(time.Hour).UnixMicro()
-	for name, c := range map[string]struct{ clock, waits, waitsWithFlow time.Duration }{
-		"a plain restart":            {time.Hour + time.Minute, 0, 0},
-		"fast, or long down":         {2 * time.Hour, time.Minute, 0},
-		"slow, though above the seq": {time.Minute, time.Minute, 0},
-		"behind the seq":             {-time.Hour, forEver, forEver},
-	} {
-		require.Equal(t, c.waits, PatienceForTheTime(&s, newYear.Add(c.clock), false, false), name)
-		require.Equal(t, c.waitsWithFlow, PatienceForTheTime(&s, newYear.Add(c.clock), false, true), name)
+// K22, N92. Each copy waits until it is due, and may have been made before any --first-seq.
+func TestACopyThatKnowsOfNoFirstSeqJumpsAboveAllThatWereAllowed(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for i := range 2000 {
+		now, strides := newYear, int64(i%2) // an earlier release may have added one
+		origin := stateAt(model.Version6, 7)
+		origin.Strides = &strides
+		copies, used := []state.Summary{origin}, origin.Bounds.Head
+		for range 10 {
+			now = now.Add(time.Millisecond << random.IntN(30))
+			old, first := copies[random.IntN(len(copies))], random.Int64N(model.SeqAt(now)+1)
+			require.False(t, Due(&old, first, now).After(now))
+			s := resumed(old, first, false, now)
+			require.GreaterOrEqual(t, s.Bounds.Head, used)
+			require.Equal(t, strides, *s.Strides)
+			ran := time.Millisecond << random.IntN(30)
+			now, used = now.Add(ran), s.Bounds.Head+1+random.Int64N(ran.Microseconds()/2)
+			s.Bounds.Head = used
+			copies = append(copies, s)
+		}
 	}
-	require.Equal(t, forEver, PatienceForTheTime(&s, newYear.Add(2*time.Hour), true, true), "known to be bad")
-	s.Clocks.Micros = newYear.Add(2 * time.Hour).UnixMicro()
-	require.Zero(t, PatienceForTheTime(&s, newYear.Add(2*time.Hour), true, false), "a plain restart after an idle spell")
-}
-
-// N92 is open for a jump that no other clock could check.
-func TestABackupFromBeforeAJumpByAWrongClockJumpsHigher(t *testing.T) {
-	backup := resumed(stateAt(model.Version5, 7), 0, false, newYear)
-	fast := resumed(backup, 0, false, newYear.Add(time.Hour))
-	corrected := resumed(fast, 0, false, newYear.Add(time.Minute))
-	var broken error
-	if restored := resumed(backup, 0, false, newYear.Add(24*time.Hour)); restored.Bounds.Head < corrected.Bounds.Head {
-		broken = fmt.Errorf("the seq fell from %d to %d", corrected.Bounds.Head, restored.Bounds.Head)
-	}
-	testkit.OpenBug(t, "N92", broken)
 }

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,19 +22,22 @@ func Nodes(view *model.View, contacts map[model.NodeID]Contact, unheard time.Dur
 	if !slices.ContainsFunc(all, Contact.alive) {
 		return nil // the leader misses even its own heartbeats, and nobody could take over
 	}
-	skews, jury := skewsOf(all), juryOfClocks(view, all)
+	// A node with a bad clock reads no hosts, which must not leave the work to a few.
+	readers := slices.DeleteFunc(slices.Clone(all), func(c Contact) bool { return !c.alive() || !c.Node.Roles.Has(model.Ingest) })
+	fewBad := model.Count(readers, func(c Contact) bool { return c.Node.BadClock }) <= len(readers)/2
 	var nodes []model.Node
 	consider := func(old model.Node) {
 		n := old
 		if c, heard := contacts[old.ID]; heard && c.alive() {
 			n = c.Node
-			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, !c.Punctual && skews.wrong(c.Skew, old.BadClock, jury)
+			n.Draining, n.Degraded, n.BadClock = old.Draining, old.Degraded, n.BadClock && fewBad
+			n.Succeeds = cmp.Or(old.Succeeds, n.Succeeds)
 			n.FormerStore = !n.Roles.Has(model.Store) && c.Vitals.Stored > 0 && view.Reached(model.Version5)
 		} else if heard || unheard > DownAfter || slices.ContainsFunc(all, func(c Contact) bool { return c.Node.Addr == old.Addr }) {
 			n.Down = true
 		}
 		if !view.Reached(model.Version6) {
-			n.Zone = ""
+			n.Zone, n.Fresh, n.Succeeds = "", false, 0
 		}
 		n.Voter = slices.Contains(voters, n.ID)
 		nodes = append(nodes, n)
@@ -63,51 +67,9 @@ func CountAlive(contacts map[model.NodeID]Contact) int {
 	return model.Count(slices.Collect(maps.Values(contacts)), Contact.alive)
 }
 
-// WordMayCome reports whether one of so many voters has yet to give its word, and is not known to be down.
-func WordMayCome(view *model.View, contacts map[model.NodeID]Contact, words map[model.NodeID]bool, voters int) bool {
-	return len(words)+model.Count(view.Nodes, func(n model.Node) bool {
-		c, heard := contacts[n.ID]
-		_, spoke := words[n.ID]
-		return n.Voter && n.Down && !spoke && (!heard || !c.alive())
-	}) < voters
-}
-
 // MayBeGone reports whether a proof that the node's process has ended would save time.
 func (c Contact) MayBeGone() bool {
 	return !c.Gone && c.Silence > 2*control.HeartbeatInterval && c.Silence < lostAfter
-}
-
-// skews are those of the nodes that are heard, in order.
-type skews []time.Duration
-
-func skewsOf(contacts []Contact) (all skews) {
-	for _, c := range contacts {
-		if c.alive() {
-			all = append(all, c.Skew)
-		}
-	}
-	slices.Sort(all)
-	return all
-}
-
-// juryOfClocks is how many nodes have a say. Those that are heard can give a first verdict, if they are three, but must not overturn one in others' absence.
-func juryOfClocks(view *model.View, contacts []Contact) int {
-	if !slices.ContainsFunc(view.Nodes, func(n model.Node) bool { return n.BadClock }) {
-		return max(model.Count(contacts, Contact.alive), 3)
-	}
-	return len(view.Nodes) + model.Count(contacts, func(c Contact) bool {
-		_, member := view.Node(c.Node.ID)
-		return !member && c.alive()
-	})
-}
-
-// wrong judges a clock by the median, if most of a jury have that time. Otherwise a verdict stands until all that are heard agree.
-func (s skews) wrong(skew time.Duration, was bool, jury int) bool {
-	agrees := func(skew time.Duration) bool { return (skew - s[len(s)/2]).Abs() <= model.MaxSkew }
-	if model.Count(s, agrees) <= jury/2 {
-		return was && s[len(s)-1]-s[0] > model.MaxSkew
-	}
-	return !agrees(skew)
 }
 
 // Superseded reports whether a node is down and a new one runs at its address. From Version5 on, the state tells that from a member that has moved there.

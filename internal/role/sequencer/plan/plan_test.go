@@ -39,10 +39,11 @@ func TestNodesFollowTheirHeartbeats(t *testing.T) {
 	view := cluster(4, 0)
 	view.Nodes[0].Draining = true
 	plain := cluster(5, 0).Nodes
+	plain[2].BadClock = true
 	contacts := map[model.NodeID]Contact{
-		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2], Skew: time.Hour}, 5: {Node: plain[4]},
+		1: {Node: plain[0]}, 2: {Node: plain[1], Silence: time.Second}, 3: {Node: plain[2]}, 5: {Node: plain[4]},
 	}
-	plain[1].Down, plain[2].BadClock, plain[3].Down = true, true, true
+	plain[1].Down, plain[3].Down = true, true
 	require.Equal(t, []model.Node{plain[1], plain[2], plain[4]}, Nodes(view, contacts, 0, nil, new(Judge)))
 	require.Equal(t, plain[1:], Nodes(view, contacts, time.Second, nil, new(Judge)), "node 4 has had its time to call")
 }
@@ -220,23 +221,18 @@ func TestAVotersRemovalDoesNotWaitForAnOnlySpareThatDoesNotAnswer(t *testing.T) 
 }
 
 // G17.
-func TestAClockThatShowsTheProvedTimeIsNotOutvoted(t *testing.T) {
-	view, now := cluster(5, 3), time.Now()
-	contacts, faces := map[model.NodeID]Contact{}, []Face(nil)
-	truth := now.Round(0).Add(-2 * time.Minute)
-	for i, n := range view.Nodes {
-		wall := []time.Time{now.Round(0), truth}[i/3]
-		contacts[n.ID], faces = Contact{Node: n, Skew: wall.Sub(now.Round(0))}, append(faces, Face{Node: n.ID, Wall: wall, Believed: wall})
+func TestBadClocksGiveUpTheirHostsOnlyWhileHalfTheReadersAreLeft(t *testing.T) {
+	view := cluster(4, 3)
+	marked := func(bad ...model.NodeID) ids {
+		contacts := map[model.NodeID]Contact{}
+		for _, n := range view.Nodes {
+			n.BadClock = slices.Contains(bad, n.ID)
+			contacts[n.ID] = Contact{Node: n}
+		}
+		return listed(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)))
 	}
-	var clock Clock
-	marked := func() ids {
-		clock.MarkPunctual(contacts, now)
-		return listed(slices.DeleteFunc(Nodes(view, contacts, 0, ids{1, 2, 3}, new(Judge)), func(n model.Node) bool { return !n.BadClock }))
-	}
-	clock.Observe(faces[0], faces, model.ClockRecord{}, now)
-	require.Equal(t, ids{4, 5}, marked())
-	clock.Consult(truth, []time.Time{truth}, now)
-	require.Empty(t, marked())
+	require.Equal(t, ids{2, 4}, marked(2, 4))
+	require.Empty(t, marked(1, 2, 3))
 }
 
 func TestAnExtentStaysUnavailableWhileItsNewCopiesAreOnlyPlanned(t *testing.T) {

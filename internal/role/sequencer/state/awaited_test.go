@@ -1,13 +1,11 @@
 package state
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
@@ -15,6 +13,7 @@ func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 		return model.Node{ID: id, Addr: addr, Roles: model.Store}
 	}
 	join := func(id model.NodeID, addr string) Command { return Command{SetNodes: []model.Node{store(id, addr)}} }
+	joinAs := func(n model.Node) Command { n.Roles = model.Store; return Command{SetNodes: []model.Node{n}} }
 	remove := func(id model.NodeID) Command { return Command{RemoveNode: &RemoveNode{ID: id}} }
 	for name, c := range map[string]struct {
 		steps   []Command
@@ -24,8 +23,9 @@ func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 		"a stranger joins":                     {[]Command{join(20, "z")}, []model.NodeID{11, 12, 13}},
 		"it returns":                           {[]Command{join(11, "a")}, []model.NodeID{12, 13}},
 		"it returns at another's address":      {[]Command{join(11, "b")}, []model.NodeID{12, 13}},
-		"it had replaced one since the backup": {[]Command{join(13, "b")}, []model.NodeID{11}},
-		"its successor comes and goes":         {[]Command{join(20, "a"), remove(20)}, []model.NodeID{12, 13}},
+		"it had replaced one since the backup": {[]Command{joinAs(model.Node{ID: 13, Addr: "b", Succeeds: 12})}, []model.NodeID{11}},
+		"it had moved to another's address":    {[]Command{join(13, "b")}, []model.NodeID{11, 12}},
+		"its successor comes and goes":         {[]Command{joinAs(model.Node{ID: 20, Addr: "a", Fresh: true}), remove(20)}, []model.NodeID{12, 13}},
 		"it is removed":                        {[]Command{remove(12)}, []model.NodeID{11, 13}},
 	} {
 		r := newRig(t)
@@ -47,6 +47,7 @@ func TestWhatEndsTheWaitForAStoreAfterARestore(t *testing.T) {
 	}
 }
 
+// Y31.
 func TestAStoreIsStillAwaitedAfterARestoreWhenAnEdgeMovesToItsAddress(t *testing.T) {
 	awaited := func(edgeReturnsAt string) bool {
 		store, edge := model.Node{ID: 11, Addr: "a", Roles: model.Store}, model.Node{ID: 12, Addr: "b", Roles: model.Edge}
@@ -58,9 +59,18 @@ func TestAStoreIsStillAwaitedAfterARestoreWhenAnEdgeMovesToItsAddress(t *testing
 		return r.Summary().View.Awaited.Has(store.ID)
 	}
 	require.True(t, awaited("b"))
-	var forgotten error
-	if !awaited("a") {
-		forgotten = errors.New("the store is forgotten, so no erasure waits for it")
+	require.True(t, awaited("a"), "or no erasure waits for it")
+}
+
+func TestANewNodeLearnsWhomItSucceeds(t *testing.T) {
+	r := newRig(t)
+	succeeds := func(n model.Node) model.NodeID {
+		r.must(Command{SetNodes: []model.Node{n}})
+		n, _ = r.Summary().View.Node(n.ID)
+		return n.Succeeds
 	}
-	testkit.OpenBug(t, "Y31", forgotten)
+	require.Zero(t, succeeds(model.Node{ID: 11, Addr: "a", Roles: model.Store, Fresh: true}))
+	require.EqualValues(t, 11, succeeds(model.Node{ID: 12, Addr: "a", Fresh: true}))
+	r.must(Command{Disband: true, Awaited: []model.Node{{ID: 13, Addr: "b"}}})
+	require.EqualValues(t, 13, succeeds(model.Node{ID: 14, Addr: "b", Fresh: true}))
 }

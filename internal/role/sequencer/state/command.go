@@ -112,7 +112,7 @@ type HostExpiry struct {
 
 // MayAnnounce reports whether an operator's command, or one of upkeep, can put an event on the feed.
 func (c *Command) MayAnnounce() bool {
-	return c.TakeDown != nil || c.Redact != nil || c.Import != nil || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
+	return c.TakeDown != nil || c.Redact != nil || c.Import != nil && len(c.Import.Takedowns) > 0 || c.Moderate != nil && c.Moderate.Action == control.TakeDownAccount ||
 		c.Hosts != nil && (len(c.Hosts.Release) > 0 || c.Hosts.Mend != nil)
 }
 

@@ -19,7 +19,7 @@ func TestASessionEndsWithItsRole(t *testing.T) {
 func TestOnlyANewNodeWritesOffTheOneAtItsAddress(t *testing.T) {
 	r := newRig(t)
 	set := func(id model.NodeID, addr string, down bool) {
-		r.must(Command{SetNodes: []model.Node{{ID: id, Addr: addr, Roles: model.Store, Down: down}}})
+		r.must(Command{SetNodes: []model.Node{{ID: id, Addr: addr, Roles: model.Store, Down: down, Fresh: id == 10}}})
 	}
 	writtenOff := func(id model.NodeID) bool {
 		n, _ := r.Summary().View.Node(id)
@@ -30,6 +30,9 @@ func TestOnlyANewNodeWritesOffTheOneAtItsAddress(t *testing.T) {
 	set(8, "a", true)
 	set(9, "a", false)
 	require.False(t, writtenOff(8), "the two may be swapping their addresses")
+
+	set(7, "a", false)
+	require.False(t, writtenOff(8), "it has a folder that the state has forgotten")
 
 	set(10, "a", false) // before 9 is known to be down
 	set(9, "a", true)

@@ -21,10 +21,10 @@ func (m *Machine) await(stores []model.Node) {
 	m.Totals.Awaited, m.Totals.RestoredHead, m.Totals.ViewVersion = awaited, m.Totals.Head, m.Totals.Applied
 }
 
-// welcome ends the wait for a node that joins, and for those that it replaces. A store that has only moved replaces none.
+// welcome ends the wait for a node that joins, and for those that it replaces. The list shows of a store that it has only moved.
 func (m *Machine) welcome(n *model.Node) {
 	moved := m.Totals.Awaited.Has(n.ID) && !slices.Contains(m.Totals.Awaited, model.AwaitedStore{ID: n.ID, Addr: n.Addr})
-	m.stopAwaiting(func(s model.AwaitedStore) bool { return s.ID == n.ID || s.Addr == n.Addr && !moved })
+	m.stopAwaiting(func(s model.AwaitedStore) bool { return s.ID == n.ID || m.replaces(n, s.ID, s.Addr) && !moved })
 }
 
 func (m *Machine) stopAwaiting(match func(model.AwaitedStore) bool) {

@@ -2,6 +2,7 @@
 package members
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -82,6 +83,7 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 		n := m.nodes[node.ID]
 		if n == nil {
 			n = &Row{Voted: m.Reached(model.Version5) && m.succeedsVoter(&node)}
+			node.Succeeds = cmp.Or(m.predecessor(&node), node.Succeeds)
 			m.nodes[node.ID], joined = n, append(joined, node)
 			m.welcome(&node)
 		}
@@ -103,10 +105,30 @@ func (m *Machine) SetNodes(nodes []model.Node) {
 	m.ReviewRetention(0)
 }
 
+// replaces is model.Node.Replaces. Before Version6 nodes did not say what their folders were, so any that joined counted as new.
+func (m *Machine) replaces(n *model.Node, id model.NodeID, addr string) bool {
+	return n.Replaces(id, addr) || !m.Reached(model.Version6) && addr == n.Addr && id != n.ID
+}
+
+// predecessor is a node whose place one that joins takes, or 0. Its folder keeps that, for a state that goes back to before.
+func (m *Machine) predecessor(n *model.Node) model.NodeID {
+	for _, old := range m.All() {
+		if n.Replaces(old.ID, old.Addr) {
+			return old.ID
+		}
+	}
+	for _, old := range m.Totals.Awaited {
+		if n.Replaces(old.ID, old.Addr) {
+			return old.ID
+		}
+	}
+	return 0
+}
+
 // writeOffReplaced gives up the members whose addresses new ones have taken. A member that only moves replaces none.
 func (m *Machine) writeOffReplaced(joined []model.Node) {
 	for _, n := range m.nodes {
-		taken := slices.ContainsFunc(joined, func(successor model.Node) bool { return successor.Addr == n.Addr && successor.ID != n.ID })
+		taken := slices.ContainsFunc(joined, func(successor model.Node) bool { return m.replaces(&successor, n.ID, n.Addr) })
 		if taken && n.Addr != "" || n.Replaced {
 			n.Replaced, n.WrittenOff, m.dirty[n.ID] = true, n.Down, true
 		}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/incarnation"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/node/datadir"
+	"driftwood.example/driftwood/internal/node/founding"
+)
+
+const emptyTheCopy = "runs on a copy of this data folder: empty this one, and it can join as a new node"
+
+// incarnate numbers this process, unless the last that the folder knows still runs. Two would replace each other at each start.
+func (n *Node) incarnate(ctx context.Context) error {
+	last := n.dir.Record().Process
+	if last.Addr != "" && last.Addr != n.self.Addr && n.ClusterListen != "" && n.entrance.own.Kind != founding.Restored {
+		g := n.greet(ctx, []string{last.Addr}, &introduction{Version: model.NewestVersion})[0]
+		if g.Node.ID == n.self.ID && g.Node.Addr != n.self.Addr {
+			return fmt.Errorf("the node at %s %s", g.Node.Addr, emptyTheCopy)
+		}
+	}
+	n.process = incarnation.Next(last, n.self.Addr, time.Now())
+	n.note(func(r *datadir.Record) { r.Process = n.process })
+	return nil
+}
+
+// leaveTo is for a process that has been replaced. If the later one has ended, the next start follows that.
+func (n *Node) leaveTo(later incarnation.Process) error {
+	n.note(func(r *datadir.Record) { r.Process = later })
+	return fmt.Errorf("a later process has started as this node, at %s. If that has stopped, start this one again. If not, it %s", later.Addr, emptyTheCopy)
+}
+
+// hear is incarnation.Register.Hear. Only others judge between this node and its own copy, and only those with a log.
+func (n *Node) hear(from model.NodeID, sender incarnation.Process) (later *incarnation.Process, saved <-chan struct{}) {
+	if group := n.group(); from != n.self.ID && group != 0 {
+		return n.peers.Hear(group, from, sender)
+	}
+	return nil, nil
+}
+
+func (n *Node) openRegister() error {
+	n.peers = incarnation.NewRegister(n.dir.Record().Peers, func() { n.note(func(r *datadir.Record) { r.Peers = n.peers.Book() }) })
+	return nil
+}
+
+// note is for a change of the record without which the node goes on, as it must on a full disk.
+func (n *Node) note(change func(*datadir.Record)) {
+	if err := n.dir.Update(change); err != nil {
+		n.Log.Warn("cannot update the data folder's record", "problem", err)
+	}
+}

@@ -1,0 +1,83 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/plan"
+	"driftwood.example/driftwood/internal/system/hold"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// A relay that was lost, or a copy of one, may share nothing with its successor but the archive.
+
+const archiveTimeout, archiveRetry = 5 * time.Second, 500 * time.Millisecond
+
+var (
+	waitForArchive = hold.Wait{
+		For:    "the archive cannot be read, and may show that this state is out of date: see the log for why",
+		SkipIf: "the relay has not run since on another copy of this state",
+	}
+	waitForOperator = hold.Wait{
+		For:    "the archive names a later history, so the relay has run since on a copy or a backup of this state: stop this node, and delete its sequencer/",
+		SkipIf: "this is the one to go on, and the other is stopped for good",
+	}
+)
+
+// awaitArchive returns the newest history in the archive, once that can be read and is not later than this state's.
+// A state that was restored, and so has no members, follows any. An archive that has never been used stops no start.
+func (o *leadership) awaitArchive() (newest model.History, err error) {
+	s := o.state.Summary()
+	own := cmp.Or(s.History, model.History{Seq: s.Head + 1})
+	complaints := rate.Sometimes{Interval: time.Minute}
+	_, err = o.Holds.Until(o.ctx, func(ctx context.Context) hold.Wait {
+		if o.Holds.Shown() != nil {
+			wait.Sleep(ctx, archiveRetry)
+		}
+		found, err := o.newestArchived(ctx)
+		if err != nil && s.Archive != 0 {
+			complaints.Do(func() { o.Log.Warn("cannot read the archive's newest history", "problem", err) })
+			return waitForArchive
+		}
+		if newest = found; newest.After(own) && len(s.View.Nodes) > 0 {
+			return waitForOperator
+		}
+		return hold.Wait{}
+	})
+	return newest, err
+}
+
+// newestArchived asks the stores and edges that are heard, if this node cannot tell. Those of Version5 do not know the call.
+func (o *leadership) newestArchived(ctx context.Context) (newest model.History, failed error) {
+	failed = errors.New("no store or edge has told it")
+	if o.NewestHistory != nil {
+		ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+		defer cancel()
+		if newest, failed = o.NewestHistory(ctx); failed == nil {
+			return newest, nil
+		}
+	} else if !o.state.Summary().View.Reached(model.Version6) {
+		return model.History{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	contacts, _ := o.contacts.All(time.Now())
+	for id, c := range contacts {
+		if id != o.Self.ID && c.Node.Roles.ReadsWindow() && c.Silence <= plan.DownAfter {
+			told, err := control.NewestHistory.Call(ctx, o.Net, c.Node.Addr, &control.None{})
+			if err != nil {
+				failed = errors.Join(failed, fmt.Errorf("%s: %w", c.Node.Addr, err))
+			} else if o.NewestHistory == nil || told.Seq != 0 { // it may have been started without this node's --archive
+				return *told, nil
+			}
+		}
+	}
+	return model.History{}, failed
+}
