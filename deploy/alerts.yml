@@ -1,9 +1,7 @@
-# Example Prometheus alert rules. Scrape every node as job "driftwood":
+# Example Prometheus alert rules. Scrape each node's --metrics-listen, in one job for each relay, whose name begins with "driftwood":
 #
 #   - job_name: driftwood
-#     metrics_path: /admin/metrics
-#     basic_auth: {username: admin, password_file: /etc/prometheus/driftwood-password}
-#     static_configs: [{targets: ["relay1:2470", "relay2:2470", "relay3:2470"]}]
+#     static_configs: [{targets: ["relay1:2472", "relay2:2472", "relay3:2472"]}]
 #
 # Every node reports the same cluster gauges, so the rules take their maximum.
 groups:
@@ -24,7 +22,7 @@ groups:
           summary: No event for three minutes. Lengthen this rule for a relay of a few quiet hosts.
 
       - alert: DriftwoodNodeNotServing
-        expr: up{job="driftwood"} == 0 or driftwood_healthy == 0
+        expr: up{job=~"driftwood.*"} == 0 or driftwood_healthy == 0
         for: 2m
         labels: {severity: page}
         annotations:

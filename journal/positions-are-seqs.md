@@ -53,3 +53,7 @@ In the last case, an event behind the first live one was either dropped or writt
 ## Removed
 
 The seam, the surveys, the replay probe and `ExpiredDigest`: 434 lines in two files, with 8 timers and limits (25 hours of slack, 3 tries, 2 and 5 minutes, 4 s, 16 MiB/s, 1 GiB, a lull of 2 s) and 16 fields of state. In their place are the search, which runs once in a request, and the second connection, with 4 timers and 8 fields, which also serves R128 and R66.
+
+## The guards of earlier fixes
+
+Of the 22 cases for L11, W11, S2 and S9, 21 hold. In `takedown-move` (W11) the host is quiet and never sends `FutureCursor`, so `hosts restore` now changes nothing, and names the `--through` that lets it go on. The same story, with a host that answers as the protocol says, is in `test/regress/homes`, and the refusal in `TestWhatAHostSentDuringItsTakedownIsDroppedAndNothingLater`.

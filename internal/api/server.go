@@ -22,16 +22,19 @@ import (
 type Config struct {
 	admin.Config
 	Version string
-	Net     *rpc.Network
-	Edge    *edge.Edge       // nil without the edge role
-	Repair  *repair.Repairer // nil without the ingest role
+	// Readiness tells why consumers would do better on another node or, with feed, on another relay.
+	Readiness func(feed bool) error
+	Net       *rpc.Network
+	Edge      *edge.Edge       // nil without the edge role
+	Repair    *repair.Repairer // nil without the ingest role
 }
 
 // Server is an http.Handler. It may serve before the cluster exists.
 type Server struct {
-	config Config
-	mux    *http.ServeMux
-	survey *survey.Survey
+	config  Config
+	mux     *http.ServeMux
+	survey  *survey.Survey
+	metrics http.Handler
 }
 
 // New returns a Server, and registers its calls between nodes.
@@ -45,8 +48,29 @@ func New(config Config) *Server {
 	s.mux.HandleFunc("/subscribe", s.feed((*edge.Edge).ServeRecords))
 	s.mux.HandleFunc("/xrpc/"+jetstream.Method, s.feed((*edge.Edge).ServeRecordsV2))
 	public.Mount(s.mux, config.Backend)
-	admin.Mount(s.mux, config.Config, s.survey)
+	s.mountProbes(s.mux)
+	s.metrics = admin.Mount(s.mux, config.Config, s.survey)
 	return s
+}
+
+// Monitoring serves the metrics and the probes, with no password.
+func (s *Server) Monitoring() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", s.metrics)
+	s.mountProbes(mux)
+	return mux
+}
+
+func (s *Server) mountProbes(mux *http.ServeMux) {
+	// No restart mends what a node that answers can be waiting for, and one may stop the cluster.
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { s.answerProbe(w, "", nil) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if exclude := r.URL.Query().Get("exclude"); exclude == "" || exclude == "feed" {
+			s.answerProbe(w, "", s.config.Readiness(exclude == ""))
+		} else {
+			web.Fail(w, web.Invalid("exclude can only be feed"))
+		}
+	})
 }
 
 // Run samples the node for the dashboard until ctx ends.
@@ -74,6 +98,10 @@ Dashboard:  /admin/
 
 func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	warning, err := s.config.Health()
+	s.answerProbe(w, warning, err)
+}
+
+func (s *Server) answerProbe(w http.ResponseWriter, warning string, err error) {
 	status, answer := http.StatusOK, wire.Serving(web.WithoutAddresses(warning))
 	answer.Version = s.config.Version
 	if err != nil {

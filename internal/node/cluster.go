@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"driftwood.example/driftwood/internal/api/admin"
 	"driftwood.example/driftwood/internal/cluster/consensus"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -178,7 +179,7 @@ func (n *Node) InitCluster(ctx context.Context) error {
 	case conflict != nil:
 		return conflict
 	case cluster != 0:
-		return errors.New("the cluster exists already; new nodes join it by themselves")
+		return admin.ErrClusterExists
 	case silent != nil:
 		return fmt.Errorf("start every node that --join names, with the same secret, and try again: %w", silent)
 	}

@@ -14,12 +14,14 @@ import (
 
 // Config is a node's settings, already checked. The tags make them the flags of serve.
 type Config struct {
-	Data         string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
-	Listen       string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
-	Retention    time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
-	ArchiveURL   string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
-	RewriteAfter time.Duration `default:"30s" help:"The most time that a compressed segment spans, and so about how old events are when they are rewritten."`
-	FirstSeq     int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
+	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Folder for this node's data. It is created if missing."`
+	Listen        string        `default:"127.0.0.1:2470" help:"Address for consumers, the APIs and the dashboard."`
+	MetricsListen string        `placeholder:"ADDR" help:"A private address for /metrics, /livez and /readyz, which needs no password."`
+	Linger        time.Duration `default:"5s" help:"How long the node goes on serving after SIGTERM, with /readyz at 503. Only if /readyz was asked in the last minute."`
+	Retention     time.Duration `default:"72h" help:"How long events can be replayed, in h, m or s: a week is 168h."`
+	ArchiveURL    string        `name:"archive" placeholder:"s3://BUCKET/PREFIX" help:"Keep the window in this bucket, and only its last minutes on the stores. Keys and endpoint come from the usual AWS variables. Give every store and edge the same."`
+	RewriteAfter  time.Duration `default:"30s" help:"The most time that a compressed segment spans, and so about how old events are when they are rewritten."`
+	FirstSeq      int64         `placeholder:"N" help:"Make the next seq at least N, to follow a relay that this one replaces."`
 
 	DirectoryURLs []string `group:"Directory and hosts" name:"plc-url" required:"" placeholder:"URL" help:"The PLC directory, such as https://plc.directory. Any further ones stand in for it, in order."`
 	FeedURLs      []string `group:"Directory and hosts" name:"plc-feed-url" placeholder:"URL" help:"Follow the change feed here, and use --plc-url only for lookups. Any further ones stand in for it, in order."`

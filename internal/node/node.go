@@ -41,16 +41,17 @@ import (
 // Node is one relay process.
 type Node struct {
 	Config
-	self      model.Node
-	public    net.Listener
-	net       *rpc.Network
-	control   *control.Client
-	directory *directory.Client
-	outbound  *outbound.Client
-	archive   *archive.Archive // nil without --archive
-	metrics   *prometheus.Registry
-	api       *api.Server
-	probes    *probe.Probes
+	self       model.Node
+	public     net.Listener
+	monitoring net.Listener // nil without --metrics-listen
+	net        *rpc.Network
+	control    *control.Client
+	directory  *directory.Client
+	outbound   *outbound.Client
+	archive    *archive.Archive // nil without --archive
+	metrics    *prometheus.Registry
+	api        *api.Server
+	probes     *probe.Probes
 
 	hostSlots, consumerSlots *files.Slots
 
@@ -63,12 +64,14 @@ type Node struct {
 
 	formerStore *store.Store // nil unless the node has given up that role
 
-	dir      *datadir.Dir
-	entrance entrance
-	holds    *hold.Board
-	process  incarnation.Process // set before any role starts
-	peers    *incarnation.Register
-	resting  atomic.Bool
+	dir        *datadir.Dir
+	entrance   entrance
+	holds      *hold.Board
+	process    incarnation.Process // set before any role starts
+	peers      *incarnation.Register
+	lastProbed atomic.Pointer[time.Time] // when /readyz was last asked
+	leaving    atomic.Bool               // it has been told to stop, and rests once it has lingered
+	resting    atomic.Bool
 }
 
 // Open claims the node's folder and ports. Run must follow.
@@ -79,7 +82,7 @@ func Open(config Config) (n *Node, err error) {
 	if n.dir, err = datadir.Open(config.Data); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{n.checkFirstSeq, n.openRegister, n.listen, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
+	for _, step := range []func() error{n.checkFirstSeq, n.openRegister, n.listen, n.listenForMetrics, n.lookAtState, n.settleMode, n.openArchive, n.openRoles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.close())
 		}
@@ -154,7 +157,7 @@ func (n *Node) openRoles() (err error) {
 			ExtentAge: n.extentAge(), DialDirectory: n.directory.Dial, Watcher: n.repair, Log: n.Log, Metrics: n.metrics,
 		})
 	}
-	n.api = api.New(api.Config{Version: n.Version, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
+	n.api = api.New(api.Config{Version: n.Version, Readiness: n.Readiness, Net: n.net, Edge: n.edge, Repair: n.repair, Config: admin.Config{
 		Backend: web.Backend{Control: n.control, Outbound: n.outbound, AllowPrivate: n.AllowPrivate, TrustedProxies: n.TrustedProxies},
 		Health:  n.Health, Operator: n, LookupTXT: net.DefaultResolver.LookupTXT, ClaimedHandle: n.directory.Handle,
 		AdminPassword: n.AdminPassword, ClusterSecret: n.ClusterSecret, Metrics: n.metrics, Log: n.Log,
@@ -194,6 +197,9 @@ func (n *Node) openSequencer(found bool) (*sequencer.Service, error) {
 func (n *Node) close() error {
 	if n.public != nil {
 		n.public.Close()
+	}
+	if n.monitoring != nil {
+		n.monitoring.Close()
 	}
 	if n.net != nil {
 		n.net.Close()

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +57,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// Stages stop in this order: each needs the ones after it.
 	front, intake, core := newStage(fail), newStage(fail), newStage(fail)
 	front.start(n.serveHTTP)
+	core.start(n.serveMetrics)
 	n.Log.Info("listening", "addr", n.Addr(), "url", n.url(), "node", n.self.ID, "roles", n.Roles, "cluster_addr", n.self.Addr, "signatures", sig.Backend())
 	if err := n.incarnate(ctx); err != nil {
 		fail(err)
@@ -70,6 +70,9 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 
 	<-ctx.Done()
+	if n.leaving.Store(true); failed.Err() == nil {
+		n.linger()
+	}
 	n.resting.Store(true)
 	front.stop()
 	if failed.Err() == nil {
@@ -138,9 +141,5 @@ func (n *Node) handOver() {
 
 func (n *Node) serveHTTP(ctx context.Context) error {
 	server, listener := port.New(n.public, port.Config{Handler: n.api, TLS: n.TLS, Requests: files.Shares().Requests, Consumers: n.consumerSlots, Log: n.Log})
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return serveUntil(ctx, server, listener)
 }

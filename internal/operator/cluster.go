@@ -56,8 +56,12 @@ func (c *clusterConnection) ailment(ctx context.Context) string {
 type clusterInit struct{ clusterConnection }
 
 func (c *clusterInit) Run(ctx context.Context) error {
-	if err := c.post(ctx, "/admin/cluster/init", nil, new(wire.Done)); err != nil {
+	var answer wire.Done
+	if err := c.post(ctx, "/admin/cluster/init", nil, &answer); err != nil {
 		return err
+	}
+	if answer.Caveat != "" {
+		return c.show(map[string]string{"done": "found", "subject": "the cluster"}, row(answer.Caveat))
 	}
 	waiting, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()

@@ -146,8 +146,7 @@ func TestMistakesInACluster(t *testing.T) {
 	odd.Start(t)
 	first.Do(t, "cluster", "init")
 	harness.AwaitHealth(t, nodes...)
-	output, err = odd.Try(t, "cluster", "init")
-	assertRefusal(t, output, err, "exists already")
+	require.Contains(t, odd.Do(t, "cluster", "init"), "exists already")
 
 	odd.Stop(t)
 	odd.Env = wrongEnv

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -151,4 +152,10 @@ func (p *Process) AwaitEnd(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// StartProgram starts the relay with only the given variables and arguments.
+func StartProgram(t *testing.T, env []string, args ...string) *Process {
+	t.Helper()
+	return StartProcess(t, "driftwood", command(context.Background(), t, "", env, args))
 }

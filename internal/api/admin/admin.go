@@ -3,6 +3,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -21,9 +22,12 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 )
 
+// ErrClusterExists makes a request to create the cluster succeed, with a caveat.
+var ErrClusterExists = errors.New("the cluster exists already, so nothing was changed")
+
 // Operator is what only the node itself can do. An error's text says what to do next.
 type Operator interface {
-	// InitCluster creates the cluster from the nodes that this one was told to join.
+	// InitCluster creates the cluster from the nodes that this one was told to join, or gives ErrClusterExists.
 	InitCluster(context.Context) error
 	// SkipRecovery lets a restarted voter vote without hearing from a dead one.
 	SkipRecovery() error
@@ -53,8 +57,8 @@ type api struct {
 	turns   turns
 }
 
-// Mount adds the routes, all behind authentication.
-func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
+// Mount adds the routes, all behind authentication. It returns the metrics without that.
+func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) (metrics http.Handler) {
 	a := &api{config, nodes, web.NewBuckets[netip.Prefix](rate.Every(guessEvery), guesses), newTurns()}
 	routes := http.NewServeMux()
 	for pattern, route := range map[string]func(*web.Call) any{
@@ -108,7 +112,8 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
 	}
 	routes.Handle("GET /admin/{$}", http.StripPrefix("/admin", dashboard.Files))
 	routes.Handle("GET /admin/assets/{file}", http.StripPrefix("/admin", dashboard.Files))
-	routes.Handle("GET /admin/metrics", a.metrics())
+	metrics = a.metrics()
+	routes.Handle("GET /admin/metrics", metrics)
 	routes.Handle("GET /admin/debug/pprof/", http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
 	routes.Handle("GET /admin/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	routes.Handle("GET /admin/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
@@ -121,6 +126,7 @@ func Mount(mux *http.ServeMux, config Config, nodes *survey.Survey) {
 	mux.Handle("/admin/", a.guard(routes, nil))
 	mux.Handle("/admin/cluster", a.guard(routes, token))
 	mux.Handle("/admin/cluster/", a.guard(routes, token))
+	return metrics
 }
 
 // done is the answer of a route that has nothing to report but success.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,7 +14,13 @@ import (
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
-func (a *api) initCluster(c *web.Call) any { return a.outcome(c, a.Operator.InitCluster(c.Context())) }
+func (a *api) initCluster(c *web.Call) any {
+	err := a.Operator.InitCluster(c.Context())
+	if errors.Is(err, ErrClusterExists) {
+		return wire.Done{Success: done.Success, Caveat: err.Error()}
+	}
+	return a.outcome(c, err)
+}
 
 func (a *api) skipRecovery(c *web.Call) any { return a.outcome(c, a.Operator.SkipRecovery()) }
 

@@ -28,7 +28,7 @@ func (e *Error) Error() string { return e.Message }
 // Done is the answer to a change. The reference relay spells true as a string.
 type Done struct {
 	Success string `json:"success"`
-	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted.
+	// Caveat says what keeps the subject out all the same, after a ban or a takedown is lifted, or why nothing had to be done.
 	Caveat string `json:"caveat,omitempty"`
 	// DroppedThrough is the host's seq up to which a backlog was dropped, if one was.
 	DroppedThrough *int64 `json:"droppedThrough,omitempty"`
