@@ -218,6 +218,12 @@ func (w *world) flow(nodes ...*harness.Node) {
 // moderate takes a new account down and restores it. It misses a commit meanwhile, and so is resynced.
 func (w *world) moderate(n *harness.Node, name string) {
 	w.t.Helper()
+	w.missACommit(n, name)(n)
+}
+
+// missACommit is moderate for a cluster that repairs nothing until it is upgraded. The function that it returns awaits the resync.
+func (w *world) missACommit(n *harness.Node, name string) (awaitResync func(*harness.Node)) {
+	w.t.Helper()
 	host := w.steady[1].host
 	a := w.newAuthor(name, host, host.URL)
 	post := func() {
@@ -225,7 +231,8 @@ func (w *world) moderate(n *harness.Node, name string) {
 		defer w.mu.Unlock()
 		host.Send(w.t, a.Post().Frame(a.nextSeq()), a.Export(0))
 	}
-	feed := harness.Follow(w.t, n.URL, w.seen.Last().Seq)
+	from := w.seen.Last().Seq
+	feed := harness.Follow(w.t, n.URL, from)
 	post()
 	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
 	n.Do(w.t, "accounts", "takedown", a.DID)
@@ -233,7 +240,7 @@ func (w *world) moderate(n *harness.Node, name string) {
 	post()
 	n.AwaitCursor(w.t, host.URL, host.Sent().Last().Seq)
 	n.Do(w.t, "accounts", "restore", a.DID)
-	feed.AwaitHead(w.t, a.DID, a.Head.Commit.String())
+	return func(n *harness.Node) { harness.Follow(w.t, n.URL, from).AwaitHead(w.t, a.DID, a.Head.Commit.String()) }
 }
 
 // park has a new account of the mute host skip a commit. The function that it returns sends that one, and checks the chain.

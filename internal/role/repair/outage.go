@@ -37,7 +37,7 @@ func (h *host) probeIfDown(now time.Time) {
 		case o.probing:
 		case !c.IsDown():
 			*o = outage{}
-		case h.state.Accounts+h.state.Marked > 0 && !now.Before(o.nextProbe) && h.sweepStarts.AllowN(now, 1):
+		case !now.Before(o.nextProbe) && h.sweepStarts.AllowN(now, 1):
 			o.probing, o.nextProbe = true, now.Add(max(leastProbePause, o.Again(now, mostProbePause)))
 			h.tasks.Go(h.probe)
 		}

@@ -42,7 +42,7 @@ func TestAStrangerWhoCopiesARevCausesNoSync(t *testing.T) {
 	testkit.OpenBug(t, "H4", unless(slices.Contains(feed, label(next)), feed))
 }
 
-func TestAParkedCommitOutlastsItsHostsWindow(t *testing.T) {
+func TestAParkedCommitThatNeitherSideHasKeptBecomesASync(t *testing.T) {
 	r := newRig(t)
 	claims := []model.Claim{r.commit(alice, 0, 1), r.status(alice, "deactivated")}
 	for rev := range tid.TID(model.MaxParked + 1) {
@@ -54,5 +54,6 @@ func TestAParkedCommitOutlastsItsHostsWindow(t *testing.T) {
 	}
 	feed := r.feed()
 	require.Equal(t, head(model.MaxParked+2), r.get(alice).Head)
-	testkit.OpenBug(t, "K11", unless(slices.Contains(feed, "alice 1>2"), feed[:5]))
+	require.Equal(t, "alice 2>3 as sync", feed[3])
+	require.Len(t, feed, 3+model.MaxParked)
 }

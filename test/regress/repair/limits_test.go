@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // lacks waits for the account's head, and returns an error unless so many commits have come.
@@ -22,7 +23,7 @@ func (a account) lacks(commits int) error {
 	return nil
 }
 
-func TestAThrottledHostDoesNotOverrunItsWindow(t *testing.T) {
+func TestWhatLeavesAThrottledHostsWindowBecomesASync(t *testing.T) {
 	w := newWorld(t)
 	a := w.known("throttled")
 	w.relay.Do(t, "hosts", "limit", w.host.Name, "--rate", "1")
@@ -31,7 +32,9 @@ func TestAThrottledHostDoesNotOverrunItsWindow(t *testing.T) {
 	a.post(count)
 	a.feed.Await(t, "a throttled commit", func(h harness.History) bool { return len(h.Of(a.DID)) > 1 })
 	w.restart(func() { w.host.change(func() { w.host.expired = count }) })
-	testkit.OpenBug(t, "K12", a.lacks(1+count))
+	require.Error(t, a.lacks(1+count))
+	require.NotEmpty(t, a.feed.History().Of(a.DID, harness.Sync))
+	require.NoError(t, a.feed.History().Check())
 }
 
 func TestACommitThatWritesARecordTwiceStaysACommit(t *testing.T) {
@@ -44,7 +47,7 @@ func TestACommitThatWritesARecordTwiceStaysACommit(t *testing.T) {
 	a.require(commits(2))
 }
 
-func TestACommitWhoseOpLacksPrevStaysACommit(t *testing.T) {
+func TestACommitWhoseOpLacksPrevBecomesASync(t *testing.T) {
 	w := newWorld(t)
 	a := w.account("old")
 	write := func(text string, prev bool) {
@@ -57,5 +60,5 @@ func TestACommitWhoseOpLacksPrevStaysACommit(t *testing.T) {
 	}
 	write("first", true)
 	write("second", false)
-	testkit.OpenBug(t, "K25", a.lacks(2))
+	a.require("commit sync")
 }
