@@ -29,6 +29,8 @@ type heard struct {
 	any    bool // a commit or a status
 	// purged is set from a status after which consumers drop the repository, until a #sync.
 	purged bool
+	// mayLack is set while its chain has begun in the middle, with no #sync.
+	mayLack bool
 	// identity is the one under which its last commit came, until an #identity has consumers look again.
 	identity model.Identity
 }
@@ -61,6 +63,11 @@ func (w *world) noteModeration(c *state.Command) {
 
 // read takes the events of a command that was asked for at a moment.
 func (c *consumer) read(asked time.Duration) {
+	for _, a := range c.accounts {
+		if a.takenDown {
+			a.excuse(barred)
+		}
+	}
 	_, records, _, err := c.leader.Order(c.seq, math.MaxInt)
 	must(err)
 	for _, r := range records {
@@ -123,6 +130,9 @@ func (c *consumer) receive(f *frame) {
 		failf("unannounced identity: %s", what)
 	case f.own && status == model.Deleted && !a.saidDeleted && !slices.ContainsFunc(a.namings, func(n naming) bool { return n.Deleted() }):
 		failf("deleted on nobody's word: %s", what)
+	}
+	if signed != nil {
+		c.noteDelivery(a, f, signed)
 	}
 	a.heard.any = a.heard.any || f.Kind != event.Identity
 	switch {

@@ -48,16 +48,16 @@ var faults = []fault{
 		w.replay(a.home, func(f *frame) { a.home.stream = append(a.home.stream, f) })
 	}},
 	{"replay under new seqs", harmless, func(w *world, a *account) { w.replay(a.home, func(f *frame) { a.home.send(f.Event) }) }},
-	{"forgery", harmless, func(w *world, a *account) { a.home.sendCommit(a, w.sign(a, a.repo().head, w.newKey())) }},
+	{"forgery", harmless, func(w *world, a *account) { a.home.sendCommit(a, w.sign(a, a.repo().head, w.newKey(), 0)) }},
 	{"impostor", harmless, func(w *world, a *account) {
 		if h := pick(w, w.hosts); h != a.home {
-			h.sendCommit(a, w.sign(a, a.repo().head, w.newKey()))
+			h.sendCommit(a, w.sign(a, a.repo().head, w.newKey(), 0))
 		}
 	}},
 	{"identity", harmless, func(_ *world, a *account) { a.home.send(event.Event{Kind: event.Identity, DID: a.did}) }},
 	{"pause", harmless, func(w *world, a *account) { w.deactivate(a, true, true) }},
 	{"host down", harmless, func(w *world, a *account) { a.home.downUntil = w.now + w.spell(); a.home.restarts++ }},
-	{"backlog", harmless, func(w *world, a *account) { a.home.stalledUntil = w.now + w.spell() }},
+	{"backlog", harmless, func(w *world, a *account) { a.home.stall(w.spell()) }},
 	{"ingest restart", harmless, func(w *world, _ *account) { pick(w, w.nodes).restart() }},
 	{"new reader", harmless, func(w *world, _ *account) { w.leader.assign(pick(w, w.leader.hosts())) }},
 	{"new leader", harmless, func(w *world, _ *account) { w.leader.fail() }},
@@ -71,10 +71,12 @@ var faults = []fault{
 		c.invalid = true
 		a.home.sendCommit(a, c)
 	}},
+	{"gap and import", loud, func(w *world, a *account) { a.home.write(a); w.post(a, 3); a.home.write(a); a.home.sendSync(a) }},
 	{"import", loud, func(_ *world, a *account) { a.home.write(a); a.home.sendSync(a) }},
 	{"rewind", loud, (*world).rewind},
 	{"new key", loud, func(w *world, a *account) { w.changeIdentity(a, a.home) }},
 	{"move", loud, func(w *world, a *account) { w.changeIdentity(a, pick(w, w.hosts)) }},
+	{"round trip", loud, (*world).roundTrip},
 	{"tombstone", loud, func(w *world, a *account) {
 		if w.settled(a) {
 			w.publish(a, model.Identity{}, 0)
@@ -159,6 +161,7 @@ func (w *world) post(a *account, commits int) {
 
 func (w *world) sendLate(a *account) {
 	h, late := a.home, a.home.write(a)
+	late.late = true
 	w.post(a, 1)
 	w.after(w.between(0, policy.StreamLag*3/4), func() { h.sendCommit(a, late) })
 }
@@ -207,6 +210,7 @@ func (w *world) changeIdentity(a *account, to *host) {
 	if !w.settled(a) {
 		return
 	}
+	a.returned = a.returned || to.repos[a.did] != nil
 	from, lag := a.home, pick(w, []time.Duration{0, 0, 100 * ms, 5 * time.Second, 40 * time.Second})
 	to.repos[a.did], a.home = &repo{head: a.repo().head, key: w.newKey()}, to
 	w.tracef("%s goes to %s, which is published in %v", a, to.name, lag)
@@ -222,6 +226,56 @@ func (w *world) changeIdentity(a *account, to *host) {
 	for range w.rand.IntN(3) {
 		w.after(w.spell(), func() { w.speakAsOldHost(a, from) })
 	}
+}
+
+// roundTrip takes an account to another host and back, under one key. Its old host goes on writing, and may be read only after the return.
+func (w *world) roundTrip(a *account) {
+	home, away := a.home, pick(w, w.hosts)
+	if !w.settled(a) || away == home {
+		return
+	}
+	moveTo := func(h *host) {
+		h.repos[a.did], a.home = &repo{head: a.repo().head, key: a.repo().key}, h
+		w.tracef("%s goes to %s", a, h.name)
+		w.publish(a, a.identity(), 0)
+	}
+	lasting := 10*ms + w.spell()/2
+	if w.chance(0.7) {
+		home.stall(lasting + w.between(0, 3*time.Second))
+	}
+	w.post(a, w.rand.IntN(3))
+	a.returned, a.leftUnseen = true, a.leftUnseen || a.heard.identity.Host != home.name
+	w.after(2*ms, func() {
+		if a.home != home || !w.settled(a) || a.repo().status.Inactive {
+			return
+		}
+		moveTo(away)
+		namings := len(a.namings)
+		for range w.rand.IntN(3) {
+			w.after(w.between(3*ms, lasting-3*ms), func() { w.speakAsOldHost(a, home) })
+		}
+		w.after(lasting, func() {
+			if len(a.namings) == namings && !a.repo().status.Inactive {
+				moveTo(home)
+				w.announceArrival(a)
+			}
+		})
+	})
+}
+
+func (w *world) announceArrival(a *account) {
+	a.home.sendStatus(a)
+	if w.chance(0.5) {
+		a.home.sendSync(a)
+	}
+	w.post(a, w.rand.IntN(3))
+}
+
+func (h *host) stall(lasting time.Duration) {
+	if now := h.world.now; now > h.stalledUntil {
+		h.stalledFrom = now
+	}
+	h.stalledUntil = max(h.stalledUntil, h.world.now+lasting)
 }
 
 func (w *world) speakAsOldHost(a *account, h *host) {

@@ -28,14 +28,16 @@ type commit struct {
 	block   string
 	key     sig.Key
 	invalid bool // its frame does not verify, though its repository does
+	fate
 }
 
 // frame is an event as a host sent it.
 type frame struct {
 	event.Event
-	host *host
-	sent time.Duration
-	own  bool // the relay made it, or made it a #sync
+	host      *host
+	sent      time.Duration
+	own       bool // the relay made it, or made it a #sync
+	wasCommit bool // as its host sent it
 }
 
 // repo is an account as one host has it.
@@ -56,7 +58,9 @@ type host struct {
 	// restarts ends the connections when it changes.
 	restarts                int
 	downUntil, stalledUntil time.Duration
+	stalledFrom             time.Duration
 	omitsSince              bool
+	skew                    time.Duration // of its clock
 }
 
 // naming is the directory's word on an account from some moment on.
@@ -80,11 +84,17 @@ type account struct {
 	disputedUntil time.Duration
 	clockBack     time.Duration
 	heard         heard
+	onTheirWay    []*commit
+	// It wasHeld over a limit, has returned to a former host, or leftUnseen one that the relay had no event of it from.
+	wasHeld, returned, leftUnseen bool
 }
 
 func (w *world) build() {
 	for i := range hostCount {
 		w.hosts = append(w.hosts, &host{world: w, name: fmt.Sprintf("host%d.test", i+1), repos: map[string]*repo{}, cached: map[string]policy.Answer{}, omitsSince: w.chance(0.25)})
+		if w.wrongClocks && w.chance(0.5) {
+			w.hosts[i].skew = w.between(-2*time.Minute, 2*time.Minute)
+		}
 	}
 	for i := range accountCount {
 		a := &account{did: "did:plc:" + strings.Repeat(string(rune('a'+i)), 24), home: w.hosts[i%(hostCount-1)]}
@@ -117,7 +127,10 @@ func (a *account) identity() model.Identity {
 
 func (w *world) publish(a *account, identity model.Identity, lag time.Duration) {
 	a.namings = append(a.namings, naming{identity, w.now + lag})
-	w.after(lag, func() { w.leader.published(a, identity) })
+	w.after(lag, func() {
+		a.excuse(unnamed)
+		w.leader.published(a, identity)
+	})
 }
 
 // namedSince lists what the directory has said of an account from a moment until now.
@@ -136,9 +149,9 @@ func (w *world) namedSince(a *account, moment time.Duration) (identities []model
 func (w *world) named(a *account) model.Identity { return w.namedSince(a, w.now)[0] }
 
 // sign makes a commit. No two have the same rev.
-func (w *world) sign(a *account, parent *commit, key sig.Key) *commit {
+func (w *world) sign(a *account, parent *commit, key sig.Key, skew time.Duration) *commit {
 	c := &commit{parent: parent, key: key, block: fmt.Sprint(a, len(w.commits))}
-	c.Head = model.Head{Rev: atptest.RevAt(w.clock().Add(-a.clockBack)), Commit: cid.Sum([]byte(c.block)), Root: cid.Sum([]byte("root " + c.block))}
+	c.Head = model.Head{Rev: atptest.RevAt(w.clock().Add(skew - a.clockBack)), Commit: cid.Sum([]byte(c.block)), Root: cid.Sum([]byte("root " + c.block))}
 	if parent != nil && c.Rev < parent.Rev {
 		c.Rev = parent.Rev &^ 1023
 	}
@@ -150,7 +163,8 @@ func (w *world) sign(a *account, parent *commit, key sig.Key) *commit {
 // write adds a commit to a host's repository, and does not send it.
 func (h *host) write(a *account) *commit {
 	r := h.repos[a.did]
-	r.head = h.world.sign(a, r.head, r.key)
+	r.head = h.world.sign(a, r.head, r.key, h.skew)
+	r.head.writer, r.head.stray = h, h != a.home && h.world.named(a).Host != h.name
 	return r.head
 }
 
@@ -162,6 +176,7 @@ func (h *host) sendCommit(a *account, c *commit) {
 	if c.parent != nil && !h.omitsSince {
 		ev.Since = c.parent.Rev
 	}
+	h.noteSent(a, c)
 	h.send(ev)
 }
 
@@ -181,10 +196,10 @@ func (h *host) send(ev event.Event) {
 	h.seq++
 	ev.Seq = h.seq
 	if ev.Time.IsZero() {
-		ev.Time = h.world.clock().Add(time.Duration(h.seq) * time.Microsecond)
+		ev.Time = h.world.clock().Add(h.skew + time.Duration(h.seq)*time.Microsecond)
 	}
 	h.world.tracef("%s sends %d: %s", h.name, ev.Seq, describe(&ev))
-	h.stream = append(h.stream, &frame{Event: ev, host: h, sent: h.world.now})
+	h.stream = append(h.stream, &frame{Event: ev, host: h, sent: h.world.now, wasCommit: ev.Kind == event.Commit})
 }
 
 func describe(ev *event.Event) string {

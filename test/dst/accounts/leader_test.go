@@ -73,6 +73,9 @@ func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	l.log, entry.Local = append(l.log, entry), c
 	must(l.Apply([]consensus.Entry{entry}))
 	must(l.Violation())
+	if c.Batch != nil {
+		l.world.noteJudged(c.Batch.Claims, &c.Result.Receipt)
+	}
 	l.world.consumer.read(asked)
 	return c.Result
 }
@@ -125,15 +128,30 @@ func (l *leader) published(a *account, identity model.Identity) {
 
 // follow applies the directory's changes up to a moment.
 func (l *leader) follow(through time.Duration) {
-	var changes []state.IdentityChange
+	ids := new(state.Identities)
 	for ; len(l.unfollowed) > 0 && l.unfollowed[0].at <= through; l.unfollowed = l.unfollowed[1:] {
-		changes = append(changes, l.unfollowed[0].IdentityChange)
-		l.awaited.Changed(l.unfollowed[0].DID)
-		l.world.tracef("the log has the directory's word on %s: %q", l.world.account(l.unfollowed[0].DID), l.unfollowed[0].Identity.Host)
+		c := l.unfollowed[0]
+		fold(ids, c.IdentityChange, l.world.clock().Add(c.at-l.world.now).UnixMilli())
+		l.awaited.Changed(c.DID)
+		l.world.tracef("the log has the directory's word on %s: %q", l.world.account(c.DID), c.Identity.Host)
 	}
-	if len(changes) > 0 {
-		l.apply(&state.Command{Identities: &state.Identities{Changes: changes}}, through)
+	if len(ids.Changes) > 0 {
+		l.apply(&state.Command{Identities: ids}, through)
 	}
+}
+
+// fold adds an operation to a page of changes, which has one for each account, as the directory's feed does.
+func fold(ids *state.Identities, c state.IdentityChange, millis int64) {
+	i := slices.IndexFunc(ids.Changes, func(earlier state.IdentityChange) bool { return earlier.DID == c.DID })
+	if i < 0 {
+		ids.Changes, ids.Since, ids.Left = append(ids.Changes, c), append(ids.Since, millis), append(ids.Left, 0)
+		return
+	}
+	if ids.Changes[i].Identity.Host != c.Identity.Host {
+		ids.Left[i], ids.Since[i] = cmp.Or(ids.Left[i], ids.Since[i]), millis
+		ids.WasAway = slices.Compact(slices.Sorted(slices.Values(append(ids.WasAway, i))))
+	}
+	ids.Changes[i] = c
 }
 
 // passFence returns once the log has every change that was published before the call.

@@ -33,6 +33,7 @@ type world struct {
 	life   context.Context
 
 	sweepInterval time.Duration
+	wrongClocks   bool
 	hosts         []*host
 	accounts      []*account
 	commits       map[string]*commit // by their block
@@ -64,6 +65,7 @@ func must(err error) {
 func simulate(seed uint64, s sabotage, trace io.Writer) (*world, error) {
 	return play(seed, s, trace, func(w *world) {
 		w.sweepInterval = pick(w, []time.Duration{0, 45 * time.Second})
+		w.wrongClocks = w.chance(0.3)
 		w.build()
 		w.drawFaults()
 		w.runUntil(faultTime)
@@ -88,6 +90,7 @@ func play(seed uint64, s sabotage, trace io.Writer, script func(*world)) (w *wor
 	}()
 	script(w)
 	w.awaitRest()
+	w.auditLoss()
 	w.audit()
 	return w, nil
 }

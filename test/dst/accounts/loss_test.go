@@ -1,0 +1,150 @@
+package accounts
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// The oracle for loss. Each valid commit of an account's final history that the relay has read from a host's stream
+// must reach consumers as a commit, or as a #sync if they lack the one before. No commit from an absence may.
+// An excuse is granted only to the commits that its cause has met while they were on their way.
+
+// excuse names a limit that docs/promises.md states.
+type excuse string
+
+const (
+	unnamed     excuse = "the directory named another host or key while it was on its way"
+	barred      excuse = "an operator had taken its account down, or limited its host"
+	beforeChain excuse = "it is from before the account's first commit on the feed"
+	belowRewind excuse = "its host went back, and revs do not"
+	outOfOrder  excuse = "its host sent it after later events"
+	pausedHost  excuse = "its host took a new connection, and was silent for longer than repair may wait"
+	misdated    excuse = "its host's clock is wrong, and the host named no head that decides"
+)
+
+// fate is what has become of a commit that a host has sent.
+type fate struct {
+	writer, from *host
+	late         bool // it was sent after its successor
+	sent         time.Duration
+	read         bool
+	delivered    bool
+	asSync       bool // although consumers had the one before
+	passed       bool // the feed has its rev, or a higher one
+	stray        bool // it was made while the directory named another host
+	excuse       excuse
+}
+
+// noteSent takes the first sending of a commit.
+func (h *host) noteSent(a *account, c *commit) {
+	w := h.world
+	if c.from != nil {
+		return
+	}
+	c.from, c.sent, a.onTheirWay = h, w.now, append(a.onTheirWay, c)
+	if head := a.heard.head; head != nil && c.Rev <= head.Rev {
+		c.passed, c.excuse = true, belowRewind
+		if head.descendsFrom(c) {
+			c.excuse = outOfOrder
+		}
+	}
+	if a.takenDown {
+		a.excuse(barred)
+	}
+	if w.named(a) != (model.Identity{Host: h.name, Key: c.key}) {
+		c.excuse = unnamed
+	}
+}
+
+func (c *commit) descendsFrom(ancestor *commit) bool {
+	for ; c != nil && c != ancestor; c = c.parent {
+	}
+	return c != nil
+}
+
+// excuse covers the commits that are on their way: those that are not yet both read and passed.
+func (a *account) excuse(why excuse) {
+	a.onTheirWay = slices.DeleteFunc(a.onTheirWay, func(c *commit) bool { return c.read && c.passed })
+	for _, c := range a.onTheirWay {
+		c.excuse = cmp.Or(c.excuse, why)
+	}
+}
+
+// noteJudged takes the claims of a batch that has been applied.
+func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
+	for i, claim := range claims {
+		a := w.account(claim.DID)
+		if slices.Contains(receipt.Refused, model.RefusedClaim{Index: i, Verdict: model.OverLimit}) {
+			a.wasHeld = true
+			a.excuse(barred)
+		}
+		for _, c := range a.onTheirWay {
+			c.read = c.read || c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync
+		}
+	}
+}
+
+// noteDelivery comes before the account's head moves to a commit.
+func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
+	head := a.heard.head
+	if signed.stray && !a.repo().head.descendsFrom(signed) {
+		if signed.writer.skew == 0 && !a.leftUnseen {
+			failf("a commit from an absence relayed: %s", signed.block)
+		}
+		c.tally["excused: stray"]++
+	}
+	if f.host != nil && c.commits[string(f.Blocks)].from == f.host && f.wasCommit {
+		signed.delivered = true
+		signed.asSync = f.Kind == event.Sync && head != nil && head == signed.parent && !a.heard.purged && !a.heard.mayLack
+	}
+	for _, other := range a.onTheirWay {
+		switch {
+		case other.passed || other.Rev > signed.Rev:
+			continue
+		case head == nil && !other.read && other.from == f.host && other.sent >= f.sent:
+			other.excuse = cmp.Or(other.excuse, beforeChain)
+		case !signed.descendsFrom(other):
+			other.excuse = cmp.Or(other.excuse, belowRewind)
+		case other.late:
+			other.excuse = cmp.Or(other.excuse, outOfOrder)
+		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
+			other.excuse = cmp.Or(other.excuse, pausedHost)
+		case other.from.skew != 0 && a.returned:
+			other.excuse = cmp.Or(other.excuse, misdated)
+		}
+		other.passed = true
+	}
+	// A chain that begins behind a commit that was sent is broken once, to show that.
+	a.heard.mayLack = f.Kind != event.Sync && (a.heard.mayLack || head == nil && signed.parent != nil) || head == nil && f.wasCommit
+}
+
+// pausedFor is how long the host's stream has stood still, if it has done so since a moment.
+func (h *host) pausedFor(since time.Duration) time.Duration {
+	if h.stalledUntil < since {
+		return 0
+	}
+	return min(h.stalledUntil, h.world.now) - h.stalledFrom
+}
+
+// auditLoss holds the feed against each account's history.
+func (w *world) auditLoss() {
+	for _, a := range w.accounts {
+		for c := a.repo().head; c != nil; c = c.parent {
+			switch {
+			case !c.read || !c.passed || c.invalid:
+			case c.asSync && !a.wasHeld:
+				failf("lost: %s went out as a #sync, though consumers had the one before", c.block)
+			case c.delivered:
+				w.tally["delivered"]++
+			case c.excuse == "":
+				failf("lost: %s, which %s sent at %v", c.block, c.from.name, c.sent)
+			default:
+				w.tally["excused: "+string(c.excuse)]++
+			}
+		}
+	}
+}
