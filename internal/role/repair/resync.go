@@ -52,13 +52,10 @@ func (j *job) resync(ctx context.Context) error {
 func (j *job) holdBack(ctx context.Context, finding *model.Finding) (err error) {
 	j.stage.Store(Waiting)
 	stream := j.beginWait(j.did, finding.Head.Rev)
-	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp && j.facts.Current.Parked == 0; {
+	for evidence := policy.Behind; err == nil && j.facts.HoldsBack(finding, evidence); {
 		if evidence, err = j.awaitEvidence(ctx, stream, evidence, mostRest); err == nil {
 			err = j.reread(ctx)
 		}
-	}
-	if j.facts.Current.Parked > 0 {
-		finding.Frame = nil // the parked commits mend the chain, and the next check sees to the rest
 	}
 	return err
 }

@@ -55,9 +55,9 @@ func (w *world) noteModeration(c *state.Command) {
 		a := w.account(m.Subject)
 		a.takenDown, a.withHost = !m.Undo, false
 	case c.Drop != nil:
-		w.blame(w.hostNamed(c.Drop.Host))
+		w.noteDrop(w.hostNamed(c.Drop.Host))
 	case m != nil && m.Action == control.DropBacklog:
-		w.blame(w.hostNamed(m.Subject))
+		w.noteDrop(w.hostNamed(m.Subject))
 	}
 }
 
@@ -195,7 +195,7 @@ func (w *world) unfinished() string {
 // outOfStep says how the feed differs from an account's host, beyond the limits that the manual names.
 func (w *world) outOfStep(a *account, stored *model.Account) string {
 	r, heard := a.repo(), a.heard
-	_, crawled := w.leader.Host(a.home.name)
+	known, crawled := w.leader.Host(a.home.name)
 	switch {
 	case a.withHost:
 		return "" // it has left the host that was taken down, and stays down
@@ -203,6 +203,8 @@ func (w *world) outOfStep(a *account, stored *model.Account) string {
 		return "is still changing"
 	case stored.Held || r.head == nil || !heard.any && r.status.Inactive || heard.head == nil && (!crawled || a.leftToSweep && w.sweepInterval == 0):
 		return ""
+	case heard.head == nil && a.home.skew < 0 && r.head.Rev.Time().Before(known.Added):
+		return "" // its stream lost a commit that is dated before the relay came, so it is only listed
 	case r.status.Inactive && policy.Settling(stored, w.clock()):
 		return ""
 	case heard.status.Inactive != r.status.Inactive:

@@ -79,6 +79,7 @@ var faults = []fault{
 	{"round trip", loud, (*world).roundTrip},
 	{"tombstone", loud, func(w *world, a *account) {
 		if w.settled(a) {
+			a.returned = true
 			w.publish(a, model.Identity{}, 0)
 			w.publish(a, a.identity(), ms+w.spell())
 		}
@@ -347,6 +348,7 @@ func (w *world) loseStream(h *host, lose func(*host)) {
 		}
 		w.tracef("%s loses its stream", h.name)
 		w.blame(h)
+		w.noteLoss(h)
 		lose(h)
 		h.restarts++
 	})

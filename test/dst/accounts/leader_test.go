@@ -22,9 +22,10 @@ const nodeCount = 2
 // leader is the state machine behind a log that never loses what it has applied.
 type leader struct {
 	*state.Machine
-	world *world
-	log   []consensus.Entry
-	term  int
+	world  *world
+	log    []consensus.Entry
+	term   int
+	judged map[model.Session]uint64 // the last batch
 	// awaited outlives a term here, unless there are sweeps to make up for it.
 	awaited *awaited.Accounts
 
@@ -45,7 +46,7 @@ func openMachine() *state.Machine {
 }
 
 func newLeader(w *world) *leader {
-	return &leader{Machine: openMachine(), world: w, awaited: awaited.New()}
+	return &leader{Machine: openMachine(), judged: map[model.Session]uint64{}, world: w, awaited: awaited.New()}
 }
 
 func (l *leader) start() {
@@ -73,7 +74,8 @@ func (l *leader) apply(c *state.Command, asked time.Duration) state.Result {
 	l.log, entry.Local = append(l.log, entry), c
 	must(l.Apply([]consensus.Entry{entry}))
 	must(l.Violation())
-	if c.Batch != nil {
+	if b := c.Batch; b != nil && c.Result.Err == nil && b.Number > l.judged[b.Session] {
+		l.judged[b.Session] = b.Number
 		l.world.noteJudged(c.Batch.Claims, &c.Result.Receipt)
 	}
 	l.world.consumer.read(asked)

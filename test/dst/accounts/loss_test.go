@@ -18,7 +18,7 @@ type excuse string
 
 const (
 	unnamed     excuse = "the directory named another host or key while it was on its way"
-	barred      excuse = "an operator had taken its account down, or limited its host"
+	barred      excuse = "an operator had taken its account down, limited its host or dropped its backlog"
 	beforeChain excuse = "it is from before the account's first commit on the feed"
 	belowRewind excuse = "its host went back, and revs do not"
 	outOfOrder  excuse = "its host sent it after later events"
@@ -28,15 +28,17 @@ const (
 
 // fate is what has become of a commit that a host has sent.
 type fate struct {
-	writer, from *host
-	late         bool // it was sent after its successor
-	sent         time.Duration
-	read         bool
-	delivered    bool
-	asSync       bool // although consumers had the one before
-	passed       bool // the feed has its rev, or a higher one
-	stray        bool // it was made while the directory named another host
-	excuse       excuse
+	from      *host
+	misdated  bool
+	late      bool // it was sent after its successor
+	sent      time.Duration
+	order     int // of sending
+	read      bool
+	delivered bool
+	asSync    bool // although consumers had the one before
+	passed    bool // the feed has its rev, or a higher one
+	stray     bool // it was made while the directory named another host
+	excuse    excuse
 }
 
 // noteSent takes the first sending of a commit.
@@ -45,7 +47,8 @@ func (h *host) noteSent(a *account, c *commit) {
 	if c.from != nil {
 		return
 	}
-	c.from, c.sent, a.onTheirWay = h, w.now, append(a.onTheirWay, c)
+	w.tally["commits sent"]++
+	c.from, c.sent, c.order, a.onTheirWay = h, w.now, w.tally["commits sent"], append(a.onTheirWay, c)
 	if head := a.heard.head; head != nil && c.Rev <= head.Rev {
 		c.passed, c.excuse = true, belowRewind
 		if head.descendsFrom(c) {
@@ -74,6 +77,24 @@ func (a *account) excuse(why excuse) {
 	}
 }
 
+func (w *world) noteDrop(h *host) {
+	w.blame(h)
+	for _, a := range w.accounts {
+		if a.home == h {
+			a.excuse(barred)
+		}
+	}
+}
+
+// noteLoss takes a host that has lost its stream. It may send some of that again, after what followed.
+func (w *world) noteLoss(h *host) {
+	for _, a := range w.accounts {
+		for _, c := range a.onTheirWay {
+			c.late = c.late || c.from == h && !c.read
+		}
+	}
+}
+
 // noteJudged takes the claims of a batch that has been applied.
 func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 	for i, claim := range claims {
@@ -81,6 +102,9 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 		if slices.Contains(receipt.Refused, model.RefusedClaim{Index: i, Verdict: model.OverLimit}) {
 			a.wasHeld = true
 			a.excuse(barred)
+		}
+		if slices.Contains(receipt.Refused, model.RefusedClaim{Index: i, Verdict: model.StaleAssignment}) {
+			continue
 		}
 		for _, c := range a.onTheirWay {
 			c.read = c.read || c.Rev == claim.Head.Rev && claim.Kind != model.ClaimSync
@@ -92,7 +116,7 @@ func (w *world) noteJudged(claims model.Claims, receipt *model.Receipt) {
 func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 	head := a.heard.head
 	if signed.stray && !a.repo().head.descendsFrom(signed) {
-		if signed.writer.skew == 0 && !a.leftUnseen {
+		if !signed.misdated && !a.leftUnseen {
 			failf("a commit from an absence relayed: %s", signed.block)
 		}
 		c.tally["excused: stray"]++
@@ -105,7 +129,7 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 		switch {
 		case other.passed || other.Rev > signed.Rev:
 			continue
-		case head == nil && !other.read && other.from == f.host && other.sent >= f.sent:
+		case head == nil && f.wasCommit && other.order > signed.order:
 			other.excuse = cmp.Or(other.excuse, beforeChain)
 		case !signed.descendsFrom(other):
 			other.excuse = cmp.Or(other.excuse, belowRewind)
@@ -113,7 +137,7 @@ func (c *consumer) noteDelivery(a *account, f *frame, signed *commit) {
 			other.excuse = cmp.Or(other.excuse, outOfOrder)
 		case !other.read && other.from.pausedFor(other.sent) >= model.StreamPatience:
 			other.excuse = cmp.Or(other.excuse, pausedHost)
-		case other.from.skew != 0 && a.returned:
+		case other.misdated && a.returned:
 			other.excuse = cmp.Or(other.excuse, misdated)
 		}
 		other.passed = true

@@ -236,13 +236,10 @@ func (j *job) resync() error {
 
 func (j *job) holdBack(finding *model.Finding) (err error) {
 	q := j.ask(finding.Head.Rev)
-	for evidence := policy.Behind; err == nil && evidence < policy.CaughtUp && j.facts.Current.Parked == 0; {
+	for evidence := policy.Behind; err == nil && j.facts.HoldsBack(finding, evidence); {
 		if evidence, err = j.awaitEvidence(q, j.did, evidence, 3*time.Second); err == nil {
 			err = j.reread()
 		}
-	}
-	if j.facts.Current.Parked > 0 {
-		finding.Frame = nil
 	}
 	return err
 }

@@ -132,7 +132,16 @@ func Advances(a *model.Account, head verify.Head) bool {
 // Outruns reports whether a finding's #sync is of a head that the stream has not been shown to lack.
 func (c *Case) Outruns(f *model.Finding) bool {
 	named := f.Head.Rev <= c.Answer.Rev || f.Head.Commit == c.Answer.Commit
-	return f.Frame != nil && f.Head.Rev > max(c.Basis.ParkedRev, c.Basis.Head.Rev) && (!named || c.Evidence < CaughtUp) && !c.givesUpOnStream()
+	return f.Frame != nil && f.Head.Rev > c.Basis.Head.Rev && f.Head.Rev != c.Basis.ParkedRev && (!named || c.Evidence < CaughtUp) && !c.givesUpOnStream()
+}
+
+// HoldsBack reports whether such a finding must wait for the stream, given the evidence for its head.
+// It need not if it can do without its #sync, since parked commits up to there mend the chain. The next check then sees to the rest.
+func (c *Case) HoldsBack(f *model.Finding, evidence Evidence) bool {
+	if evidence < CaughtUp && c.Current.Parked > 0 && f.Head.Rev > c.Basis.ParkedRev {
+		f.Frame = nil
+	}
+	return evidence < CaughtUp && f.Frame != nil
 }
 
 // givesUpOnStream reports a stream that has been stalled for too long to be waited for.

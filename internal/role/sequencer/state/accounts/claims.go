@@ -82,6 +82,8 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	case a.hasHead() && c.Head.Rev <= a.Told.Head.Rev && !a.signsAgain(c):
 		m.judgeOld(a, c)
 		return model.Replayed
+	case c.Head.Rev < a.Move.Vouched && a.Move.datedAway(c.Head.Rev): // the history that the host vouched for did not have it
+		return model.Replayed
 	case c.Key != a.Identity.Key:
 		m.refuse(a, c, "refused a commit signed with a key that the directory has replaced")
 		return model.WrongKey
@@ -92,11 +94,12 @@ func (m *Machine) judgeCommit(a open, c *model.Claim, at storage.Spot) model.Ver
 	}
 	m.leaveList(a, c)
 	if why := a.holdsBack(c); why != "" {
+		was := a.Told.Head
 		m.park(a, c, at)
-		if c.Kind == model.ClaimSync {
+		if c.Kind == model.ClaimSync || !a.hasHead() {
 			m.release(a)
 		}
-		if a.Told.Head == c.Head {
+		if a.Told.Head.Rev >= c.Head.Rev && a.Told.Head != was {
 			return model.Sequenced
 		}
 		m.ask(a, why)
@@ -120,8 +123,8 @@ func (a *account) holdsBack(c *model.Claim) string {
 		return "the host sent a commit while the account was inactive"
 	case a.doubts(c.Head.Rev):
 		return "a commit may be from when the account was at another host"
-	case c.Kind == model.ClaimSync && a.Parked.Count > 0 && c.Head.Rev > a.Told.Head.Rev:
-		return "a #sync waits for the commits before it"
+	case a.Parked.Count > 0 && (c.Kind == model.ClaimSync || !a.hasHead()) && c.Head.Rev > a.Told.Head.Rev: // either may follow any head
+		return "a commit waits for the parked ones before it"
 	case !a.chains(c):
 		return "a commit does not chain from the last one relayed"
 	}

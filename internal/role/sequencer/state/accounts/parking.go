@@ -18,7 +18,7 @@ const maxParkedPerHost = 1 << 16
 // parking sums up an account's parked commits.
 type parking struct {
 	Count uint32
-	Rev   tid.TID // the highest, also if that has since been lost
+	Rev   tid.TID // the highest, also if that is mislaid
 	From  tid.TID // none has a lower place
 	// Sync is the rev of the host's newest parked #sync. Those before it need wait for no gap to close.
 	Sync    tid.TID
@@ -105,9 +105,12 @@ func (m *Machine) unpark(a open, p *parkedCommit) {
 // take unparks the first commit.
 func (m *Machine) take(a open, first *parkedCommit) {
 	m.unpark(a, first)
-	switch {
+	switch highest := a.Parked.Rev; {
 	case a.Parked.Count == 0:
-		a.Parked.From, a.Parked.Sync = 0, 0
+		a.Parked = parking{Mislaid: a.Parked.Mislaid}
+		if a.Parked.Mislaid.Rev > a.Told.Head.Rev {
+			a.Parked.Rev = highest
+		}
 	case !a.Move.Returned: // otherwise it may have been taken from behind one that is in doubt
 		a.Parked.From = first.place()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/state/hosts"
@@ -35,6 +36,8 @@ func (m *Machine) noteMove(a open, to *hosts.Row) {
 	last := a.Move
 	m.change(a).Move = move{Former: last.Former, Since: revAt(m.At)}
 	switch {
+	case to == nil && last.Returned: // a tombstone does not shorten an absence whose commits may yet come
+		a.Move.Since = last.Left
 	case to == nil:
 	case to.ID == last.Former:
 		m.noteReturn(a, last.Since)
@@ -65,6 +68,11 @@ func (m *Machine) dateMove(a open, millis int64) {
 // doubts reports whether a commit must wait for the host's word.
 func (a *account) doubts(rev tid.TID) bool {
 	return a.Move.Returned && rev > max(a.Move.Vouched, a.Told.Head.Rev)
+}
+
+// datedAway reports a rev of the time between the account's departure and its return.
+func (v *move) datedAway(rev tid.TID) bool {
+	return v.Returned && v.Dated && v.Left < rev && rev < v.Since
 }
 
 // vouch takes the head that the host has named, once its stream has come as far. Asked is the highest rev that was parked when it was asked.
@@ -99,6 +107,10 @@ func (m *Machine) judgeByDate(a open) {
 func (m *Machine) dropStrays(a open, named, denied tid.TID) {
 	var parked []*parkedCommit
 	m.eachParked(a, a.Parked.From, func(p *parkedCommit) bool { parked = append(parked, p); return true })
+	roots := map[cid.CID]bool{a.Told.Head.Root: true}
+	for _, p := range parked {
+		roots[p.Claim.Head.Root] = true
+	}
 	slices.SortStableFunc(parked, func(p, q *parkedCommit) int { return cmp.Compare(q.Claim.Head.Rev, p.Claim.Head.Rev) })
 	k, v := &m.change(a).Parked, &a.Move
 	k.Rev, k.Sync = 0, 0
@@ -111,10 +123,10 @@ func (m *Machine) dropStrays(a open, named, denied tid.TID) {
 		case rev == child.Head.Rev: // a #sync of the same head
 		case rev == child.Since || child.LacksSince() && c.Head.Root == child.PrevData || rev <= v.Vouched:
 			child = c
-		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && child.PrevData == a.Told.Head.Root):
+		case child.Kind == model.ClaimCommit && (rev > child.Since && !child.LacksSince() || child.LacksSince() && roots[child.PrevData]):
 			keep = false
 		default:
-			if keep = !v.Dated || rev <= v.Left || rev >= v.Since; keep {
+			if keep = !v.datedAway(rev); keep {
 				child = c
 			}
 		}

@@ -101,7 +101,7 @@ func (m *Machine) setHead(a open, kind event.Kind, head model.Head, at storage.S
 	if seen.Course == rewound || seen.Rev == 0 {
 		seen.follow()
 	}
-	if a.Parked.Rev <= head.Rev {
+	if max(a.Parked.Rev, a.Parked.Mislaid.Reread) <= head.Rev {
 		a.Parked = parking{Count: a.Parked.Count, From: a.Parked.From}
 	}
 }
