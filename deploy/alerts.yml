@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: Part of the history has no copy on a live store. Bring back a store that is down.
 
+      - alert: DriftwoodZoneNotSurvivable
+        expr: max by (job, lost_zone) (driftwood_cluster_zone_survivable) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster would not survive the loss of zone {{ $labels.lost_zone }}. driftwood cluster status says why."
+
       - alert: DriftwoodTooFewCopies
         # Copies are made again by themselves, so only a lasting shortfall fires.
         expr: max by (job) (min_over_time(driftwood_cluster_extents_under_replicated[15m])) > 0

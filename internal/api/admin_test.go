@@ -132,9 +132,10 @@ func leadStores(r *rig, rooms ...int64) {
 	status := control.ClusterStatus{LiveRate: control.LiveRate{Events: 1, Bytes: 1}, Window: control.WindowStatus{Events: 1, Bytes: 1}, UnderReplicated: 4}
 	leading := []control.Leader{{Host: "pds.example.com", Count: 1}}
 	status.Leaders = control.Leaders{NewAccounts: leading, Events: leading, Bytes: leading}
-	for _, room := range rooms {
+	status.Zones = []control.ZoneStatus{{Name: "a"}, {Name: "b", Risks: []string{"some"}}}
+	for i, room := range rooms {
 		status.Nodes = append(status.Nodes, control.NodeStatus{
-			Node: model.Node{Roles: model.Store, Down: room < 0}, Vitals: control.Vitals{Stored: 10, DiskFree: room - 10},
+			Node: model.Node{ID: model.NodeID(i + 1), Roles: model.Store, Down: room < 0}, Vitals: control.Vitals{Stored: 10, DiskFree: room - 10},
 		})
 	}
 	lead(r, control.GetStatus, func(control.None) (control.ClusterStatus, error) { return status, nil })
@@ -158,6 +159,7 @@ func TestAlertRulesNameClusterGaugesThatExist(t *testing.T) {
 	metrics := r.get("/admin/metrics", asAdmin).Body.String()
 	require.Contains(t, metrics, "\ndriftwood_cluster_nodes_down 1\n")
 	require.Contains(t, metrics, "\ndriftwood_cluster_extents_under_replicated 4\n")
+	require.Contains(t, metrics, "_zone_survivable{lost_zone=\"a\"} 1\ndriftwood_cluster_zone_survivable{lost_zone=\"b\"} 0\n")
 
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)

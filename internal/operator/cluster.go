@@ -104,7 +104,20 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 		return row(n.ID, n.Addr, strings.Join(n.Roles, ","), cmp.Or(strings.Join(n.Conditions, ", "), "up"), vote(n, cluster.Leader),
 			count(n.Hosts), count(n.Consumers), count(n.Extents), size(n.Stored), size(n.DiskFree), version(n))
 	})
-	return c.show(cluster, slices.Concat(summary(cluster), windowSummary(cluster.Window), [][]string{nil}, nodes)...)
+	if len(cluster.Zones) > 0 {
+		nodes[0] = append(nodes[0], "ZONE")
+		for i, n := range cluster.Nodes {
+			nodes[i+1] = append(nodes[i+1], n.Zone)
+		}
+	}
+	return c.show(cluster, slices.Concat(summary(cluster), wire.List(cluster.Zones, zoneSummary), windowSummary(cluster.Window), [][]string{nil}, nodes)...)
+}
+
+func zoneSummary(zone wire.Zone) []string {
+	if zone.Survivable {
+		return row("Zone "+zone.Name, "its loss would be survived")
+	}
+	return row("Zone "+zone.Name, "its loss would NOT be survived: "+strings.Join(zone.Risks, "; "))
 }
 
 func vote(n wire.Node, leader string) string {

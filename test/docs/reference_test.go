@@ -62,7 +62,7 @@ func TestEveryMetricIsDocumented(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(documented, func(name string) bool { return strings.HasSuffix(name, end) }), "docs/metrics.md lacks %s", end)
 	}
 
-	relay, _, _ := harness.RelaySample(t)
+	relay, _, _ := harness.RelaySample(t, "--zone=a")
 	var served []string
 	harness.Await(t, func() error {
 		served = scrape(t, relay)

@@ -111,18 +111,20 @@ func describeCluster(s *control.ClusterStatus) wire.Cluster {
 	for _, store := range s.Awaited {
 		c.Awaited = append(c.Awaited, wire.AwaitedStore{ID: store.ID.String(), Addr: store.Addr})
 	}
-	var room []int64
+	for _, zone := range s.Zones {
+		c.Zones = append(c.Zones, wire.Zone{Name: string(zone.Name), Survivable: len(zone.Risks) == 0, Risks: zone.Risks})
+	}
+	view, sizes := model.View{SyncCopies: s.SyncCopies}, map[model.NodeID]int64{}
 	for _, n := range s.Nodes {
 		if n.ID == s.Leader {
 			c.Leader = n.Addr
 		}
-		if n.Takes(model.Store) {
-			room = append(room, n.Vitals.Stored+n.Vitals.DiskFree)
-		}
+		view.Nodes, sizes[n.ID] = append(view.Nodes, n.Node), n.Vitals.Stored+n.Vitals.DiskFree
 		c.Nodes = append(c.Nodes, describeNode(n))
 	}
-	c.Copies = min(len(room), model.Copies)
-	if fit := fitSeconds(capacity(room, c.Copies), s); s.Window.Archived > 0 {
+	c.Copies = min(view.Taking(model.Store), model.Copies)
+	room := view.Pool(func(n *model.Node) (int64, bool) { return sizes[n.ID], n.Takes(model.Store) })
+	if fit := fitSeconds(capacity(room, min(len(room), c.Copies)), s); s.Window.Archived > 0 {
 		c.BufferSeconds = fit
 	} else {
 		c.FitSeconds = fit

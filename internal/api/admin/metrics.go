@@ -68,6 +68,9 @@ func (g clusterGauges) Collect(out chan<- prometheus.Metric) {
 	for _, state := range hostStatuses {
 		gauge("cluster_hosts", "Hosts, by status.", float64(status.Hosts[state]), prometheus.Labels{"status": string(state)})
 	}
+	for _, zone := range c.Zones {
+		gauge("cluster_zone_survivable", "1 if the cluster would survive the loss of the zone now.", oneIf(zone.Survivable), prometheus.Labels{"lost_zone": zone.Name})
+	}
 	var down, full, failing, badClock, degraded float64
 	for _, n := range status.Nodes {
 		down, full = down+oneIf(n.Down), full+oneIf(n.Full)

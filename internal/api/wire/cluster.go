@@ -10,6 +10,7 @@ type Cluster struct {
 	Copies     int    `json:"copies"`
 
 	Awaited []AwaitedStore `json:"awaited,omitempty"`
+	Zones   []Zone         `json:"zones,omitempty"`
 
 	Head             int64   `json:"head"`
 	Trimmed          int64   `json:"trimmed"`
@@ -31,6 +32,13 @@ type Cluster struct {
 	Held             int64          `json:"held"`
 	Leaders          Leaders        `json:"leaders"`
 	DirectoryProblem string         `json:"directoryProblem,omitempty"`
+}
+
+// Zone says whether the cluster would survive the loss of a zone now, and if not why.
+type Zone struct {
+	Name       string   `json:"name"`
+	Survivable bool     `json:"survivable"`
+	Risks      []string `json:"risks,omitempty"`
 }
 
 // AwaitedStore has not returned since a restore.

@@ -166,6 +166,7 @@ type ClusterStatus struct {
 	Term       uint64
 	Nodes      []NodeStatus
 	Awaited    model.AwaitedStores `cbor:",omitempty"`
+	Zones      []ZoneStatus        `cbor:",omitempty"`
 	SyncCopies int
 	Retention  time.Duration
 	Bounds     Bounds

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +64,12 @@ func (o *leadership) countStatus() *control.ClusterStatus {
 	if !settled { // after a restore an extent is on no store until one reports it, and may then have a single copy
 		status.UnderReplicated = max(status.UnderReplicated, status.Unavailable)
 	}
+	catalog := o.state.Catalog()
+	survey := plan.Survey{View: summary.View, Vitals: o.contacts.Vitals, Extents: catalog.All(), Now: summary.Now, Settled: settled}
+	for _, d := range slices.Concat(summary.Drafts, o.state.Summary().Drafts) { // from before the catalog, and after
+		survey.Drafts = append(survey.Drafts, d.ID)
+	}
+	status.Zones = survey.Zones()
 	for _, n := range summary.View.Nodes {
 		status.Nodes = append(status.Nodes, control.NodeStatus{Node: n, Vitals: o.contacts.Vitals(n.ID), Hosts: hosts[n.ID], Extents: cmp.Or(census.PerNode[n.ID], o.upkeep.SpareOn(n)) + o.upkeep.OrphansOn(n)})
 	}

@@ -122,6 +122,14 @@ type Cluster struct {
 	Leader          string   `json:"leader"`
 	UnderReplicated int      `json:"underReplicated"`
 	Nodes           []Member `json:"nodes"`
+	Zones           []Zone   `json:"zones"`
+}
+
+// Zone is a node's account of what the loss of a zone would do.
+type Zone struct {
+	Name       string   `json:"name"`
+	Survivable bool     `json:"survivable"`
+	Risks      []string `json:"risks"`
 }
 
 // Member is a node's account of one in its cluster.

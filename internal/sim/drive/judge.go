@@ -117,6 +117,11 @@ func (r *run) describe(in check.Input, consumers []*consumer.Record) *report.Rep
 		}
 	}
 	result.MeanFrame = ratio(float64(bytes), frames)
+	feed := result.MeanFrame * float64(r.afterLoad.commits-r.beforeLoad.commits)
+	result.Crossing = ratio(float64(r.afterLoad.crossed-r.beforeLoad.crossed), int64(feed))
+	if limit := r.Scenario.Expect.Crossing; limit > 0 && result.Crossing > limit {
+		r.findings.Add(check.Bounds, "%.2f bytes went between zones for each byte of the feed, and the limit is %v", result.Crossing, limit)
+	}
 	result.Faults = r.reported(r.strikes)
 	if r.cluster != nil {
 		result.Commands = r.reported(r.cluster.Commands())

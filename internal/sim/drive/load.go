@@ -88,7 +88,11 @@ func (r *run) await(ctx context.Context, patience time.Duration, progress func(l
 
 func (r *run) takeReading(ctx context.Context) (reading, error) {
 	l, err := r.look(ctx)
-	return reading{cpu: r.meter.read(ctx), commits: l.commits, bytes: l.bytes}, err
+	now := reading{cpu: r.meter.read(ctx), commits: l.commits, bytes: l.bytes}
+	if r.cluster != nil {
+		now.crossed = r.cluster.Crossed()
+	}
+	return now, err
 }
 
 // warmUp waits for the hosts to be connected and the backlog to be delivered.

@@ -25,6 +25,7 @@ type cpuSeconds struct{ all, edges float64 }
 type reading struct {
 	cpu            cpuSeconds
 	commits, bytes int64
+	crossed        int64 // between zones
 }
 
 // meter follows the CPU time and memory of the relay's nodes, across their restarts.

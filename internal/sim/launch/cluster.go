@@ -61,6 +61,9 @@ type Cluster struct {
 	bucket    *bucket // nil unless the scenario has one
 	// lastErased is the id that the last node to lose its disk had, until it is seen to be no voter.
 	lastErased atomic.Pointer[string]
+	// zoneTurn lets one zone be struck at a time, and guards lastZone.
+	zoneTurn   sync.Mutex
+	lastZone   string
 	commandsMu sync.Mutex
 	commands   []Strike
 }
@@ -106,10 +109,13 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 		n.command = c.commandOf(n, opts)
 		n.env = slices.Concat(env, assignments(opts.Scenario.Relay.Env), assignments(n.group.Env))
 		n.command[0] = cmp.Or(opts.FirstBinary, opts.Binary)
+		if opts.Scenario.Relay.LateLabels {
+			n.command = slices.DeleteFunc(n.command, func(arg string) bool { return arg == zoneFlag(n) })
+		}
 		if err := n.start(); err != nil {
 			return err
 		}
-		n.command[0] = opts.Binary
+		n.command = c.commandOf(n, opts)
 	}
 	if len(c.nodes) > 1 {
 		if err := c.create(ctx, opts.Binary, env); err != nil {
@@ -120,7 +126,8 @@ func (c *Cluster) start(ctx context.Context, opts Options) error {
 }
 
 func (c *Cluster) layOut(opts Options) error {
-	proxied := slices.ContainsFunc(opts.Scenario.PossibleFaults(), scenario.FaultKind.Cuts)
+	c.links.zoned = len(opts.Scenario.Relay.Zones()) > 0
+	proxied := c.links.zoned || slices.ContainsFunc(opts.Scenario.PossibleFaults(), scenario.FaultKind.Cuts)
 	port := firstPort + mathrand.IntN(lastPort-firstPort)
 	for i, group := range opts.Scenario.Relay.EachNode() {
 		public, err := freeAddress(&port)
@@ -144,8 +151,11 @@ func (c *Cluster) layOut(opts Options) error {
 				return err
 			}
 			c.listeners, n.advertise = append(c.listeners, listener), listener.Addr().String()
-			go c.links.serve(listener, n)
 		}
+	}
+	c.links.nodes = c.nodes
+	for i, listener := range c.listeners {
+		go c.links.serve(listener, c.nodes[i])
 	}
 	return nil
 }
@@ -177,6 +187,9 @@ func (c *Cluster) commandOf(n *node, opts Options) []string {
 	}
 	if len(n.group.Roles) > 0 {
 		command = append(command, "--roles", strings.Join(n.group.Roles, ","))
+	}
+	if n.group.Zone != "" {
+		command = append(command, zoneFlag(n))
 	}
 	return slices.Concat(command, c.tlsFlags, relay.Flags, n.group.Flags)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -25,15 +26,18 @@ func (s striker) degrade(ctx context.Context, fault scenario.Fault, victims []*n
 	if fault.Kind == scenario.PartialPartition {
 		near, far := s.sides(victims[0])
 		suspects = slices.Concat(near, far)
-		for _, n := range near {
-			defer s.links.add(&cut{node: n, in: true, out: true, peers: far})()
-		}
-		for _, n := range far {
-			defer s.links.add(&cut{node: n, in: true, out: true, peers: near})()
-		}
+		defer s.links.add(&cut{nodes: near, in: true, out: true, peers: far})()
 	} else {
-		for _, n := range victims {
-			defer s.slow(n, fault)()
+		for _, unit := range units(fault, victims) {
+			defer s.slow(unit, fault)()
+		}
+	}
+	for fault.Harmless && time.Now().Before(end) {
+		if err := eachNode(victims, func(n *node) error { return n.Health(ctx) }); err != nil {
+			return fmt.Errorf("%w: a node is out of service for a fault that is harmless: %w", ErrNoRecovery, err)
+		}
+		if err := pace.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
 		}
 	}
 	if fault.Named {
@@ -44,18 +48,33 @@ func (s striker) degrade(ctx context.Context, fault scenario.Fault, victims []*n
 	return pace.Until(ctx, end)
 }
 
-func (s striker) slow(n *node, fault scenario.Fault) (heal func()) {
+func (s striker) slow(nodes []*node, fault scenario.Fault) (heal func()) {
 	switch fault.Kind {
 	case scenario.LossyLink:
-		return s.links.add(&cut{node: n, out: true, arrival: func(now time.Time, size int, _ bool) time.Time { return lossyArrival(now, size) }})
+		return s.links.add(&cut{nodes: nodes, out: true, arrival: func(now time.Time, size int, _ bool) time.Time { return lossyArrival(now, size) }})
+	case scenario.LongRoute:
+		return s.links.add(&cut{nodes: nodes, in: true, out: true, longer: fault.By / 2})
 	case scenario.NarrowLink:
 		rate, queues := cmp.Or(float64(fault.Rate), narrowRate), map[bool]*queue{true: {}, false: {}}
-		return s.links.add(&cut{node: n, in: true, out: true, arrival: func(now time.Time, size int, inwards bool) time.Time {
+		return s.links.add(&cut{nodes: nodes, in: true, out: true, arrival: func(now time.Time, size int, inwards bool) time.Time {
 			return queues[inwards].join(now, time.Duration(float64(size)/rate*float64(time.Second)))
 		}})
 	}
-	n.disk.slow.Store(true)
-	return func() { n.disk.slow.Store(false) }
+	set := func(slow bool) {
+		for _, n := range nodes {
+			n.disk.slow.Store(slow)
+		}
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+// units are the groups of victims whose links to all others are struck. A zone keeps those inside it.
+func units(fault scenario.Fault, victims []*node) [][]*node {
+	if fault.Zone != "" {
+		return [][]*node{victims}
+	}
+	return slices.Collect(slices.Chunk(victims, 1))
 }
 
 // sides splits the nodes into the victim's side and another as large, and leaves one or two that reach both.

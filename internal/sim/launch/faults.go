@@ -26,6 +26,12 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 	if fault.Kind.Degrades() {
 		return s.degrade(ctx, fault, victims)
 	}
+	if fault.Kind.Cuts() {
+		for _, unit := range units(fault, victims) {
+			defer s.links.add(&cut{nodes: unit, in: fault.Kind != scenario.PartitionOut, out: fault.Kind != scenario.PartitionIn})()
+		}
+		return wait()
+	}
 	return eachNode(victims, func(n *node) error {
 		kill := func() error { n.kill(); return nil }
 		start := func() error { return n.start() }
@@ -61,10 +67,8 @@ func (s striker) inflict(ctx context.Context, fault scenario.Fault, victims []*n
 				return inTurn(shift(fault.By), wait, shift(0))
 			}
 			return inTurn(shift(fault.By), waitNoticed(n.showsBadClock), shift(0))
-		default:
-			defer s.links.add(&cut{node: n, in: fault.Kind != scenario.PartitionOut, out: fault.Kind != scenario.PartitionIn})()
-			return wait()
 		}
+		return fmt.Errorf("unknown fault %s", fault.Kind)
 	})
 }
 

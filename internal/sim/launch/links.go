@@ -6,38 +6,56 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// cut holds back the bytes that go into a node, out of it, or both, until it is healed.
+// cut holds back the bytes that go into some nodes from the others, out of them, or both, until it is healed.
 type cut struct {
-	node    *node
+	nodes   []*node
 	in, out bool
-	// peers, if there are any, are the only nodes whose links it touches. It then leaves alone those that they opened.
+	// peers, if there are any, are the only others whose links it touches.
 	peers []*node
-	// arrival, if it is set, delays bytes instead: it says when those that are sent now arrive.
+	// arrival, if it is set, delays bytes instead: it says when those that are sent now arrive, through a small window.
 	arrival func(now time.Time, size int, inwards bool) time.Time
-	healed  chan struct{}
-	// dialled says, by a connection's ports, whether the node opened it.
-	dialled sync.Map
+	// longer, if it is set, only lengthens their way.
+	longer time.Duration
+	healed chan struct{}
+}
+
+func (c *cut) touches(from, to *node) (touched, inwards bool) {
+	inwards, other := slices.Contains(c.nodes, to), to
+	if inwards {
+		other = from
+	}
+	crosses := inwards != slices.Contains(c.nodes, from) && (c.peers == nil || slices.Contains(c.peers, other))
+	return crosses && (inwards && c.in || !inwards && c.out), inwards
 }
 
 // ports tell one loopback connection from another.
 type ports struct{ caller, callee int }
 
-// links proxies the traffic between nodes, so that it can be cut or slowed without privileges.
+// links proxies the traffic between nodes, so that it can be cut, slowed and counted without privileges.
 // Bytes are held and not dropped: a connection that outlives a cut goes on where it stopped, as TCP would.
 type links struct {
+	nodes []*node
+	zoned bool
+	// crossed is the bytes that have gone between zones, with their packets' headers.
+	crossed atomic.Int64
+
 	mu   sync.Mutex
 	cuts []*cut
+
+	callersMu sync.Mutex
+	callers   map[ports]*node
+	looked    time.Time
 }
 
 // add makes a cut, until heal is called.
 func (l *links) add(c *cut) (heal func()) {
 	c.healed = make(chan struct{})
-	c.learnSockets()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cuts = append(slices.Clip(l.cuts), c)
@@ -67,26 +85,22 @@ func (l *links) join(caller net.Conn, to *node) {
 		return
 	}
 	id := ports{caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port}
-	// touches reports whether a cut acts on the bytes towards the callee, or on those back to the caller.
-	touches := func(c *cut, towardsCallee bool) (touched, inwards bool) {
-		callerIsCut, calleeIsCut := c.opened(id), c.node == to
-		if callerIsCut == calleeIsCut || c.peers != nil && !slices.Contains(c.peers, to) {
-			return false, false
-		}
-		inwards = calleeIsCut == towardsCallee
-		return inwards && c.in || !inwards && c.out, inwards
-	}
-	go l.carry(callee, caller, func(c *cut) (bool, bool) { return touches(c, true) })
-	l.carry(caller, callee, func(c *cut) (bool, bool) { return touches(c, false) })
+	opened := time.Now()
+	from := sync.OnceValue(func() *node { return l.callerOf(id, opened) })
+	go l.carry(callee, caller, func() (_, _ *node) { return from(), to })
+	l.carry(caller, callee, func() (_, _ *node) { return to, from() })
 }
 
 type packet struct {
 	data    []byte
 	arrival time.Time
+	// windowed is unset on a way that is only long, which TCP fills.
+	windowed bool
 }
 
-func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bool)) {
-	packets := make(chan packet, inFlight-1)
+// carry asks for a connection's ends only when they matter, since that takes a read of all the machine's sockets.
+func (l *links) carry(to, from net.Conn, ends func() (from, to *node)) {
+	packets, window := make(chan packet, longWay), make(chan struct{}, inFlight)
 	defer close(packets)
 	go func() {
 		defer to.Close()
@@ -95,6 +109,9 @@ func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bo
 			if _, err := to.Write(p.data); err != nil {
 				to.Close() // which ends the other direction, and so this one
 			}
+			if p.windowed {
+				<-window
+			}
 		}
 	}()
 	for buffer := make([]byte, segment); ; {
@@ -102,14 +119,13 @@ func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bo
 		l.mu.Lock()
 		cuts := l.cuts
 		l.mu.Unlock()
-		p := packet{bytes.Clone(buffer[:n]), time.Now()}
-		for _, c := range cuts {
-			switch touched, inwards := touches(c); {
-			case touched && c.arrival != nil:
-				p.arrival = c.arrival(p.arrival, n, inwards)
-			case touched:
-				<-c.healed
-			}
+		p := packet{bytes.Clone(buffer[:n]), time.Now(), true}
+		if l.zoned || len(cuts) > 0 {
+			sender, receiver := ends()
+			l.route(&p, sender, receiver, cuts)
+		}
+		if p.windowed {
+			window <- struct{}{}
 		}
 		packets <- p
 		if err != nil {
@@ -118,29 +134,59 @@ func (l *links) carry(to, from net.Conn, touches func(*cut) (touched, inwards bo
 	}
 }
 
-// opened reports whether the cut's node is the one that opened a connection.
-func (c *cut) opened(p ports) bool {
-	if _, known := c.dialled.Load(p); !known {
-		c.learnSockets()
-		c.dialled.LoadOrStore(p, false)
+// route gives a packet its time of arrival, and returns once no cut holds it.
+func (l *links) route(p *packet, from, to *node, cuts []*cut) {
+	var way time.Duration
+	if from != nil && to != nil && from.group.Zone != to.group.Zone {
+		way = max(from.group.RoundTrip, to.group.RoundTrip) / 2
+		l.crossed.Add(int64(onTheWire(len(p.data))))
 	}
-	dialled, _ := c.dialled.Load(p)
-	return dialled == true
+	shaped := false
+	for _, c := range cuts {
+		switch touched, inwards := c.touches(from, to); {
+		case !touched:
+		case c.longer > 0:
+			way += c.longer
+		case c.arrival != nil:
+			p.arrival, shaped = c.arrival(p.arrival, len(p.data), inwards), true
+		default:
+			<-c.healed
+		}
+	}
+	p.arrival, p.windowed = p.arrival.Add(way), shaped || way == 0
 }
 
-// learnSockets notes which of the machine's sockets the node holds. A node that is down holds none.
-func (c *cut) learnSockets() {
+// callerOf returns the node that opened a connection, or nil if that has ended. One look serves all that are older.
+func (l *links) callerOf(p ports, opened time.Time) *node {
+	l.callersMu.Lock()
+	defer l.callersMu.Unlock()
+	if l.looked.Before(opened) {
+		l.looked = time.Now()
+		l.callers = socketsOf(l.nodes)
+	}
+	return l.callers[p]
+}
+
+// socketsOf finds which of the machine's sockets each node holds. A node that is down holds none.
+func socketsOf(nodes []*node) map[ports]*node {
 	var sockets procfs.NetTCP
 	if fs, err := procfs.NewDefaultFS(); err == nil {
-		sockets, _ = fs.NetTCP() //nolint:staticcheck // deprecated for its speed, and read only when a link is cut
+		sockets, _ = fs.NetTCP() //nolint:staticcheck // deprecated for its speed, and read only for a new connection
 	}
-	var held []string
-	if proc, err := c.node.proc(); err == nil {
-		held, _ = proc.FileDescriptorTargets()
+	holders := map[string]*node{}
+	for _, n := range nodes {
+		if proc, err := n.proc(); err == nil {
+			held, _ := proc.FileDescriptorTargets()
+			for _, target := range held {
+				holders[target] = n
+			}
+		}
 	}
-	slices.Sort(held)
+	found := map[ports]*node{}
 	for _, socket := range sockets {
-		_, holds := slices.BinarySearch(held, fmt.Sprintf("socket:[%d]", socket.Inode))
-		c.dialled.LoadOrStore(ports{int(socket.LocalPort), int(socket.RemPort)}, holds)
+		if n := holders[fmt.Sprintf("socket:[%d]", socket.Inode)]; n != nil {
+			found[ports{int(socket.LocalPort), int(socket.RemPort)}] = n
+		}
 	}
+	return found
 }

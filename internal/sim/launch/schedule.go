@@ -69,7 +69,10 @@ func (c *Cluster) RunFaults(ctx context.Context, s *scenario.Scenario, start tim
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return c.awaitRecovery(ctx, true)
+	if err := c.awaitRecovery(ctx, true); err != nil || c.lastZone == "" {
+		return err
+	}
+	return c.awaitSurvivable(ctx, s.Relay.Zones()...)
 }
 
 // awaitRecovery waits until every node serves and, if asked, until all data has its full number of copies.
@@ -162,7 +165,10 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 		return err
 	}
 	// No relay survives the loss of every copy, so one copy is destroyed only while the others are whole.
-	if fault.Kind.Destroys() {
+	if fault.Zone != "" {
+		s.zoneTurn.Lock()
+		defer s.zoneTurn.Unlock()
+	} else if fault.Kind.Destroys() {
 		if err := s.awaitRecovery(ctx, true); err != nil {
 			return err
 		}
@@ -177,10 +183,18 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 		defer n.busy.Unlock()
 		names = append(names, n.name)
 	}
+	if fault.Zone != "" { // the relay's own word is all that is waited for
+		if err := s.awaitSurvivable(ctx, s.lastZone); err != nil {
+			return err
+		}
+	}
 	who := strings.Join(names, ",")
 	if len(victims) == len(s.nodes) {
 		who = scenario.AllNodes
-	} else if fault.Target == scenario.Leader {
+	} else if fault.Zone != "" {
+		who = "zone " + victims[0].group.Zone
+	}
+	if len(victims) < len(s.nodes) && (fault.Target == scenario.Leader || fault.Zone == scenario.Leader) {
 		who += " (leader)"
 	}
 	stops := fault.Kind == scenario.Kill || fault.Kind == scenario.Stop || fault.Kind == scenario.Pause || fault.Kind == scenario.FullDisk
@@ -197,6 +211,9 @@ func (s striker) strike(ctx context.Context, fault scenario.Fault) error {
 
 // victims returns nodes in the cluster's order, which is the order in which they are locked.
 func (s striker) victims(ctx context.Context, fault scenario.Fault) ([]*node, error) {
+	if fault.Zone != "" {
+		return s.zone(ctx, fault.Zone)
+	}
 	if number, err := strconv.Atoi(fault.Target); err == nil {
 		return s.nodes[number : number+1], nil
 	}

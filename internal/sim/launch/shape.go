@@ -14,7 +14,15 @@ const (
 	// segment is a packet on loopback. At this loss TCP keeps about inFlight of them on their way.
 	segment  = 64 << 10
 	inFlight = 5
+	// longWay is how many reads a link that is only long has on their way at most.
+	longWay = 256
 )
+
+// onTheWire adds the headers of TCP and IP to a write, for packets of 1,500 bytes.
+func onTheWire(size int) int {
+	const headers, payload = 52, 1448
+	return size + headers*((size+payload-1)/payload)
+}
 
 // lossyArrival is when a packet that is sent now arrives over a long and lossy link.
 func lossyArrival(now time.Time, size int) time.Time {

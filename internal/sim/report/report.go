@@ -22,6 +22,8 @@ type Report struct {
 	Network    Network       `json:"network"`
 	Consumers  Consumers     `json:"consumers"`
 	Faults     []Fault       `json:"faults"`
+	// Crossing is the bytes between zones during the load, for each byte of the whole feed.
+	Crossing float64 `json:"bytes_between_zones_per_feed_byte,omitempty"`
 	// Commands are those that the relay needed from an operator.
 	Commands []Fault `json:"operator_commands"`
 	// Usage is nil if no node could be measured.

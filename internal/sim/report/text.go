@@ -27,6 +27,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	line("clock drift: %v", r.ClockDrift)
 	line("generator lag: p99 %v, max %v", r.LagP99, r.LagMax)
 	line("mean frame: %.0f bytes", r.MeanFrame)
+	if r.Crossing > 0 {
+		line("between zones: %.2f bytes for each byte of feed", r.Crossing)
+	}
 	line("offered: %.0f commits/s", r.Offered)
 	line("delivered: %.0f commits/s", r.Delivered)
 	if len(r.Stragglers) > 1 {

@@ -26,6 +26,7 @@ const (
 	FullDisk       FaultKind = "full_disk"
 	ClockJump      FaultKind = "clock_jump"
 	BucketDown     FaultKind = "bucket_down"
+	LongRoute      FaultKind = "long_route"
 
 	LossyLink        FaultKind = "lossy_link"
 	NarrowLink       FaultKind = "narrow_link"
@@ -36,17 +37,17 @@ const (
 // MinJump is the smallest jump of a clock that a relay must notice.
 const MinJump = 2 * time.Minute
 
-// FaultKinds lists the kinds of fault that can be drawn: all but ClockJump and BucketDown, which need a special relay.
+// FaultKinds lists the kinds of fault that can be drawn: all but ClockJump, BucketDown and LongRoute, which need a special relay.
 var FaultKinds = []FaultKind{Kill, Stop, RollingRestart, Pause, Partition, PartitionIn, PartitionOut, OldDisk, EmptyDisk, FlipByte, FullDisk, LossyLink, NarrowLink, SlowDisk, PartialPartition}
 
 // Cuts reports whether the fault cuts or slows links between nodes.
 func (k FaultKind) Cuts() bool {
-	return slices.Contains([]FaultKind{Partition, PartitionIn, PartitionOut, LossyLink, NarrowLink, PartialPartition}, k)
+	return slices.Contains([]FaultKind{Partition, PartitionIn, PartitionOut, LossyLink, NarrowLink, LongRoute, PartialPartition}, k)
 }
 
 // Degrades reports whether the fault leaves its nodes running and in touch, but working badly.
 func (k FaultKind) Degrades() bool {
-	return k == LossyLink || k == NarrowLink || k == SlowDisk || k == PartialPartition
+	return k == LossyLink || k == NarrowLink || k == LongRoute || k == SlowDisk || k == PartialPartition
 }
 
 // Destroys reports whether the fault takes away one copy of some data.
@@ -60,6 +61,9 @@ const (
 	AllNodes = "all"
 )
 
+// AnotherZone, as a fault's zone, is any with a store but the last that was struck.
+const AnotherZone = "another"
+
 // Fault is one scheduled fault. Faults may overlap.
 type Fault struct {
 	Kind FaultKind `yaml:"kind"`
@@ -67,12 +71,16 @@ type Fault struct {
 	Target string        `yaml:"target"`
 	At     time.Duration `yaml:"at"`
 	For    time.Duration `yaml:"for"`
-	// By is how far a clock jumps. It may be negative.
+	// Zone takes the place of Target: a zone's name, leader or another. All its nodes are struck at once.
+	Zone string `yaml:"zone"`
+	// By is how far a clock jumps, which may be negative, or how much a round trip grows.
 	By time.Duration `yaml:"by"`
 	// Rate is the bytes a second that a narrow link carries each way. Zero means 100 Mbit/s.
 	Rate Bytes `yaml:"rate"`
 	// Named demands that the relay's health names a degraded node.
 	Named bool `yaml:"named"`
+	// Harmless demands that the victims stay healthy.
+	Harmless bool `yaml:"harmless"`
 }
 
 // RandomFaults draws faults from the scenario's seed, one after another, until the load ends.
@@ -125,6 +133,11 @@ func (s *Scenario) validateFaults() error {
 	}
 	for i, fault := range s.Faults {
 		errs = append(errs, fault.validate(fmt.Sprintf("faults[%d].", i), nodes, s.Load.Length()))
+		if zones := s.Relay.Zones(); fault.Zone != "" && (len(zones) < 3 || fault.Target != "" || fault.Kind == PartialPartition) {
+			errs = append(errs, fmt.Errorf("faults[%d].zone needs three zones, no target, and another kind than %s", i, PartialPartition))
+		} else if fault.Zone != "" {
+			errs = append(errs, oneOf(fmt.Sprintf("faults[%d].zone", i), fault.Zone, append(zones, Leader, AnotherZone)))
+		}
 	}
 	for _, kind := range s.PossibleFaults() {
 		if kind == BucketDown && !s.Relay.Bucket {
@@ -138,9 +151,12 @@ func (s *Scenario) validateFaults() error {
 }
 
 func (f Fault) validate(name string, nodes int, length time.Duration) error {
-	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump, BucketDown)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
-	if f.Named && (!f.Kind.Degrades() || f.Target == AllNodes) {
-		errs = append(errs, fmt.Errorf("%snamed needs a fault that degrades some of the nodes", name))
+	errs := []error{oneOf(name+"kind", f.Kind, append(slices.Clip(FaultKinds), ClockJump, BucketDown, LongRoute)), within(name+"at", f.At, 0, length), within(name+"for", f.For, 0, maxDuration)}
+	if (f.Named || f.Harmless) && (!f.Kind.Degrades() || f.Target == AllNodes) {
+		errs = append(errs, fmt.Errorf("%snamed needs a fault that degrades some of the nodes, and so does harmless", name))
+	}
+	if f.Kind == LongRoute {
+		errs = append(errs, within(name+"by", f.By, time.Millisecond, 10*time.Second))
 	}
 	if f.Kind == ClockJump {
 		errs = append(errs, within(name+"by, without its sign,", f.By.Abs(), MinJump, maxDuration))

@@ -30,6 +30,8 @@ type Relay struct {
 	Env       map[string]string `yaml:"env"`
 	// Bucket has the window kept in an S3 server in the simulator's memory.
 	Bucket bool `yaml:"bucket"`
+	// LateLabels tells a node its zone only from its first restart on.
+	LateLabels bool `yaml:"late_labels"`
 }
 
 // NodeGroup is Count relay processes with the same settings.
@@ -44,6 +46,11 @@ type NodeGroup struct {
 	CPUs  string `yaml:"cpus"`
 	// OpenFiles lowers each node's limit on open files.
 	OpenFiles int `yaml:"open_files"`
+	// Zones are dealt out to the nodes in turn, and EachNode sets Zone.
+	Zones []string `yaml:"zones"`
+	Zone  string   `yaml:"-"`
+	// RoundTrip is that to a node in another zone. Of two nodes' the longer counts.
+	RoundTrip time.Duration `yaml:"round_trip"`
 }
 
 // Has reports whether the group's nodes play a role.
@@ -53,9 +60,24 @@ func (g NodeGroup) Has(role string) bool { return len(g.Roles) == 0 || slices.Co
 func (r Relay) EachNode() []NodeGroup {
 	var nodes []NodeGroup
 	for _, group := range r.Nodes {
-		nodes = append(nodes, slices.Repeat([]NodeGroup{group}, max(1, group.Count))...)
+		for i := range max(1, group.Count) {
+			if len(group.Zones) > 0 {
+				group.Zone = group.Zones[i%len(group.Zones)]
+			}
+			nodes = append(nodes, group)
+		}
 	}
 	return nodes
+}
+
+// Zones returns the names that the nodes have.
+func (r Relay) Zones() (zones []string) {
+	for _, node := range r.EachNode() {
+		if node.Zone != "" && !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
+		}
+	}
+	return zones
 }
 
 // Cores returns the number of cores that the nodes ask for.
@@ -125,6 +147,8 @@ type Expect struct {
 	// Memory limits each node. MemoryGrowth limits the largest one's rise from the first misbehaviour on.
 	Memory       Bytes `yaml:"memory"`
 	MemoryGrowth Bytes `yaml:"memory_growth"`
+	// Crossing limits the bytes between zones during the load, for each byte of the whole feed.
+	Crossing float64 `yaml:"crossing"`
 	// KnownIdentities says that the relay has imported the directory, and needs no lookup for an account that is well.
 	KnownIdentities bool `yaml:"known_identities"`
 	// DuringImport starts the run without waiting for a relay that mirrors the directory.
@@ -150,6 +174,7 @@ func (s *Scenario) validateRun() error {
 		within("expect.worst_p99", s.Expect.WorstP99, 0, time.Hour),
 		within("expect.connect_within", s.Expect.ConnectWithin, 0, time.Hour),
 		within("expect.caught_up_p99", s.Expect.CaughtUpP99, 0, time.Hour),
+		within("expect.crossing", s.Expect.Crossing, 0, 1000),
 		within("expect.resyncs", s.Expect.Resyncs, 0, 1<<30),
 		within("expect.settle", s.Expect.Settle, time.Second, maxDuration),
 		within("expect.replays", s.Expect.Replays, 0, 1000),
@@ -169,7 +194,7 @@ func (r Relay) validate() error {
 	var errs []error
 	for i, group := range r.Nodes {
 		name := fmt.Sprintf("relay.nodes[%d].", i)
-		errs = append(errs, within(name+"count", group.Count, 0, 2000), within(name+"cores", group.Cores, 0, 1024))
+		errs = append(errs, within(name+"count", group.Count, 0, 2000), within(name+"cores", group.Cores, 0, 1024), within(name+"round_trip", group.RoundTrip, 0, time.Second))
 		for _, role := range group.Roles {
 			errs = append(errs, oneOf(name+"roles", role, Roles))
 		}

@@ -52,6 +52,7 @@ export function figures(cluster, activity) {
     figure('Consumers', count(sum(cluster.nodes.filter((n) => n.up).map((n) => n.consumers))), 'on all edges'),
     figure('Copies', count(cluster.copies), `${count(cluster.underReplicated)} of ${count(cluster.extents)} extents short`, cluster.underReplicated ? 'warn' : ''),
     figure(...retention(cluster)),
+    ...(cluster.zones ?? []).map((zone) => figure(`Losing zone ${zone.name}`, zone.survivable ? 'survivable' : 'not survivable', (zone.risks ?? []).join('; '), zone.survivable ? '' : 'bad')),
   );
 }
 
@@ -63,6 +64,7 @@ export function nodes(cluster) {
   table('nodes', byAddress(cluster.nodes), '', [
     ['Address', (n) => n.addr],
     ['Id', (n) => el('span', 'quiet', n.id), 'wide'],
+    ...(cluster.zones ? [['Zone', (n) => n.zone ?? 'none']] : []),
     ['State', state],
     ['Vote', vote],
     ['Roles', (n) => n.roles.join(', '), 'wide'],
