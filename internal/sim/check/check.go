@@ -27,6 +27,7 @@ const (
 	Timely      Rule = "P4 latency"
 	NoSkip      Rule = "P5 no silent skip"
 	Records     Rule = "records feed unlike the whole feed"
+	TrueCopy    Rule = "application without a true copy"
 	Redacted    Rule = "wrong redaction"
 	Lost        Rule = "lost event"
 	ThrownAway  Rule = "valid commit thrown away by a resync"

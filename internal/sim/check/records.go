@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"driftwood.example/driftwood/internal/sim/consumer"
 	"driftwood.example/driftwood/internal/sim/frame"
@@ -26,7 +25,7 @@ func (h *history) judgeLines() {
 	}
 	oddRecords := map[uint32]bool{}
 	for _, fault := range h.Ledger.Faults {
-		oddRecords[fault.Account] = oddRecords[fault.Account] || strings.HasPrefix(fault.Kind, "habit/")
+		oddRecords[fault.Account] = oddRecords[fault.Account] || hasOddRecords(fault)
 	}
 	rest := h.lines
 	for _, d := range h.events {

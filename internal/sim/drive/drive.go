@@ -56,6 +56,7 @@ type run struct {
 
 	parts     []*worker.PartClient
 	consumers []*worker.ConsumersClient
+	apps      []*consumer.App
 	cluster   *launch.Cluster
 	nodes     []launch.Member
 	meter     *meter

@@ -43,7 +43,7 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	r.Data = data
 	r.onExit(func() { os.RemoveAll(data) })
-	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.restoreImport, r.startRelay, r.awaitImport, r.startConsumers, r.crawl} {
+	for _, step := range []func(context.Context) error{r.startNetwork, r.reachParts, r.reachConsumers, r.restoreImport, r.startRelay, r.awaitImport, r.startConsumers, r.startApps, r.crawl} {
 		if err := step(ctx); err != nil {
 			return err
 		}

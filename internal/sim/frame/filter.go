@@ -36,6 +36,12 @@ func MatchCollections(patterns []string) (set Collections) {
 	return set
 }
 
+// HoldPath reports whether a record's collection is in the set.
+func (set Collections) HoldPath(path string) bool {
+	collection, _, _ := strings.Cut(path, "/")
+	return set&collectionOf(collection) != 0
+}
+
 // Filter says which events a consumer is owed. The zero value is all of the whole feed.
 type Filter struct {
 	Shard Shard

@@ -24,6 +24,7 @@ func (n *Network) ownHandler() http.Handler {
 	mux := http.NewServeMux()
 	// A failed write means that the client has left, or will see the answer cut short.
 	mux.HandleFunc("GET /sim/ledger", func(w http.ResponseWriter, _ *http.Request) { _ = n.Ledger().Write(w) })
+	mux.HandleFunc("POST /sim/holdings", n.serveHoldings)
 	if n.opts.Control != nil {
 		mux.Handle("/control/", n.opts.Control)
 	}

@@ -16,6 +16,15 @@ const (
 // RedactionLead is how long before its redaction an account stops writing, so that the live consumers have all its events.
 const RedactionLead = 5 * time.Second
 
+// App is an application that keeps a copy of the records, from the second version of their feed.
+type App struct {
+	Name        string   `yaml:"name"`
+	Collections []string `yaml:"collections"`
+	Zstd        bool     `yaml:"zstd"`
+	// Afterwards makes it replay the log once the run is over, and not follow it.
+	Afterwards bool `yaml:"afterwards"`
+}
+
 // Filtered reports whether the group asks for only some accounts or collections, other than by shard.
 func (g ConsumerGroup) Filtered() bool { return g.DIDs > 0 || len(g.Collections) > 0 }
 

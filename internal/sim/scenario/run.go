@@ -15,6 +15,7 @@ type Run struct {
 	Relay     Relay           `yaml:"relay"`
 	Machines  Machines        `yaml:"machines"`
 	Consumers []ConsumerGroup `yaml:"consumers"`
+	Apps      []App           `yaml:"apps"`
 	Faults    []Fault         `yaml:"faults"`
 	// Redactions holds the moments at which one busy account each is redacted.
 	Redactions   []time.Duration `yaml:"redactions"`

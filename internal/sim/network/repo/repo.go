@@ -3,6 +3,7 @@
 package repo
 
 import (
+	"iter"
 	"slices"
 
 	"driftwood.example/driftwood/internal/sim/network/dagcbor"
@@ -51,6 +52,9 @@ func (r *Repo) tree() mst.Tree {
 	tree.Seal(r.Rev)
 	return tree
 }
+
+// Records yields every record.
+func (r *Repo) Records() iter.Seq[mst.Record] { return r.tree().Records(0) }
 
 // keep stores the outcome of a commit.
 func (r *Repo) keep(tree mst.Tree, changes []mst.Record) {

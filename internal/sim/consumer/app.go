@@ -1,0 +1,126 @@
+package consumer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/gobwas/ws"
+	"github.com/klauspost/compress/zstd"
+
+	"driftwood.example/driftwood/internal/sim/certs"
+	"driftwood.example/driftwood/internal/sim/frame"
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/scenario"
+)
+
+// App keeps a copy from the second version of the records feed, as a stock client does: it begins at the oldest
+// event, resumes at the seq of its last event, and ignores its progress. It is safe for concurrent use.
+type App struct {
+	scenario.App
+
+	mu          sync.Mutex
+	copy        Copy
+	lastFailure error
+}
+
+// NewApp returns an application with an empty copy.
+func NewApp(spec scenario.App) *App {
+	return &App{App: spec, copy: Copy{Accounts: map[string]*Held{}}}
+}
+
+// Inspect shows the copy, which does not change meanwhile, and why the last connection ended.
+func (a *App) Inspect(look func(c *Copy, lastFailure error)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	look(&a.copy, a.lastFailure)
+}
+
+// Run reads one edge after another until ctx ends.
+func (a *App) Run(ctx context.Context, urls []string, edge int) {
+	for ; pace.Sleep(ctx, roundPause) == nil; edge++ {
+		err := a.read(ctx, urls[edge%len(urls)])
+		a.mu.Lock()
+		a.lastFailure = err
+		a.mu.Unlock()
+	}
+}
+
+func (a *App) read(ctx context.Context, edge string) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	query := url.Values{"collections": a.Collections, "cursor": {strconv.FormatInt(a.copy.Last, 10)}} // only this goroutine changes the copy
+	expand := func(message, _ []byte) ([]byte, error) { return message, nil }
+	if a.Zstd {
+		decoder, id, err := fetchDictionary(ctx, edge)
+		if err != nil {
+			return err
+		}
+		defer decoder.Close()
+		query.Set("zstdDictionary", fmt.Sprint(id))
+		expand = decoder.DecodeAll
+	}
+	dialer := ws.Dialer{Timeout: 2 * quickPatience, TLSConfig: certs.Client(), Protocols: []string{"xrpc.v1.json"}}
+	conn, early, _, err := dialer.Dial(ctx, "ws"+strings.TrimPrefix(edge, "http")+"/xrpc/"+frame.SecondVersion+"?"+query.Encode())
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	messages := newStream(&socket{ctx: ctx, conn: conn, early: early, patience: dialer.Timeout})
+	for first := true; ; {
+		message, err := messages.next()
+		if err != nil {
+			return err
+		}
+		var row frame.Row
+		if message, err = expand(message, nil); err == nil {
+			row, err = frame.ReadRow(message)
+		}
+		if err := a.apply(row, err, first); err != nil {
+			return err
+		}
+		first = first && row.DID == ""
+	}
+}
+
+func (a *App) apply(row frame.Row, unreadable error, first bool) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case unreadable != nil:
+		a.copy.broken("after seq %d: %v", a.copy.Last, unreadable)
+	case row.Error != "":
+		return errors.New(row.Error)
+	default:
+		a.copy.Apply(row, first)
+	}
+	return nil
+}
+
+func fetchDictionary(ctx context.Context, edge string) (decoder *zstd.Decoder, id uint32, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edge+"/xrpc/network.bsky.jetstream.getZstdDictionary", nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	client := http.Client{Timeout: 2 * quickPatience, Transport: &http.Transport{TLSClientConfig: certs.Client(), DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer response.Body.Close()
+	dictionary, err := io.ReadAll(response.Body)
+	if err == nil {
+		decoder, err = zstd.NewReader(nil, zstd.WithDecoderDicts(dictionary))
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("the dictionary, with status %s: %w", response.Status, err)
+	}
+	return decoder, binary.LittleEndian.Uint32(dictionary[4:]), nil
+}

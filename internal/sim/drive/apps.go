@@ -1,0 +1,96 @@
+package drive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"driftwood.example/driftwood/internal/sim/check"
+	"driftwood.example/driftwood/internal/sim/consumer"
+	"driftwood.example/driftwood/internal/sim/network"
+	"driftwood.example/driftwood/internal/sim/pace"
+	"driftwood.example/driftwood/internal/sim/record"
+	"driftwood.example/driftwood/internal/sim/worker"
+)
+
+// startApps connects the applications that follow the feed from its start.
+func (r *run) startApps(ctx context.Context) error {
+	for i, spec := range r.Scenario.Apps {
+		r.apps = append(r.apps, consumer.NewApp(spec))
+		if !spec.Afterwards {
+			go r.apps[i].Run(ctx, r.Edges, i)
+		}
+	}
+	return nil
+}
+
+// judgeApps compares each copy with the hosts' records, once it is true or has stopped changing.
+func (r *run) judgeApps(ctx context.Context, in check.Input) error {
+	if len(r.apps) == 0 {
+		return nil
+	}
+	copies := check.NewCopies(in)
+	for i, app := range r.apps {
+		if app.Afterwards {
+			go app.Run(ctx, r.survivingEdges(ctx), i)
+		}
+	}
+	for _, app := range r.apps {
+		for last, moved := int64(0), time.Now(); ; {
+			verdict, err := r.judgeApp(ctx, copies, app)
+			if err != nil {
+				return err
+			}
+			if verdict.last > last {
+				last, moved = verdict.last, time.Now()
+			}
+			if len(verdict.wrong) == 0 || time.Since(moved) > r.Scenario.Expect.Settle {
+				r.noteApp(app, verdict)
+				break
+			}
+			if err := pace.Sleep(ctx, quiet); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type appVerdict struct {
+	last               int64
+	accounts, replaced int
+	wrong, broken      []string
+	failure            error
+}
+
+// judgeApp holds the application still, so that the questions and the verdict are of the same copy.
+func (r *run) judgeApp(ctx context.Context, copies *check.Copies, app *consumer.App) (v appVerdict, err error) {
+	app.Inspect(func(copied *consumer.Copy, lastFailure error) {
+		asked := copies.Ask(copied)
+		var answers [][]record.Holding
+		answers, err = ask(ctx, r, r.parts, func(part *worker.PartClient) ([]record.Holding, error) {
+			return network.FetchHoldings(ctx, part.Address, part.TLS, asked)
+		})
+		holdings := slices.Concat(answers...)
+		v = appVerdict{last: copied.Last, accounts: len(holdings), wrong: copies.Judge(app.App, copied, holdings), broken: slices.Clone(copied.Broken), failure: lastFailure}
+		for _, h := range holdings {
+			if h.Since == 0 {
+				v.replaced++
+			}
+		}
+	})
+	return v, err
+}
+
+func (r *run) noteApp(app *consumer.App, v appVerdict) {
+	r.say("%s: compared %d accounts with their hosts, %d of them after a sync", app.Name, v.accounts, v.replaced)
+	if v.accounts == 0 {
+		r.findings.Add(check.InvalidRun, "no account of %s could be compared", app.Name)
+	}
+	for _, problem := range v.broken {
+		r.findings.Add(check.SameBytes, "%s: %s", app.Name, problem)
+	}
+	for _, problem := range v.wrong {
+		r.findings.Add(check.TrueCopy, "in %s, %s; its last failure: %v", app.Name, problem, v.failure)
+	}
+}
