@@ -308,3 +308,17 @@ func TestAnOutageIsMeasuredAsADrain(t *testing.T) {
 	_, m = w.judge()
 	assert.InDelta(t, 1, m.Drains[0].AllConnected, 0.001)
 }
+
+func TestAConsumerWithNoCursorIsOwedWhatComesAfterItJoins(t *testing.T) {
+	for first, want := range map[int][]check.Rule{9: nil, 10: nil, 11: {check.NoSkip}, commits: {check.NoSkip}} {
+		w := newWorld(t)
+		r := consumer.NewRecord(consumer.Spec{ConsumerGroup: scenario.ConsumerGroup{Join: 9500 * time.Millisecond}})
+		r.Joined = start + r.Spec.Join.Microseconds()
+		for _, data := range w.frames()[first:] {
+			_, err := r.Add(data, r.Joined)
+			require.NoError(t, err)
+		}
+		rules, _ := w.judge(r)
+		require.Equal(t, want, rules, "from event %d", first)
+	}
+}

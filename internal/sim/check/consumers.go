@@ -18,6 +18,9 @@ func (h *history) judgeConsumer(r *consumer.Record) {
 		h.findings.Add(SameBytes, "%s: %s", r.Spec.Name, problem)
 	}
 	after, filter := max(r.After, r.Spec.After), r.Spec.Filter()
+	if r.After < 0 && r.Joined > 0 && !r.Spec.Live() {
+		after = h.headAtJoining(r)
+	}
 	if r.Trimmed && r.Frames > 0 {
 		after = h.judgeTrimmedStart(r, filter, after)
 	}
@@ -26,6 +29,17 @@ func (h *history) judgeConsumer(r *consumer.Record) {
 	if r.Spec.Stall > 0 && !h.Disturbed && r.Connections > 1 && r.TooSlow == 0 && r.Ended == "" {
 		h.findings.Add(NoSkip, "%s was cut off with no error frame: %s", r.Spec.Name, r.LastFailure)
 	}
+}
+
+// headAtJoining returns the seq after which a consumer that gave no cursor must be whole: from its first event, and from any that was due later.
+func (h *history) headAtJoining(r *consumer.Record) (after int64) {
+	for _, d := range h.events {
+		if r.Frames > 0 && d.Seq >= r.First || d.source != nil && h.scheduled(d.source) > r.Joined-r.Clock {
+			break
+		}
+		after = d.Seq
+	}
+	return after
 }
 
 // judgeTrimmedStart judges a stream that began with an #info, and returns the seq after which it must be whole.

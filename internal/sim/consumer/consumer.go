@@ -131,11 +131,17 @@ func (c *Consumer) follow(ctx context.Context, spec Spec, use func(*socket) erro
 func (c *Consumer) connect(ctx context.Context, spec Spec, patience time.Duration, use func(*socket) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s, err := dial(ctx, c.url(), spec, c.cursor(), patience)
+	cursor := c.cursor()
+	s, err := dial(ctx, c.url(), spec, cursor, patience)
 	if err != nil {
 		return err
 	}
-	c.update(func(r *Record) { c.hangUp, r.Edge = cancel, c.url() })
+	c.update(func(r *Record) {
+		c.hangUp, r.Edge = cancel, c.url()
+		if cursor < 0 {
+			r.Joined = time.Now().UnixMicro()
+		}
+	})
 	return use(s)
 }
 

@@ -84,6 +84,8 @@ type Record struct {
 	Trimmed bool
 	// Dialled, FirstAt and EndedAt are in Unix microseconds.
 	Dialled, FirstAt, EndedAt int64
+	// Joined is when it last connected with no cursor.
+	Joined int64
 	// LongestGap is the longest time between losing a connection and the next event.
 	LongestGap Span
 	// Edge is the URL that it last connected to, and Worker the address of the process that ran it.
