@@ -34,9 +34,6 @@ func (r *run) judge(ctx context.Context) (*report.Report, error) {
 	if err := r.awaitConsumers(ctx, in.Records); err != nil {
 		return nil, err
 	}
-	if err := r.judgeApps(ctx, in); err != nil {
-		return nil, err
-	}
 	r.say("collecting the records")
 	drifts, err := ask(ctx, r, r.workers(), func(c *worker.Client) (time.Duration, error) { return c.ResyncClock(ctx) })
 	if err != nil {

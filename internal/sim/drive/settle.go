@@ -39,8 +39,16 @@ func (r *run) fetchLedgers(ctx context.Context, in *check.Input) error {
 	return nil
 }
 
-// settle waits until the relay owes nothing or has stopped delivering, and leaves the witnesses' records in in.
+// settle waits for the whole feed, and then for the applications.
 func (r *run) settle(ctx context.Context, in *check.Input) error {
+	if err := r.awaitFeed(ctx, in); err != nil {
+		return err
+	}
+	return r.judgeApps(ctx, *in)
+}
+
+// awaitFeed waits until the relay owes nothing or has stopped delivering, and leaves the witnesses' records in in.
+func (r *run) awaitFeed(ctx context.Context, in *check.Input) error {
 	if err := r.fetchLedgers(ctx, in); err != nil {
 		return err
 	}
