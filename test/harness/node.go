@@ -29,6 +29,8 @@ type Node struct {
 	Join []string
 	// Env is for the node and for commands aimed at it. A later entry overrides an earlier one.
 	Env []string
+	// Flags are for each start.
+	Flags []string
 	// Program, if set, is the path of another build, which the node and the commands run.
 	Program string
 
@@ -57,11 +59,18 @@ func (n *Node) ServeArgs(extra ...string) []string {
 	if len(n.Join) > 0 {
 		args = append(args, "--cluster-listen", n.ClusterAddr, "--join", strings.Join(n.Join, ","))
 	}
-	return append(args, extra...)
+	return slices.Concat(args, n.Flags, extra)
 }
 
 // Start returns once the node listens, which may be before it can serve.
 func (n *Node) Start(t *testing.T, extra ...string) {
+	t.Helper()
+	n.Launch(t, extra...)
+	n.AwaitOutput(t, "listening")
+}
+
+// Launch is Start without the wait.
+func (n *Node) Launch(t *testing.T, extra ...string) {
 	t.Helper()
 	if Simulated() && n.Program == "" {
 		Tell("node %s starts, at %s %v", n.Listen, n.ClusterAddr, extra)
@@ -69,7 +78,6 @@ func (n *Node) Start(t *testing.T, extra ...string) {
 	} else {
 		n.Process = StartProcess(t, "node "+n.Listen, command(context.Background(), t, n.Program, n.Env, n.ServeArgs(extra...)))
 	}
-	n.AwaitOutput(t, "listening")
 }
 
 // Stop ends the node as a service manager would.

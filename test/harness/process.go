@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -100,7 +101,7 @@ func startOnMachine(t *testing.T, machine *kernel.Machine, env, args []string) *
 	p := &Process{logPath: filepath.Join(t.TempDir(), "output")}
 	log, err := os.Create(p.logPath)
 	require.NoError(t, err)
-	process := startSimulated(machine, env, args, log)
+	process := startSimulated(machine, env, args, io.MultiWriter(log, storyLog{machine}))
 	p.child = simulatedChild{process}
 	go func() {
 		defer log.Close()
@@ -118,7 +119,7 @@ func (p *Process) endWith(t *testing.T, name string) {
 		p.Kill()
 		if ended := p.ended.Load(); ended != nil {
 			t.Error(*ended)
-		} else if output := p.Output(); t.Failed() {
+		} else if output := p.Output(); t.Failed() && !Simulated() {
 			t.Logf("output of %s:\n%s", name, output[max(0, len(output)-shownLogBytes):])
 		}
 	})

@@ -33,7 +33,6 @@ const (
 	seedVariable = "SEED"
 	// profileVariable names a file. The flag -cpuprofile would profile only the process that starts the others.
 	profileVariable = "CPUPROFILE"
-	shownStoryLines = 150
 )
 
 // world is nil unless this test is simulated.
@@ -59,13 +58,6 @@ func NeedsReal(t *testing.T, why string) {
 func NeedsSimulation(t *testing.T) {
 	if t.Helper(); !Simulated() {
 		t.Skip("only test/simulate can run it")
-	}
-}
-
-// Tell adds a line to the story that a failed simulation prints.
-func Tell(format string, args ...any) {
-	if Simulated() {
-		world.Tell(format, args...)
 	}
 }
 
@@ -108,9 +100,7 @@ func runIsolated(t *testing.T, seed uint64) {
 		require.NoError(t, failed)
 		output, err = runCopy(t, modeVariable+"="+realMode, "TEST_RELAY_BIN="+program)
 	} else if err != nil {
-		told, _ := os.ReadFile(story) // there is none if the program could not start
-		lines := strings.Split(string(told), "\n")
-		output += fmt.Sprintf("\nthe story:\n%s\nto try it again: %s=%d test/simulate PACKAGE -run '^%s$'", strings.Join(lines[max(0, len(lines)-shownStoryLines):], "\n"), seedVariable, seed, t.Name())
+		output += retell(t, story, seed)
 	}
 	if t.Log(output); err != nil {
 		t.Fatal(err)

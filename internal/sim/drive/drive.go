@@ -45,6 +45,8 @@ type Options struct {
 	Progress io.Writer
 	// EndEarly, when closed, ends the load. The run is then judged as usual.
 	EndEarly <-chan struct{}
+	// Meddle, if set, inflicts faults on a relay that others run. It is called once the hosts are announced, and the verdict waits for it.
+	Meddle func(context.Context) []launch.Strike
 }
 
 // run is the state of one run.
@@ -103,9 +105,16 @@ func (r *run) run(ctx context.Context) (*report.Report, error) {
 	if err := r.setUp(ctx); err != nil {
 		return nil, err
 	}
+	meddled := make(chan []launch.Strike, 1)
+	if r.Meddle == nil {
+		close(meddled)
+	} else {
+		go func() { meddled <- r.Meddle(ctx) }()
+	}
 	if err := r.load(ctx); err != nil {
 		return nil, err
 	}
+	r.strikes = append(r.strikes, <-meddled...)
 	return r.judge(ctx)
 }
 

@@ -1,0 +1,155 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/sim/drive"
+	"driftwood.example/driftwood/internal/sim/launch"
+	"driftwood.example/driftwood/internal/sim/report"
+	"driftwood.example/driftwood/internal/sim/scenario"
+	"driftwood.example/driftwood/test/fakebucket"
+)
+
+const (
+	// partPort lies above FreeAddress's. The hosts take the ports after it.
+	partPort = 20000
+	// warmUp lets the hosts connect and the load begin.
+	warmUp = 3 * time.Second
+)
+
+// Load is a relay among the simulator's hosts and consumers.
+type Load struct {
+	Scenario *scenario.Scenario
+	Nodes    []*Node
+	// Directory and Hosts are addresses, for Cut and its like.
+	Directory string
+	Hosts     []string
+	Bucket    *fakebucket.Server // nil unless the scenario has one
+	// End is about when the hosts stop writing.
+	End time.Time
+
+	strikes []launch.Strike
+}
+
+// Strike carries out a fault and its end, and has the checker allow for it. In an outage no node serves.
+func (l *Load) Strike(what string, outage bool, fault func()) {
+	Tell("fault: %s", what)
+	from := time.Now()
+	fault()
+	l.strikes = append(l.strikes, launch.Strike{What: what, From: from, To: time.Now(), Outage: outage})
+}
+
+// RunScenario simulates a scenario as scenarios/README.md describes them, and fails the test if the checker finds a
+// promise broken. The scenario's seed is the test's, and story, if there is one, stands in for its faults.
+func RunScenario(t *testing.T, yaml string, story func(*Load)) *report.Report {
+	t.Helper()
+	NeedsSimulation(t)
+	Tell("the scenario:\n%s", yaml)
+	s, err := scenario.Parse([]byte(yaml))
+	require.NoError(t, err)
+	s.Seed = Seed()
+	l := layOut(t, s)
+	options := drive.Options{Scenario: s, Listen: l.Directory, Password: adminPassword, Data: t.TempDir(), Progress: storyWriter{}}
+	for i, group := range s.Relay.EachNode() {
+		if group.Has("edge") {
+			options.Edges = append(options.Edges, l.Nodes[i].URL)
+		} else {
+			options.OtherNodes = append(options.OtherNodes, l.Nodes[i].URL)
+		}
+	}
+
+	began, told, judged := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	options.Meddle = func(context.Context) []launch.Strike {
+		close(began)
+		<-told
+		return l.strikes
+	}
+	var result *report.Report
+	var noVerdict error
+	go func() {
+		defer close(judged)
+		result, noVerdict = drive.Run(t.Context(), options)
+	}()
+	time.Sleep(time.Second) // for the directory to listen
+	l.found(t)
+	select {
+	case <-began:
+		l.End = time.Now().Add(s.Load.Length())
+		if time.Sleep(warmUp); story != nil {
+			story(l)
+		}
+		close(told)
+	case <-judged:
+	}
+	<-judged
+	require.NoError(t, noVerdict)
+	var text strings.Builder
+	require.NoError(t, result.WriteText(&text))
+	if _, violations, _ := strings.Cut(text.String(), "\nviolation: "); len(result.Violations) > 0 {
+		t.Fatal("violation:", violations)
+	}
+	return result
+}
+
+func layOut(t *testing.T, s *scenario.Scenario) *Load {
+	l := &Load{Scenario: s, Directory: fmt.Sprint("localhost:", partPort)}
+	for i := range s.Network.Hosts {
+		l.Hosts = append(l.Hosts, fmt.Sprint("localhost:", partPort+1+i))
+	}
+	env := []string{"DRIFTWOOD_RETENTION=" + s.Relay.Retention.String()}
+	if s.Relay.Bucket {
+		l.Bucket = fakebucket.Start(t)
+		env = slices.Concat(env, fakebucket.Env(l.Bucket.URL), []string{"DRIFTWOOD_ARCHIVE=s3://" + fakebucket.Name + "/relay"})
+	}
+	var join []string
+	for _, group := range s.Relay.EachNode() {
+		n := NewNode(t, "http://"+l.Directory)
+		n.Env, n.Flags = slices.Concat(n.Env, env), slices.Concat(s.Relay.Flags, group.Flags)
+		for _, settings := range []map[string]string{s.Relay.Env, group.Env} {
+			for name, value := range settings {
+				n.Env = append(n.Env, name+"="+value)
+			}
+		}
+		if len(group.Roles) > 0 {
+			n.Flags = append(n.Flags, "--roles", strings.Join(group.Roles, ","))
+		}
+		if l.Nodes = append(l.Nodes, n); group.Has("sequencer") {
+			join = append(join, n.ClusterAddr)
+		}
+	}
+	for _, n := range l.Nodes {
+		if len(l.Nodes) > 1 {
+			n.Join = join
+		}
+	}
+	return l
+}
+
+func (l *Load) found(t *testing.T) {
+	for _, n := range l.Nodes {
+		n.Start(t)
+	}
+	if first := slices.IndexFunc(l.Nodes, func(n *Node) bool { return slices.Contains(n.Join, n.ClusterAddr) }); first >= 0 {
+		Await(t, func() error { _, err := l.Nodes[first].Try(t, "cluster", "init"); return err })
+	}
+}
+
+// eachSecond matches the simulator's figures, which would crowd the story out.
+var eachSecond = regexp.MustCompile(`^ *\d+s  sent `)
+
+type storyWriter struct{}
+
+func (storyWriter) Write(line []byte) (int, error) {
+	if !eachSecond.Match(line) {
+		Tell("%s", strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}

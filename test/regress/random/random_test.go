@@ -1,0 +1,65 @@
+//go:build regress
+
+// Package random draws relays, troubled hosts and faults from a seed, and has the simulator's checker judge each run.
+package random
+
+import (
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"driftwood.example/driftwood/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestALoneNode(t *testing.T)             { run(t, "[{count: 1}]", false) }
+func TestALoneNodeWithABucket(t *testing.T)  { run(t, "[{count: 1}]", true) }
+func TestThreeNodes(t *testing.T)            { run(t, "[{count: 3}]", false) }
+func TestThreeNodesWithABucket(t *testing.T) { run(t, "[{count: 3}]", true) }
+
+func TestThreeZones(t *testing.T) {
+	run(t, "[{count: 2, flags: [--zone=a]}, {count: 2, flags: [--zone=b]}, {count: 2, flags: [--zone=c]}]", false)
+}
+
+func TestNodesOfOneRoleOrTwo(t *testing.T) {
+	run(t, "[{count: 3, roles: [sequencer, store]}, {count: 2, roles: [ingest]}, {count: 2, roles: [edge]}]", false)
+}
+
+// troubles are what the hosts, their accounts and the directory may do, with how many of them do it.
+var troubles = []string{
+	"migrate, count: 9", "identity, count: 4", "chain, count: 5", "status, count: 3", "export, count: 4", "host, count: 6",
+	"habit, count: 10", "software, count: 3", "lag, count: 2", "forgery, count: 5", "late, count: 2", "directory, count: 3",
+}
+
+const scenario = `name: random
+network: {hosts: 24, accounts: 400, repo_records: 100, directory_feed: %s, replay_memory: 64MiB, replay_disk: 0}
+load: {rate: 20, duration: 90s}
+relay: {nodes: %s, bucket: %t, retention: %s, flags: [--plc-unlimited, --rewrite-after=%s, --repair-after=%s, --memory=1GiB]}
+consumers:
+  - {name: live, count: 2}
+  - {name: records, records: true, compress: deflate}
+  - {name: posts, records: true, compress: zstd, collections: [app.bsky.feed.post]}
+  - {name: chains, compress: deflate, dids: 20}
+  - {name: late, count: 2, join: 60s, behind: 50s, spread: true}
+  - {name: late-records, records: true, join: 80s, cursor: 0}
+redactions: [%s]
+misbehaviour:%s
+expect: {p99: 0s, settle: 150s}`
+
+func run(t *testing.T, nodes string, bucket bool) {
+	name := fnv.New64()
+	name.Write([]byte(t.Name()))
+	random := rand.New(rand.NewPCG(harness.Seed(), name.Sum64()))
+	var misbehaviour strings.Builder
+	for _, i := range random.Perm(len(troubles))[:4] {
+		fmt.Fprintf(&misbehaviour, "\n  - {kind: %s, at: 5s, over: 70s}", troubles[i])
+	}
+	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, "72h",
+		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "30s", "20s, 50s"), &misbehaviour)
+	harness.RunScenario(t, yaml, func(load *harness.Load) { (&story{t, load, random}).tell() })
+}
+
+func pick[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
