@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +90,24 @@ func Addresses(nodes ...*Node) []string {
 		addresses = append(addresses, n.Listen)
 	}
 	return addresses
+}
+
+// Leap lets hours or days pass for little real time. The nodes sleep through them with their clocks running, and
+// wake after each step for long enough to act on it. To them each step is a pause of the whole relay, which
+// brings sweeps and retries due but does not count towards the retention.
+func Leap(t *testing.T, length, step time.Duration, nodes ...*Node) {
+	t.Helper()
+	NeedsSimulation(t)
+	const awake = 5 * time.Second
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(awake) {
+		var resumes []func()
+		for _, n := range nodes {
+			resumes = append(resumes, n.Pause())
+		}
+		time.Sleep(min(step, time.Until(end)))
+		for _, resume := range resumes {
+			resume()
+		}
+		AwaitHealth(t, nodes...)
+	}
 }
