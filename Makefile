@@ -2,7 +2,7 @@ FAULT_SCENARIOS := $(wildcard scenarios/faults/*.yaml)
 LONG_TESTS := ./test/blackbox ./test/dst/...
 SIMULATE := bin/driftsim run --relay-bin bin/driftwood
 
-.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress interop upgrade lint release dist
+.PHONY: build shifted demo test bench bench-full bench-segments bench-tune faults strangers regress coverage interop upgrade lint release dist
 
 build:
 	go build -o bin/ ./cmd/...
@@ -56,6 +56,10 @@ interop:
 REGRESS ?= $(LONG_TESTS) ./test/regress/...
 regress:
 	test/simulate -count=1 -timeout 30m $(REGRESS)
+
+# The share of the relay's statements that those simulations run. It fails under the goal.
+coverage:
+	@test/coverage $(REGRESS)
 
 # From the earlier releases, which it builds from git history, to this tree.
 upgrade:
