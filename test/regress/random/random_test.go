@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/harness/load"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -59,7 +60,7 @@ func run(t *testing.T, nodes string, bucket bool) {
 	}
 	yaml := fmt.Sprintf(scenario, pick(random, "stream", "stream", "polls"), nodes, bucket, "72h",
 		pick(random, "1s", "5s", "30s"), pick(random, "5s", "30s"), pick(random, "", "30s", "20s, 50s"), &misbehaviour)
-	harness.RunScenario(t, yaml, func(load *harness.Load) { (&story{t, load, random}).tell() })
+	load.Run(t, yaml, func(w *load.World) { (&story{t, w, random}).tell() })
 }
 
 func pick[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }

@@ -18,13 +18,14 @@ import (
 	"driftwood.example/driftwood/internal/sim/admin"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
 )
 
 // story inflicts only faults from which docs/promises.md has the relay recover with no operator.
 type story struct {
 	t *testing.T
-	*harness.Load
+	*load.World
 	random *rand.Rand
 }
 

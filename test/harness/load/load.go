@@ -1,4 +1,5 @@
-package harness
+// Package load surrounds simulated nodes with the simulator's hosts, directory and consumers, and has its checker judge them.
+package load
 
 import (
 	"context"
@@ -16,6 +17,7 @@ import (
 	"driftwood.example/driftwood/internal/sim/report"
 	"driftwood.example/driftwood/internal/sim/scenario"
 	"driftwood.example/driftwood/test/fakebucket"
+	"driftwood.example/driftwood/test/harness"
 )
 
 const (
@@ -25,10 +27,10 @@ const (
 	warmUp = 3 * time.Second
 )
 
-// Load is a relay among the simulator's hosts and consumers.
-type Load struct {
+// World is a relay among the simulator's hosts and consumers.
+type World struct {
 	Scenario *scenario.Scenario
-	Nodes    []*Node
+	Nodes    []*harness.Node
 	// Directory and Hosts are addresses, for Cut and its like.
 	Directory string
 	Hosts     []string
@@ -40,24 +42,24 @@ type Load struct {
 }
 
 // Strike carries out a fault and its end, and has the checker allow for it. In an outage no node serves.
-func (l *Load) Strike(what string, outage bool, fault func()) {
-	Tell("fault: %s", what)
+func (l *World) Strike(what string, outage bool, fault func()) {
+	harness.Tell("fault: %s", what)
 	from := time.Now()
 	fault()
 	l.strikes = append(l.strikes, launch.Strike{What: what, From: from, To: time.Now(), Outage: outage})
 }
 
-// RunScenario simulates a scenario as scenarios/README.md describes them, and fails the test if the checker finds a
+// Run simulates a scenario as scenarios/README.md describes them, and fails the test if the checker finds a
 // promise broken. The scenario's seed is the test's, and story, if there is one, stands in for its faults.
-func RunScenario(t *testing.T, yaml string, story func(*Load)) *report.Report {
+func Run(t *testing.T, yaml string, story func(*World)) *report.Report {
 	t.Helper()
-	NeedsSimulation(t)
-	Tell("the scenario:\n%s", yaml)
+	harness.NeedsSimulation(t)
+	harness.Tell("the scenario:\n%s", yaml)
 	s, err := scenario.Parse([]byte(yaml))
 	require.NoError(t, err)
-	s.Seed = Seed()
+	s.Seed = harness.Seed()
 	l := layOut(t, s)
-	options := drive.Options{Scenario: s, Listen: l.Directory, Password: adminPassword, Data: t.TempDir(), Progress: storyWriter{}}
+	options := drive.Options{Scenario: s, Listen: l.Directory, Password: l.Nodes[0].Password, Data: t.TempDir(), Progress: storyWriter{}}
 	for i, group := range s.Relay.EachNode() {
 		if group.Has("edge") {
 			options.Edges = append(options.Edges, l.Nodes[i].URL)
@@ -99,8 +101,8 @@ func RunScenario(t *testing.T, yaml string, story func(*Load)) *report.Report {
 	return result
 }
 
-func layOut(t *testing.T, s *scenario.Scenario) *Load {
-	l := &Load{Scenario: s, Directory: fmt.Sprint("localhost:", partPort)}
+func layOut(t *testing.T, s *scenario.Scenario) *World {
+	l := &World{Scenario: s, Directory: fmt.Sprint("localhost:", partPort)}
 	for i := range s.Network.Hosts {
 		l.Hosts = append(l.Hosts, fmt.Sprint("localhost:", partPort+1+i))
 	}
@@ -111,7 +113,7 @@ func layOut(t *testing.T, s *scenario.Scenario) *Load {
 	}
 	var join []string
 	for _, group := range s.Relay.EachNode() {
-		n := NewNode(t, "http://"+l.Directory)
+		n := harness.NewNode(t, "http://"+l.Directory)
 		n.Env, n.Flags = slices.Concat(n.Env, env), slices.Concat(s.Relay.Flags, group.Flags)
 		for _, settings := range []map[string]string{s.Relay.Env, group.Env} {
 			for name, value := range settings {
@@ -133,12 +135,12 @@ func layOut(t *testing.T, s *scenario.Scenario) *Load {
 	return l
 }
 
-func (l *Load) found(t *testing.T) {
+func (l *World) found(t *testing.T) {
 	for _, n := range l.Nodes {
 		n.Start(t)
 	}
-	if first := slices.IndexFunc(l.Nodes, func(n *Node) bool { return slices.Contains(n.Join, n.ClusterAddr) }); first >= 0 {
-		Await(t, func() error { _, err := l.Nodes[first].Try(t, "cluster", "init"); return err })
+	if first := slices.IndexFunc(l.Nodes, func(n *harness.Node) bool { return slices.Contains(n.Join, n.ClusterAddr) }); first >= 0 {
+		harness.Await(t, func() error { _, err := l.Nodes[first].Try(t, "cluster", "init"); return err })
 	}
 }
 
@@ -149,7 +151,7 @@ type storyWriter struct{}
 
 func (storyWriter) Write(line []byte) (int, error) {
 	if !eachSecond.Match(line) {
-		Tell("%s", strings.TrimSpace(string(line)))
+		harness.Tell("%s", strings.TrimSpace(string(line)))
 	}
 	return len(line), nil
 }
